@@ -1,0 +1,1 @@
+//! Nested STAR wire protocol, version 1, without I/O.
