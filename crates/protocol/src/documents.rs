@@ -1,0 +1,49 @@
+//! JSON documents of the public HTTP interface. Readers ignore unknown top-level fields.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, EpochSchedule, Metric};
+
+/// RFC 9497 encoding of an epoch's public key. It is a hexadecimal string in JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct PublicKeyBytes(#[serde(with = "hex")] pub [u8; 32]);
+
+/// Response of the randomness service to `GET /v1/keys`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeysDocument {
+    /// The current epoch according to the service's clock.
+    pub current_epoch: Epoch,
+    /// Public keys of the current and future epochs.
+    pub public_keys: BTreeMap<Epoch, PublicKeyBytes>,
+}
+
+/// Response of a collector to `GET /v1/config`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectorConfigDocument {
+    /// Unix time in seconds at which epoch 0 starts.
+    pub epoch_origin: u64,
+    /// Length of each epoch.
+    pub epoch_length_s: u64,
+    /// Time after the end of an epoch during which its reports are still accepted.
+    pub grace_period_s: u64,
+    /// The current epoch according to the collector's clock.
+    pub current_epoch: Epoch,
+    /// Public keys mirrored from the randomness service.
+    pub public_keys: BTreeMap<Epoch, PublicKeyBytes>,
+    /// The registered metrics.
+    pub metrics: Vec<Metric>,
+}
+
+impl CollectorConfigDocument {
+    /// Returns the epoch parameters.
+    pub fn schedule(&self) -> EpochSchedule {
+        EpochSchedule {
+            origin_s: self.epoch_origin,
+            length_s: self.epoch_length_s,
+            grace_period_s: self.grace_period_s,
+        }
+    }
+}

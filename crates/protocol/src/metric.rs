@@ -1,0 +1,308 @@
+//! Metric definitions, their limits and their digests.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest, Sha256};
+
+use crate::report::{copy_prefix, encode_length};
+use crate::{HEADER_SIZE_BYTES, LAYER_OVERHEAD_BYTES};
+
+/// Threshold of a definition that omits it, and the default minimum of clients and clusters.
+pub const DEFAULT_THRESHOLD: u16 = 50;
+/// Lowest threshold that the protocol allows.
+pub const MIN_THRESHOLD: u16 = 2;
+/// Highest threshold that the protocol allows.
+pub const MAX_THRESHOLD: u16 = 1024;
+/// `max_bytes` of an attribute that omits it.
+pub const DEFAULT_MAX_BYTES: u16 = 30;
+/// Highest `max_bytes` of an attribute.
+pub const MAX_VALUE_SIZE_BYTES: u16 = 4096;
+/// Maximum number of attributes of a metric, and so of layers of a report.
+pub const MAX_ATTRIBUTE_COUNT: usize = 16;
+/// Maximum size of a report.
+pub const MAX_REPORT_SIZE_BYTES: usize = 32_768;
+
+const MAX_NAME_SIZE_BYTES: usize = 64;
+
+/// The first 8 bytes of a metric's digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MetricId(pub [u8; 8]);
+
+impl fmt::Display for MetricId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+/// One attribute of a metric, which is one layer of its reports.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attribute {
+    /// Name that matches `[a-z][a-z0-9_.]{0,63}`.
+    pub name: String,
+    /// Maximum size of a value in UTF-8. Every value is padded to this size.
+    #[serde(default = "get_default::<DEFAULT_MAX_BYTES>")]
+    pub max_bytes: u16,
+}
+
+impl Attribute {
+    /// Creates an attribute. [`Metric::new`] validates it.
+    pub fn new(name: impl Into<String>, max_bytes: u16) -> Self {
+        Self {
+            name: name.into(),
+            max_bytes,
+        }
+    }
+}
+
+/// A validated, immutable metric definition. Cloning does not allocate.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Metric {
+    digest: [u8; 32],
+    report_size_bytes: usize,
+    definition: Arc<Definition>,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a metric definition")]
+struct Definition {
+    name: String,
+    #[serde(default = "get_default::<DEFAULT_THRESHOLD>")]
+    threshold: u16,
+    attributes: Vec<Attribute>,
+}
+
+impl Metric {
+    /// Validates a definition and computes its digest.
+    pub fn new(
+        name: impl Into<String>,
+        threshold: u16,
+        attributes: Vec<Attribute>,
+    ) -> Result<Self, MetricError> {
+        let definition = Definition {
+            name: name.into(),
+            threshold,
+            attributes,
+        };
+        definition.validate_fields()?;
+        let report_size_bytes = HEADER_SIZE_BYTES + sum_layer_sizes(&definition.attributes);
+        if report_size_bytes > MAX_REPORT_SIZE_BYTES {
+            return Err(MetricError::ReportSize(report_size_bytes));
+        }
+        Ok(Self {
+            digest: definition.compute_digest(),
+            report_size_bytes,
+            definition: Arc::new(definition),
+        })
+    }
+
+    /// Returns the name.
+    pub fn name(&self) -> &str {
+        &self.definition.name
+    }
+
+    /// Returns the number of distinct clients that reveals a value.
+    pub fn threshold(&self) -> u16 {
+        self.definition.threshold
+    }
+
+    /// Returns the attributes, outermost layer first.
+    pub fn attributes(&self) -> &[Attribute] {
+        &self.definition.attributes
+    }
+
+    /// Returns the identifier that reports carry.
+    pub fn id(&self) -> MetricId {
+        MetricId(copy_prefix(&self.digest))
+    }
+
+    /// Returns the SHA-256 digest of the definition.
+    pub fn digest(&self) -> &[u8; 32] {
+        &self.digest
+    }
+
+    /// Returns the size of every report of this metric.
+    pub fn report_size_bytes(&self) -> usize {
+        self.report_size_bytes
+    }
+
+    /// Returns the size of the layer at `layer_index` (from 0) including its inner layers, or 0 if
+    /// the metric has no such layer.
+    pub fn layer_size_bytes(&self, layer_index: usize) -> usize {
+        self.attributes()
+            .get(layer_index..)
+            .map_or(0, sum_layer_sizes)
+    }
+
+    /// Checks that `values` has one value per attribute and that each fits in its `max_bytes`.
+    pub fn validate_values(&self, values: &[impl AsRef<str>]) -> Result<(), ValueError> {
+        if values.len() != self.attributes().len() {
+            return Err(self.build_count_error(values.len()));
+        }
+        values
+            .iter()
+            .enumerate()
+            .try_for_each(|(layer_index, value)| self.validate_value(layer_index, value.as_ref()))
+    }
+
+    pub(crate) fn validate_value(&self, layer_index: usize, value: &str) -> Result<(), ValueError> {
+        let Some(attribute) = self.attributes().get(layer_index) else {
+            return Err(self.build_count_error(layer_index.saturating_add(1)));
+        };
+        if value.len() > usize::from(attribute.max_bytes) {
+            return Err(ValueError::TooLong {
+                attribute: attribute.name.clone(),
+                size_bytes: value.len(),
+                max_bytes: attribute.max_bytes,
+            });
+        }
+        Ok(())
+    }
+
+    fn build_count_error(&self, value_count: usize) -> ValueError {
+        ValueError::Count {
+            value_count,
+            attribute_count: self.attributes().len(),
+        }
+    }
+}
+
+impl Serialize for Metric {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.definition.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Metric {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Definition {
+            name,
+            threshold,
+            attributes,
+        } = Definition::deserialize(deserializer)?;
+        Self::new(&name, threshold, attributes)
+            .map_err(|error| serde::de::Error::custom(format_args!("metric {name:?}: {error}")))
+    }
+}
+
+impl Definition {
+    fn validate_fields(&self) -> Result<(), MetricError> {
+        validate_name(&self.name)?;
+        if !(MIN_THRESHOLD..=MAX_THRESHOLD).contains(&self.threshold) {
+            return Err(MetricError::Threshold(self.threshold));
+        }
+        if !(1..=MAX_ATTRIBUTE_COUNT).contains(&self.attributes.len()) {
+            return Err(MetricError::AttributeCount(self.attributes.len()));
+        }
+        for (index, Attribute { name, max_bytes }) in self.attributes.iter().enumerate() {
+            validate_name(name)?;
+            if !(1..=MAX_VALUE_SIZE_BYTES).contains(max_bytes) {
+                return Err(MetricError::MaxBytes {
+                    attribute: name.clone(),
+                    max_bytes: *max_bytes,
+                });
+            }
+            // Attribute names become column names in exports and in CSV input.
+            if self.attributes[..index]
+                .iter()
+                .any(|other| other.name == *name)
+            {
+                return Err(MetricError::DuplicateAttribute(name.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    fn compute_digest(&self) -> [u8; 32] {
+        let mut hasher = Sha256::new_with_prefix(b"asterism-v1 metric");
+        hasher.update(encode_length(self.name.as_bytes()));
+        hasher.update(&self.name);
+        hasher.update(self.threshold.to_be_bytes());
+        hasher.update([self.attributes.len() as u8]);
+        for attribute in &self.attributes {
+            hasher.update(encode_length(attribute.name.as_bytes()));
+            hasher.update(&attribute.name);
+            hasher.update(attribute.max_bytes.to_be_bytes());
+        }
+        hasher.finalize().into()
+    }
+}
+
+fn validate_name(name: &str) -> Result<(), MetricError> {
+    let is_valid = name.len() <= MAX_NAME_SIZE_BYTES
+        && name.starts_with(|first: char| first.is_ascii_lowercase())
+        && name
+            .bytes()
+            .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'.'));
+    if is_valid {
+        Ok(())
+    } else {
+        Err(MetricError::Name(name.to_owned()))
+    }
+}
+
+fn sum_layer_sizes(attributes: &[Attribute]) -> usize {
+    attributes
+        .iter()
+        .map(|attribute| LAYER_OVERHEAD_BYTES + usize::from(attribute.max_bytes))
+        .sum()
+}
+
+fn get_default<const VALUE: u16>() -> u16 {
+    VALUE
+}
+
+/// Reason why a metric definition is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MetricError {
+    /// A metric name or attribute name has the wrong syntax.
+    #[error("name {0:?} does not match [a-z][a-z0-9_.]{{0,63}}")]
+    Name(String),
+    /// The threshold is out of range.
+    #[error("threshold is {0}, expected {MIN_THRESHOLD} to {MAX_THRESHOLD}")]
+    Threshold(u16),
+    /// The number of attributes is out of range.
+    #[error("attribute count is {0}, expected 1 to {MAX_ATTRIBUTE_COUNT}")]
+    AttributeCount(usize),
+    /// Two attributes have the same name.
+    #[error("attribute name {0:?} occurs more than once")]
+    DuplicateAttribute(String),
+    /// An attribute's `max_bytes` is out of range.
+    #[error(
+        "max_bytes of attribute {attribute:?} is {max_bytes}, expected 1 to {MAX_VALUE_SIZE_BYTES}"
+    )]
+    MaxBytes {
+        /// Name of the attribute.
+        attribute: String,
+        /// The rejected limit.
+        max_bytes: u16,
+    },
+    /// The reports would be too large.
+    #[error("report size is {0} bytes, expected at most {MAX_REPORT_SIZE_BYTES}")]
+    ReportSize(usize),
+}
+
+/// Reason why a measurement does not fit its metric. It never contains a value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ValueError {
+    /// The number of values differs from the number of attributes.
+    #[error("measurement has {value_count} values, expected {attribute_count}")]
+    Count {
+        /// Number of values in the measurement.
+        value_count: usize,
+        /// Number of attributes of the metric.
+        attribute_count: usize,
+    },
+    /// A value exceeds its attribute's `max_bytes`.
+    #[error("value of attribute {attribute:?} has {size_bytes} bytes, max_bytes is {max_bytes}")]
+    TooLong {
+        /// Name of the attribute.
+        attribute: String,
+        /// Size of the value in UTF-8.
+        size_bytes: usize,
+        /// The attribute's limit.
+        max_bytes: u16,
+    },
+}
