@@ -1,0 +1,52 @@
+//! The file system interface.
+
+use std::fmt::Debug;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// A directory tree. Every path is relative to its root; the empty path is the root.
+///
+/// The creation, renaming or removal of a file is durable only after [`Disk::sync_directory`].
+pub trait Disk: Send + Sync + Debug {
+    /// Creates an empty file for reading and writing, after unlinking any file at `path`.
+    fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Opens a file for reading and writing. The handle stays usable after the file is removed.
+    fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Durably creates a directory and its missing parents.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the sorted names in a directory, or none if it does not exist.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    /// Returns the sorted root-relative paths of all files below a directory, if it exists.
+    fn list_files(&self, path: &Path) -> io::Result<Vec<PathBuf>>;
+    /// Atomically renames a file or directory, replacing any file at `to`.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Removes a file if it exists.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Durably removes a directory and its contents if it exists.
+    fn remove_directory(&self, path: &Path) -> io::Result<()>;
+    /// Makes the entries of a directory durable.
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the free space that this process may use.
+    fn get_available_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file. Its content and size are durable only after [`File::sync`].
+pub trait File: Send + Sync + Debug {
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `data` at `offset`, extending the file if necessary.
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Returns the size in bytes.
+    fn get_size(&self) -> io::Result<u64>;
+    /// Truncates the file or extends it with zeros.
+    fn set_size(&self, size_bytes: u64) -> io::Result<()>;
+    /// Makes the content and size durable. After a failure, unsynced writes may be lost even if a
+    /// later call succeeds.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Returns the directory that contains `path`. The root is its own parent.
+pub(crate) fn get_parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}

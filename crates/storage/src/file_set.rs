@@ -1,0 +1,130 @@
+//! The lifetime of a replica's immutable files.
+//!
+//! Invariant: no file of the committed checkpoint is removed before the next one is committed.
+//! A checkpoint takes these steps, and no file is retired between the first and the last:
+//!
+//! 1. Fsync its files.
+//! 2. Call [`FileSet::sync`].
+//! 3. Durably write a manifest, outside this directory, that lists the files.
+//! 4. Call [`FileSet::commit`].
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::block_file::{BlockReader, BlockWriter};
+use crate::disk::Disk;
+use crate::error::{Result, StorageError};
+
+/// Identifies a file within a [`FileSet`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(pub u64);
+
+/// The immutable files of one replica, in a directory of their own. Clones share their state.
+#[derive(Clone, Debug)]
+pub struct FileSet {
+    disk: Arc<dyn Disk>,
+    directory: Arc<Path>,
+    state: Arc<Mutex<FileSetState>>,
+}
+
+#[derive(Debug)]
+struct FileSetState {
+    last_id: FileId,
+    committed: BTreeSet<FileId>,
+    /// Committed files that their owner no longer uses.
+    retired: BTreeSet<FileId>,
+}
+
+impl FileSet {
+    /// Creates `directory` if necessary and removes every file in it that is not in `committed`.
+    pub fn open(disk: Arc<dyn Disk>, directory: PathBuf, committed: &[FileId]) -> Result<Self> {
+        let convert_error = |error| StorageError::io(&directory, error);
+        disk.create_directory(&directory).map_err(convert_error)?;
+        let committed_paths: BTreeSet<PathBuf> = committed
+            .iter()
+            .map(|&id| Self::get_path(&directory, id))
+            .collect();
+        for path in disk.list_files(&directory).map_err(convert_error)? {
+            if !committed_paths.contains(&path) {
+                disk.remove_file(&path)
+                    .map_err(|error| StorageError::io(path, error))?;
+            }
+        }
+        let state = FileSetState {
+            last_id: committed.iter().copied().max().unwrap_or(FileId(0)),
+            committed: committed.iter().copied().collect(),
+            retired: BTreeSet::new(),
+        };
+        Ok(Self {
+            disk,
+            directory: directory.into(),
+            state: Arc::new(Mutex::new(state)),
+        })
+    }
+
+    /// Returns the path of file `id` in the set stored in `directory`.
+    pub fn get_path(directory: &Path, id: FileId) -> PathBuf {
+        directory.join(format!("{:012}.block", id.0))
+    }
+
+    /// The directory of the set, for error messages.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Creates a file with an ID above that of every existing file.
+    pub fn create_file(&self) -> Result<(FileId, BlockWriter)> {
+        let id = {
+            let mut state = self.state.lock();
+            state.last_id.0 += 1;
+            state.last_id
+        };
+        Ok((
+            id,
+            BlockWriter::create(&*self.disk, &Self::get_path(&self.directory, id))?,
+        ))
+    }
+
+    /// Opens a finished file.
+    pub fn open_file(&self, id: FileId) -> Result<BlockReader> {
+        BlockReader::open(&*self.disk, &Self::get_path(&self.directory, id))
+    }
+
+    /// Removes a file now, or at the next commit if the committed checkpoint lists it.
+    pub fn retire_file(&self, id: FileId) -> Result<()> {
+        let mut state = self.state.lock();
+        if state.committed.contains(&id) {
+            state.retired.insert(id);
+            return Ok(());
+        }
+        self.remove_file(id)
+    }
+
+    /// Makes the names of all files durable.
+    pub fn sync(&self) -> Result<()> {
+        self.disk
+            .sync_directory(&self.directory)
+            .map_err(|error| StorageError::io(self.directory(), error))
+    }
+
+    /// Records that the durable manifest lists `files`, and removes the other retired files.
+    pub fn commit(&self, files: &[FileId]) -> Result<()> {
+        let mut state = self.state.lock();
+        state.committed = files.iter().copied().collect();
+        let retired = std::mem::take(&mut state.retired);
+        retired
+            .difference(&state.committed)
+            .try_for_each(|&id| self.remove_file(id))
+    }
+
+    fn remove_file(&self, id: FileId) -> Result<()> {
+        let path = Self::get_path(&self.directory, id);
+        self.disk
+            .remove_file(&path)
+            .map_err(|error| StorageError::io(path, error))
+    }
+}

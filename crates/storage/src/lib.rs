@@ -1,0 +1,25 @@
+//! The storage primitives under every persistent component.
+//!
+//! Everything here is synchronous and uses no thread, clock or operating-system randomness, so the
+//! production code runs unchanged on a [`MemoryDisk`] in a deterministic simulation.
+//!
+//! There are two file formats. Small files that are replaced as a whole use [`write_atomic`].
+//! Immutable files use [`BlockWriter`], and a [`FileSet`] ties their lifetime to checkpoints.
+
+mod atomic_file;
+mod block_file;
+mod disk;
+mod error;
+mod file_set;
+mod memory_budget;
+mod memory_disk;
+mod os_disk;
+
+pub use atomic_file::{read_atomic, write_atomic};
+pub use block_file::{BlockReader, BlockWriter, PAGE_PAYLOAD_BYTES};
+pub use disk::{Disk, File};
+pub use error::{Result, StorageError};
+pub use file_set::{FileId, FileSet};
+pub use memory_budget::{MemoryAccount, MemoryBudget};
+pub use memory_disk::MemoryDisk;
+pub use os_disk::OsDisk;

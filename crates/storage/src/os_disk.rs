@@ -1,0 +1,146 @@
+//! The operating system's file system.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::disk::{Disk, File, get_parent};
+
+/// A directory of the real file system. New files have mode 0600 and new directories 0700.
+#[derive(Debug)]
+pub struct OsDisk {
+    root: PathBuf,
+}
+
+impl OsDisk {
+    /// Opens the directory `root`, and durably creates it if it does not exist.
+    pub fn new(root: impl AsRef<Path>) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        if !root.is_dir() {
+            create_durable_directory(&root)?;
+        }
+        Ok(Self { root })
+    }
+
+    fn read_entries(&self, path: &Path) -> io::Result<Vec<fs::DirEntry>> {
+        ignore_not_found(fs::read_dir(self.root.join(path)).and_then(Iterator::collect))
+    }
+}
+
+impl Disk for OsDisk {
+    fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        // Truncation would change the content that existing handles read.
+        self.remove_file(path)?;
+        let mut options = fs::File::options();
+        options.read(true).write(true).create_new(true).mode(0o600);
+        Ok(Arc::new(OsFile(options.open(self.root.join(path))?)))
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let mut options = fs::File::options();
+        options.read(true).write(true);
+        Ok(Arc::new(OsFile(options.open(self.root.join(path))?)))
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        // Existing components are synced too: their creator may have crashed before its fsync.
+        let mut directory = self.root.clone();
+        for component in path.components() {
+            directory.push(component);
+            create_durable_directory(&directory)?;
+        }
+        Ok(())
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let entries = self.read_entries(path)?;
+        let mut names: Vec<String> = entries
+            .iter()
+            .map(|entry| entry.file_name().to_string_lossy().into_owned())
+            .collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn list_files(&self, path: &Path) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in self.read_entries(path)? {
+            let entry_path = path.join(entry.file_name());
+            if entry.file_type()?.is_dir() {
+                paths.extend(self.list_files(&entry_path)?);
+            } else {
+                paths.push(entry_path);
+            }
+        }
+        paths.sort();
+        Ok(paths)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        ignore_not_found(fs::remove_file(self.root.join(path)))
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        ignore_not_found(fs::remove_dir_all(self.root.join(path)))?;
+        ignore_not_found(self.sync_directory(get_parent(path)))
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        fs::File::open(self.root.join(path))?.sync_all()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.root)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+#[derive(Debug)]
+struct OsFile(fs::File);
+
+impl File for OsFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(data, offset)
+    }
+
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_size(&self, size_bytes: u64) -> io::Result<()> {
+        self.0.set_len(size_bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+fn create_durable_directory(absolute_path: &Path) -> io::Result<()> {
+    let parent = get_parent(absolute_path);
+    if parent != absolute_path && !parent.is_dir() {
+        create_durable_directory(parent)?;
+    }
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(absolute_path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+fn ignore_not_found<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        other => other,
+    }
+}
