@@ -3,8 +3,13 @@
 mod batch;
 mod documents;
 mod epoch;
+mod field;
+mod layer;
 mod metric;
 mod report;
+mod seal;
+mod secret;
+mod share;
 
 pub use batch::{
     BatchError, BatchReports, MAX_BATCH_SIZE_BYTES, ReportStatus, append_to_batch, decode_statuses,
@@ -12,6 +17,10 @@ pub use batch::{
 };
 pub use documents::{CollectorConfigDocument, KeysDocument, PublicKeyBytes};
 pub use epoch::{Epoch, EpochSchedule, SLOTS_PER_EPOCH, Slot};
+pub use layer::{
+    InvalidLayer, LAYER_CONTEXT_SIZE_BYTES, LayerCipher, LayerContext, has_share, read_tag,
+    split_record, split_report,
+};
 pub use metric::{
     Attribute, DEFAULT_MAX_BYTES, DEFAULT_THRESHOLD, MAX_ATTRIBUTE_COUNT, MAX_REPORT_SIZE_BYTES,
     MAX_THRESHOLD, MAX_VALUE_SIZE_BYTES, MIN_THRESHOLD, Metric, MetricError, MetricId, ValueError,
@@ -20,3 +29,6 @@ pub use report::{
     HEADER_SIZE_BYTES, Header, HeaderError, LAYER_OVERHEAD_BYTES, NONCE_SIZE_BYTES,
     PROTOCOL_VERSION, SHARE_SIZE_BYTES, TAG_SIZE_BYTES, Tag,
 };
+pub use seal::{LayerSecrets, RANDOMNESS_SIZE_BYTES, build_oprf_input, seal_report};
+pub use secret::{KEY_SIZE_BYTES, LayerKey};
+pub use share::{ClientSecret, Share};

@@ -1,0 +1,199 @@
+//! Layout and authenticated encryption of one layer: `tag || share || ciphertext || GCM tag`.
+//!
+//! A *record* is a layer detached from its report: its [`LayerContext`] followed by the layer.
+
+use std::fmt;
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use sha2::{Digest, Sha256};
+
+use crate::batch::split_frame;
+use crate::report::{GCM_TAG_SIZE_BYTES, LENGTH_PREFIX_SIZE_BYTES, copy_prefix};
+use crate::{
+    HEADER_SIZE_BYTES, LAYER_OVERHEAD_BYTES, LayerKey, NONCE_SIZE_BYTES, SHARE_SIZE_BYTES, Share,
+    TAG_SIZE_BYTES, Tag,
+};
+
+/// Size of a [`LayerContext`].
+pub const LAYER_CONTEXT_SIZE_BYTES: usize = SHARE_DIGEST_OFFSET + SHARE_DIGEST_SIZE_BYTES;
+
+const SHARE_DIGEST_SIZE_BYTES: usize = 16;
+const SHARE_DIGEST_OFFSET: usize = HEADER_SIZE_BYTES + TAG_SIZE_BYTES;
+const CIPHERTEXT_OFFSET: usize = TAG_SIZE_BYTES + SHARE_SIZE_BYTES;
+const AAD_SIZE_BYTES: usize = LAYER_CONTEXT_SIZE_BYTES + TAG_SIZE_BYTES;
+
+/// Splits `report` into the context of its first layer and that layer. Returns `None` if it is too
+/// short to contain a layer.
+#[inline]
+pub fn split_report(report: &mut [u8]) -> Option<(LayerContext, &mut [u8])> {
+    let (header, layer) = report.split_first_chunk_mut()?;
+    (layer.len() >= LAYER_OVERHEAD_BYTES).then_some((LayerContext::from_header(header), layer))
+}
+
+/// Splits `record` into its context and its layer. Returns `None` if it is too short to contain a
+/// layer.
+#[inline]
+pub fn split_record(record: &mut [u8]) -> Option<(LayerContext, &mut [u8])> {
+    let (context, layer) = record.split_first_chunk_mut()?;
+    (layer.len() >= LAYER_OVERHEAD_BYTES).then_some((LayerContext(*context), layer))
+}
+
+/// Returns the tag of `layer`, or `None` if it is too short, like the empty remainder of an
+/// innermost layer.
+#[inline]
+pub fn read_tag(layer: &[u8]) -> Option<Tag> {
+    layer.first_chunk().copied().map(Tag)
+}
+
+/// Returns whether `layer` carries a share.
+#[inline]
+pub fn has_share(layer: &[u8]) -> bool {
+    read_share(layer).is_some()
+}
+
+#[inline]
+pub(crate) fn read_share(layer: &[u8]) -> Option<Share> {
+    layer
+        .get(TAG_SIZE_BYTES..)?
+        .first_chunk()
+        .copied()
+        .map(Share)
+        .filter(Share::is_present)
+}
+
+/// The data outside a layer that it authenticates: `header || parent_tag || parent_share_digest`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LayerContext(pub [u8; LAYER_CONTEXT_SIZE_BYTES]);
+
+impl LayerContext {
+    /// Returns the context of the first layer of a report with the encoded `header`.
+    #[inline]
+    pub fn from_header(header: &[u8; HEADER_SIZE_BYTES]) -> Self {
+        let mut bytes = [0; LAYER_CONTEXT_SIZE_BYTES];
+        bytes[..HEADER_SIZE_BYTES].copy_from_slice(header);
+        Self(bytes)
+    }
+
+    /// Returns the tag of the enclosing layer, or [`Tag::ROOT`] at depth 1.
+    #[inline]
+    pub fn parent_tag(&self) -> Tag {
+        Tag(copy_prefix(&self.0[HEADER_SIZE_BYTES..]))
+    }
+
+    #[inline]
+    pub(crate) fn build_aad(&self, layer: &[u8]) -> LayerAad {
+        let mut hasher = Sha256::new();
+        hasher.update(&self.0[SHARE_DIGEST_OFFSET..]);
+        hasher.update(&layer[TAG_SIZE_BYTES..CIPHERTEXT_OFFSET]);
+        let share_digest: [u8; SHARE_DIGEST_SIZE_BYTES] = copy_prefix(&hasher.finalize());
+
+        let mut aad = [0; AAD_SIZE_BYTES];
+        aad[..SHARE_DIGEST_OFFSET].copy_from_slice(&self.0[..SHARE_DIGEST_OFFSET]);
+        aad[SHARE_DIGEST_OFFSET..][..TAG_SIZE_BYTES].copy_from_slice(&layer[..TAG_SIZE_BYTES]);
+        aad[SHARE_DIGEST_OFFSET + TAG_SIZE_BYTES..].copy_from_slice(&share_digest);
+        LayerAad(aad)
+    }
+
+    /// Changes this context to that of the layer inside the layer with `aad`.
+    #[inline]
+    pub(crate) fn enter_layer(&mut self, aad: &LayerAad) {
+        self.0[HEADER_SIZE_BYTES..].copy_from_slice(&aad.0[SHARE_DIGEST_OFFSET..]);
+    }
+}
+
+impl fmt::Debug for LayerContext {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("LayerContext(..)")
+    }
+}
+
+/// Associated data of a layer: `header || parent_tag || tag || share_digest`.
+pub(crate) struct LayerAad([u8; AAD_SIZE_BYTES]);
+
+impl LayerAad {
+    #[inline]
+    fn nonce(&self) -> Nonce {
+        Nonce::assume_unique_for_key(copy_prefix(&self.0[HEADER_SIZE_BYTES - NONCE_SIZE_BYTES..]))
+    }
+}
+
+/// Key schedule of a [`LayerKey`]. It owns about 0.6 KiB of heap, which is zeroized on drop.
+#[derive(Debug)]
+pub struct LayerCipher(LessSafeKey);
+
+/// The layer fails authentication, or its plaintext does not start with the group's padded value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("layer fails authentication or does not contain its group's value")]
+pub struct InvalidLayer;
+
+impl LayerCipher {
+    /// Expands `key`.
+    pub fn new(key: &LayerKey) -> Self {
+        let key =
+            UnboundKey::new(&AES_128_GCM, &key.0).expect("the key has the size of an AES-128 key");
+        Self(LessSafeKey::new(key))
+    }
+
+    /// Decrypts `layer` in place and checks that it contains `value`, padded to `max_bytes`.
+    ///
+    /// On success, returns the inner layer, which is empty at the last depth, and sets `context` to
+    /// the inner layer's context. On failure, `context` is unchanged and the ciphertext is lost.
+    #[inline]
+    pub fn open_layer<'a>(
+        &self,
+        context: &mut LayerContext,
+        layer: &'a mut [u8],
+        value: &[u8],
+        max_bytes: u16,
+    ) -> Result<&'a mut [u8], InvalidLayer> {
+        self.open_layer_if(context, layer, max_bytes, |actual_value| {
+            actual_value == value
+        })
+    }
+
+    /// Like [`Self::open_layer`], with a predicate instead of a known value.
+    #[inline]
+    pub(crate) fn open_layer_if<'a>(
+        &self,
+        context: &mut LayerContext,
+        layer: &'a mut [u8],
+        max_bytes: u16,
+        is_expected_value: impl FnOnce(&[u8]) -> bool,
+    ) -> Result<&'a mut [u8], InvalidLayer> {
+        let max_bytes = usize::from(max_bytes);
+        if layer.len() < LAYER_OVERHEAD_BYTES + max_bytes {
+            return Err(InvalidLayer);
+        }
+        let aad = context.build_aad(layer);
+        let (payload, gcm_tag) = split_payload(layer);
+        self.0
+            .open_in_place_separate_tag(aad.nonce(), Aad::from(&aad.0), gcm_tag, payload)
+            .map_err(|_| InvalidLayer)?;
+        let (padded_value, inner_layer) =
+            payload.split_at_mut(LENGTH_PREFIX_SIZE_BYTES + max_bytes);
+        let (value, padding) = split_frame(padded_value).ok_or(InvalidLayer)?;
+        if padding.iter().fold(0, |bits, byte| bits | byte) != 0 || !is_expected_value(value) {
+            return Err(InvalidLayer);
+        }
+        context.enter_layer(&aad);
+        Ok(inner_layer)
+    }
+
+    /// Encrypts the plaintext in `layer` and overwrites its last bytes with the GCM tag.
+    #[inline]
+    pub(crate) fn encrypt_layer(&self, aad: &LayerAad, layer: &mut [u8]) {
+        let (payload, gcm_tag) = split_payload(layer);
+        let computed_tag = self
+            .0
+            .seal_in_place_separate_tag(aad.nonce(), Aad::from(&aad.0), payload)
+            .expect("a report is below the input limit of AES-GCM");
+        gcm_tag.copy_from_slice(computed_tag.as_ref());
+    }
+}
+
+/// Returns the encrypted part of `layer` and its GCM tag.
+#[inline]
+fn split_payload(layer: &mut [u8]) -> (&mut [u8], &mut [u8]) {
+    let body = &mut layer[CIPHERTEXT_OFFSET..];
+    body.split_at_mut(body.len() - GCM_TAG_SIZE_BYTES)
+}
