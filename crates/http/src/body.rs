@@ -1,0 +1,143 @@
+//! Request bodies and bounded reading.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::StatusCode;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+
+use crate::Problem;
+use crate::activity::{Activity, Phase};
+
+/// Reads a whole body. A declared length above `max_bytes` is refused before any byte is read.
+pub async fn read_body(
+    body: impl Body<Data = Bytes>,
+    max_bytes: usize,
+) -> Result<Bytes, BodyError> {
+    let mut body = pin!(body);
+    let mut buffer = Vec::new();
+    while let Some(chunk) = read_chunk(body.as_mut(), buffer.len(), max_bytes).await? {
+        if buffer.is_empty() && body.is_end_stream() {
+            return Ok(chunk);
+        }
+        let expected_bytes = body.size_hint().lower().min(max_bytes as u64) as usize;
+        buffer.reserve(chunk.len() + expected_bytes);
+        buffer.extend_from_slice(&chunk);
+    }
+    Ok(buffer.into())
+}
+
+/// Reads and drops a body, which keeps the connection usable after a refusal.
+pub async fn discard_body(
+    body: impl Body<Data = Bytes>,
+    max_bytes: usize,
+) -> Result<(), BodyError> {
+    let mut body = pin!(body);
+    let mut read_bytes = 0;
+    while let Some(chunk) = read_chunk(body.as_mut(), read_bytes, max_bytes).await? {
+        read_bytes += chunk.len();
+    }
+    Ok(())
+}
+
+async fn read_chunk(
+    mut body: Pin<&mut impl Body<Data = Bytes>>,
+    read_bytes: usize,
+    max_bytes: usize,
+) -> Result<Option<Bytes>, BodyError> {
+    let available_bytes = max_bytes - read_bytes;
+    if body.size_hint().lower() > available_bytes as u64 {
+        return Err(BodyError::TooLarge { max_bytes });
+    }
+    while let Some(frame) = body.frame().await {
+        match frame.map_err(|_| BodyError::Incomplete)?.into_data() {
+            Ok(chunk) if chunk.len() > available_bytes => {
+                return Err(BodyError::TooLarge { max_bytes });
+            }
+            Ok(chunk) => return Ok(Some(chunk)),
+            Err(_trailers) => {}
+        }
+    }
+    Ok(None)
+}
+
+/// Why a body could not be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BodyError {
+    /// The body exceeds the caller's limit.
+    #[error("body is larger than the limit of {max_bytes} bytes")]
+    TooLarge {
+        /// The limit.
+        max_bytes: usize,
+    },
+    /// The connection ended early, or the chunked encoding is invalid.
+    #[error("body is truncated or has an invalid transfer encoding")]
+    Incomplete,
+}
+
+impl From<BodyError> for Problem {
+    fn from(error: BodyError) -> Self {
+        let status = match error {
+            BodyError::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
+            BodyError::Incomplete => StatusCode::BAD_REQUEST,
+        };
+        Problem::new(status, error.to_string())
+    }
+}
+
+/// A request body. The body timeout runs until it is read to its end or dropped.
+#[derive(Debug)]
+pub struct RequestBody {
+    incoming: Incoming,
+    activity: Arc<Activity>,
+}
+
+impl RequestBody {
+    pub(crate) fn new(incoming: Incoming, activity: Arc<Activity>) -> Self {
+        let has_content = !incoming.is_end_stream();
+        activity.has_unread_body.store(has_content, Relaxed);
+        activity.enter_phase(if has_content {
+            Phase::ReadingBody
+        } else {
+            Phase::Handling
+        });
+        Self { incoming, activity }
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, hyper::Error>>> {
+        let frame = ready!(Pin::new(&mut self.incoming).poll_frame(context));
+        if frame.is_none() || self.incoming.is_end_stream() {
+            self.activity.has_unread_body.store(false, Relaxed);
+            self.activity
+                .advance_phase(Phase::ReadingBody, Phase::Handling);
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.incoming.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.incoming.size_hint()
+    }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        self.activity
+            .advance_phase(Phase::ReadingBody, Phase::Handling);
+    }
+}

@@ -1,0 +1,43 @@
+//! What every Asterism listener shares: an HTTP/1.1 server loop with timeouts, a connection limit,
+//! optional TLS and graceful shutdown, plus problem documents, CORS and bounded body reading.
+//!
+//! ```no_run
+//! use asterism_http::{Listener, ListenerConfig, Problem, Request, StatusCode, service_fn};
+//! # async fn run(shutdown: tokio_util::sync::CancellationToken)
+//! # -> Result<(), asterism_http::ListenerError> {
+//! let listener = Listener::bind(&ListenerConfig::new("127.0.0.1:0"))?;
+//! let service = service_fn(|_: Request| async {
+//!     let problem = Problem::new(StatusCode::NOT_FOUND, "no such path");
+//!     Ok::<_, std::convert::Infallible>(problem.to_response())
+//! });
+//! listener.serve(move |_peer_address| service, shutdown).await
+//! # }
+//! ```
+//!
+//! Wrap a tower service, such as an axum `Router`, in [`TowerToHyperService`].
+
+mod activity;
+mod body;
+mod config;
+mod connection;
+pub mod cors;
+mod listener;
+mod metrics;
+mod response;
+mod tls;
+
+pub use body::{BodyError, RequestBody, discard_body, read_body};
+pub use config::{ListenerConfig, ServerLimits, TlsFiles};
+pub use connection::Connection;
+pub use hyper::service::service_fn;
+pub use hyper::{Method, StatusCode};
+pub use hyper_util::service::TowerToHyperService;
+pub use listener::{Listener, ListenerError};
+pub use response::{
+    OCTET_STREAM, Problem, Response, build_empty_response, build_json_response, build_response,
+};
+
+/// The request type that a listener passes to its service.
+pub type Request = hyper::Request<RequestBody>;
+
+type BoxError = Box<dyn std::error::Error + Send + Sync>;

@@ -1,0 +1,94 @@
+//! Server-side TLS with certificate reload.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustls::ServerConfig;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{ListenerError, TlsFiles};
+
+type CertificateChain = Vec<CertificateDer<'static>>;
+
+pub(crate) struct ReloadingAcceptor {
+    files: TlsFiles,
+    chain: CertificateChain,
+    acceptor: TlsAcceptor,
+    checked_at: Instant,
+}
+
+impl ReloadingAcceptor {
+    pub fn new(files: TlsFiles) -> Result<Self, ListenerError> {
+        let chain = read_chain(&files.certificate_path)?;
+        let acceptor = build_acceptor(chain.clone(), &files.private_key_path)?;
+        Ok(Self {
+            files,
+            chain,
+            acceptor,
+            checked_at: Instant::now(),
+        })
+    }
+
+    /// Returns the acceptor, after a reload if the last check is older than `reload_interval`.
+    pub fn get_acceptor(&mut self, reload_interval: Duration) -> TlsAcceptor {
+        if self.checked_at.elapsed() >= reload_interval {
+            self.checked_at = Instant::now();
+            if let Err(error) = self.reload_files() {
+                tracing::warn!(%error, "TLS reload failed; the previous certificate stays in use");
+            }
+        }
+        self.acceptor.clone()
+    }
+
+    fn reload_files(&mut self) -> Result<(), ListenerError> {
+        // An unchanged certificate keeps its acceptor, and with it the session cache.
+        if read_chain(&self.files.certificate_path)? != self.chain {
+            *self = Self::new(self.files.clone())?;
+            tracing::info!(path = %self.files.certificate_path.display(), "reloaded TLS certificate");
+        }
+        Ok(())
+    }
+}
+
+fn read_chain(path: &Path) -> Result<CertificateChain, ListenerError> {
+    CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .and_then(|chain: CertificateChain| {
+            if chain.is_empty() {
+                Err(pem::Error::NoItemsFound)
+            } else {
+                Ok(chain)
+            }
+        })
+        .map_err(|error| convert_pem_error(path, "certificate", error))
+}
+
+fn build_acceptor(chain: CertificateChain, key_path: &Path) -> Result<TlsAcceptor, ListenerError> {
+    let key = PrivateKeyDer::from_pem_file(key_path)
+        .map_err(|error| convert_pem_error(key_path, "private key", error))?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| ListenerError::Tls {
+            path: key_path.to_owned(),
+            reason: error.to_string(),
+        })?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+fn convert_pem_error(path: &Path, expected_item: &str, error: pem::Error) -> ListenerError {
+    // The parser's own messages can quote lines of a key file.
+    let reason = match error {
+        pem::Error::Io(error) => error.to_string(),
+        _ => format!("expected a {expected_item} in PEM format"),
+    };
+    ListenerError::Tls {
+        path: path.to_owned(),
+        reason,
+    }
+}
