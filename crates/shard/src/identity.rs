@@ -1,0 +1,58 @@
+//! Identifiers of shards and rows.
+
+use std::fmt;
+
+use asterism_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+/// Index of a shard within its epoch, from 0.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ShardId(pub u16);
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The parameters of a shard, which are fixed for its epoch.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardIdentity {
+    /// The epoch whose reports the shard counts.
+    pub epoch: Epoch,
+    /// The shard's index, below `shard_count`.
+    pub shard: ShardId,
+    /// The number of shards of the epoch.
+    pub shard_count: u16,
+    /// Random key of report IDs and group keys. It is equal on all shards and secret from clients.
+    pub hash_key: [u8; 32],
+}
+
+impl fmt::Debug for ShardIdentity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ShardIdentity")
+            .field("epoch", &self.epoch)
+            .field("shard", &self.shard)
+            .field("shard_count", &self.shard_count)
+            .finish_non_exhaustive()
+    }
+}
+
+/// Identifies a revealed group within its epoch: `reveal order in its shard * shard_count + shard`.
+/// It is below 2^60.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RowNumber(pub u64);
+
+/// Derives an independent key for the use that `label` names.
+pub(crate) fn derive_subkey(hash_key: &[u8; 32], label: &str) -> [u8; 16] {
+    let digest = Sha256::new_with_prefix(hash_key)
+        .chain_update(label)
+        .finalize();
+    *digest.first_chunk().expect("a SHA-256 digest has 32 bytes")
+}

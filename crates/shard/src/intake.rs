@@ -1,0 +1,143 @@
+//! The compact form in which a collector passes reports to the shards.
+//!
+//! ```text
+//! intake = report*
+//! report = u16le(size) || ID || u8(min(slot, 191)) || u8(ending << 5 | opened layer count)
+//!          || varint(row << 1 | has_share) per opened layer || layer message, if sealed
+//! ```
+
+use asterism_protocol::{LayerContext, MAX_ATTRIBUTE_COUNT, Slot};
+use bytes::Bytes;
+
+use crate::codec::{write_prefixed, write_varint};
+use crate::{ReportId, RowNumber, row_key};
+
+/// Later slots share one partition of the deduplication index.
+const MAX_SLOT: u8 = 191;
+const FLAGS_OFFSET: usize = 15;
+const ENDING_SHIFT: u32 = 5;
+const ENDING_OPENED: u8 = 0;
+const ENDING_INVALID: u8 = 1;
+const ENDING_SEALED: u8 = 2;
+
+/// Encodes the payload of [`Command::Intake`](crate::Command::Intake). The concatenation of two
+/// payloads is a valid payload.
+#[derive(Default)]
+pub struct IntakeBuilder {
+    encoded: Vec<u8>,
+    /// The opened values of the current report.
+    prefix: Vec<u8>,
+}
+
+impl IntakeBuilder {
+    /// Creates a builder without reports.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Starts a report. It is discarded unless a `finish_*` method of the result is called.
+    #[inline]
+    pub fn begin_report(&mut self, id: ReportId, slot: Slot) -> ReportEncoder<'_> {
+        let committed_bytes = self.encoded.len();
+        let mut header = [0; FLAGS_OFFSET + 1];
+        header[2..14].copy_from_slice(&id.0);
+        header[14] = slot.0.min(MAX_SLOT.into()) as u8;
+        self.encoded.extend_from_slice(&header);
+        self.prefix.clear();
+        ReportEncoder {
+            builder: self,
+            committed_bytes,
+            opened_count: 0,
+        }
+    }
+
+    /// The encoded reports.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    /// The size of the encoded reports.
+    pub fn size_bytes(&self) -> usize {
+        self.encoded.len()
+    }
+
+    /// Returns whether the builder has no report.
+    pub fn is_empty(&self) -> bool {
+        self.encoded.is_empty()
+    }
+
+    /// Removes all reports and keeps the allocation.
+    pub fn clear(&mut self) {
+        self.encoded.clear();
+    }
+
+    /// Returns a copy of the encoded reports and clears the builder.
+    pub fn take_payload(&mut self) -> Bytes {
+        let payload = Bytes::copy_from_slice(&self.encoded);
+        self.clear();
+        payload
+    }
+}
+
+/// Encodes one report: its opened layers, outermost first, and then its ending.
+#[must_use = "the report is discarded unless it is finished"]
+pub struct ReportEncoder<'a> {
+    builder: &'a mut IntakeBuilder,
+    /// The size of the builder's finished reports.
+    committed_bytes: usize,
+    opened_count: u8,
+}
+
+impl ReportEncoder<'_> {
+    /// Adds a valid layer. `row` and `value` are those of its [`RevealedKey`](crate::RevealedKey).
+    #[inline]
+    pub fn push_opened_layer(&mut self, row: RowNumber, has_share: bool, value: &[u8]) {
+        assert!(
+            usize::from(self.opened_count) < MAX_ATTRIBUTE_COUNT,
+            "report has more than {MAX_ATTRIBUTE_COUNT} layers"
+        );
+        self.opened_count += 1;
+        write_varint(&mut self.builder.encoded, row.0 << 1 | u64::from(has_share));
+        row_key::append_value(&mut self.builder.prefix, value);
+    }
+
+    /// Ends a report whose layers were all opened.
+    #[inline]
+    pub fn finish_opened(self) {
+        self.finish(ENDING_OPENED);
+    }
+
+    /// Ends a report whose next layer is invalid under its group's revealed key.
+    #[inline]
+    pub fn finish_invalid(self) {
+        self.finish(ENDING_INVALID);
+    }
+
+    /// Ends a report with the unopened `layer`, whose key the collector does not have.
+    #[inline]
+    pub fn finish_sealed(self, metric_index: u32, context: &LayerContext, layer: &[u8]) {
+        let IntakeBuilder { encoded, prefix } = &mut *self.builder;
+        write_varint(encoded, metric_index.into());
+        encoded.push(self.opened_count);
+        write_prefixed(encoded, prefix);
+        encoded.extend_from_slice(&context.0);
+        write_prefixed(encoded, layer);
+        self.finish(ENDING_SEALED);
+    }
+
+    #[inline]
+    fn finish(mut self, ending: u8) {
+        let report = &mut self.builder.encoded[self.committed_bytes..];
+        let size_bytes = u16::try_from(report.len()).expect("a valid report has at most 32 KiB");
+        report[..2].copy_from_slice(&size_bytes.to_le_bytes());
+        report[FLAGS_OFFSET] = ending << ENDING_SHIFT | self.opened_count;
+        self.committed_bytes += report.len();
+    }
+}
+
+impl Drop for ReportEncoder<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.builder.encoded.truncate(self.committed_bytes);
+    }
+}

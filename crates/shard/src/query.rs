@@ -1,0 +1,40 @@
+//! Reads of a shard or of its result file.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyFeedPage, RowPage, ShardCounters};
+
+/// A read request. A page ends with the first entry that reaches `max_bytes`, so it is empty only
+/// if no entry remains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardQuery {
+    /// Requests the counters.
+    Counters,
+    /// Requests the published rows in a range of [row keys](crate::row_key).
+    Rows {
+        /// Inclusive lower bound.
+        start_key: Vec<u8>,
+        /// Exclusive upper bound.
+        end_key: Vec<u8>,
+        /// Target size of the page.
+        max_bytes: u32,
+    },
+    /// Requests revealed keys, in reveal order.
+    KeyFeed {
+        /// The number of keys to skip.
+        cursor: u64,
+        /// Target size of the page.
+        max_bytes: u32,
+    },
+}
+
+/// The answer to the [`ShardQuery`] variant of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardResponse {
+    /// The counters.
+    Counters(ShardCounters),
+    /// A page of rows.
+    Rows(RowPage),
+    /// A page of revealed keys.
+    KeyFeed(KeyFeedPage),
+}
