@@ -1,0 +1,153 @@
+//! Key derivation and evaluation (RFC 9497, sections 3.2.1 and 3.3.2).
+
+use std::fmt;
+
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use crate::group::{
+    decode_element, decode_elements, encode_doubles, encode_length, hash_output, hash_to_group,
+    hash_to_scalar,
+};
+use crate::proof::Statement;
+use crate::{ELEMENT_SIZE_BYTES, MAX_BATCH_SIZE, OprfError, Output};
+
+/// A private key and its public key. The private key is erased on drop.
+pub struct ServerKey {
+    // Boxed so that moving a `ServerKey` leaves no copy of the scalar behind.
+    private_key: Box<Zeroizing<Scalar>>,
+    public_key: PublicKey,
+}
+
+impl ServerKey {
+    /// `DeriveKeyPair`: the same `seed` and `info` always give the same key.
+    ///
+    /// # Panics
+    ///
+    /// If `info` is longer than 65,535 bytes.
+    pub fn derive(seed: &[u8; 32], info: &[u8]) -> Self {
+        let info_length = encode_length(info.len());
+        let private_key = (0..=u8::MAX)
+            .map(|counter| {
+                hash_to_scalar(b"DeriveKeyPair", &[seed, &info_length, info, &[counter]])
+            })
+            .map(|scalar| Box::new(Zeroizing::new(scalar)))
+            .find(|scalar| ***scalar != Scalar::ZERO)
+            .expect("each of 256 hashes is zero with probability 2^-252");
+        let point = RistrettoPoint::mul_base(&private_key);
+        let bytes = point.compress().to_bytes();
+        Self {
+            private_key,
+            public_key: PublicKey { point, bytes },
+        }
+    }
+
+    /// The key that clients verify proofs against.
+    pub fn public_key(&self) -> &PublicKey {
+        &self.public_key
+    }
+
+    /// Evaluates the blinded elements of `request`, and returns the evaluated elements followed by
+    /// the proof. An invalid request is rejected before any scalar multiplication.
+    pub fn evaluate_batch(
+        &self,
+        request: &[u8],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Vec<u8>, OprfError> {
+        count_elements(request)?;
+        // One nonce in the proofs of two requests discloses the key. Hashing the key and the request
+        // into it prevents that even if `rng` repeats, as it can in a cloned virtual machine.
+        let mut entropy = Zeroizing::new([0; 32]);
+        rng.fill_bytes(&mut *entropy);
+        let parts = [self.private_key.as_bytes(), entropy.as_slice(), request];
+        let nonce = Zeroizing::new(hash_to_scalar(b"ProofNonce-", &parts));
+        self.evaluate_with_nonce(request, &nonce)
+    }
+
+    /// `Evaluate`: the output that a client would obtain for `input`, without blinding.
+    pub fn evaluate_input(&self, input: &[u8]) -> Result<Output, OprfError> {
+        let private_key: &Scalar = &self.private_key;
+        let element = (hash_to_group(input)? * private_key).compress();
+        Ok(hash_output(input, element.as_bytes()))
+    }
+
+    pub(crate) fn evaluate_with_nonce(
+        &self,
+        request: &[u8],
+        nonce: &Scalar,
+    ) -> Result<Vec<u8>, OprfError> {
+        let blinded_points = decode_elements(request)?;
+        let half_key = Zeroizing::new(self.private_key.div_by_2());
+        let half_key: &Scalar = &half_key;
+        let half_points: Vec<_> = blinded_points
+            .iter()
+            .map(|point| point * half_key)
+            .collect();
+        let mut response = encode_doubles(&half_points);
+        let statement = Statement {
+            public_key: &self.public_key,
+            blinded_points: &blinded_points,
+            blinded_bytes: request,
+            evaluated_bytes: response.as_flattened(),
+        };
+        let proof = statement.generate_proof(&self.private_key, nonce);
+        response.extend(proof);
+        Ok(response.into_flattened())
+    }
+}
+
+impl fmt::Debug for ServerKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ServerKey")
+            .field("public_key", &self.public_key)
+            .finish_non_exhaustive()
+    }
+}
+
+/// A validated public key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct PublicKey {
+    pub(crate) point: RistrettoPoint,
+    bytes: [u8; ELEMENT_SIZE_BYTES],
+}
+
+impl PublicKey {
+    /// Decodes a public key.
+    pub fn from_bytes(bytes: &[u8; ELEMENT_SIZE_BYTES]) -> Result<Self, OprfError> {
+        let point = decode_element(bytes).ok_or(OprfError::InvalidPublicKey)?;
+        Ok(Self {
+            point,
+            bytes: *bytes,
+        })
+    }
+
+    /// The canonical encoding.
+    pub fn as_bytes(&self) -> &[u8; ELEMENT_SIZE_BYTES] {
+        &self.bytes
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.bytes
+            .iter()
+            .try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
+/// Validates the length of `request` and returns its number of elements.
+pub fn count_elements(request: &[u8]) -> Result<usize, OprfError> {
+    if !request.len().is_multiple_of(ELEMENT_SIZE_BYTES) {
+        return Err(OprfError::RequestLength(request.len()));
+    }
+    check_batch_size(request.len() / ELEMENT_SIZE_BYTES)
+}
+
+pub(crate) fn check_batch_size(element_count: usize) -> Result<usize, OprfError> {
+    match element_count {
+        1..=MAX_BATCH_SIZE => Ok(element_count),
+        _ => Err(OprfError::BatchSize(element_count)),
+    }
+}
