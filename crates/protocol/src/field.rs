@@ -27,6 +27,32 @@ impl FieldElement {
     pub(crate) fn to_bytes(self) -> [u8; 16] {
         self.0.to_be_bytes()
     }
+
+    /// Returns `self^(p - 2)`, which is the inverse of a nonzero element.
+    pub(crate) fn invert(self) -> Self {
+        (0..u128::BITS).rev().fold(Self::ONE, |power, bit_index| {
+            let square = power * power;
+            if ((MODULUS - 2) >> bit_index) & 1 == 1 {
+                square * self
+            } else {
+                square
+            }
+        })
+    }
+}
+
+/// Inverts the nonzero `elements` in place with a single field inversion.
+pub(crate) fn invert_all(elements: &mut [FieldElement]) {
+    let mut prefix_products = Vec::with_capacity(elements.len());
+    let mut product = FieldElement::ONE;
+    for &element in &*elements {
+        prefix_products.push(product);
+        product *= element;
+    }
+    let mut inverse = product.invert();
+    for (element, prefix_product) in elements.iter_mut().zip(prefix_products).rev() {
+        (*element, inverse) = (inverse * prefix_product, inverse * *element);
+    }
 }
 
 /// Returns `integer mod modulus` for a `modulus` of at least `2^127`.

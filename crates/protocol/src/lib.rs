@@ -6,6 +6,7 @@ mod epoch;
 mod field;
 mod layer;
 mod metric;
+mod recovery;
 mod report;
 mod seal;
 mod secret;
@@ -24,6 +25,9 @@ pub use layer::{
 pub use metric::{
     Attribute, DEFAULT_MAX_BYTES, DEFAULT_THRESHOLD, MAX_ATTRIBUTE_COUNT, MAX_REPORT_SIZE_BYTES,
     MAX_THRESHOLD, MAX_VALUE_SIZE_BYTES, MIN_THRESHOLD, Metric, MetricError, MetricId, ValueError,
+};
+pub use recovery::{
+    GroupDescriptor, MAX_INVALID_SHARE_COUNT, RecoveredGroup, RecoveryAttempt, RecoveryRetry,
 };
 pub use report::{
     HEADER_SIZE_BYTES, Header, HeaderError, LAYER_OVERHEAD_BYTES, NONCE_SIZE_BYTES,

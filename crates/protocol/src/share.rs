@@ -26,6 +26,14 @@ impl Share {
         (1..MODULUS).contains(&self.read_coordinate(0)) && self.read_coordinate(1) < MODULUS
     }
 
+    pub(crate) fn x(&self) -> FieldElement {
+        FieldElement::from_integer(self.read_coordinate(0))
+    }
+
+    pub(crate) fn y(&self) -> FieldElement {
+        FieldElement::from_integer(self.read_coordinate(1))
+    }
+
     pub(crate) fn from_point(x: FieldElement, y: FieldElement) -> Self {
         Self(copy_prefix([x.to_bytes(), y.to_bytes()].as_flattened()))
     }
