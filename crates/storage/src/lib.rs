@@ -14,6 +14,7 @@ mod file_set;
 mod memory_budget;
 mod memory_disk;
 mod os_disk;
+mod prefetch;
 
 pub use atomic_file::{read_atomic, write_atomic};
 pub use block_file::{BlockReader, BlockWriter, PAGE_PAYLOAD_BYTES};
@@ -23,3 +24,4 @@ pub use file_set::{FileId, FileSet};
 pub use memory_budget::{MemoryAccount, MemoryBudget};
 pub use memory_disk::MemoryDisk;
 pub use os_disk::OsDisk;
+pub use prefetch::prefetch_cache_line;

@@ -1,0 +1,254 @@
+//! The inserts and removals since the last flush.
+//!
+//! Records are appended to one arena, each after a header that links it to the previous record of
+//! its hash bucket. An insert therefore compares no key and has one random memory access.
+
+use std::collections::BTreeSet;
+use std::iter::successors;
+
+use asterism_storage::{Result, prefetch_cache_line};
+
+use crate::group_key::{Key, KeyRange, PARTITION_COUNT, get_partition_keys};
+use crate::run::{ExtentHeader, RunWriter};
+
+/// `key || u32le(previous offset) || flags || u16le(record size)`. The last field and the record
+/// after it are together the record's encoding in a run.
+const HEADER_BYTES: usize = 23;
+const PREVIOUS_FIELD: usize = 16;
+const FLAGS_FIELD: usize = 20;
+const SIZE_FIELD: usize = 21;
+const SHARE_FLAG: u8 = 1;
+const REMOVED_FLAG: u8 = 2;
+/// Ends a chain; it is beyond the end of every arena.
+const NO_OFFSET: u32 = u32::MAX;
+/// A key in a B-tree with half-full nodes.
+const TOMBSTONE_BYTES: usize = 32;
+/// The number of records by which prefetching precedes a flush.
+const PREFETCH_DISTANCE: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Memtable {
+    arena: Vec<u8>,
+    /// The offset of each bucket's newest record. Buckets are in key order.
+    chain_heads: Vec<u32>,
+    record_count: usize,
+    /// Removed groups that have records in runs.
+    tombstones: BTreeSet<Key>,
+}
+
+/// One record in the arena.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a> {
+    pub key: Key,
+    offset: u32,
+    previous_offset: u32,
+    flags: u8,
+    encoded_record: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    pub fn has_share(&self) -> bool {
+        self.flags & SHARE_FLAG != 0
+    }
+
+    pub fn record(&self) -> &'a [u8] {
+        &self.encoded_record[HEADER_BYTES - SIZE_FIELD..]
+    }
+
+    fn is_live(&self) -> bool {
+        self.flags & REMOVED_FLAG == 0
+    }
+
+    fn get_end_offset(&self) -> u32 {
+        self.offset + (SIZE_FIELD + self.encoded_record.len()) as u32
+    }
+}
+
+impl Memtable {
+    /// Returns the memory that is in use, as opposed to allocated.
+    pub fn get_used_bytes(&self) -> usize {
+        self.arena.len() + self.tombstones.len() * TOMBSTONE_BYTES
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.get_used_bytes() + self.arena.capacity() - self.arena.len()
+            + size_of_val(&*self.chain_heads)
+    }
+
+    #[inline]
+    pub fn prefetch_group(&self, key: Key) {
+        self.chain_heads
+            .get(self.select_bucket(key))
+            .map(prefetch_cache_line);
+    }
+
+    #[inline]
+    pub fn insert_record(&mut self, key: Key, has_share: bool, record: &[u8]) {
+        if self.record_count == self.chain_heads.len() {
+            self.grow_buckets();
+        }
+        let entry_bytes = HEADER_BYTES + record.len();
+        if self.arena.len() + entry_bytes > self.arena.capacity() {
+            // Doubling would overshoot the memory limit by up to 100%.
+            self.arena.reserve_exact(entry_bytes + self.arena.len() / 4);
+        }
+        let bucket = self.select_bucket(key);
+        let previous_offset =
+            std::mem::replace(&mut self.chain_heads[bucket], self.arena.len() as u32);
+        let mut header = [0; HEADER_BYTES];
+        header[..PREVIOUS_FIELD].copy_from_slice(&key.to_le_bytes());
+        header[PREVIOUS_FIELD..FLAGS_FIELD].copy_from_slice(&previous_offset.to_le_bytes());
+        header[FLAGS_FIELD] = if has_share { SHARE_FLAG } else { 0 };
+        header[SIZE_FIELD..].copy_from_slice(&(record.len() as u16).to_le_bytes());
+        self.arena.extend_from_slice(&header);
+        self.arena.extend_from_slice(record);
+        self.record_count += 1;
+    }
+
+    /// Iterates over a group's records from the newest to the oldest.
+    pub fn iterate_group(&self, key: Key) -> impl Iterator<Item = Entry<'_>> {
+        self.iterate_bucket(self.select_bucket(key))
+            .filter(move |entry| entry.key == key)
+    }
+
+    pub fn iterate_partition(&self, partition: usize) -> impl Iterator<Item = Entry<'_>> {
+        let bucket_count = self.chain_heads.len() / PARTITION_COUNT;
+        (partition * bucket_count..(partition + 1) * bucket_count)
+            .flat_map(|bucket| self.iterate_bucket(bucket))
+    }
+
+    pub fn iterate_tombstones(&self, partition: usize) -> impl Iterator<Item = Key> {
+        self.tombstones
+            .range(get_partition_keys(partition))
+            .copied()
+    }
+
+    /// Removes a group's records and returns how many had a share.
+    pub fn remove_group(&mut self, key: Key) -> u64 {
+        let mut share_count = 0;
+        let mut offset = self.get_chain_head(self.select_bucket(key));
+        while let Some(entry) = self.get_entry(offset) {
+            let previous_offset = entry.previous_offset;
+            if entry.key == key {
+                share_count += u64::from(entry.has_share());
+                self.arena[offset as usize + FLAGS_FIELD] = REMOVED_FLAG;
+            }
+            offset = previous_offset;
+        }
+        share_count
+    }
+
+    pub fn insert_tombstone(&mut self, key: Key) {
+        self.tombstones.insert(key);
+    }
+
+    /// Writes the live records in key order, and the tombstones.
+    pub fn write_run(&self, writer: &mut RunWriter) -> Result<()> {
+        // Sorting `32-bit key prefix || offset` is much faster than sorting whole keys.
+        let mut order = Vec::with_capacity(self.record_count);
+        let entries = successors(self.get_entry(0), |entry| {
+            self.arena
+                .get(entry.offset as usize + 4096)
+                .map(prefetch_cache_line);
+            self.get_entry(entry.get_end_offset())
+        });
+        order.extend(
+            entries
+                .filter(Entry::is_live)
+                .map(|entry| ((entry.key >> 96) as u64) << 32 | u64::from(entry.offset)),
+        );
+        order.sort_unstable();
+
+        let mut upcoming = order.iter().skip(PREFETCH_DISTANCE);
+        let mut entries = Vec::new();
+        for items in order.chunk_by(|left, right| left >> 32 == right >> 32) {
+            entries.clear();
+            for &item in items {
+                if let Some(&upcoming_item) = upcoming.next() {
+                    self.prefetch_entry(upcoming_item as u32);
+                }
+                entries.extend(self.get_entry(item as u32));
+            }
+            entries.sort_by_key(|entry| entry.key);
+            for group in entries.chunk_by(|left, right| left.key == right.key) {
+                write_extent(group, writer)?;
+            }
+        }
+        self.tombstones
+            .iter()
+            .for_each(|&key| writer.append_tombstone(key));
+        Ok(())
+    }
+
+    /// Removes everything and keeps the allocations, whose page faults would cost more than the inserts.
+    pub fn clear(&mut self) {
+        self.arena.clear();
+        self.chain_heads.fill(NO_OFFSET);
+        self.record_count = 0;
+        self.tombstones.clear();
+    }
+
+    fn select_bucket(&self, key: Key) -> usize {
+        KeyRange::ALL.select_bucket(key, self.chain_heads.len())
+    }
+
+    fn get_chain_head(&self, bucket: usize) -> u32 {
+        self.chain_heads.get(bucket).copied().unwrap_or(NO_OFFSET)
+    }
+
+    fn iterate_bucket(&self, bucket: usize) -> impl Iterator<Item = Entry<'_>> {
+        let newest = self.get_entry(self.get_chain_head(bucket));
+        successors(newest, |entry| self.get_entry(entry.previous_offset)).filter(Entry::is_live)
+    }
+
+    #[inline]
+    fn get_entry(&self, offset: u32) -> Option<Entry<'_>> {
+        let bytes = self.arena.get(offset as usize..)?;
+        let header: &[u8; HEADER_BYTES] = bytes.first_chunk()?;
+        let record_bytes = usize::from(u16::from_le_bytes(*header.last_chunk()?));
+        Some(Entry {
+            key: Key::from_le_bytes(*header.first_chunk()?),
+            offset,
+            previous_offset: u32::from_le_bytes(*header[PREVIOUS_FIELD..].first_chunk()?),
+            flags: header[FLAGS_FIELD],
+            encoded_record: &bytes[SIZE_FIELD..HEADER_BYTES + record_bytes],
+        })
+    }
+
+    /// Prefetches the cache lines of a record of typical size.
+    fn prefetch_entry(&self, offset: u32) {
+        self.arena[offset as usize..]
+            .iter()
+            .step_by(64)
+            .take(6)
+            .for_each(prefetch_cache_line);
+    }
+
+    #[cold]
+    fn grow_buckets(&mut self) {
+        self.chain_heads = vec![NO_OFFSET; PARTITION_COUNT.max(4 * self.chain_heads.len())];
+        let mut offset = 0;
+        while let Some(entry) = self.get_entry(offset) {
+            let (bucket, end_offset) = (self.select_bucket(entry.key), entry.get_end_offset());
+            let previous_offset = std::mem::replace(&mut self.chain_heads[bucket], offset);
+            self.arena[offset as usize..][PREVIOUS_FIELD..FLAGS_FIELD]
+                .copy_from_slice(&previous_offset.to_le_bytes());
+            offset = end_offset;
+        }
+    }
+}
+
+fn write_extent(group: &[Entry<'_>], writer: &mut RunWriter) -> Result<()> {
+    writer.begin_extent(&ExtentHeader {
+        key: group[0].key,
+        record_count: group.len() as u64,
+        share_count: group.iter().filter(|entry| entry.has_share()).count() as u64,
+        payload_bytes: group
+            .iter()
+            .map(|entry| entry.encoded_record.len() as u64)
+            .sum(),
+    })?;
+    group
+        .iter()
+        .try_for_each(|entry| writer.append_payload(entry.encoded_record))
+}
