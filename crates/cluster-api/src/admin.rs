@@ -1,0 +1,38 @@
+//! Operator commands that change the cluster's metadata.
+
+use asterism_protocol::{Epoch, Metric};
+use serde::{Deserialize, Serialize};
+
+use crate::{Member, NodeId, Unavailable};
+
+/// A change of the cluster's metadata. Repeating a command changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminCommand {
+    /// Registers all of the metrics or none. An existing name must have the same definition.
+    ApplyMetrics(Vec<Metric>),
+    /// Adds a node. It starts with an empty data directory.
+    AddNode(Member),
+    /// Moves the node's replicas and result files to other nodes, then removes it. The removal is
+    /// complete when [`crate::ClusterStatus::nodes`] no longer lists the node.
+    RemoveNode(NodeId),
+    /// Sets the replication factor (3 or 5), which a cluster needs above 5 storage nodes.
+    SetReplicationFactor(u8),
+    /// Sets the shard count of epochs that are not created yet. `None` selects the default.
+    SetShardCount(Option<u16>),
+    /// Closes an epoch that is stuck in `closing` because a shard is lost, and marks its results
+    /// as incomplete.
+    ForceClose(Epoch),
+    /// Deletes the results of every closed epoch up to and including this one.
+    ExpireResults(Epoch),
+}
+
+/// An error of [`crate::Cluster::execute_command`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AdminError {
+    /// The command is invalid, and nothing changed. The message names the cause.
+    #[error("{0}")]
+    Rejected(String),
+    /// The command may or may not have been committed.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+}

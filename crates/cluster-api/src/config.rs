@@ -1,0 +1,85 @@
+//! Settings of one node, and the initial state of a cluster.
+
+use std::fmt;
+
+use asterism_protocol::{EpochSchedule, Metric};
+use serde::{Deserialize, Serialize};
+
+/// Up to this many storage nodes, every node holds every shard unless a replication factor is set.
+pub const MAX_FULL_REPLICA_COUNT: usize = 5;
+
+/// The number of a node, from 1. The number of a removed node is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// A node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// The node's number.
+    pub id: NodeId,
+    /// The `host:port` at which other nodes reach it.
+    pub peer_address: String,
+    /// Its failure domain. The replicas of a shard are spread over zones. May be empty.
+    pub zone: String,
+    /// False for a collector-only node, which holds no replica.
+    pub is_storage: bool,
+}
+
+/// Settings that hold for the whole cluster and live in its metadata.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// When epochs start, end and close.
+    pub schedule: EpochSchedule,
+    /// The lowest threshold that a metric may have.
+    pub minimum_threshold: u16,
+    /// Replicas per shard, 3 or 5. Required above [`MAX_FULL_REPLICA_COUNT`] storage nodes.
+    pub replication_factor: Option<u8>,
+    /// Shards per epoch. `None` derives it from the number of storage nodes.
+    pub shard_count: Option<u16>,
+}
+
+/// The initial state of a cluster. `init` writes the same value to every node's data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The cluster's settings.
+    pub settings: ClusterSettings,
+    /// The initial nodes.
+    pub members: Vec<Member>,
+    /// The initial metrics.
+    pub metrics: Vec<Metric>,
+}
+
+/// The `[cluster]` section of a node's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterConfig {
+    /// Nodes to contact when the data directory is empty, as `[node_id, "host:port"]` pairs.
+    pub seed_peers: Vec<(NodeId, String)>,
+    /// Memory for the dedup indexes and sealed stores of all replicas on this node.
+    pub memory_budget_mib: usize,
+    /// Reports are refused when free disk space is below this, so that epochs can still close.
+    pub disk_reserve_mib: u64,
+    /// The rate at which this node downloads snapshots and result files.
+    pub transfer_rate_mib_per_s: u64,
+    /// How long a node may be down before its replicas are rebuilt on other nodes.
+    pub rebuild_delay_s: u64,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            seed_peers: Vec::new(),
+            memory_budget_mib: 2048,
+            disk_reserve_mib: 1024,
+            transfer_rate_mib_per_s: 100,
+            rebuild_delay_s: 120,
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The interface between the HTTP services of a node and the replicated cluster.
+//!
+//! The collector and the operator listener depend on [`Cluster`] alone, so they know nothing of
+//! Raft, leaders or replicas.
+
+mod admin;
+mod config;
+mod status;
+mod view;
+
+use std::sync::Arc;
+
+pub use admin::{AdminCommand, AdminError};
+use asterism_protocol::Epoch;
+use asterism_shard::{ShardId, ShardQuery, ShardResponse};
+use bytes::Bytes;
+pub use config::{ClusterConfig, ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId};
+pub use status::{ClusterStatus, EpochStatus, GroupStatus, NodeStatus};
+use tokio::sync::watch;
+pub use view::{ClusterView, EpochState, EpochView};
+
+/// A node's connection to the cluster. Every method routes and retries by itself, and returns
+/// within its timeout.
+#[async_trait::async_trait]
+pub trait Cluster: Send + Sync + 'static {
+    /// Returns a receiver of this node's view of the cluster, which changes rarely.
+    fn watch_view(&self) -> watch::Receiver<Arc<ClusterView>>;
+
+    /// Returns the current view.
+    fn get_view(&self) -> Arc<ClusterView> {
+        self.watch_view().borrow().clone()
+    }
+
+    /// Returns why the cluster refuses new reports at this moment, if it does. This is one atomic
+    /// load, so that a collector can refuse a request before it spends CPU on it.
+    fn get_backpressure(&self) -> Option<Unavailable>;
+
+    /// Commits `intake`, the output of an `IntakeBuilder` of at most 16 MiB, to any shard of
+    /// `epoch`. `metric_count` is the length of the metric list that `intake` was built with.
+    async fn submit_intake(&self, epoch: Epoch, metric_count: u32, intake: Bytes) -> IntakeOutcome;
+
+    /// Executes `query` on one shard, or on its result file once `epoch` is closed. Counters and
+    /// rows are linearizable. The key feed comes from the nearest replica and may lag.
+    async fn read_shard(
+        &self,
+        epoch: Epoch,
+        shard: ShardId,
+        query: ShardQuery,
+    ) -> Result<ShardResponse, ReadError>;
+
+    /// Commits `command`, and returns once this node's view includes it. Commands are idempotent.
+    async fn execute_command(&self, command: AdminCommand) -> Result<(), AdminError>;
+
+    /// Returns the status that the metadata leader has collected, or without a leader what this
+    /// node knows by itself.
+    async fn fetch_status(&self) -> Result<ClusterStatus, Unavailable>;
+}
+
+/// The outcome of [`Cluster::submit_intake`], for every report in the intake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum IntakeOutcome {
+    /// Committed before the shard's intake closed (204).
+    Accepted,
+    /// The epoch is closed, and no attempt saved anything (410).
+    Closed,
+    /// The epoch has not started (425).
+    NotStarted,
+    /// Refused, or the outcome is unknown (503).
+    Unavailable(Unavailable),
+}
+
+/// Why the cluster cannot serve a request now. A later retry may succeed.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error,
+)]
+pub enum Unavailable {
+    /// The node is starting or stopping.
+    #[error("the node is starting or stopping")]
+    NotReady,
+    /// No leader with a majority of replicas is reachable.
+    #[error("no majority of replicas is reachable")]
+    NoQuorum,
+    /// The backlog of the shards is at its limit.
+    #[error("the backlog of the shards is at its limit")]
+    Overloaded,
+    /// Free disk space is below the reserve.
+    #[error("free disk space is below disk_reserve_mib")]
+    DiskFull,
+    /// The request timed out, and its outcome is unknown.
+    #[error("the request timed out, and its outcome is unknown")]
+    Timeout,
+}
+
+/// An error of [`Cluster::read_shard`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The epoch was never created, or its results have expired.
+    #[error("epoch {0} does not exist, or its results have expired")]
+    UnknownEpoch(Epoch),
+    /// No replica answered.
+    #[error("shard {shard} of epoch {epoch} is unavailable: {cause}")]
+    Unavailable {
+        /// The epoch of the read.
+        epoch: Epoch,
+        /// The shard of the read.
+        shard: ShardId,
+        /// Why no replica answered.
+        cause: Unavailable,
+    },
+}

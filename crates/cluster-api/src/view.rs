@@ -1,0 +1,66 @@
+//! What one node knows of the cluster's metadata.
+
+use std::collections::BTreeMap;
+
+use asterism_protocol::{Epoch, Metric};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterSettings, NodeId};
+
+/// One node's copy of the committed metadata. It may lag the metadata leader by a second.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterView {
+    /// This node.
+    pub node_id: NodeId,
+    /// True once the node has read the metadata and its replicas have caught up. Until then the
+    /// other fields may be empty, and the node must answer 503.
+    pub is_ready: bool,
+    /// The cluster's settings.
+    pub settings: ClusterSettings,
+    /// The current epoch by the clocks of a majority. Reports of a later epoch get 425.
+    pub current_epoch: Epoch,
+    /// The append-only metric list. A metric's position is its index.
+    pub metrics: Vec<Metric>,
+    /// Every epoch that has shards or results. The next epoch appears before it starts.
+    pub epochs: BTreeMap<Epoch, EpochView>,
+    /// The lowest epoch that may still be created. An epoch below it that is absent from `epochs`
+    /// is closed without results (410).
+    pub next_epoch: Epoch,
+}
+
+/// The metadata of one epoch.
+#[derive(Clone, PartialEq, Eq)]
+pub struct EpochView {
+    /// The lifecycle state. An epoch that has not started is `Open`.
+    pub state: EpochState,
+    /// The number of shards.
+    pub shard_count: u16,
+    /// The key of report IDs. All zero once the epoch is closed.
+    pub hash_key: [u8; 32],
+    /// True after a forced close. A lost shard then reads as empty.
+    pub is_incomplete: bool,
+}
+
+impl std::fmt::Debug for EpochView {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("EpochView")
+            .field("state", &self.state)
+            .field("shard_count", &self.shard_count)
+            .finish_non_exhaustive()
+    }
+}
+
+/// The lifecycle state of an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EpochState {
+    /// The epoch has not ended.
+    Open,
+    /// The epoch has ended, and late reports are still accepted.
+    Grace,
+    /// Reports are refused, and the shards are computing final counts.
+    Closing,
+    /// Counts are final, and sealed data is deleted.
+    Closed,
+}
