@@ -1,0 +1,75 @@
+// Shares a view as a link or as a file.
+
+import { describeError, sendRequest } from "./api.js";
+import { createElement, getElement } from "./dom.js";
+import { formatBytes } from "./format.js";
+import { buildLink } from "./route.js";
+
+/** @import { View } from "./route.js" */
+
+const OBJECT_URL_LIFETIME_MS = 60_000;
+
+const statusOutput = getElement("action-status", HTMLOutputElement);
+
+/** @param {() => View | undefined} getView */
+export function bindActions(getView) {
+  /**
+   * @param {string} name
+   * @param {(view: View) => Promise<string>} action Returns its success message.
+   */
+  const runAction = async (name, action) => {
+    const view = getView();
+    if (view)
+      statusOutput.value = await action(view).catch(
+        (error) => `${name} failed: ${describeError(error)}`,
+      );
+  };
+  getElement("copy-link").addEventListener("click", () => runAction("Copying", copyLink));
+  getElement("open-download").addEventListener("click", () =>
+    getElement("download-dialog", HTMLDialogElement).showModal(),
+  );
+  getElement("download-form").addEventListener("submit", ({ submitter }) => {
+    if (submitter?.id === "start-download") void runAction("Download", downloadRows);
+  });
+  addEventListener("hashchange", () => (statusOutput.value = ""));
+}
+
+/**
+ * The link names the epoch, so that it still shows this view after the next one starts.
+ * @param {View} view
+ */
+async function copyLink({ route, metric, epoch }) {
+  const link = buildLink({ ...route, metric: metric.name, epoch: String(epoch.epoch) });
+  await navigator.clipboard.writeText(new URL(link, location.href).href);
+  return "Link copied, without your token";
+}
+
+/**
+ * Saves the file only after its last byte has arrived.
+ * @param {View} view
+ */
+async function downloadRows({ route, epoch, apiPath, attributeIndex }) {
+  const form = new FormData(getElement("download-form", HTMLFormElement));
+  statusOutput.value = "Downloading";
+  const response = await sendRequest(`${apiPath}/export`, {
+    format: String(form.get("format")),
+    bom: true,
+    // The page and the file name both say "incomplete".
+    allow_incomplete: epoch.is_incomplete,
+    ...(form.get("scope") === "view" && { prefix: route.prefix, depth: attributeIndex + 1 }),
+  });
+  let sizeBytes = 0;
+  const progress = new TransformStream({
+    transform(chunk, controller) {
+      sizeBytes += chunk.length;
+      statusOutput.value = `Downloading: ${formatBytes(sizeBytes)}`;
+      controller.enqueue(chunk);
+    },
+  });
+  const file = await new Response(response.body?.pipeThrough(progress), response).blob();
+  const fileName = response.headers.get("Content-Disposition")?.split('"')[1];
+  const url = URL.createObjectURL(file);
+  createElement("a", { href: url, download: fileName ?? "" }).click();
+  setTimeout(() => URL.revokeObjectURL(url), OBJECT_URL_LIFETIME_MS);
+  return `Downloaded ${formatBytes(sizeBytes)}`;
+}

@@ -1,0 +1,79 @@
+// The documents of the operator API. Only the type checker reads this file.
+
+/** @typedef {"open" | "grace" | "closing" | "closed"} EpochState */
+/** @typedef {{name: string, threshold: number, attributes: {name: string}[]}} Metric */
+/** @typedef {{clients: number, reports: number}} Counts */
+/** @typedef {Counts & {value: string}} ValueCount */
+
+/**
+ * @typedef {object} EpochSummary
+ * @property {number} epoch
+ * @property {EpochState} state
+ * @property {boolean} is_incomplete
+ * @property {number} start_ms
+ * @property {number} end_ms
+ * @property {number} close_ms
+ */
+
+/** @typedef {{current_epoch: number, epochs: EpochSummary[]}} EpochList */
+/** @typedef {Record<"accepted" | "duplicate" | "counted" | "sealed" | "invalid", number>} ReportCounts */
+/** @typedef {EpochSummary & {reports: ReportCounts, row_count: number}} EpochDocument */
+/** @typedef {{values: string[], points: (EpochSummary & {counts: (Counts | null)[]})[]}} Trend */
+
+/**
+ * @typedef {object} ValuesPage
+ * @property {EpochState} state
+ * @property {boolean} is_incomplete
+ * @property {string} attribute
+ * @property {Counts | null} parent
+ * @property {Counts} revealed
+ * @property {Counts | null} sealed
+ * @property {number | null} coverage
+ * @property {number} value_count
+ * @property {number} match_count
+ * @property {ValueCount[]} values
+ * @property {string | null} next_cursor
+ * @property {boolean} is_reordered
+ */
+
+/**
+ * @typedef {object} GroupStatus
+ * @property {number | null} leader
+ * @property {number[]} replicas
+ * @property {number[]} healthy_replicas
+ * @property {number} tolerated_failure_count
+ */
+
+/**
+ * @typedef {object} NodeStatus
+ * @property {{id: number, peer_address: string, zone: string, is_storage: boolean}} member
+ * @property {boolean} is_up
+ * @property {boolean} is_draining
+ * @property {number} clock_offset_ms
+ * @property {number} available_disk_bytes
+ * @property {number} backlog_bytes
+ * @property {number} replica_count
+ * @property {number} leader_count
+ */
+
+/**
+ * @typedef {object} EpochStatus
+ * @property {number} epoch
+ * @property {EpochState} state
+ * @property {boolean} is_incomplete
+ * @property {number} tolerated_failure_count
+ * @property {GroupStatus[]} shards
+ * @property {number[]} pending_deletions
+ */
+
+/**
+ * @typedef {object} ClusterStatus
+ * @property {{schedule: {origin_s: number, length_s: number, grace_period_s: number}}} settings
+ * @property {number} cluster_time_ms
+ * @property {number} current_epoch
+ * @property {GroupStatus} metadata
+ * @property {NodeStatus[]} nodes
+ * @property {EpochStatus[]} epochs
+ */
+
+export {};

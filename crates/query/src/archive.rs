@@ -1,0 +1,205 @@
+//! Copies of closed epochs in a directory or an S3-compatible store.
+//!
+//! An epoch is `EPOCH/METRIC.FORMAT` for each metric, then `EPOCH/manifest.json`. Each object
+//! appears atomically and has the same content on every node, so nodes need no coordination.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use asterism_protocol::Metric;
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::buffered::BufWriter;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+
+use crate::documents::EpochDocument;
+use crate::export::{ExportOptions, start_export};
+use crate::scan::ScanPool;
+use crate::source::{EpochSource, MetricSource};
+use crate::{ArchiveConfig, ExportFormat, S3Config};
+
+const MANIFEST_VERSION: u32 = 1;
+const MANIFEST_NAME: &str = "manifest.json";
+const CONCURRENT_PART_COUNT: usize = 2;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    format: ExportFormat,
+    scan_pool: ScanPool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    version: u32,
+    #[serde(flatten)]
+    epoch: EpochDocument,
+    files: Vec<ArchivedFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ArchivedFile {
+    name: String,
+    size_bytes: u64,
+    metric: Metric,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    access_key_id: String,
+    secret_access_key: String,
+    session_token: Option<String>,
+}
+
+impl Archive {
+    /// Validates `config` and reads the credentials. Sends no request.
+    pub async fn open(config: &ArchiveConfig) -> Result<Self> {
+        let store: Arc<dyn ObjectStore> = match (&config.directory, &config.s3) {
+            (Some(directory), None) => {
+                tokio::fs::create_dir_all(directory)
+                    .await
+                    .with_context(|| {
+                        format!(
+                            "cannot create operator.archive.directory {}",
+                            directory.display()
+                        )
+                    })?;
+                Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true))
+            }
+            (None, Some(s3)) => Arc::new(open_s3_store(s3).await?),
+            _ => bail!("operator.archive needs exactly one of directory and s3"),
+        };
+        Ok(Self {
+            store,
+            format: config.format,
+            scan_pool: ScanPool::default(),
+        })
+    }
+
+    /// Returns once the archive holds all of the closed epoch, writing it unless it already does.
+    pub async fn store_epoch(&self, source: &EpochSource) -> Result<()> {
+        let epoch = source.read_document().await?;
+        if self.contains_epoch(source, &epoch).await? {
+            return Ok(());
+        }
+        let mut files = Vec::new();
+        for metric_source in source.list_metrics() {
+            files.push(self.store_metric(metric_source).await?);
+        }
+        let manifest = serde_json::to_vec_pretty(&Manifest {
+            version: MANIFEST_VERSION,
+            epoch,
+            files,
+        })?;
+        self.store
+            .put(&build_path(source, MANIFEST_NAME), manifest.into())
+            .await?;
+        tracing::info!(epoch = source.summary.epoch.0, "archived the epoch");
+        Ok(())
+    }
+
+    /// Returns whether the manifest exists and each of its files has the listed size.
+    async fn contains_epoch(&self, source: &EpochSource, expected: &EpochDocument) -> Result<bool> {
+        let path = build_path(source, MANIFEST_NAME);
+        let bytes = match self.store.get(&path).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(false),
+            result => result?.bytes().await?,
+        };
+        let manifest: Manifest = serde_json::from_slice(&bytes)
+            .with_context(|| format!("{path} is invalid; delete it to archive the epoch again"))?;
+        let version = manifest.version;
+        ensure!(
+            version == MANIFEST_VERSION,
+            "{path} has version {version}, expected {MANIFEST_VERSION}"
+        );
+        ensure!(
+            manifest.epoch == *expected,
+            "{path} describes other results; each cluster needs its own archive location"
+        );
+        for file in &manifest.files {
+            match self.store.head(&build_path(source, &file.name)).await {
+                Ok(metadata) if metadata.size == file.size_bytes => {}
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => return Ok(false),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(true)
+    }
+
+    async fn store_metric(&self, source: MetricSource) -> Result<ArchivedFile> {
+        let metric = source.metric().clone();
+        let name = format!("{}.{}", metric.name(), self.format.extension());
+        let mut writer = BufWriter::new(self.store.clone(), build_path(&source.epoch, &name))
+            .with_max_concurrency(CONCURRENT_PART_COUNT);
+        let mut chunks =
+            start_export(&self.scan_pool, source, ExportOptions::new(self.format)).await?;
+        let mut size_bytes = 0;
+        let upload = async {
+            while let Some(chunk) = chunks.try_next().await? {
+                size_bytes += chunk.len() as u64;
+                writer.put(chunk).await?;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = upload.await {
+            // The upload's error is the cause; a failed abort only leaves unreferenced parts.
+            let _ = writer.abort().await;
+            return Err(error);
+        }
+        writer.shutdown().await?;
+        Ok(ArchivedFile {
+            name,
+            size_bytes,
+            metric,
+        })
+    }
+}
+
+fn build_path(source: &EpochSource, name: &str) -> Path {
+    Path::from_iter([source.summary.epoch.to_string().as_str(), name])
+}
+
+async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
+    let is_valid_endpoint = config
+        .endpoint
+        .parse::<axum::http::Uri>()
+        .is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")));
+    ensure!(
+        is_valid_endpoint,
+        "operator.archive.s3.endpoint is {:?}, expected an http or https URL",
+        config.endpoint
+    );
+    let path = config.credentials_path.display();
+    let text = tokio::fs::read_to_string(&config.credentials_path)
+        .await
+        .with_context(|| format!("cannot read operator.archive.s3.credentials_path {path}"))?;
+    // The parser's message would quote the line, which holds a secret.
+    let credentials: Credentials = toml::from_str(&text).map_err(|_| {
+        anyhow!(
+            "{path} is invalid: expected TOML with the quoted strings access_key_id, \
+             secret_access_key and optionally session_token"
+        )
+    })?;
+    let mut builder = AmazonS3Builder::new()
+        .with_endpoint(&config.endpoint)
+        .with_allow_http(config.endpoint.starts_with("http://"))
+        .with_region(&config.region)
+        .with_bucket_name(&config.bucket)
+        .with_retry(RetryConfig {
+            retry_timeout: RETRY_TIMEOUT,
+            ..RetryConfig::default()
+        })
+        .with_access_key_id(credentials.access_key_id)
+        .with_secret_access_key(credentials.secret_access_key);
+    if let Some(session_token) = credentials.session_token {
+        builder = builder.with_token(session_token);
+    }
+    Ok(PrefixStore::new(builder.build()?, config.prefix.as_str()))
+}

@@ -1,0 +1,101 @@
+//! The `[operator]` section of a node's configuration.
+
+use std::path::{Path, PathBuf};
+
+use asterism_http::ListenerConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::ExportFormat;
+
+/// Settings of the operator listener.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorConfig {
+    /// The address, and the TLS files that any address but loopback requires.
+    pub listener: ListenerConfig,
+    /// File of tokens, one per line, that permit every request.
+    pub admin_tokens_path: PathBuf,
+    /// File of tokens, one per line, that permit reads.
+    pub read_tokens_path: Option<PathBuf>,
+    /// Memory for sorted value lists, and the limit on the size of one.
+    #[serde(default = "get_default_cache_mib")]
+    pub cache_mib: usize,
+    /// How many closed epochs keep their results. `None` keeps all.
+    pub retention_epochs: Option<u32>,
+    /// Where closed epochs are copied.
+    pub archive: Option<ArchiveConfig>,
+}
+
+impl OperatorConfig {
+    /// Returns the default settings.
+    pub fn new(listener: ListenerConfig, admin_tokens_path: PathBuf) -> Self {
+        Self {
+            listener,
+            admin_tokens_path,
+            read_tokens_path: None,
+            cache_mib: get_default_cache_mib(),
+            retention_epochs: None,
+            archive: None,
+        }
+    }
+
+    /// Interprets every relative path as relative to `base_directory`.
+    pub fn resolve_paths(&mut self, base_directory: &Path) {
+        let mut paths = vec![&mut self.admin_tokens_path];
+        paths.extend(&mut self.read_tokens_path);
+        if let Some(tls) = &mut self.listener.tls {
+            paths.extend([&mut tls.certificate_path, &mut tls.private_key_path]);
+        }
+        if let Some(archive) = &mut self.archive {
+            paths.extend(&mut archive.directory);
+            paths.extend(archive.s3.as_mut().map(|s3| &mut s3.credentials_path));
+        }
+        for path in paths {
+            *path = base_directory.join(&path);
+        }
+    }
+}
+
+/// The destination of closed epochs. Exactly one of `directory` and `s3` must be set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// The format of the files.
+    #[serde(default = "get_default_archive_format")]
+    pub format: ExportFormat,
+    /// A directory, which is created if absent.
+    pub directory: Option<PathBuf>,
+    /// An S3-compatible store.
+    pub s3: Option<S3Config>,
+}
+
+/// A location in an S3-compatible store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct S3Config {
+    /// The URL of the service, without the bucket.
+    pub endpoint: String,
+    /// The region that requests are signed for.
+    #[serde(default = "get_default_region")]
+    pub region: String,
+    /// An existing bucket.
+    pub bucket: String,
+    /// The key prefix of this cluster's objects.
+    #[serde(default)]
+    pub prefix: String,
+    /// TOML file with `access_key_id`, `secret_access_key` and optionally `session_token`. It is
+    /// read before each use, and no other source of credentials is consulted.
+    pub credentials_path: PathBuf,
+}
+
+fn get_default_cache_mib() -> usize {
+    512
+}
+
+fn get_default_archive_format() -> ExportFormat {
+    ExportFormat::Parquet
+}
+
+fn get_default_region() -> String {
+    "us-east-1".to_owned()
+}

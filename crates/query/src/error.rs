@@ -1,0 +1,54 @@
+//! Why a read fails, and the HTTP status of each cause.
+
+use asterism_cluster_api::{ReadError, Unavailable};
+use asterism_http::{Problem, StatusCode};
+use asterism_protocol::Epoch;
+
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error("metric {0:?} is not registered")]
+    UnknownMetric(String),
+    #[error("epoch {0} was force-closed during the read")]
+    ForceClosed(Epoch),
+    #[error("this node is running its limit of {0} concurrent scans")]
+    TooManyScans(usize),
+    #[error(
+        "the sorted values exceed operator.cache_mib ({0} MiB); use export, or raise the setting"
+    )]
+    RankingTooLarge(usize),
+    #[error("a shard returned {0}")]
+    MalformedResponse(&'static str),
+    #[error("cannot write the export: {0}")]
+    Write(#[from] std::io::Error),
+    #[error("cannot encode Parquet: {0}")]
+    Parquet(#[from] parquet::errors::ParquetError),
+}
+
+impl From<tokio::task::JoinError> for QueryError {
+    fn from(error: tokio::task::JoinError) -> Self {
+        match error.try_into_panic() {
+            Ok(payload) => std::panic::resume_unwind(payload),
+            Err(_cancelled) => Unavailable::NotReady.into(),
+        }
+    }
+}
+
+impl From<QueryError> for Problem {
+    fn from(error: QueryError) -> Self {
+        use QueryError::*;
+        let detail = error.to_string();
+        let status = match error {
+            Read(ReadError::UnknownEpoch(_)) | UnknownMetric(_) => StatusCode::NOT_FOUND,
+            RankingTooLarge(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            MalformedResponse(_) | Write(_) | Parquet(_) => StatusCode::INTERNAL_SERVER_ERROR,
+            Read(_) | Unavailable(_) | ForceClosed(_) | TooManyScans(_) => {
+                return Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).with_retry_after(1);
+            }
+        };
+        Self::new(status, detail)
+    }
+}

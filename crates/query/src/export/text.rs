@@ -1,0 +1,124 @@
+//! The JSONL and CSV encodings of rows.
+
+use std::io::{self, Write};
+
+use asterism_shard::row_key::RowKeyParts;
+
+use super::{ExportOptions, NUMERIC_COLUMN_NAMES, RowEncoder};
+use crate::documents::Counts;
+use crate::error::QueryError;
+use crate::scan::decode_value;
+
+pub struct JsonlEncoder<W>(pub W);
+
+impl<W: Write> RowEncoder for JsonlEncoder<W> {
+    fn write_row(&mut self, key: RowKeyParts<'_>, counts: Counts) -> Result<(), QueryError> {
+        let output = &mut self.0;
+        output.write_all(br#"{"values":["#)?;
+        for (index, value) in key.values.enumerate() {
+            if index > 0 {
+                output.write_all(b",")?;
+            }
+            serde_json::to_writer(&mut *output, decode_value(value)?).map_err(io::Error::from)?;
+        }
+        output.write_all(br#"],"clients":"#)?;
+        write_integer(output, counts.clients, r#","reports":"#)?;
+        Ok(write_integer(output, counts.reports, "}\n")?)
+    }
+}
+
+/// Quotes every value and leaves an absent one unquoted, so that `""` is the empty value. The `csv`
+/// crate cannot select quoting per field.
+pub struct CsvEncoder<W> {
+    output: W,
+    attribute_count: usize,
+    escapes_formulas: bool,
+}
+
+impl<W: Write> CsvEncoder<W> {
+    pub fn new(mut output: W, columns: &[String], options: &ExportOptions) -> io::Result<Self> {
+        if options.has_byte_order_mark {
+            output.write_all("\u{feff}".as_bytes())?;
+        }
+        // The syntax of attribute names has no character that needs quoting.
+        write!(
+            output,
+            "{},{}\r\n",
+            columns.join(","),
+            NUMERIC_COLUMN_NAMES.join(",")
+        )?;
+        Ok(Self {
+            output,
+            attribute_count: columns.len(),
+            escapes_formulas: options.escapes_formulas,
+        })
+    }
+
+    fn write_value(&mut self, value: &str) -> io::Result<()> {
+        self.output.write_all(b"\"")?;
+        if self.escapes_formulas && is_formula(value) {
+            self.output.write_all(b"'")?;
+        }
+        for (index, part) in value.as_bytes().split(|&byte| byte == b'"').enumerate() {
+            if index > 0 {
+                self.output.write_all(b"\"\"")?;
+            }
+            self.output.write_all(part)?;
+        }
+        self.output.write_all(b"\"")
+    }
+}
+
+impl<W: Write> RowEncoder for CsvEncoder<W> {
+    fn write_row(&mut self, mut key: RowKeyParts<'_>, counts: Counts) -> Result<(), QueryError> {
+        for _ in 0..self.attribute_count {
+            if let Some(value) = key.values.next() {
+                self.write_value(decode_value(value)?)?;
+            }
+            self.output.write_all(b",")?;
+        }
+        write_integer(&mut self.output, key.depth.into(), ",")?;
+        write_integer(&mut self.output, counts.clients, ",")?;
+        Ok(write_integer(&mut self.output, counts.reports, "\r\n")?)
+    }
+}
+
+/// Returns whether a spreadsheet could evaluate `value`. Leading apostrophes are skipped, so that
+/// `=1` and `'=1` remain distinct after escaping. A plain negative number is not a formula.
+fn is_formula(value: &str) -> bool {
+    let is_negative_number = value.strip_prefix('-').is_some_and(|digits| {
+        digits
+            .bytes()
+            .all(|byte| byte.is_ascii_digit() || byte == b'.')
+            && digits.parse::<f64>().is_ok()
+    });
+    let is_skipped =
+        |character: char| character == '\'' || character.is_whitespace() || character.is_control();
+    let operators = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+    !is_negative_number
+        && (value.starts_with(['\t', '\r'])
+            || value.trim_start_matches(is_skipped).starts_with(operators))
+}
+
+#[inline]
+fn write_integer(output: &mut impl Write, integer: u64, suffix: &str) -> io::Result<()> {
+    output.write_all(itoa::Buffer::new().format(integer).as_bytes())?;
+    output.write_all(suffix.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_formula;
+
+    #[test]
+    fn formulas_are_distinguished_from_plain_values() {
+        for value in [
+            "=1", "+1", "-1+2", "-", "-inf", "@A1", " =1", "\0=1", "\tx", "'=1", "＝1",
+        ] {
+            assert!(is_formula(value), "{value:?}");
+        }
+        for value in ["", "1", "-1", "-0.5", "a=1", "'quoted'", "8-30d"] {
+            assert!(!is_formula(value), "{value:?}");
+        }
+    }
+}

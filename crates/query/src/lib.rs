@@ -1,0 +1,23 @@
+//! The operator listener: queries, exports, admin commands, Prometheus metrics and the dashboard.
+//! `docs/operator-api.md` is its reference.
+//!
+//! Rows are spread over the shards of an epoch by a keyed hash, so every read merges all shards
+//! (`scan`). An export streams that merge (`export`), and `values` sorts it (`ranking`).
+
+mod archive;
+mod config;
+pub mod documents;
+mod error;
+mod export;
+mod metrics;
+mod ranking;
+mod retention;
+mod routes;
+mod scan;
+mod server;
+mod source;
+mod tokens;
+
+pub use config::{ArchiveConfig, OperatorConfig, S3Config};
+pub use export::ExportFormat;
+pub use server::OperatorServer;

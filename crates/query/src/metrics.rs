@@ -1,0 +1,93 @@
+//! The shard counters of recent epochs as Prometheus gauges. They are read when they are scraped,
+//! so an idle cluster does no work for them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use asterism_cluster_api::{Cluster, EpochState};
+use asterism_protocol::Epoch;
+use asterism_shard::ShardCounters;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::source::{EpochSource, list_closed_epochs, list_epochs};
+
+/// A scrape must succeed without a quorum, because the alerts depend on it.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+type EpochGauge = Family<[(&'static str, u32); 1], Gauge>;
+
+pub struct EpochMetrics(Mutex<Gauges>);
+
+struct Gauges {
+    is_readable: EpochGauge,
+    /// In the order of [`ShardCounters::iter`].
+    counters: Vec<EpochGauge>,
+}
+
+impl EpochMetrics {
+    pub fn new(registry: &mut Registry) -> Self {
+        let mut register_gauge = |name: &str, help: &str| {
+            let gauge = EpochGauge::default();
+            registry.register(format!("epoch_{name}"), help, gauge.clone());
+            gauge
+        };
+        let is_readable = register_gauge("readable", "1 if every shard answered this scrape");
+        let counters = ShardCounters::default().iter().map(|(name, _)| {
+            register_gauge(
+                name,
+                &format!("Shard counter {name}, summed over the whole cluster"),
+            )
+        });
+        Self(Mutex::new(Gauges {
+            is_readable,
+            counters: counters.collect(),
+        }))
+    }
+
+    /// Reads the last closed epoch and all that are not closed, then encodes all of `registry`.
+    pub async fn scrape_registry(&self, cluster: &Arc<dyn Cluster>, registry: &Registry) -> String {
+        let view = cluster.get_view();
+        let last_closed_epoch = list_closed_epochs(&view).pop();
+        let mut epochs = list_epochs(&view);
+        epochs.retain(|summary| {
+            summary.state != EpochState::Closed || Some(summary.epoch) == last_closed_epoch
+        });
+        let results = join_all(
+            epochs
+                .iter()
+                .map(|summary| read_counters(cluster, summary.epoch)),
+        )
+        .await;
+
+        let gauges = self.0.lock();
+        gauges.is_readable.clear();
+        gauges.counters.iter().for_each(Family::clear);
+        for (summary, counters) in epochs.iter().zip(results) {
+            let labels = [("epoch", summary.epoch.0)];
+            gauges
+                .is_readable
+                .get_or_create(&labels)
+                .set(counters.is_some().into());
+            let values = counters.iter().flat_map(ShardCounters::iter);
+            for (gauge, (_, value)) in gauges.counters.iter().zip(values) {
+                gauge.get_or_create(&labels).set(value as i64);
+            }
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, registry)
+            .expect("writing to a String cannot fail");
+        text
+    }
+}
+
+async fn read_counters(cluster: &Arc<dyn Cluster>, epoch: Epoch) -> Option<ShardCounters> {
+    let source = EpochSource::open(cluster, epoch).ok()?;
+    tokio::time::timeout(READ_TIMEOUT, source.read_counters())
+        .await
+        .ok()?
+        .ok()
+}

@@ -1,0 +1,176 @@
+//! Archives epochs when they close, and expires the results of old ones.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use asterism_cluster_api::{AdminCommand, AdminError, Cluster, EpochState};
+use asterism_protocol::Epoch;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::archive::Archive;
+use crate::source::{EpochSource, get_ready_view, list_closed_epochs};
+use crate::{ArchiveConfig, OperatorConfig};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+pub struct Retention {
+    cluster: Arc<dyn Cluster>,
+    archive: Option<ArchiveConfig>,
+    retention_epochs: Option<u32>,
+    pending_epoch_count: Gauge,
+    failure_count: Counter,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ExpiryError {
+    #[error("nothing expired: {0:#}")]
+    NotArchived(anyhow::Error),
+    #[error(transparent)]
+    Command(#[from] AdminError),
+}
+
+impl Retention {
+    pub async fn new(
+        config: &OperatorConfig,
+        cluster: Arc<dyn Cluster>,
+        registry: &mut Registry,
+    ) -> Result<Self> {
+        ensure!(
+            config.retention_epochs != Some(0),
+            "operator.retention_epochs is 0, expected at least 1; omit it to keep all results"
+        );
+        if let Some(archive) = &config.archive {
+            Archive::open(archive).await?;
+        }
+        let retention = Self {
+            cluster,
+            archive: config.archive.clone(),
+            retention_epochs: config.retention_epochs,
+            pending_epoch_count: Gauge::default(),
+            failure_count: Counter::default(),
+        };
+        registry.register(
+            "archive_pending_epochs",
+            "Closed epochs that this node has not confirmed in the archive",
+            retention.pending_epoch_count.clone(),
+        );
+        registry.register(
+            "archive_failures",
+            "Failed attempts to archive or expire an epoch",
+            retention.failure_count.clone(),
+        );
+        Ok(retention)
+    }
+
+    /// Applies the settings after every change of the cluster's view, until the cluster stops.
+    pub async fn run(&self) {
+        let mut views = self.cluster.watch_view();
+        let mut archived_epochs = BTreeSet::new();
+        let mut retry_delay = MIN_RETRY_DELAY;
+        loop {
+            let view = views.borrow_and_update().clone();
+            let closed_epochs = if view.is_ready {
+                list_closed_epochs(&view)
+            } else {
+                Vec::new()
+            };
+            let archive_result = self
+                .archive_new_epochs(&closed_epochs, &mut archived_epochs)
+                .await;
+            if let Err(error) = archive_result.and(self.expire_old_epochs(&closed_epochs).await) {
+                self.failure_count.inc();
+                tracing::warn!(?retry_delay, "{error:#}");
+                tokio::time::sleep(retry_delay).await;
+                retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+                continue;
+            }
+            retry_delay = MIN_RETRY_DELAY;
+            if views.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Deletes the results through `last_epoch`, after checking that the archive holds them now.
+    pub async fn expire_results(&self, last_epoch: Epoch) -> Result<(), ExpiryError> {
+        if self.archive.is_some() {
+            self.archive_epochs_through(last_epoch)
+                .await
+                .map_err(ExpiryError::NotArchived)?;
+        }
+        Ok(self
+            .cluster
+            .execute_command(AdminCommand::ExpireResults(last_epoch))
+            .await?)
+    }
+
+    /// One failing epoch does not prevent the later ones from being archived.
+    async fn archive_new_epochs(
+        &self,
+        closed_epochs: &[Epoch],
+        archived_epochs: &mut BTreeSet<Epoch>,
+    ) -> Result<()> {
+        archived_epochs.retain(|epoch| closed_epochs.binary_search(epoch).is_ok());
+        self.pending_epoch_count
+            .set((closed_epochs.len() - archived_epochs.len()) as i64);
+        let mut result = Ok(());
+        for &epoch in closed_epochs {
+            if archived_epochs.contains(&epoch) {
+                continue;
+            }
+            match self.archive_epoch(epoch).await {
+                Ok(()) => {
+                    archived_epochs.insert(epoch);
+                    self.pending_epoch_count.dec();
+                }
+                error => result = result.and(error),
+            }
+        }
+        result
+    }
+
+    async fn expire_old_epochs(&self, closed_epochs: &[Epoch]) -> Result<()> {
+        if let Some(retained_count) = self.retention_epochs
+            && let Some(&last_epoch) = closed_epochs.iter().rev().nth(retained_count as usize)
+        {
+            self.expire_results(last_epoch).await?;
+            tracing::info!(through_epoch = last_epoch.0, "expired results");
+        }
+        Ok(())
+    }
+
+    async fn archive_epochs_through(&self, last_epoch: Epoch) -> Result<()> {
+        let view = get_ready_view(self.cluster.as_ref())?;
+        // An epoch that is not closed in this view could close before the command commits.
+        ensure!(
+            last_epoch < view.next_epoch,
+            "epoch {last_epoch} is not closed"
+        );
+        for (&epoch, epoch_view) in view.epochs.range(..=last_epoch) {
+            ensure!(
+                epoch_view.state == EpochState::Closed,
+                "epoch {epoch} is not closed"
+            );
+            self.archive_epoch(epoch).await?;
+        }
+        Ok(())
+    }
+
+    async fn archive_epoch(&self, epoch: Epoch) -> Result<()> {
+        let Some(config) = &self.archive else {
+            return Ok(());
+        };
+        let source = EpochSource::open(&self.cluster, epoch)?;
+        // Reopening reads rotated credentials.
+        let archive = Archive::open(config).await?;
+        archive
+            .store_epoch(&source)
+            .await
+            .with_context(|| format!("cannot archive epoch {epoch}"))
+    }
+}

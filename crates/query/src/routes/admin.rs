@@ -1,0 +1,87 @@
+//! One route per [`AdminCommand`]. Each answers 204 once the command is committed.
+
+use asterism_cluster_api::{AdminCommand, AdminError, Member, NodeId};
+use asterism_http::{Problem, StatusCode};
+use asterism_protocol::Epoch;
+use axum::extract::State;
+
+use super::parameters::{JsonBody, Segments};
+use super::{ServiceState, Services};
+use crate::documents::{ExpireRequest, MetricList, ReplicationFactorRequest, ShardCountRequest};
+use crate::error::QueryError;
+use crate::retention::ExpiryError;
+
+type AdminResponse = Result<StatusCode, Problem>;
+
+pub async fn apply_metrics(
+    State(services): ServiceState,
+    JsonBody(body): JsonBody<MetricList>,
+) -> AdminResponse {
+    execute_command(&services, AdminCommand::ApplyMetrics(body.metrics)).await
+}
+
+pub async fn add_node(
+    State(services): ServiceState,
+    JsonBody(member): JsonBody<Member>,
+) -> AdminResponse {
+    execute_command(&services, AdminCommand::AddNode(member)).await
+}
+
+pub async fn remove_node(
+    State(services): ServiceState,
+    Segments(id): Segments<u16>,
+) -> AdminResponse {
+    execute_command(&services, AdminCommand::RemoveNode(NodeId(id))).await
+}
+
+pub async fn set_replication_factor(
+    State(services): ServiceState,
+    JsonBody(body): JsonBody<ReplicationFactorRequest>,
+) -> AdminResponse {
+    execute_command(
+        &services,
+        AdminCommand::SetReplicationFactor(body.replication_factor),
+    )
+    .await
+}
+
+pub async fn set_shard_count(
+    State(services): ServiceState,
+    JsonBody(body): JsonBody<ShardCountRequest>,
+) -> AdminResponse {
+    execute_command(&services, AdminCommand::SetShardCount(body.shard_count)).await
+}
+
+pub async fn force_close(
+    State(services): ServiceState,
+    Segments(epoch): Segments<u32>,
+) -> AdminResponse {
+    execute_command(&services, AdminCommand::ForceClose(Epoch(epoch))).await
+}
+
+pub async fn expire_results(
+    State(services): ServiceState,
+    JsonBody(body): JsonBody<ExpireRequest>,
+) -> AdminResponse {
+    match services.retention.expire_results(body.through_epoch).await {
+        Ok(()) => Ok(StatusCode::NO_CONTENT),
+        Err(ExpiryError::Command(error)) => Err(build_problem(error)),
+        Err(error) => Err(Problem::new(StatusCode::CONFLICT, error.to_string())),
+    }
+}
+
+async fn execute_command(services: &Services, command: AdminCommand) -> AdminResponse {
+    services
+        .cluster
+        .execute_command(command)
+        .await
+        .map_err(build_problem)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn build_problem(error: AdminError) -> Problem {
+    match error {
+        AdminError::Rejected(cause) => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, cause),
+        AdminError::Unavailable(cause) => QueryError::from(cause).into(),
+    }
+}

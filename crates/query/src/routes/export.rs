@@ -1,0 +1,82 @@
+//! The `export` route.
+
+use asterism_cluster_api::EpochState;
+use asterism_http::{Problem, StatusCode};
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::Version;
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::ServiceState;
+use super::parameters::Parameters;
+use crate::export::{ExportFormat, ExportOptions, start_export};
+use crate::source::MetricSource;
+
+pub async fn get_export(
+    State(services): ServiceState,
+    source: MetricSource,
+    version: Version,
+    mut parameters: Parameters,
+) -> Result<Response, Problem> {
+    let options = take_options(&mut parameters, source.metric().attributes().len())?;
+    let allows_incomplete = parameters.take_value("allow_incomplete")?.unwrap_or(false);
+    parameters.refuse_remaining()?;
+    let summary = source.epoch.summary;
+    if summary.is_incomplete && !allows_incomplete {
+        let detail = format!(
+            "epoch {} was force-closed and its results are incomplete; \
+             set allow_incomplete=true to export them",
+            summary.epoch
+        );
+        return Err(Problem::new(StatusCode::CONFLICT, detail));
+    }
+    if version < Version::HTTP_11 {
+        let detail = "export needs HTTP/1.1, because HTTP/1.0 cannot signal a truncated response";
+        return Err(Problem::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, detail));
+    }
+    let finality = match summary.state {
+        _ if summary.is_incomplete => "incomplete",
+        EpochState::Closed => "final",
+        _ => "provisional",
+    };
+    // The syntax of metric names has no character that needs quoting.
+    let disposition = format!(
+        "attachment; filename=\"{}-{}-{finality}.{}\"",
+        source.metric().name(),
+        summary.epoch,
+        options.format.extension()
+    );
+    let headers = [
+        ("content-type", options.format.content_type()),
+        ("content-disposition", &disposition),
+        ("asterism-counts", finality),
+    ];
+
+    let mut chunks = start_export(&services.export_pool, source, options).await?;
+    // An error up to here is a status code. A later one closes the connection before the last chunk.
+    let first_chunk = chunks.try_next().await?;
+    let chunks = stream::iter(first_chunk.map(Ok))
+        .chain(chunks)
+        .inspect_err(|error| tracing::warn!(%error, "aborted an export"));
+    Ok((headers, Body::from_stream(chunks)).into_response())
+}
+
+fn take_options(
+    parameters: &mut Parameters,
+    attribute_count: usize,
+) -> Result<ExportOptions, Problem> {
+    let defaults = ExportOptions::new(ExportFormat::Jsonl);
+    let prefix = parameters.take_prefix(attribute_count)?;
+    Ok(ExportOptions {
+        format: parameters.take_value("format")?.unwrap_or(defaults.format),
+        depth: parameters.take_integer("depth", prefix.len().max(1)..=attribute_count)?,
+        prefix,
+        escapes_formulas: parameters
+            .take_value("escape_formulas")?
+            .unwrap_or(defaults.escapes_formulas),
+        has_byte_order_mark: parameters
+            .take_value("bom")?
+            .unwrap_or(defaults.has_byte_order_mark),
+    })
+}

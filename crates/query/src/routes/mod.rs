@@ -1,0 +1,131 @@
+//! The route table, and what applies to every request: authorization and security headers.
+
+mod admin;
+mod dashboard;
+mod export;
+mod parameters;
+mod status;
+mod values;
+
+use std::sync::Arc;
+
+use asterism_cluster_api::Cluster;
+use asterism_http::{Problem, StatusCode};
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, header};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::{delete, get, post, put};
+use axum::{Extension, Router};
+use prometheus_client::registry::Registry;
+
+use crate::metrics::EpochMetrics;
+use crate::ranking::RankingCache;
+use crate::retention::Retention;
+use crate::scan::ScanPool;
+use crate::tokens::{Role, TokenStore};
+
+/// Published values are untrusted text. Trusted Types make every HTML injection sink throw.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+/// What the handlers share.
+pub struct Services {
+    pub cluster: Arc<dyn Cluster>,
+    pub tokens: TokenStore,
+    pub rankings: Arc<RankingCache>,
+    /// Separate from the rankings' pool, so that slow downloads never block `values`.
+    pub export_pool: ScanPool,
+    pub epoch_metrics: EpochMetrics,
+    pub retention: Retention,
+}
+
+type ServiceState = State<Arc<Services>>;
+
+pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router {
+    let metric_routes = Router::new()
+        .route("/values", get(values::get_values))
+        .route("/breakdown", get(values::get_breakdown))
+        .route("/trend", get(values::get_trend))
+        .route("/export", get(export::get_export));
+    let authorized_routes = Router::new()
+        .route(
+            "/metrics",
+            get(status::get_prometheus_metrics).layer(Extension(registry)),
+        )
+        .route("/v1/status", get(status::get_cluster_status))
+        .route(
+            "/v1/metrics",
+            get(status::get_metrics).post(admin::apply_metrics),
+        )
+        .route("/v1/epochs", get(status::get_epochs))
+        .route("/v1/epochs/{epoch}", get(status::get_epoch))
+        .nest("/v1/epochs/{epoch}/metrics/{name}", metric_routes)
+        .route("/v1/epochs/{epoch}/force-close", post(admin::force_close))
+        .route("/v1/nodes", post(admin::add_node))
+        .route("/v1/nodes/{id}", delete(admin::remove_node))
+        .route(
+            "/v1/settings/replication-factor",
+            put(admin::set_replication_factor),
+        )
+        .route("/v1/settings/shard-count", put(admin::set_shard_count))
+        .route("/v1/results/expire", post(admin::expire_results))
+        .route_layer(middleware::from_fn_with_state(
+            services.clone(),
+            authorize_request,
+        ));
+    dashboard::build_routes()
+        .route("/healthz", get(status::get_health))
+        .merge(authorized_routes)
+        .fallback(async || Problem::not_found())
+        .method_not_allowed_fallback(async || {
+            Problem::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "this path does not support the method",
+            )
+        })
+        .layer(middleware::map_response(add_security_headers))
+        .with_state(services)
+}
+
+/// Requires a token, and an admin token for every method that can change state.
+async fn authorize_request(
+    State(services): ServiceState,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let refuse_request = |detail: &str| {
+        Problem::new(StatusCode::UNAUTHORIZED, detail)
+            .with_header(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))
+    };
+    let (_, token) = request
+        .headers()
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
+        .ok_or_else(|| refuse_request("expected the header Authorization: Bearer <token>"))?;
+    let role = services.tokens.find_role(token.trim()).await;
+    match role {
+        None => Err(refuse_request("the bearer token is not valid")),
+        Some(Role::ReadOnly) if !request.method().is_safe() => Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "the bearer token is read-only, and this request needs an admin token",
+        )),
+        Some(_) => Ok(next.run(request).await),
+    }
+}
+
+async fn add_security_headers(mut response: Response) -> Response {
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-store"),
+    ] {
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

@@ -1,0 +1,165 @@
+//! Extractors for paths, query strings and bodies, whose errors are problem documents.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use asterism_http::{Problem, StatusCode, read_body};
+use asterism_protocol::Epoch;
+use axum::extract::{FromRequest, FromRequestParts, Path, Request};
+use axum::http::request::Parts;
+use serde::de::DeserializeOwned;
+
+use super::Services;
+use crate::source::{EpochSource, MetricSource, get_ready_view};
+
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+pub fn build_bad_request(detail: impl Into<String>) -> Problem {
+    Problem::new(StatusCode::BAD_REQUEST, detail)
+}
+
+/// The query parameters that the handler has not taken yet.
+pub struct Parameters(Vec<(String, String)>);
+
+impl Parameters {
+    /// Takes a repeatable parameter, in order. An empty string is a value.
+    pub fn take_list(&mut self, name: &str) -> Vec<String> {
+        self.0
+            .extract_if(.., |(key, _)| key == name)
+            .map(|(_, value)| value)
+            .collect()
+    }
+
+    /// Takes a single parameter. An empty string counts as absent.
+    pub fn take_value<T: FromStr<Err: Display>>(
+        &mut self,
+        name: &str,
+    ) -> Result<Option<T>, Problem> {
+        match self.take_list(name).as_slice() {
+            [] => Ok(None),
+            [text] if text.is_empty() => Ok(None),
+            [text] => text.parse().map(Some).map_err(|error| {
+                build_bad_request(format!("parameter {name} is {text:?}: {error}"))
+            }),
+            _ => Err(build_bad_request(format!("parameter {name} is repeated"))),
+        }
+    }
+
+    pub fn take_integer(
+        &mut self,
+        name: &str,
+        range: RangeInclusive<usize>,
+    ) -> Result<Option<usize>, Problem> {
+        let Some(text) = self.take_value::<String>(name)? else {
+            return Ok(None);
+        };
+        match text.parse() {
+            Ok(integer) if range.contains(&integer) => Ok(Some(integer)),
+            _ => Err(build_bad_request(format!(
+                "parameter {name} is {text:?}, expected an integer from {} to {}",
+                range.start(),
+                range.end()
+            ))),
+        }
+    }
+
+    /// Takes the `prefix` values.
+    pub fn take_prefix(&mut self, max_count: usize) -> Result<Vec<String>, Problem> {
+        let prefix = self.take_list("prefix");
+        if prefix.len() > max_count {
+            return Err(build_bad_request(format!(
+                "parameter prefix has {} values, expected at most {max_count} for this metric",
+                prefix.len()
+            )));
+        }
+        Ok(prefix)
+    }
+
+    /// Ignoring a misspelled filter would give a plausible answer to another query.
+    pub fn refuse_remaining(self) -> Result<(), Problem> {
+        match self.0.first() {
+            Some((name, _)) => Err(build_bad_request(format!("parameter {name:?} is unknown"))),
+            None => Ok(()),
+        }
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Parameters {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let query = parts.uri.query().unwrap_or_default();
+        Ok(Self(
+            form_urlencoded::parse(query.as_bytes())
+                .into_owned()
+                .collect(),
+        ))
+    }
+}
+
+/// The variable segments of the path.
+pub struct Segments<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Segments<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        match Path::from_request_parts(parts, state).await {
+            Ok(Path(segments)) => Ok(Self(segments)),
+            Err(rejection) => Err(build_bad_request(rejection.body_text())),
+        }
+    }
+}
+
+impl FromRequestParts<Arc<Services>> for EpochSource {
+    type Rejection = Problem;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        services: &Arc<Services>,
+    ) -> Result<Self, Problem> {
+        let Segments::<String>(epoch) = Segments::from_request_parts(parts, services).await?;
+        open_epoch(services, &epoch)
+    }
+}
+
+impl FromRequestParts<Arc<Services>> for MetricSource {
+    type Rejection = Problem;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        services: &Arc<Services>,
+    ) -> Result<Self, Problem> {
+        let Segments::<(String, String)>((epoch, name)) =
+            Segments::from_request_parts(parts, services).await?;
+        Ok(open_epoch(services, &epoch)?.select_metric(&name)?)
+    }
+}
+
+/// A JSON body, whatever its `Content-Type`.
+pub struct JsonBody<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        let body = read_body(request.into_body(), MAX_BODY_BYTES).await?;
+        serde_json::from_slice(&body)
+            .map(Self)
+            .map_err(|error| build_bad_request(format!("the JSON body is invalid: {error}")))
+    }
+}
+
+fn open_epoch(services: &Services, segment: &str) -> Result<EpochSource, Problem> {
+    let epoch = match segment {
+        "current" => get_ready_view(services.cluster.as_ref())?.current_epoch,
+        number => Epoch(number.parse().map_err(|_| {
+            build_bad_request(format!(
+                "epoch is {segment:?}, expected a number or \"current\""
+            ))
+        })?),
+    };
+    Ok(EpochSource::open(&services.cluster, epoch)?)
+}

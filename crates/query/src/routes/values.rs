@@ -1,0 +1,288 @@
+//! The `values`, `breakdown` and `trend` routes.
+
+use std::time::Duration;
+
+use asterism_http::Problem;
+use asterism_protocol::{Epoch, Metric};
+use asterism_shard::row_key;
+use axum::Json;
+use axum::extract::State;
+use futures::{StreamExt, TryStreamExt, stream};
+use regex::bytes::{Regex, RegexBuilder};
+
+use super::parameters::{Parameters, build_bad_request};
+use super::{ServiceState, Services};
+use crate::documents::{Counts, Trend, TrendPoint, ValuesPage};
+use crate::error::QueryError;
+use crate::ranking::{Cursor, Freshness, Selection, Snapshot};
+use crate::scan::sum_rows;
+use crate::source::{EpochSource, MetricSource};
+
+const DEFAULT_LIMIT: usize = 100;
+const MAX_LIMIT: usize = 10_000;
+const MAX_AGE_S: usize = 600;
+const MAX_SEARCH_BYTES: usize = 256;
+const DEFAULT_TREND_EPOCH_COUNT: usize = 12;
+const MAX_TREND_EPOCH_COUNT: usize = 104;
+const MAX_TREND_VALUE_COUNT: usize = 10;
+const CONCURRENT_TREND_EPOCH_COUNT: usize = 3;
+
+struct PageRequest {
+    source: MetricSource,
+    selection: Selection,
+    cursor: Option<Cursor>,
+    search: Option<Regex>,
+    limit: usize,
+}
+
+pub async fn get_values(
+    State(services): ServiceState,
+    source: MetricSource,
+    parameters: Parameters,
+) -> Result<Json<ValuesPage>, Problem> {
+    read_page(&services, source, None, parameters)
+        .await
+        .map(Json)
+}
+
+pub async fn get_breakdown(
+    State(services): ServiceState,
+    source: MetricSource,
+    mut parameters: Parameters,
+) -> Result<Json<ValuesPage>, Problem> {
+    let attribute = parameters.take_value("attribute")?;
+    if attribute.is_none() {
+        return Err(build_bad_request("parameter attribute is required"));
+    }
+    read_page(&services, source, attribute, parameters)
+        .await
+        .map(Json)
+}
+
+pub async fn get_trend(
+    State(services): ServiceState,
+    source: MetricSource,
+    mut parameters: Parameters,
+) -> Result<Json<Trend>, Problem> {
+    let attribute = parameters.take_value("attribute")?;
+    let selection = take_selection(&mut parameters, source.metric(), attribute)?;
+    let max_age = take_max_age(&mut parameters)?;
+    let epoch_count = parameters
+        .take_integer("epoch_count", 1..=MAX_TREND_EPOCH_COUNT)?
+        .unwrap_or(DEFAULT_TREND_EPOCH_COUNT);
+    let values = parameters.take_list("value");
+    parameters.refuse_remaining()?;
+    if !(1..=MAX_TREND_VALUE_COUNT).contains(&values.len()) {
+        return Err(build_bad_request(format!(
+            "parameter value has {} values, expected 1 to {MAX_TREND_VALUE_COUNT}",
+            values.len()
+        )));
+    }
+    let view = services.cluster.get_view();
+    let mut reads = Vec::new();
+    for (&epoch, _) in view
+        .epochs
+        .range(..=source.epoch.summary.epoch)
+        .rev()
+        .take(epoch_count)
+    {
+        reads.push(read_trend_point(
+            &services,
+            epoch,
+            source.metric_index,
+            &selection,
+            &values,
+            max_age,
+        ));
+    }
+    reads.reverse();
+    let points = stream::iter(reads)
+        .buffered(CONCURRENT_TREND_EPOCH_COUNT)
+        .try_collect()
+        .await?;
+    Ok(Json(Trend { values, points }))
+}
+
+async fn read_page(
+    services: &Services,
+    source: MetricSource,
+    attribute: Option<String>,
+    mut parameters: Parameters,
+) -> Result<ValuesPage, Problem> {
+    let request = PageRequest {
+        selection: take_selection(&mut parameters, source.metric(), attribute)?,
+        cursor: parameters.take_value("cursor")?,
+        search: take_search(&mut parameters)?,
+        limit: parameters
+            .take_integer("limit", 1..=MAX_LIMIT)?
+            .unwrap_or(DEFAULT_LIMIT),
+        source,
+    };
+    let freshness = Freshness {
+        max_age: take_max_age(&mut parameters)?,
+        version: request
+            .cursor
+            .as_ref()
+            .map(|cursor| cursor.snapshot_version),
+    };
+    parameters.refuse_remaining()?;
+    if let Some(cursor) = &request.cursor
+        && cursor.query_digest != Cursor::digest_query(&request.source, &request.selection)
+    {
+        return Err(build_bad_request(
+            "parameter cursor belongs to another epoch, metric, prefix or attribute",
+        ));
+    }
+    let snapshot = services
+        .rankings
+        .get_snapshot(&request.source, &request.selection, freshness)
+        .await?;
+    // A search reads the whole ranking.
+    let task = tokio::task::spawn_blocking(move || build_page(request, &snapshot));
+    Ok(task.await.map_err(QueryError::from)??)
+}
+
+fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, QueryError> {
+    let PageRequest {
+        source,
+        selection,
+        cursor,
+        search,
+        limit,
+    } = request;
+    let page = snapshot
+        .ranking
+        .select_page(cursor.as_ref(), search.as_ref(), limit)?;
+    let next_cursor = page
+        .values
+        .last()
+        .filter(|_| page.has_more)
+        .map(|last| Cursor {
+            query_digest: Cursor::digest_query(&source, &selection),
+            snapshot_version: snapshot.version(),
+            clients: last.clients,
+            value: last.value.clone(),
+        });
+    let revealed = snapshot.ranking.total;
+    let parent = snapshot.base.filter(|_| !selection.prefix.is_empty());
+    Ok(ValuesPage {
+        state: snapshot.summary.state,
+        is_incomplete: snapshot.summary.is_incomplete,
+        attribute: source.metric().attributes()[selection.depth - 1]
+            .name
+            .clone(),
+        prefix: selection.prefix,
+        parent,
+        revealed,
+        sealed: parent.map(|parent| Counts {
+            clients: parent.clients.saturating_sub(revealed.clients),
+            reports: parent.reports.saturating_sub(revealed.reports),
+        }),
+        coverage: snapshot
+            .base
+            .map(|base| (revealed.reports as f64 / base.reports as f64).min(1.0)),
+        value_count: snapshot.ranking.value_count() as u64,
+        match_count: page.match_count as u64,
+        values: page.values,
+        next_cursor: next_cursor.map(|cursor| cursor.to_string()),
+        is_reordered: cursor.is_some_and(|cursor| cursor.snapshot_version != snapshot.version()),
+    })
+}
+
+async fn read_trend_point(
+    services: &Services,
+    epoch: Epoch,
+    metric_index: u32,
+    selection: &Selection,
+    values: &[String],
+    max_age: Duration,
+) -> Result<TrendPoint, QueryError> {
+    let source = MetricSource {
+        epoch: EpochSource::open(&services.cluster, epoch)?,
+        metric_index,
+    };
+    let (summary, values) = (source.epoch.summary, values.to_vec());
+    let scan_pool = &services.rankings.scan_pool;
+    let task = if selection.selects_children() {
+        let prefix = selection.prefix.clone();
+        let read_child = move |value: String| {
+            let path = [&prefix[..], &[value]].concat();
+            sum_rows(
+                &source.epoch,
+                row_key::build_descendant_range(metric_index, path.len(), &path),
+            )
+        };
+        scan_pool
+            .spawn_scan(move || values.into_iter().map(read_child).collect())
+            .await?
+    } else {
+        let freshness = Freshness {
+            max_age,
+            version: None,
+        };
+        let snapshot = services
+            .rankings
+            .get_snapshot(&source, selection, freshness)
+            .await?;
+        let find_counts = move |value: String| snapshot.ranking.find_counts(&value);
+        scan_pool
+            .spawn_scan(move || Ok(values.into_iter().map(find_counts).collect()))
+            .await?
+    };
+    Ok(TrendPoint {
+        summary,
+        counts: task.await??,
+    })
+}
+
+/// Without `attribute`, selects the children of the prefix.
+fn take_selection(
+    parameters: &mut Parameters,
+    metric: &Metric,
+    attribute: Option<String>,
+) -> Result<Selection, Problem> {
+    let prefix = parameters.take_prefix(metric.attributes().len() - 1)?;
+    let attributes = metric.attributes()[prefix.len()..].iter();
+    let names: Vec<&str> = attributes
+        .map(|attribute| attribute.name.as_str())
+        .collect();
+    let skipped_count = match attribute {
+        None => 0,
+        Some(attribute) => names.iter().position(|&name| name == attribute).ok_or_else(|| {
+            build_bad_request(format!(
+                "parameter attribute is {attribute:?}, expected an attribute after the prefix: {}",
+                names.join(", ")
+            ))
+        })?,
+    };
+    Ok(Selection {
+        depth: prefix.len() + skipped_count + 1,
+        prefix,
+    })
+}
+
+fn take_max_age(parameters: &mut Parameters) -> Result<Duration, Problem> {
+    let max_age_s = parameters
+        .take_integer("max_age_s", 0..=MAX_AGE_S)?
+        .unwrap_or(0);
+    Ok(Duration::from_secs(max_age_s as u64))
+}
+
+/// Compiles a case-insensitive substring search.
+fn take_search(parameters: &mut Parameters) -> Result<Option<Regex>, Problem> {
+    let Some(text) = parameters.take_value::<String>("search")? else {
+        return Ok(None);
+    };
+    if text.len() > MAX_SEARCH_BYTES {
+        return Err(build_bad_request(format!(
+            "parameter search has {} bytes, expected at most {MAX_SEARCH_BYTES}",
+            text.len()
+        )));
+    }
+    let search = RegexBuilder::new(&regex::escape(&text))
+        .case_insensitive(true)
+        .build();
+    search
+        .map(Some)
+        .map_err(|error| build_bad_request(format!("parameter search is invalid: {error}")))
+}

@@ -1,0 +1,172 @@
+//! Typed reads of the shards of one epoch.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use asterism_cluster_api::{Cluster, ClusterView, EpochState, EpochView, ReadError, Unavailable};
+use asterism_protocol::{Epoch, Metric};
+use asterism_shard::{RowPage, ShardCounters, ShardId, ShardQuery, ShardResponse};
+use futures::future::try_join_all;
+
+use crate::documents::{EpochDocument, EpochSummary, ReportCounts};
+use crate::error::QueryError;
+
+/// An epoch as this node saw it before the read started.
+#[derive(Clone)]
+pub struct EpochSource {
+    cluster: Arc<dyn Cluster>,
+    view: Arc<ClusterView>,
+    pub summary: EpochSummary,
+    pub shard_count: u16,
+}
+
+/// One metric of an [`EpochSource`].
+#[derive(Clone)]
+pub struct MetricSource {
+    pub epoch: EpochSource,
+    pub metric_index: u32,
+}
+
+impl EpochSource {
+    pub fn open(cluster: &Arc<dyn Cluster>, epoch: Epoch) -> Result<Self, QueryError> {
+        let view = get_ready_view(cluster.as_ref())?;
+        let epoch_view = view
+            .epochs
+            .get(&epoch)
+            .ok_or(ReadError::UnknownEpoch(epoch))?;
+        Ok(Self {
+            cluster: cluster.clone(),
+            summary: summarize_epoch(&view, epoch, epoch_view),
+            shard_count: epoch_view.shard_count,
+            view,
+        })
+    }
+
+    pub fn list_metrics(&self) -> impl Iterator<Item = MetricSource> {
+        (0..self.view.metrics.len() as u32).map(|metric_index| MetricSource {
+            epoch: self.clone(),
+            metric_index,
+        })
+    }
+
+    pub fn select_metric(&self, name: &str) -> Result<MetricSource, QueryError> {
+        self.list_metrics()
+            .find(|source| source.metric().name() == name)
+            .ok_or_else(|| QueryError::UnknownMetric(name.to_owned()))
+    }
+
+    pub async fn read_document(&self) -> Result<EpochDocument, QueryError> {
+        let ShardCounters {
+            accepted,
+            duplicate,
+            counted,
+            sealed,
+            invalid,
+            row_count,
+            ..
+        } = self.read_counters().await?;
+        Ok(EpochDocument {
+            summary: self.summary,
+            reports: ReportCounts {
+                accepted,
+                duplicate,
+                counted,
+                sealed,
+                invalid,
+            },
+            row_count,
+        })
+    }
+
+    /// Returns the sum of the counters of all shards.
+    pub async fn read_counters(&self) -> Result<ShardCounters, QueryError> {
+        let reads = (0..self.shard_count).map(|shard| {
+            self.cluster
+                .read_shard(self.summary.epoch, ShardId(shard), ShardQuery::Counters)
+        });
+        let mut total = ShardCounters::default();
+        for response in try_join_all(reads).await? {
+            let ShardResponse::Counters(counters) = response else {
+                return Err(QueryError::MalformedResponse("no counters"));
+            };
+            total += counters;
+        }
+        self.check_completeness()?;
+        Ok(total)
+    }
+
+    pub async fn read_rows(
+        &self,
+        shard: ShardId,
+        keys: Range<Vec<u8>>,
+        max_bytes: u32,
+    ) -> Result<RowPage, QueryError> {
+        let query = ShardQuery::Rows {
+            start_key: keys.start,
+            end_key: keys.end,
+            max_bytes,
+        };
+        let response = self
+            .cluster
+            .read_shard(self.summary.epoch, shard, query)
+            .await?;
+        let ShardResponse::Rows(page) = response else {
+            return Err(QueryError::MalformedResponse("no row page"));
+        };
+        self.check_completeness()?;
+        Ok(page)
+    }
+
+    /// After a forced close a lost shard reads as empty, which must not pass as a complete answer.
+    fn check_completeness(&self) -> Result<(), QueryError> {
+        let current = Self::open(&self.cluster, self.summary.epoch)?;
+        if current.summary.is_incomplete != self.summary.is_incomplete {
+            return Err(QueryError::ForceClosed(self.summary.epoch));
+        }
+        Ok(())
+    }
+}
+
+impl MetricSource {
+    pub fn metric(&self) -> &Metric {
+        &self.epoch.view.metrics[self.metric_index as usize]
+    }
+}
+
+pub fn get_ready_view(cluster: &dyn Cluster) -> Result<Arc<ClusterView>, QueryError> {
+    let view = cluster.get_view();
+    if view.is_ready {
+        Ok(view)
+    } else {
+        Err(Unavailable::NotReady.into())
+    }
+}
+
+/// Returns the epochs that have started and have not expired, ascending.
+pub fn list_epochs(view: &ClusterView) -> Vec<EpochSummary> {
+    view.epochs
+        .range(..=view.current_epoch)
+        .map(|(&epoch, epoch_view)| summarize_epoch(view, epoch, epoch_view))
+        .collect()
+}
+
+/// Returns the closed epochs that have not expired, ascending.
+pub fn list_closed_epochs(view: &ClusterView) -> Vec<Epoch> {
+    let epochs = view.epochs.iter();
+    epochs
+        .filter(|(_, view)| view.state == EpochState::Closed)
+        .map(|(&epoch, _)| epoch)
+        .collect()
+}
+
+fn summarize_epoch(view: &ClusterView, epoch: Epoch, epoch_view: &EpochView) -> EpochSummary {
+    let schedule = view.settings.schedule;
+    EpochSummary {
+        epoch,
+        state: epoch_view.state,
+        is_incomplete: epoch_view.is_incomplete,
+        start_ms: schedule.start_ms(epoch),
+        end_ms: schedule.end_ms(epoch),
+        close_ms: schedule.close_ms(epoch),
+    }
+}

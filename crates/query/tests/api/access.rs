@@ -1,0 +1,254 @@
+//! Tokens, health, epoch documents, Prometheus metrics and admin routes.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use asterism_cluster_api::{AdminCommand, AdminError, EpochState, Member, NodeId, Unavailable};
+use asterism_protocol::{Attribute, Epoch, Metric};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn data_needs_a_valid_token() {
+    let fixture = Fixture::start().await;
+    let metric_paths =
+        ["values", "breakdown", "trend", "export"].map(|route| format!("{METRIC_PATH}/{route}"));
+    let paths = [
+        "/metrics",
+        "/v1/status",
+        "/v1/metrics",
+        "/v1/epochs",
+        "/v1/epochs/7",
+    ];
+    for path in metric_paths.iter().map(String::as_str).chain(paths) {
+        let request = fixture.build_request(Method::GET, path);
+        assert_problem(request.send().await.unwrap(), 401, "Authorization").await;
+        let request = fixture
+            .build_request(Method::GET, path)
+            .bearer_auth(&READ_TOKEN[1..]);
+        assert_problem(request.send().await.unwrap(), 401, "not valid").await;
+    }
+}
+
+#[tokio::test]
+async fn tokens_rotate_without_a_restart() {
+    let fixture = Fixture::start().await;
+    let path = fixture.directory.path().join("read-tokens");
+    let is_accepted = async |token: &str| {
+        let request = fixture
+            .build_request(Method::GET, "/v1/epochs")
+            .bearer_auth(token);
+        request.send().await.unwrap().status() == 200
+    };
+    let new_token = "new-0123456789abcdef";
+    let text = format!("\u{feff}# Analysts\r\n{READ_TOKEN}\r\n\r\n {new_token}  # added\r\n");
+    std::fs::write(&path, text).unwrap();
+    wait_until(async || is_accepted(new_token).await).await;
+    assert!(is_accepted(READ_TOKEN).await);
+
+    std::fs::write(&path, new_token).unwrap();
+    wait_until(async || !is_accepted(READ_TOKEN).await).await;
+    assert!(is_accepted(new_token).await);
+
+    std::fs::remove_file(&path).unwrap();
+    wait_until(async || !is_accepted(new_token).await).await;
+    assert!(is_accepted(ADMIN_TOKEN).await);
+}
+
+#[tokio::test]
+async fn invalid_settings_are_refused_by_name() {
+    type UpdateConfig = fn(&mut asterism_query::OperatorConfig);
+    let cases: [(UpdateConfig, &str); 5] = [
+        (
+            |config| config.listener.address = "0.0.0.0:0".into(),
+            "operator.listener.tls",
+        ),
+        (
+            |config| config.admin_tokens_path = "absent".into(),
+            "cannot read token file",
+        ),
+        (|config| config.cache_mib = 4096, "operator.cache_mib"),
+        (
+            |config| config.retention_epochs = Some(0),
+            "operator.retention_epochs",
+        ),
+        (
+            |config| config.archive = toml::from_str("").ok(),
+            "exactly one of directory and s3",
+        ),
+    ];
+    for (update_config, expected) in cases {
+        let error = Fixture::start_with(&["a"], 1, update_config)
+            .await
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn node_that_has_not_caught_up_answers_503() {
+    let fixture = Fixture::start().await;
+    let get_health = async || {
+        fixture
+            .build_request(Method::GET, "/healthz")
+            .send()
+            .await
+            .unwrap()
+    };
+    assert_eq!(get_health().await.status(), 200);
+    fixture.cluster.update_view(|view| view.is_ready = false);
+    assert_problem(get_health().await, 503, "starting").await;
+    for path in [
+        "/v1/status",
+        "/v1/epochs",
+        "/v1/epochs/7",
+        &format!("{METRIC_PATH}/export"),
+    ] {
+        assert_problem(fixture.send_get(path).await, 503, "starting").await;
+    }
+}
+
+#[tokio::test]
+async fn epoch_document_sums_all_shards_or_fails() {
+    let fixture = Fixture::start().await;
+    let expected = json!({
+        "epoch": 7, "state": "open", "is_incomplete": false,
+        "start_ms": 700_000, "end_ms": 800_000, "close_ms": 810_000, "row_count": 0,
+        "reports": {"accepted": 50, "duplicate": 20, "counted": 35, "sealed": 10, "invalid": 5},
+    });
+    assert_eq!(fixture.get_json::<Value>("/v1/epochs/7").await, expected);
+    assert_eq!(
+        fixture.get_json::<Value>("/v1/epochs/current").await,
+        expected
+    );
+    assert_problem(fixture.send_get("/v1/epochs/6").await, 404, "epoch 6").await;
+    assert_problem(fixture.send_get("/v1/epochs/last").await, 400, "\"last\"").await;
+    fixture
+        .cluster
+        .read_limit
+        .store(fixture.cluster.read_count.load(SeqCst) + 4, SeqCst);
+    assert_problem(fixture.send_get("/v1/epochs/7").await, 503, "shard 4").await;
+}
+
+#[tokio::test]
+async fn scrape_has_recent_epochs_and_succeeds_without_a_quorum() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.set_epoch_state(5, EpochState::Closed);
+    fixture.cluster.set_epoch_state(6, EpochState::Closed);
+    let text = fixture.get_text("/metrics").await;
+    assert!(
+        text.contains("asterism_epoch_accepted{epoch=\"7\"} 50\n"),
+        "{text}"
+    );
+    assert!(
+        text.contains("asterism_epoch_sealed{epoch=\"6\"} 10\n"),
+        "{text}"
+    );
+    assert!(!text.contains("epoch=\"5\""), "{text}");
+    fixture.cluster.read_limit.store(0, SeqCst);
+    let text = fixture.get_text("/metrics").await;
+    assert!(
+        text.contains("asterism_epoch_readable{epoch=\"7\"} 0\n"),
+        "{text}"
+    );
+    assert!(!text.contains("asterism_epoch_accepted{"), "{text}");
+}
+
+#[tokio::test]
+async fn admin_routes_execute_their_command_only_with_an_admin_token() {
+    use AdminCommand::*;
+    let fixture = Fixture::start().await;
+    let metric = Metric::new("added", 50, vec![Attribute::new("a", 30)]).unwrap();
+    let metrics = json!({"metrics": [{"name": "added", "attributes": [{"name": "a"}]}]});
+    let member = Member {
+        id: NodeId(4),
+        peer_address: "node-4:1".into(),
+        zone: "b".into(),
+        is_storage: true,
+    };
+    for (method, path, body, expected) in [
+        (
+            Method::POST,
+            "/v1/metrics",
+            metrics,
+            ApplyMetrics(vec![metric]),
+        ),
+        (Method::POST, "/v1/nodes", json!(member), AddNode(member)),
+        (
+            Method::DELETE,
+            "/v1/nodes/2",
+            Value::Null,
+            RemoveNode(NodeId(2)),
+        ),
+        (
+            Method::PUT,
+            "/v1/settings/replication-factor",
+            json!({"replication_factor": 5}),
+            SetReplicationFactor(5),
+        ),
+        (
+            Method::PUT,
+            "/v1/settings/shard-count",
+            json!({"shard_count": null}),
+            SetShardCount(None),
+        ),
+        (
+            Method::POST,
+            "/v1/epochs/7/force-close",
+            Value::Null,
+            ForceClose(Epoch(7)),
+        ),
+        (
+            Method::POST,
+            "/v1/results/expire",
+            json!({"through_epoch": 3}),
+            ExpireResults(Epoch(3)),
+        ),
+    ] {
+        let send_request = |token| {
+            fixture
+                .build_request(method.clone(), path)
+                .bearer_auth(token)
+                .json(&body)
+                .send()
+        };
+        assert_problem(send_request(READ_TOKEN).await.unwrap(), 403, "read-only").await;
+        assert_eq!(
+            send_request(ADMIN_TOKEN).await.unwrap().status(),
+            204,
+            "{path}"
+        );
+        assert_eq!(
+            std::mem::take(&mut *fixture.cluster.commands.lock()),
+            [expected]
+        );
+    }
+}
+
+#[tokio::test]
+async fn admin_errors_name_their_cause() {
+    let fixture = Fixture::start().await;
+    let apply_metrics = async |body: Value| {
+        let request = fixture
+            .build_request(Method::POST, "/v1/metrics")
+            .bearer_auth(ADMIN_TOKEN);
+        request.json(&body).send().await.unwrap()
+    };
+    assert_problem(
+        apply_metrics(json!({})).await,
+        400,
+        "missing field `metrics`",
+    )
+    .await;
+    *fixture.cluster.command_error.lock() = Some(AdminError::Rejected("threshold is 2".into()));
+    assert_problem(
+        apply_metrics(json!({"metrics": []})).await,
+        422,
+        "threshold is 2",
+    )
+    .await;
+    *fixture.cluster.command_error.lock() = Some(Unavailable::NoQuorum.into());
+    assert_problem(apply_metrics(json!({"metrics": []})).await, 503, "majority").await;
+}

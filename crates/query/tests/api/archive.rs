@@ -1,0 +1,158 @@
+//! The archive and the retention setting.
+
+use std::fs;
+use std::sync::atomic::Ordering::SeqCst;
+
+use asterism_cluster_api::{AdminCommand, EpochState};
+use asterism_protocol::Epoch;
+use reqwest::{Method, Response};
+use serde_json::{Value, json};
+
+use crate::export::parse_parquet;
+use crate::fixture::*;
+
+async fn start_with_archive(retention_epochs: Option<u32>) -> Fixture {
+    let fixture = Fixture::start_with(&["a", "b", "c"], 3, |config| {
+        config.archive = Some(toml::from_str("directory = 'archive'").unwrap());
+        config.retention_epochs = retention_epochs;
+    });
+    let fixture = fixture.await.unwrap();
+    fixture.cluster.add_row(5, 0, &["x"], (50, 71));
+    fixture
+}
+
+async fn close_and_archive_epoch(fixture: &Fixture, epoch: u32) {
+    fixture.cluster.set_epoch_state(epoch, EpochState::Closed);
+    let path = fixture
+        .directory
+        .path()
+        .join(format!("archive/{epoch}/manifest.json"));
+    wait_until(async || path.exists()).await;
+}
+
+async fn expire_results(fixture: &Fixture, epoch: u32) -> Response {
+    let request = fixture
+        .build_request(Method::POST, "/v1/results/expire")
+        .bearer_auth(ADMIN_TOKEN);
+    request
+        .json(&json!({"through_epoch": epoch}))
+        .send()
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+async fn closed_epochs_are_archived_and_kept_by_default() {
+    let fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&fixture, 5).await;
+    close_and_archive_epoch(&fixture, 6).await;
+    let directory = fixture.directory.path().join("archive");
+    let file = fs::read(directory.join("5/usage.parquet")).unwrap();
+    let manifest: Value =
+        serde_json::from_slice(&fs::read(directory.join("5/manifest.json")).unwrap()).unwrap();
+    assert_eq!(manifest["files"][0]["size_bytes"], file.len());
+    assert_eq!(manifest["reports"]["accepted"], 30);
+    assert_eq!(
+        parse_parquet(file.into()),
+        [(vec!["x".to_owned()], (50, 71))]
+    );
+    assert!(!directory.join("7").exists());
+    assert_eq!(*fixture.cluster.commands.lock(), []);
+}
+
+#[tokio::test]
+async fn retention_keeps_the_newest_closed_epochs() {
+    let fixture = Fixture::start_with(&["a"], 1, |config| config.retention_epochs = Some(2))
+        .await
+        .unwrap();
+    for epoch in [2, 3, 6] {
+        fixture.cluster.set_epoch_state(epoch, EpochState::Closed);
+    }
+    wait_until(async || fixture.send_get("/v1/epochs/2").await.status() == 404).await;
+    assert_eq!(
+        *fixture.cluster.commands.lock(),
+        [AdminCommand::ExpireResults(Epoch(2))]
+    );
+}
+
+#[tokio::test]
+async fn nothing_expires_until_it_is_archived() {
+    let fixture = start_with_archive(Some(1)).await;
+    fixture.cluster.read_limit.store(0, SeqCst);
+    fixture.cluster.set_epoch_state(5, EpochState::Closed);
+    fixture.cluster.set_epoch_state(6, EpochState::Closed);
+    wait_until(async || {
+        !fixture
+            .get_text("/metrics")
+            .await
+            .contains("archive_failures_total 0")
+    })
+    .await;
+    assert!(
+        fixture
+            .get_text("/metrics")
+            .await
+            .contains("asterism_archive_pending_epochs 2")
+    );
+    assert_problem(
+        expire_results(&fixture, 5).await,
+        409,
+        "cannot archive epoch 5",
+    )
+    .await;
+    assert_eq!(*fixture.cluster.commands.lock(), []);
+
+    fixture.cluster.read_limit.store(usize::MAX, SeqCst);
+    wait_until(async || {
+        *fixture.cluster.commands.lock() == [AdminCommand::ExpireResults(Epoch(5))]
+    })
+    .await;
+    assert!(
+        fixture
+            .directory
+            .path()
+            .join("archive/5/manifest.json")
+            .exists()
+    );
+    assert_problem(
+        expire_results(&fixture, 7).await,
+        409,
+        "epoch 7 is not closed",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn truncated_archive_file_is_rewritten_before_expiry() {
+    let fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&fixture, 5).await;
+    let path = fixture.directory.path().join("archive/5/usage.parquet");
+    let expected = fs::read(&path).unwrap();
+    fs::write(&path, &expected[..10]).unwrap();
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    assert_eq!(fs::read(&path).unwrap(), expected);
+}
+
+#[tokio::test]
+async fn unexpected_manifest_is_kept_and_prevents_expiry() {
+    let fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&fixture, 5).await;
+    let path = fixture.directory.path().join("archive/5/manifest.json");
+    let original = fs::read_to_string(&path).unwrap();
+    for (manifest, expected) in [
+        (
+            original.replace("\"accepted\": 30", "\"accepted\": 31"),
+            "its own archive location",
+        ),
+        (
+            original.replace("\"version\": 1", "\"version\": 2"),
+            "version 2, expected 1",
+        ),
+        (original[..20].to_owned(), "is invalid"),
+    ] {
+        fs::write(&path, &manifest).unwrap();
+        assert_problem(expire_results(&fixture, 5).await, 409, expected).await;
+        assert_eq!(fs::read_to_string(&path).unwrap(), manifest);
+    }
+    assert_eq!(*fixture.cluster.commands.lock(), []);
+}

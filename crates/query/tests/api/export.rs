@@ -1,0 +1,223 @@
+//! Exports in each format.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
+
+use asterism_cluster_api::EpochState;
+use asterism_protocol::Epoch;
+use bytes::Bytes;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::RowAccessor;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use reqwest::{Method, Version};
+
+use crate::fixture::*;
+
+pub type Rows = Vec<(Vec<String>, (u64, u64))>;
+
+fn parse_jsonl(text: &str) -> Rows {
+    #[derive(serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Line {
+        values: Vec<String>,
+        clients: u64,
+        reports: u64,
+    }
+    let lines = text
+        .lines()
+        .map(|line| serde_json::from_str::<Line>(line).unwrap());
+    lines
+        .map(|line| (line.values, (line.clients, line.reports)))
+        .collect()
+}
+
+/// Parses a file with three attribute columns.
+pub fn parse_parquet(file: Bytes) -> Rows {
+    let reader = SerializedFileReader::new(file).unwrap();
+    let rows = reader.get_row_iter(None).unwrap().map(Result::unwrap);
+    rows.map(|row| {
+        let values: Vec<_> = (0..3)
+            .filter_map(|index| row.get_string(index).ok().cloned())
+            .collect();
+        let [depth, clients, reports] = [3, 4, 5].map(|index| row.get_long(index).unwrap() as u64);
+        assert_eq!(depth, values.len() as u64);
+        (values, (clients, reports))
+    })
+    .collect()
+}
+
+#[tokio::test]
+async fn export_equals_the_sum_of_all_shards() {
+    for shard_count in [1, 3, 200] {
+        let fixture = Fixture::start_with(&["a", "b", "c"], shard_count, |_| {})
+            .await
+            .unwrap();
+        let mut generator = StdRng::seed_from_u64(shard_count.into());
+        let alphabet = [
+            "", "a", "b", "aa", "é", "\"", "\\", "\n", "\0", "=1", "日本",
+        ];
+        let mut model = BTreeMap::<Vec<String>, (u64, u64)>::new();
+        for _ in 0..5000 {
+            let values: Vec<_> = (0..generator.random_range(1..=3))
+                .map(|_| alphabet[generator.random_range(0..alphabet.len())].to_owned())
+                .collect();
+            let counts = (
+                generator.random_range(50..99),
+                generator.random_range(99..1 << 40),
+            );
+            fixture
+                .cluster
+                .add_row(EPOCH, generator.random_range(0..200), &values, counts);
+            let sum = model.entry(values).or_default();
+            *sum = (sum.0 + counts.0, sum.1 + counts.1);
+        }
+        let mut rows = parse_jsonl(&fixture.get_text(&format!("{METRIC_PATH}/export")).await);
+        let parquet = fixture
+            .send_get(&format!("{METRIC_PATH}/export?format=parquet"))
+            .await;
+        assert_eq!(parse_parquet(parquet.bytes().await.unwrap()), rows);
+        rows.sort();
+        assert_eq!(rows, Rows::from_iter(model), "shard_count={shard_count}");
+    }
+}
+
+#[tokio::test]
+async fn parquet_spans_row_groups_and_may_be_empty() {
+    let fixture = Fixture::start().await;
+    let read_rows = async || {
+        let response = fixture
+            .send_get(&format!("{METRIC_PATH}/export?format=parquet"))
+            .await;
+        parse_parquet(response.bytes().await.unwrap())
+    };
+    assert_eq!(read_rows().await, []);
+    let expected: Rows = (0..140_000)
+        .map(|index| (vec![format!("{index:06}")], (50, index)))
+        .collect();
+    for (index, (values, counts)) in expected.iter().enumerate() {
+        fixture.cluster.add_row(EPOCH, index, values, *counts);
+    }
+    assert!(read_rows().await == expected);
+}
+
+#[tokio::test]
+async fn csv_has_unique_columns_escapes_formulas_and_distinguishes_empty_from_absent() {
+    let fixture = Fixture::start_with(&["depth", "attribute_depth", "clients"], 2, |_| {})
+        .await
+        .unwrap();
+    for values in [&[""][..], &["", "=1+1"], &["-5", "a,\"b\"\n", ""]] {
+        fixture
+            .cluster
+            .add_row(EPOCH, values.len(), values, (50, 71));
+    }
+    let expected = "attribute_attribute_depth,attribute_depth,attribute_clients,depth,clients,reports\r\n\
+        \"\",,,1,50,71\r\n\
+        \"\",\"'=1+1\",,2,50,71\r\n\
+        \"-5\",\"a,\"\"b\"\"\n\",\"\",3,50,71\r\n";
+    assert_eq!(
+        fixture
+            .get_text(&format!("{METRIC_PATH}/export?format=csv"))
+            .await,
+        expected
+    );
+    let path = format!("{METRIC_PATH}/export?format=CSV&escape_formulas=false&bom=true");
+    assert_eq!(
+        fixture.get_text(&path).await,
+        format!("\u{feff}{}", expected.replace('\'', ""))
+    );
+}
+
+#[tokio::test]
+async fn prefix_and_depth_select_rows() {
+    let fixture = Fixture::start().await;
+    for values in [
+        &["a"][..],
+        &["ab"],
+        &["a", "x"],
+        &["ab", "x"],
+        &["a", "x", "1"],
+    ] {
+        fixture
+            .cluster
+            .add_row(EPOCH, values.len(), values, (50, 50));
+    }
+    for (query, expected) in [
+        ("prefix=a", &["a", "a/x", "a/x/1"][..]),
+        ("depth=2", &["a/x", "ab/x"]),
+        ("prefix=a&depth=3", &["a/x/1"]),
+        ("prefix=", &[]),
+    ] {
+        let rows = parse_jsonl(
+            &fixture
+                .get_text(&format!("{METRIC_PATH}/export?{query}"))
+                .await,
+        );
+        assert_eq!(
+            Vec::from_iter(rows.iter().map(|row| row.0.join("/"))),
+            expected,
+            "{query}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn failed_shard_is_an_error_before_and_after_the_first_chunk() {
+    let fixture = Fixture::start().await;
+    for index in 0..20_000 {
+        fixture
+            .cluster
+            .add_row(EPOCH, index, &[format!("{index:050}")], (50, 50));
+    }
+    let path = format!("{METRIC_PATH}/export?format=csv");
+    assert_eq!(fixture.get_text(&path).await.lines().count(), 20_001);
+
+    let page_count = fixture.cluster.read_count.swap(0, SeqCst);
+    fixture.cluster.read_limit.store(page_count - 1, SeqCst);
+    let download = async {
+        let request = fixture
+            .build_request(Method::GET, &path)
+            .bearer_auth(READ_TOKEN);
+        request.send().await?.bytes().await
+    };
+    assert!(download.await.is_err());
+
+    for format in ["jsonl", "csv", "parquet"] {
+        let response = fixture
+            .send_get(&format!("{METRIC_PATH}/export?format={format}"))
+            .await;
+        assert_problem(response, 503, "is unavailable").await;
+    }
+}
+
+#[tokio::test]
+async fn http_1_0_is_refused_because_it_hides_truncation() {
+    let fixture = Fixture::start().await;
+    let request = fixture.build_request(Method::GET, &format!("{METRIC_PATH}/export"));
+    let response = request
+        .bearer_auth(READ_TOKEN)
+        .version(Version::HTTP_10)
+        .send()
+        .await
+        .unwrap();
+    assert_problem(response, 505, "HTTP/1.1").await;
+}
+
+#[tokio::test]
+async fn incomplete_results_are_exported_only_on_request() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
+    fixture
+        .cluster
+        .update_view(|view| view.epochs.get_mut(&Epoch(EPOCH)).unwrap().is_incomplete = true);
+    assert_problem(
+        fixture.send_get(&format!("{METRIC_PATH}/export")).await,
+        409,
+        "incomplete",
+    )
+    .await;
+    let response = fixture
+        .send_get(&format!("{METRIC_PATH}/export?allow_incomplete=true"))
+        .await;
+    assert_eq!(response.headers()["asterism-counts"], "incomplete");
+}

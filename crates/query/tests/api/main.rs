@@ -1,0 +1,8 @@
+//! Tests of the operator API over HTTP, on a cluster that keeps its rows in memory.
+
+mod access;
+mod archive;
+mod export;
+mod fixture;
+mod memory_cluster;
+mod values;

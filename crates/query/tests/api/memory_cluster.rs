@@ -1,0 +1,164 @@
+//! A [`Cluster`] whose rows, epoch states and failures are set by the test.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use asterism_cluster_api::*;
+use asterism_protocol::{Epoch, EpochSchedule, Metric};
+use asterism_shard::{RowPageBuilder, ShardCounters, ShardId, ShardQuery, ShardResponse, row_key};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+type ShardRows = BTreeMap<Vec<u8>, (u64, u64)>;
+
+/// Small pages make every test cross page boundaries.
+const MAX_PAGE_BYTES: usize = 300;
+
+pub struct MemoryCluster {
+    view: watch::Sender<Arc<ClusterView>>,
+    shard_count: u16,
+    rows: Mutex<BTreeMap<(Epoch, ShardId), ShardRows>>,
+    pub commands: Mutex<Vec<AdminCommand>>,
+    pub command_error: Mutex<Option<AdminError>>,
+    pub read_count: AtomicUsize,
+    /// Reads fail once `read_count` reaches this.
+    pub read_limit: AtomicUsize,
+}
+
+impl MemoryCluster {
+    pub fn new(metrics: Vec<Metric>, shard_count: u16) -> Self {
+        let view = ClusterView {
+            node_id: NodeId(1),
+            is_ready: true,
+            settings: ClusterSettings {
+                schedule: EpochSchedule {
+                    origin_s: 0,
+                    length_s: 100,
+                    grace_period_s: 10,
+                },
+                minimum_threshold: 50,
+                replication_factor: None,
+                shard_count: None,
+            },
+            current_epoch: Epoch(0),
+            metrics,
+            epochs: BTreeMap::new(),
+            next_epoch: Epoch(0),
+        };
+        Self {
+            view: watch::Sender::new(view.into()),
+            shard_count,
+            rows: Mutex::default(),
+            commands: Mutex::default(),
+            command_error: Mutex::default(),
+            read_count: 0.into(),
+            read_limit: usize::MAX.into(),
+        }
+    }
+
+    pub fn update_view(&self, update: impl FnOnce(&mut ClusterView)) {
+        self.view.send_modify(|view| update(Arc::make_mut(view)));
+    }
+
+    pub fn set_epoch_state(&self, epoch: u32, state: EpochState) {
+        let epoch_view = EpochView {
+            state,
+            shard_count: self.shard_count,
+            hash_key: [0; 32],
+            is_incomplete: false,
+        };
+        self.update_view(|view| {
+            view.epochs.insert(Epoch(epoch), epoch_view);
+            view.current_epoch = view.current_epoch.max(Epoch(epoch));
+            view.next_epoch = Epoch(view.current_epoch.0 + 1);
+        });
+    }
+
+    /// Adds `(clients, reports)` to a row of the first metric, on shard `shard_index % shard_count`.
+    pub fn add_row(
+        &self,
+        epoch: u32,
+        shard_index: usize,
+        values: &[impl AsRef<[u8]>],
+        counts: (u64, u64),
+    ) {
+        let shard = ShardId((shard_index % usize::from(self.shard_count)) as u16);
+        let mut rows = self.rows.lock();
+        let shard_rows = rows.entry((Epoch(epoch), shard)).or_default();
+        let row = shard_rows.entry(row_key::build_key(0, values)).or_default();
+        *row = (row.0 + counts.0, row.1 + counts.1);
+    }
+}
+
+#[async_trait::async_trait]
+impl Cluster for MemoryCluster {
+    fn watch_view(&self) -> watch::Receiver<Arc<ClusterView>> {
+        self.view.subscribe()
+    }
+
+    fn get_backpressure(&self) -> Option<Unavailable> {
+        None
+    }
+
+    async fn submit_intake(&self, _: Epoch, _: u32, _: bytes::Bytes) -> IntakeOutcome {
+        unreachable!("the operator listener submits no report")
+    }
+
+    async fn read_shard(
+        &self,
+        epoch: Epoch,
+        shard: ShardId,
+        query: ShardQuery,
+    ) -> Result<ShardResponse, ReadError> {
+        if self.read_count.fetch_add(1, SeqCst) >= self.read_limit.load(SeqCst) {
+            return Err(ReadError::Unavailable {
+                epoch,
+                shard,
+                cause: Unavailable::NoQuorum,
+            });
+        }
+        let ShardQuery::Rows {
+            start_key, end_key, ..
+        } = query
+        else {
+            return Ok(ShardResponse::Counters(ShardCounters {
+                accepted: 10,
+                duplicate: 4,
+                counted: 7,
+                sealed: 2,
+                invalid: 1,
+                ..ShardCounters::default()
+            }));
+        };
+        let mut rows = self.rows.lock();
+        let mut range = rows
+            .entry((epoch, shard))
+            .or_default()
+            .range(start_key..end_key);
+        let mut page = RowPageBuilder::new();
+        while page.size_bytes() < MAX_PAGE_BYTES
+            && let Some((key, &(clients, reports))) = range.next()
+        {
+            page.push_row(key, clients, reports);
+        }
+        Ok(ShardResponse::Rows(
+            page.finish(range.next().map(|(key, _)| key.clone())),
+        ))
+    }
+
+    async fn execute_command(&self, command: AdminCommand) -> Result<(), AdminError> {
+        if let Some(error) = self.command_error.lock().clone() {
+            return Err(error);
+        }
+        self.commands.lock().push(command.clone());
+        if let AdminCommand::ExpireResults(last_epoch) = command {
+            self.update_view(|view| view.epochs.retain(|&epoch, _| epoch > last_epoch));
+        }
+        Ok(())
+    }
+
+    async fn fetch_status(&self) -> Result<ClusterStatus, Unavailable> {
+        Err(Unavailable::NotReady)
+    }
+}

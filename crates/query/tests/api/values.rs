@@ -1,0 +1,265 @@
+//! `values`, `breakdown` and `trend`.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use asterism_cluster_api::EpochState;
+use asterism_query::documents::{Counts, Trend, ValuesPage};
+
+use crate::fixture::*;
+
+async fn start_with_tree() -> Fixture {
+    let fixture = Fixture::start().await;
+    let rows = [
+        (&["old"][..], (300, 600)),
+        (&[""], (100, 200)),
+        (&["old", "es-MX"], (60, 100)),
+        (&["old", "es-MX"], (50, 50)),
+        (&["old", "Él"], (100, 300)),
+        (&["", "Él"], (70, 150)),
+        (&["old", "Él", "3"], (50, 60)),
+    ];
+    for (index, (values, counts)) in rows.into_iter().enumerate() {
+        fixture.cluster.add_row(EPOCH, index, values, counts);
+    }
+    fixture
+}
+
+/// Adds the values 0 to 99, which rank in numeric order, in ties of ten.
+async fn start_with_numbers() -> Fixture {
+    let fixture = Fixture::start().await;
+    for index in 0..100 {
+        fixture.cluster.add_row(
+            EPOCH,
+            index,
+            &[index.to_string()],
+            (60 - index as u64 / 10, 99),
+        );
+    }
+    fixture
+}
+
+async fn get_page(fixture: &Fixture, route: &str) -> ValuesPage {
+    fixture.get_json(&format!("{METRIC_PATH}/{route}")).await
+}
+
+fn list_clients(page: &ValuesPage) -> Vec<(&str, u64)> {
+    page.values
+        .iter()
+        .map(|row| (row.value.as_str(), row.clients))
+        .collect()
+}
+
+#[tokio::test]
+async fn children_are_ranked_with_their_parent_and_sealed_remainder() {
+    let fixture = start_with_tree().await;
+    let root = get_page(&fixture, "values?limit=&cursor=").await;
+    assert_eq!(list_clients(&root), [("old", 300), ("", 100)]);
+    assert_eq!(
+        (root.parent, root.sealed, root.coverage),
+        (None, None, None)
+    );
+
+    let page = get_page(&fixture, "values?prefix=old").await;
+    assert_eq!(list_clients(&page), [("es-MX", 110), ("Él", 100)]);
+    assert_eq!(
+        page.parent,
+        Some(Counts {
+            clients: 300,
+            reports: 600
+        })
+    );
+    assert_eq!(
+        page.sealed,
+        Some(Counts {
+            clients: 90,
+            reports: 150
+        })
+    );
+    assert_eq!(
+        (page.attribute.as_str(), page.coverage),
+        ("locale", Some(0.75))
+    );
+
+    assert_eq!(
+        list_clients(&get_page(&fixture, "values?prefix=").await),
+        [("Él", 70)]
+    );
+    let unpublished = get_page(&fixture, "values?prefix=new").await;
+    assert_eq!((unpublished.value_count, unpublished.parent), (0, None));
+}
+
+#[tokio::test]
+async fn breakdown_sums_over_skipped_attributes() {
+    let fixture = start_with_tree().await;
+    let page = get_page(&fixture, "breakdown?attribute=locale").await;
+    assert_eq!(list_clients(&page), [("Él", 170), ("es-MX", 110)]);
+    assert_eq!(page.coverage, Some(600.0 / 800.0));
+    let page = get_page(&fixture, "breakdown?attribute=count&prefix=old").await;
+    assert_eq!(
+        (list_clients(&page), page.coverage),
+        (vec![("3", 50)], Some(0.1))
+    );
+}
+
+#[tokio::test]
+async fn search_is_a_case_insensitive_literal_within_one_value() {
+    let fixture = start_with_tree().await;
+    for (search, expected_count) in [("éL", 1), ("s-mx", 1), (".", 0), ("MXÉ", 0), ("", 2)] {
+        let page = get_page(&fixture, &format!("values?prefix=old&search={search}")).await;
+        let counts = (page.values.len() as u64, page.match_count, page.value_count);
+        assert_eq!(counts, (expected_count, expected_count, 2), "{search}");
+    }
+}
+
+#[tokio::test]
+async fn cursor_returns_each_value_once_while_counts_change() {
+    for search in ["", "1"] {
+        let fixture = start_with_numbers().await;
+        let (mut values, mut cursor) = (Vec::new(), Some(String::new()));
+        while let Some(position) = cursor {
+            let page = get_page(
+                &fixture,
+                &format!("values?limit=5&search={search}&cursor={position}"),
+            )
+            .await;
+            assert!(!page.is_reordered && !page.values.is_empty());
+            values.extend(page.values.into_iter().map(|row| row.value));
+            cursor = page.next_cursor;
+            fixture.cluster.add_row(EPOCH, 0, &["91"], (50, 50));
+            assert_eq!(get_page(&fixture, "values").await.values[0].value, "91");
+        }
+        let expected = (0..100)
+            .map(|index| index.to_string())
+            .filter(|value| value.contains(search));
+        assert_eq!(values, Vec::from_iter(expected));
+    }
+}
+
+#[tokio::test]
+async fn another_node_continues_a_cursor_and_reports_reordering() {
+    let cursor = get_page(&start_with_numbers().await, "values?limit=15")
+        .await
+        .next_cursor
+        .unwrap();
+    for has_changed in [false, true] {
+        let fixture = start_with_numbers().await;
+        fixture
+            .cluster
+            .add_row(EPOCH, 0, &["99"], (has_changed.into(), 1));
+        let page = get_page(&fixture, &format!("values?limit=1&cursor={cursor}")).await;
+        assert_eq!(
+            (list_clients(&page), page.is_reordered),
+            (vec![("15", 59)], has_changed)
+        );
+    }
+}
+
+#[tokio::test]
+async fn only_closed_epochs_are_answered_from_the_cache_by_default() {
+    let fixture = start_with_tree().await;
+    let get_clients = async |route| get_page(&fixture, route).await.values[0].clients;
+    assert_eq!(get_clients("values").await, 300);
+    fixture.cluster.add_row(EPOCH, 0, &["old"], (1, 1));
+    assert_eq!(get_clients("values?max_age_s=600").await, 300);
+    assert_eq!(get_clients("values").await, 301);
+    assert_eq!(get_clients("values?max_age_s=600").await, 301);
+
+    fixture.cluster.add_row(EPOCH, 0, &["old"], (1, 1));
+    fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
+    assert_eq!(get_clients("values?max_age_s=600").await, 302);
+    fixture.cluster.read_limit.store(0, SeqCst);
+    assert_eq!(get_clients("values").await, 302);
+}
+
+#[tokio::test]
+async fn list_above_the_cache_size_is_refused() {
+    let fixture = Fixture::start_with(&["a"], 2, |config| config.cache_mib = 1)
+        .await
+        .unwrap();
+    for index in 0..10_000 {
+        fixture
+            .cluster
+            .add_row(EPOCH, index, &[format!("{index:0100}")], (50, 50));
+    }
+    assert_problem(
+        fixture.send_get(&format!("{METRIC_PATH}/values")).await,
+        422,
+        "cache_mib",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn trend_distinguishes_unpublished_from_zero() {
+    let fixture = start_with_tree().await;
+    for epoch in [4, 5, 8] {
+        fixture.cluster.set_epoch_state(epoch, EpochState::Closed);
+        fixture
+            .cluster
+            .add_row(epoch, 0, &["old", "Él"], (50 + u64::from(epoch), 99));
+    }
+    for (query, expected) in [
+        (
+            "prefix=old",
+            [(5, [Some(55), None]), (7, [Some(100), Some(110)])],
+        ),
+        (
+            "attribute=locale",
+            [(5, [Some(55), None]), (7, [Some(170), Some(110)])],
+        ),
+    ] {
+        let path = format!("{METRIC_PATH}/trend?{query}&value=Él&value=es-MX&epoch_count=2");
+        let points = fixture
+            .get_json::<Trend>(&path)
+            .await
+            .points
+            .into_iter()
+            .map(|point| {
+                (
+                    point.summary.epoch.0,
+                    [0, 1].map(|index| Some(point.counts[index]?.clients)),
+                )
+            });
+        assert_eq!(Vec::from_iter(points), expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn invalid_parameters_are_refused_by_name() {
+    let fixture = start_with_tree().await;
+    let cursor = get_page(&fixture, "values?limit=1")
+        .await
+        .next_cursor
+        .unwrap();
+    for (route, expected) in [
+        ("values?limit=0", "from 1 to 10000"),
+        ("values?limit=10001", "from 1 to 10000"),
+        ("values?limit=1&limit=2", "limit is repeated"),
+        ("values?prefx=a", "\"prefx\" is unknown"),
+        ("values?prefix=a&prefix=b&prefix=c", "at most 2"),
+        ("values?cursor=xyz", "next_cursor"),
+        (
+            &format!("values?prefix=old&cursor={cursor}"),
+            "belongs to another",
+        ),
+        (&format!("values?search={}", "a".repeat(257)), "at most 256"),
+        ("breakdown", "attribute is required"),
+        ("breakdown?attribute=age&prefix=old", "locale, count"),
+        ("trend", "expected 1 to 10"),
+        ("export?format=xml", "`jsonl`, `csv`, `parquet`"),
+        ("export?depth=4", "from 1 to 3"),
+    ] {
+        assert_problem(
+            fixture.send_get(&format!("{METRIC_PATH}/{route}")).await,
+            400,
+            expected,
+        )
+        .await;
+    }
+    assert_problem(
+        fixture.send_get("/v1/epochs/7/metrics/other/values").await,
+        404,
+        "other",
+    )
+    .await;
+}
