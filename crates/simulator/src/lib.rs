@@ -1,5 +1,32 @@
-//! A simulated client fleet that drives a cluster over HTTP.
+//! A simulated client fleet that drives a cluster over HTTP, and checks what it publishes.
+//!
+//! ```text
+//! workload ──► generator ──► sender ──► cluster ──► operator
+//!    │        (randomness,     │                       │
+//!    │          sealing)       └──► reveal_lag ◄───────┤
+//!    └───────► model ─────────────► verify ◄───────────┘
+//! ```
+//!
+//! [`run_simulation`] sends a workload, and [`verify_run`] compares the result with the model.
 
 mod cluster_file;
+mod generator;
+mod model;
+mod operator;
+mod options;
+mod pipeline_size;
+mod replicas;
+mod reveal_lag;
+mod run;
+mod sender;
+mod summary;
+mod verify;
+mod workload;
 
 pub use cluster_file::ClusterFile;
+pub use options::{RandomnessMode, SimulationOptions};
+pub use run::{Progress, SimulationRun, run_simulation};
+pub use sender::{Connection, Endpoint, Response};
+pub use summary::{CollectorSummary, LatencySummary, SecondSummary, Summary};
+pub use verify::{Verification, verify_run, wait_until_drained};
+pub use workload::{Partition, WorkloadKind, get_reference_metrics};

@@ -1,0 +1,203 @@
+//! Turns a workload into request bodies, on any number of threads.
+
+mod randomness;
+mod secrets;
+mod timeline;
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use anyhow::Result;
+use asterism_protocol::{
+    ClientSecret, Epoch, Header, LayerSecrets, Share, append_to_batch, seal_report,
+};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::reveal_lag::PrefixSample;
+use crate::workload::{MAX_DEPTH, Measurement, Prefix, SendOrder, Workload};
+pub(crate) use randomness::RandomnessClient;
+use randomness::{Randomness, compute_keyed_hash};
+use secrets::SecretsCache;
+use timeline::{CommitOutcome, Segment};
+pub(crate) use timeline::{Timeline, get_current_epoch};
+
+/// The body of one HTTP request: a report or a batch.
+pub(crate) struct Request {
+    pub body: Vec<u8>,
+    pub report_count: u64,
+    pub epoch: Epoch,
+    /// One entry for each share in the body whose prefix is sampled for the reveal lag.
+    pub sampled_prefixes: Vec<Prefix>,
+}
+
+/// The state that all generator threads share.
+pub(crate) struct Generator {
+    pub workload: Workload,
+    pub order: SendOrder,
+    pub timeline: Timeline,
+    /// `None` selects the keyed hash.
+    pub randomness_client: Option<RandomnessClient>,
+    pub prefix_sample: Option<PrefixSample>,
+    pub batch_size: usize,
+    pub runtime: Handle,
+    pub shutdown: CancellationToken,
+}
+
+struct PlannedReport {
+    measurement: Measurement,
+    is_replay: bool,
+}
+
+impl Generator {
+    /// Generates chunks on the calling thread until the stream ends or the run is cancelled.
+    pub fn generate_chunks(&self, queue: &flume::Sender<Vec<Request>>) -> Result<()> {
+        let mut cache = SecretsCache::new(self.workload.schema);
+        while let Some((positions, mut segment)) = self.timeline.claim_chunk() {
+            let (reports, layers) = loop {
+                let reports = self.plan_reports(&positions, segment);
+                let prefixes = reports
+                    .iter()
+                    .flat_map(|report| self.workload.list_prefixes(&report.measurement));
+                let layers = cache.get_secrets(segment.epoch, prefixes, |missing| {
+                    self.get_randomness(segment.epoch, missing)
+                })?;
+                if self.shutdown.is_cancelled() {
+                    return Ok(());
+                }
+                match self.timeline.commit_chunk(
+                    &positions,
+                    segment,
+                    layers.is_some(),
+                    &self.shutdown,
+                )? {
+                    CommitOutcome::Committed => {
+                        break (
+                            reports,
+                            layers.expect("a chunk commits only with its randomness"),
+                        );
+                    }
+                    CommitOutcome::Moved(next_segment) => segment = next_segment,
+                    CommitOutcome::Cancelled => return Ok(()),
+                }
+            };
+            let requests = reports
+                .chunks(self.batch_size)
+                .zip(layers.chunks(self.batch_size * self.workload.schema.depth()))
+                .map(|(reports, layers)| self.build_request(segment.epoch, reports, layers));
+            if queue.send(requests.collect()).is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns each epoch that the stream has reached, with the indexes of the fleet's reports.
+    pub fn list_epochs(&self) -> Vec<(Epoch, Range<u64>)> {
+        let segments = self.timeline.list_segments();
+        let starts = segments
+            .iter()
+            .map(|&segment| self.get_start_index(segment));
+        let ends = starts.clone().skip(1).chain([self.workload.report_count]);
+        let ranges = starts.zip(ends).map(|(start, end)| start..end);
+        let epochs = segments.iter().map(|segment| segment.epoch).zip(ranges);
+        epochs
+            .filter(|(_, report_indexes)| !report_indexes.is_empty())
+            .collect()
+    }
+
+    fn get_start_index(&self, segment: Segment) -> u64 {
+        match segment.start_position {
+            0 => 0,
+            position => self.order.get_next_original(position),
+        }
+    }
+
+    fn plan_reports(&self, positions: &Range<u64>, segment: Segment) -> Vec<PlannedReport> {
+        let start_index = self.get_start_index(segment);
+        positions
+            .clone()
+            .filter_map(|position| self.order.get_report(position, segment.start_position))
+            .map(|(report_index, is_replay)| PlannedReport {
+                measurement: self.workload.get_measurement(report_index, start_index),
+                is_replay,
+            })
+            .collect()
+    }
+
+    fn get_randomness(&self, epoch: Epoch, prefixes: &[Prefix]) -> Result<Option<Vec<Randomness>>> {
+        let Some(client) = &self.randomness_client else {
+            let compute_output = |&prefix| compute_keyed_hash(self.workload.schema, epoch, prefix);
+            return Ok(Some(prefixes.iter().map(compute_output).collect()));
+        };
+        let outputs = self
+            .shutdown
+            .run_until_cancelled(client.get_outputs(epoch, prefixes));
+        self.runtime.block_on(outputs).unwrap_or(Ok(None))
+    }
+
+    fn build_request(
+        &self,
+        epoch: Epoch,
+        reports: &[PlannedReport],
+        layers: &[Rc<LayerSecrets>],
+    ) -> Request {
+        let schema = self.workload.schema;
+        let frame_size_bytes = size_of::<u16>() + schema.metrics[0].report_size_bytes();
+        let mut body = Vec::with_capacity(reports.len() * frame_size_bytes);
+        let (mut sealed_report, mut sampled_prefixes) = (Vec::new(), Vec::new());
+        for (report, layers) in reports.iter().zip(layers.chunks(schema.depth())) {
+            let measurement = &report.measurement;
+            if self.batch_size == 1 {
+                self.seal_measurement(epoch, measurement, layers, &mut body);
+            } else {
+                sealed_report.clear();
+                self.seal_measurement(epoch, measurement, layers, &mut sealed_report);
+                append_to_batch(&mut body, &sealed_report);
+            }
+            if let Some(sample) = self.prefix_sample
+                && !report.is_replay
+            {
+                let shared = self
+                    .workload
+                    .list_prefixes(measurement)
+                    .skip(measurement.repeated_depth);
+                sampled_prefixes.extend(shared.filter(|&prefix| sample.contains(prefix)));
+            }
+        }
+        Request {
+            body,
+            report_count: reports.len() as u64,
+            epoch,
+            sampled_prefixes,
+        }
+    }
+
+    fn seal_measurement(
+        &self,
+        epoch: Epoch,
+        measurement: &Measurement,
+        layers: &[Rc<LayerSecrets>],
+        output: &mut Vec<u8>,
+    ) {
+        let mut shares = [Share::ABSENT; MAX_DEPTH];
+        if measurement.repeated_depth < layers.len() {
+            let secret =
+                ClientSecret::new(&self.workload.get_client_secret(measurement.client, epoch));
+            for (share, layer) in shares
+                .iter_mut()
+                .zip(layers)
+                .skip(measurement.repeated_depth)
+            {
+                *share = layer.compute_share(&secret);
+            }
+        }
+        let header = Header {
+            metric_id: self.workload.schema.metrics[measurement.metric_index].id(),
+            epoch,
+            slot: self.workload.get_slot(measurement.report_index),
+            nonce: self.workload.get_nonce(measurement.report_index),
+        };
+        seal_report(&header, layers.iter().map(Rc::as_ref).zip(shares), output);
+    }
+}

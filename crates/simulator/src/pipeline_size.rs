@@ -1,0 +1,60 @@
+//! Chooses the numbers of threads, connections and buffered reports.
+
+use asterism_protocol::EpochSchedule;
+
+use crate::SimulationOptions;
+
+const MAX_CHUNK_SIZE: usize = 1000;
+const QUEUED_CHUNKS_PER_GENERATOR: usize = 4;
+/// The queued chunks, the one that a generator holds, and at most one that a sender holds.
+const BUFFERED_CHUNKS_PER_GENERATOR: usize = QUEUED_CHUNKS_PER_GENERATOR + 2;
+const MAX_LOOKAHEAD_S: f64 = 1.0;
+/// Reports in flight per collector in a closed loop, unless that needs too many connections.
+const IN_FLIGHT_REPORT_COUNT: usize = 32_000;
+/// The default limit over all collectors. It is below the usual number of ephemeral ports.
+const MAX_TOTAL_CONNECTION_COUNT: usize = 16_000;
+
+pub(crate) struct PipelineSize {
+    pub generator_count: usize,
+    pub sender_count: usize,
+    /// The number of reports that a generator seals at a time: a whole number of requests.
+    pub chunk_size: usize,
+    pub queued_chunk_count: usize,
+    /// Per sender thread and collector.
+    pub connection_count: usize,
+}
+
+impl PipelineSize {
+    pub fn new(
+        options: &SimulationOptions,
+        schedule: &EpochSchedule,
+        collector_count: usize,
+    ) -> Self {
+        // At a low rate, reports sealed far ahead would still be queued when their epoch closes.
+        let lookahead_s = MAX_LOOKAHEAD_S.min(schedule.grace_period_s as f64 / 4.0);
+        let buffered_request_count = options
+            .rate
+            .map_or(usize::MAX, |rate| (rate * lookahead_s) as usize)
+            / options.batch_size;
+        let concurrent_request_count = buffered_request_count / BUFFERED_CHUNKS_PER_GENERATOR;
+        let generator_count = concurrent_request_count.clamp(1, options.thread_count);
+        let requests_per_chunk =
+            (concurrent_request_count / generator_count).min(MAX_CHUNK_SIZE / options.batch_size);
+
+        // A closed loop keeps every connection busy. An open loop needs most only during a stall.
+        let closed_loop_count = (IN_FLIGHT_REPORT_COUNT / options.batch_size).clamp(4, 512);
+        let default_count = closed_loop_count * if options.rate.is_some() { 8 } else { 1 };
+        let connection_count = options
+            .connection_count
+            .unwrap_or(default_count.min(MAX_TOTAL_CONNECTION_COUNT.div_ceil(collector_count)));
+        let sender_count = generator_count.div_ceil(2).min(connection_count);
+        Self {
+            generator_count,
+            sender_count,
+            chunk_size: requests_per_chunk.max(1) * options.batch_size,
+            queued_chunk_count: buffered_request_count
+                .clamp(1, generator_count * QUEUED_CHUNKS_PER_GENERATOR),
+            connection_count: connection_count / sender_count,
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! Connects the generator threads, the sender threads and the reveal probes.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use asterism_protocol::{CollectorConfigDocument, Epoch, EpochSchedule};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::generator::{Generator, RandomnessClient, Timeline, get_current_epoch};
+use crate::operator::OperatorClient;
+use crate::pipeline_size::PipelineSize;
+use crate::replicas::{Replicas, send_request};
+use crate::reveal_lag::{PrefixSample, RevealLags, ThresholdTracker, measure_reveal_lags};
+use crate::sender::{Sender, Statistics};
+use crate::verify::Baseline;
+use crate::workload::{SendOrder, Workload};
+use crate::{ClusterFile, CollectorSummary, RandomnessMode, SimulationOptions, Summary};
+
+const CONFIG_TIMEOUT: Duration = Duration::from_secs(5);
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The live state of a run, for a progress display.
+#[derive(Debug, Default)]
+pub struct Progress {
+    acknowledged_count: AtomicU64,
+    total_count: AtomicU64,
+}
+
+impl Progress {
+    /// Returns the number of reports acknowledged so far, replays included.
+    pub fn get_acknowledged_count(&self) -> u64 {
+        self.acknowledged_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of reports that this process will send, or 0 before the run starts.
+    pub fn get_total_count(&self) -> u64 {
+        self.total_count.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn add_acknowledged(&self, report_count: u64) {
+        self.acknowledged_count
+            .fetch_add(report_count, Ordering::Relaxed);
+    }
+}
+
+/// A finished run, with everything that its verification needs.
+pub struct SimulationRun {
+    /// The measurements of the run.
+    pub summary: Summary,
+    pub(crate) workload: Arc<Workload>,
+    /// Each epoch with the indexes of its reports.
+    pub(crate) epochs: Vec<(Epoch, Range<u64>)>,
+    pub(crate) baseline: Baseline,
+}
+
+impl SimulationRun {
+    /// Describes a run that other processes have sent to one epoch, in order to verify it.
+    pub async fn from_sent_workload(
+        cluster: &ClusterFile,
+        options: &SimulationOptions,
+    ) -> Result<Self> {
+        let (_, epoch) = prepare_run(cluster, options).await?;
+        let epochs = vec![(epoch, 0..options.report_count)];
+        Ok(Self::new(options, epochs, Baseline::default()))
+    }
+
+    /// Returns the epochs that got reports, in ascending order.
+    pub fn get_epochs(&self) -> Vec<Epoch> {
+        self.summary.epochs.clone()
+    }
+
+    fn new(
+        options: &SimulationOptions,
+        epochs: Vec<(Epoch, Range<u64>)>,
+        baseline: Baseline,
+    ) -> Self {
+        let workload = Arc::new(Workload::new(
+            options.workload,
+            options.report_count,
+            options.seed,
+        ));
+        let summary = Summary {
+            options: options.clone(),
+            client_count: workload.client_count,
+            epochs: epochs.iter().map(|(epoch, _)| *epoch).collect(),
+            ..Summary::default()
+        };
+        Self {
+            summary,
+            workload,
+            epochs,
+            baseline,
+        }
+    }
+}
+
+/// Sends a workload to a cluster, and returns once every report is acknowledged or dropped.
+///
+/// The work runs on threads of its own. Dropping the future stops them.
+pub async fn run_simulation(
+    cluster: &ClusterFile,
+    options: &SimulationOptions,
+    progress: Arc<Progress>,
+) -> Result<SimulationRun> {
+    let (schedule, epoch) = prepare_run(cluster, options).await?;
+    let schema = options.workload.get_schema();
+    let operator = OperatorClient::new(cluster, options.stall_timeout())?;
+    // A partition cannot tell the other partitions' reports from earlier ones.
+    let is_whole_fleet = options.partition.is_whole_fleet();
+    let is_only_sender = is_whole_fleet && operator.get_epoch(epoch).await?.reports.accepted == 0;
+    let baseline = if is_whole_fleet && !is_only_sender && !options.skip_baseline {
+        Baseline::read(&operator, options, epoch).await?
+    } else {
+        Baseline::default()
+    };
+
+    let shutdown = CancellationToken::new();
+    let _shutdown_guard = shutdown.clone().drop_guard();
+    let workload = Workload::new(options.workload, options.report_count, options.seed);
+    let order = SendOrder::new(&workload, options.partition, options.replay_fraction);
+    progress
+        .total_count
+        .store(order.position_count(), Ordering::Relaxed);
+    // Partitions would have to agree on the report at which the next epoch starts.
+    let rollover_schedule = (is_whole_fleet && options.epoch.is_none()).then_some(schedule);
+    let pipeline = PipelineSize::new(options, &schedule, cluster.collector_urls.len());
+    let generator = Arc::new(Generator {
+        timeline: Timeline::new(
+            epoch,
+            rollover_schedule,
+            order.position_count(),
+            pipeline.chunk_size as u64,
+        ),
+        randomness_client: (options.randomness == RandomnessMode::Service)
+            .then(|| RandomnessClient::new(cluster, options, schedule))
+            .transpose()?,
+        // The time of a 50th acknowledgement is unknown if others have sent shares too.
+        prefix_sample: is_only_sender.then(|| PrefixSample::new(options.report_count)),
+        batch_size: options.batch_size,
+        runtime: Handle::current(),
+        shutdown: shutdown.clone(),
+        workload,
+        order,
+    });
+    let (tracker, crossings) = ThresholdTracker::new();
+    let sender = Sender::new(
+        cluster,
+        options,
+        pipeline.connection_count,
+        progress,
+        tracker,
+        shutdown,
+    )?;
+    let ((statistics, duration), reveal_lags) =
+        tokio::try_join!(run_threads(&generator, sender, &pipeline), async {
+            Ok(measure_reveal_lags(&operator, schema, crossings, options.stall_timeout()).await)
+        },)?;
+
+    let mut run = SimulationRun::new(options, generator.list_epochs(), baseline);
+    run.summary.evaluation_count = generator
+        .randomness_client
+        .as_ref()
+        .map_or(0, RandomnessClient::get_evaluation_count);
+    record_measurements(
+        &mut run.summary,
+        cluster,
+        statistics,
+        duration,
+        &reveal_lags,
+    );
+    Ok(run)
+}
+
+/// Checks the options and the cluster's metrics. Returns the schedule and the first epoch.
+async fn prepare_run(
+    cluster: &ClusterFile,
+    options: &SimulationOptions,
+) -> Result<(EpochSchedule, Epoch)> {
+    options.validate()?;
+    let collectors = Replicas::new(cluster, &cluster.collector_urls, CONFIG_TIMEOUT)?;
+    let config: CollectorConfigDocument = collectors
+        .retry_request(|client, url| async move {
+            Ok(send_request(client.get(format!("{url}/v1/config")))
+                .await?
+                .json()
+                .await?)
+        })
+        .await
+        .context("no collector returned its configuration; is the cluster running?")?;
+    for metric in &options.workload.get_schema().metrics {
+        ensure!(
+            config.metrics.contains(metric),
+            "the cluster lacks the metric {} of the workload {}; `asterism init` without --metrics registers it",
+            metric.name(),
+            options.workload
+        );
+    }
+    let schedule = config.schedule();
+    let current_epoch = get_current_epoch(&schedule).min(config.current_epoch);
+    Ok((schedule, options.epoch.unwrap_or(current_epoch)))
+}
+
+/// Runs the generator and sender threads to completion. Returns the time spent sending too.
+async fn run_threads(
+    generator: &Arc<Generator>,
+    sender: Sender,
+    pipeline: &PipelineSize,
+) -> Result<(Statistics, Duration)> {
+    let shutdown = &generator.shutdown;
+    let (queue_input, queue) = flume::bounded(pipeline.queued_chunk_count);
+    let generator_results =
+        std::iter::repeat_n((generator.clone(), queue_input), pipeline.generator_count)
+            .map(|(generator, queue)| {
+                spawn_thread("generator", shutdown, move || {
+                    generator.generate_chunks(&queue)
+                })
+            })
+            .collect::<Result<Vec<_>>>()?;
+    // The first chunks miss every cache, and that delay is not the cluster's latency.
+    while !queue.is_full() && !queue.is_disconnected() && !shutdown.is_cancelled() {
+        sleep(QUEUE_POLL_INTERVAL).await;
+    }
+
+    let start_time = Instant::now();
+    let sender_results = std::iter::repeat_n((Arc::new(sender), queue), pipeline.sender_count)
+        .map(|(sender, queue)| {
+            spawn_thread("sender", shutdown, move || {
+                sender.send_chunks(&queue, start_time)
+            })
+        })
+        .collect::<Result<Vec<_>>>()?;
+    let mut statistics = Statistics::default();
+    for result in sender_results {
+        statistics.merge(result.await.context("a sender thread panicked")??);
+    }
+    let duration = start_time.elapsed();
+    for result in generator_results {
+        result.await.context("a generator thread panicked")??;
+    }
+    Ok((statistics, duration))
+}
+
+/// Runs `body` on a new thread. An error or a panic cancels `shutdown`.
+fn spawn_thread<T: Send + 'static>(
+    name: &str,
+    shutdown: &CancellationToken,
+    body: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<oneshot::Receiver<Result<T>>> {
+    let (result_sender, result_receiver) = oneshot::channel();
+    let shutdown_guard = shutdown.clone().drop_guard();
+    std::thread::Builder::new()
+        .name(name.to_owned())
+        .spawn(move || {
+            let result = body();
+            if result.is_ok() {
+                shutdown_guard.disarm();
+            }
+            // The receiver is gone if the run was cancelled.
+            let _ = result_sender.send(result);
+        })?;
+    Ok(result_receiver)
+}
+
+fn record_measurements(
+    summary: &mut Summary,
+    cluster: &ClusterFile,
+    statistics: Statistics,
+    duration: Duration,
+    reveal_lags: &RevealLags,
+) {
+    for (url, collector) in cluster.collector_urls.iter().zip(statistics.collectors) {
+        summary.acknowledged_count += collector.acknowledged_count;
+        summary.collectors.push(CollectorSummary {
+            url: url.clone(),
+            acknowledged_count: collector.acknowledged_count,
+            refused_count: collector.refused_count,
+            unanswered_count: collector.unanswered_count,
+            latency: collector.latency.summarize(),
+            last_error: collector.last_error,
+        });
+    }
+    summary.dropped_count = statistics.dropped_count;
+    summary.duration_s = duration.as_secs_f64();
+    summary.reports_per_s = summary.acknowledged_count as f64 / summary.duration_s;
+    summary.acknowledgement_latency = statistics.latency.summarize();
+    summary.send_delay = statistics.send_delay.summarize();
+    summary.reveal_lag = reveal_lags.histogram.summarize();
+    summary.reveal_timeout_count = reveal_lags.timeout_count;
+    summary.seconds = statistics.seconds;
+}

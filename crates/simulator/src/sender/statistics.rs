@@ -1,0 +1,61 @@
+//! What one sender thread has observed.
+
+use std::time::Duration;
+
+use crate::summary::{LatencyHistogram, SecondSummary};
+
+#[derive(Clone, Default)]
+pub(crate) struct CollectorStatistics {
+    pub acknowledged_count: u64,
+    pub refused_count: u64,
+    pub unanswered_count: u64,
+    pub latency: LatencyHistogram,
+    pub last_error: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Statistics {
+    pub collectors: Vec<CollectorStatistics>,
+    pub dropped_count: u64,
+    pub latency: LatencyHistogram,
+    pub send_delay: LatencyHistogram,
+    pub seconds: Vec<SecondSummary>,
+}
+
+impl Statistics {
+    pub fn new(collector_count: usize) -> Self {
+        Self {
+            collectors: vec![CollectorStatistics::default(); collector_count],
+            ..Self::default()
+        }
+    }
+
+    pub fn get_second_mut(&mut self, elapsed: Duration) -> &mut SecondSummary {
+        let index = elapsed.as_secs() as usize;
+        if index >= self.seconds.len() {
+            self.seconds.resize(index + 1, SecondSummary::default());
+        }
+        &mut self.seconds[index]
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.collectors
+            .resize_with(other.collectors.len(), CollectorStatistics::default);
+        self.dropped_count += other.dropped_count;
+        self.latency.merge(&other.latency);
+        self.send_delay.merge(&other.send_delay);
+        for (total, collector) in self.collectors.iter_mut().zip(other.collectors) {
+            total.acknowledged_count += collector.acknowledged_count;
+            total.refused_count += collector.refused_count;
+            total.unanswered_count += collector.unanswered_count;
+            total.latency.merge(&collector.latency);
+            total.last_error = collector.last_error.or(total.last_error.take());
+        }
+        for (index, second) in (0..).zip(other.seconds) {
+            let total = self.get_second_mut(Duration::from_secs(index));
+            total.acknowledged_count += second.acknowledged_count;
+            total.retried_count += second.retried_count;
+            total.max_latency_ms = total.max_latency_ms.max(second.max_latency_ms);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What an epoch held before a run.
+
+use anyhow::{Result, ensure};
+use asterism_protocol::Epoch;
+use tokio::time::{Instant, sleep};
+
+use super::QUIET_PERIOD;
+use crate::SimulationOptions;
+use crate::model::{Counts, PrefixCounts};
+use crate::operator::{OperatorClient, ReportCounters, Row};
+use crate::workload::Schema;
+
+/// The counters and rows of an epoch before a run. The default is an empty epoch.
+#[derive(Default)]
+pub(crate) struct Baseline {
+    pub(super) epoch: Epoch,
+    pub(super) counters: ReportCounters,
+    /// The published rows, by metric index.
+    pub(super) rows: Vec<PrefixCounts>,
+    /// The part of `counters.counted` that belongs to the workload's metrics.
+    pub(super) outer_report_count: u64,
+}
+
+impl Baseline {
+    /// Reads the epoch at a time when no report is in its pipeline.
+    pub async fn read(
+        operator: &OperatorClient,
+        options: &SimulationOptions,
+        epoch: Epoch,
+    ) -> Result<Self> {
+        let deadline = Instant::now() + options.stall_timeout();
+        let mut document = operator.get_epoch(epoch).await?;
+        loop {
+            sleep(QUIET_PERIOD).await;
+            let previous = std::mem::replace(&mut document, operator.get_epoch(epoch).await?);
+            if previous == document {
+                break;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "cannot verify: other clients keep sending reports to epoch {epoch}"
+            );
+        }
+        let schema = options.workload.get_schema();
+        let mut baseline = Self {
+            epoch,
+            counters: document.reports,
+            ..Self::default()
+        };
+        for (metric_index, metric) in schema.metrics.iter().enumerate() {
+            let rows = operator.export_rows(epoch, metric).await?;
+            let outer_rows = rows.iter().filter(|row| row.values.len() == 1);
+            baseline.outer_report_count += outer_rows.map(|row| row.reports).sum::<u64>();
+            baseline.rows.push(index_rows(schema, metric_index, &rows));
+        }
+        Ok(baseline)
+    }
+}
+
+/// Returns the counts of those rows that a workload can generate.
+pub(super) fn index_rows(schema: &Schema, metric_index: usize, rows: &[Row]) -> PrefixCounts {
+    let index_row = |row: &Row| {
+        let counts = Counts {
+            clients: row.clients,
+            reports: row.reports,
+        };
+        Some((schema.parse_prefix(metric_index, &row.values)?, counts))
+    };
+    rows.iter().filter_map(index_row).collect()
+}

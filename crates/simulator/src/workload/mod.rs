@@ -1,0 +1,313 @@
+//! The workloads. Every measurement is a pure function of the seed and its report index.
+//!
+//! A run has 175 rounds, and every client reports once per round:
+//! `report_index = round * client_count + client`. A *period* is a sequence of rounds in which
+//! each client reports each metric once: a day with 25 metrics, the week with 175.
+
+mod partition;
+mod random;
+mod schema;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use asterism_protocol::{Epoch, Metric, NONCE_SIZE_BYTES, SLOTS_PER_EPOCH, Slot};
+use clap::ValueEnum;
+use serde::Serialize;
+
+pub use partition::Partition;
+pub(crate) use partition::SendOrder;
+pub(crate) use random::Seed;
+use random::Zipf;
+use schema::{DEEP_SCHEMA, GIRASOL_SCHEMA};
+pub(crate) use schema::{MAX_DEPTH, PackedValues, Prefix, Schema};
+
+/// The largest run. Each report of `singletons` needs an index in a 40-bit field.
+pub(crate) const MAX_REPORT_COUNT: u64 = 1 << 39;
+
+const REPORTS_PER_CLIENT: u64 = 175;
+const MAX_PERIOD_COUNT: usize = 7;
+const RANK_COUNT: u64 = 1 << 40;
+const REDRAW_PROBABILITY: f64 = 0.1;
+const HOT_CLIENT_FRACTION: f64 = 0.9;
+const SINGLETON_FRACTION: f64 = 0.5;
+/// Rank count and exponent of the rank and of the locale.
+const GIRASOL_DISTRIBUTIONS: [(u64, f64); 2] = [(RANK_COUNT, 1.3), (200, 1.1)];
+/// Rank count and exponent of each attribute.
+const DEEP_DISTRIBUTIONS: [(u64, f64); 8] = [
+    (8, 1.5),
+    (24, 2.0),
+    (8, 1.0),
+    (3, 4.0),
+    (6, 1.0),
+    (42, 1.0),
+    (52, 1.5),
+    (20, 3.0),
+];
+
+/// Returns the metrics of all workloads.
+pub fn get_reference_metrics() -> Vec<Metric> {
+    [
+        WorkloadKind::Girasol.get_metrics(),
+        WorkloadKind::Deep.get_metrics(),
+    ]
+    .concat()
+}
+
+/// The distribution of the simulated measurements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum WorkloadKind {
+    /// 25 daily metrics with 3 layers and a long tail of rare values.
+    #[default]
+    Girasol,
+    /// 175 weekly metrics with 8 independent layers.
+    Deep,
+    /// girasol, with 90% of the reports on one value of one metric.
+    Hot,
+    /// girasol, with 50% of the reports on values that occur once.
+    Singletons,
+}
+
+impl WorkloadKind {
+    /// Returns the metrics that a cluster must register to accept this workload.
+    pub fn get_metrics(self) -> Vec<Metric> {
+        self.get_schema().metrics.clone()
+    }
+
+    pub(crate) fn get_schema(self) -> &'static Schema {
+        match self {
+            Self::Deep => &DEEP_SCHEMA,
+            Self::Girasol | Self::Hot | Self::Singletons => &GIRASOL_SCHEMA,
+        }
+    }
+}
+
+impl fmt::Display for WorkloadKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(
+            self.to_possible_value()
+                .expect("no variant is skipped")
+                .get_name(),
+        )
+    }
+}
+
+/// The plaintext of one report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Measurement {
+    pub report_index: u64,
+    pub client: u64,
+    pub metric_index: usize,
+    pub values: PackedValues,
+    /// The number of outer layers whose tags the client has already reported in this epoch. Only
+    /// the layers inside them carry a share.
+    pub repeated_depth: usize,
+}
+
+/// One week of a fleet.
+#[derive(Clone, Debug)]
+pub(crate) struct Workload {
+    pub schema: &'static Schema,
+    pub report_count: u64,
+    pub client_count: u64,
+    kind: WorkloadKind,
+    distributions: Vec<Zipf>,
+    value_seed: Seed,
+    variant_seed: Seed,
+    layer_seed: Seed,
+    secret_seed: Seed,
+    nonce_seed: Seed,
+}
+
+impl Workload {
+    pub fn new(kind: WorkloadKind, report_count: u64, seed: u64) -> Self {
+        // Runs that differ in any parameter have disjoint fleets, so they can share an epoch.
+        let seed = Seed(seed)
+            .derive_child(kind as u64)
+            .derive_child(report_count);
+        let parameters = match kind {
+            WorkloadKind::Deep => &DEEP_DISTRIBUTIONS[..],
+            _ => &GIRASOL_DISTRIBUTIONS[..],
+        };
+        Self {
+            schema: kind.get_schema(),
+            report_count,
+            client_count: report_count.div_ceil(REPORTS_PER_CLIENT),
+            kind,
+            distributions: parameters
+                .iter()
+                .map(|&(count, exponent)| Zipf::new(count, exponent))
+                .collect(),
+            value_seed: seed.derive_child(0),
+            variant_seed: seed.derive_child(1),
+            // A rank has the same outer layers in every run, as it would in every week.
+            layer_seed: Seed(0),
+            secret_seed: seed.derive_child(2),
+            nonce_seed: seed.derive_child(3),
+        }
+    }
+
+    /// Returns a measurement of the epoch whose first report is `epoch_start_index`.
+    #[inline]
+    pub fn get_measurement(&self, report_index: u64, epoch_start_index: u64) -> Measurement {
+        let (round, client) = (
+            report_index / self.client_count,
+            report_index % self.client_count,
+        );
+        let earlier_round_count = (report_index - epoch_start_index) / self.client_count;
+        let depth = self.schema.depth();
+        if self.is_hot_client(client) {
+            let values = self.expand_rank(0, 0);
+            let repeated_depth = if earlier_round_count == 0 { 0 } else { depth };
+            return Measurement {
+                report_index,
+                client,
+                metric_index: 0,
+                values,
+                repeated_depth,
+            };
+        }
+        let metric_count = self.metric_count();
+        let metric_index = ((round + client) % metric_count) as usize;
+        let period = (round / metric_count) as usize;
+        let mut history = [PackedValues::default(); MAX_PERIOD_COUNT];
+        self.fill_history(client, metric_index, &mut history[..=period]);
+        let values = history[period];
+        let get_prefix = |values, depth| self.schema.get_prefix(metric_index, values, depth);
+        let earlier = &history[period - (earlier_round_count / metric_count) as usize..period];
+        let is_repeated = |&depth: &usize| {
+            earlier
+                .iter()
+                .any(|&other| get_prefix(other, depth) == get_prefix(values, depth))
+        };
+        let repeated_depth = (1..=depth).rev().find(is_repeated).unwrap_or(0);
+        Measurement {
+            report_index,
+            client,
+            metric_index,
+            values,
+            repeated_depth,
+        }
+    }
+
+    /// Replaces `reports` with the index and values of each report of `client` for one metric.
+    pub fn list_reports(
+        &self,
+        client: u64,
+        metric_index: usize,
+        reports: &mut Vec<(u64, PackedValues)>,
+    ) {
+        reports.clear();
+        if !self.is_hot_client(client) {
+            let mut history = [PackedValues::default(); MAX_PERIOD_COUNT];
+            let history = &mut history[..(REPORTS_PER_CLIENT / self.metric_count()) as usize];
+            self.fill_history(client, metric_index, history);
+            reports.extend(
+                self.list_report_indexes(client, metric_index)
+                    .zip(history.iter().copied()),
+            );
+        } else if metric_index == 0 {
+            let values = self.expand_rank(0, 0);
+            reports.extend(
+                (0..REPORTS_PER_CLIENT).map(|round| (round * self.client_count + client, values)),
+            );
+        }
+        reports.retain(|&(report_index, _)| report_index < self.report_count);
+    }
+
+    /// Returns the prefixes of `measurement`, outermost first.
+    pub fn list_prefixes(&self, measurement: &Measurement) -> impl Iterator<Item = Prefix> + use<> {
+        let (
+            schema,
+            Measurement {
+                metric_index,
+                values,
+                ..
+            },
+        ) = (self.schema, *measurement);
+        (1..=schema.depth()).map(move |depth| schema.get_prefix(metric_index, values, depth))
+    }
+
+    /// Returns the virtual slot: a run covers a whole week, however long it takes.
+    pub fn get_slot(&self, report_index: u64) -> Slot {
+        Slot((report_index * u64::from(SLOTS_PER_EPOCH) / self.report_count) as u16)
+    }
+
+    pub fn get_nonce(&self, report_index: u64) -> [u8; NONCE_SIZE_BYTES] {
+        self.nonce_seed.derive_child(report_index).to_bytes()
+    }
+
+    pub fn get_client_secret(&self, client: u64, epoch: Epoch) -> [u8; 32] {
+        self.secret_seed
+            .derive_child(epoch.0.into())
+            .derive_child(client)
+            .to_bytes()
+    }
+
+    fn metric_count(&self) -> u64 {
+        self.schema.metrics.len() as u64
+    }
+
+    fn is_hot_client(&self, client: u64) -> bool {
+        self.kind == WorkloadKind::Hot
+            && self.variant_seed.derive_child(client).to_fraction() < HOT_CLIENT_FRACTION
+    }
+
+    /// Returns the index of the client's report for a metric in each period.
+    fn list_report_indexes(&self, client: u64, metric_index: usize) -> impl Iterator<Item = u64> {
+        let metric_count = self.metric_count();
+        let first_round =
+            (metric_index as u64 + metric_count - client % metric_count) % metric_count;
+        (0..).map(move |period| (period * metric_count + first_round) * self.client_count + client)
+    }
+
+    /// Writes the client's values for a metric in the first `history.len()` periods.
+    #[inline]
+    fn fill_history(&self, client: u64, metric_index: usize, history: &mut [PackedValues]) {
+        let series_seed = self
+            .value_seed
+            .derive_child(client)
+            .derive_child(metric_index as u64);
+        let mut current = PackedValues::default();
+        for (period, values) in (0..).zip(history.iter_mut()) {
+            let seed = series_seed.derive_child(period);
+            if period == 0 || seed.to_fraction() < REDRAW_PROBABILITY {
+                current = self.draw_values(metric_index, seed);
+            }
+            *values = current;
+        }
+        if self.kind == WorkloadKind::Singletons {
+            for (report_index, values) in
+                self.list_report_indexes(client, metric_index).zip(history)
+            {
+                if self.variant_seed.derive_child(report_index).to_fraction() < SINGLETON_FRACTION {
+                    *values = self.expand_rank(metric_index, RANK_COUNT + report_index);
+                }
+            }
+        }
+    }
+
+    fn draw_values(&self, metric_index: usize, seed: Seed) -> PackedValues {
+        let draw_index =
+            |index: usize| self.distributions[index].sample_index(seed.derive_child(index as u64));
+        match self.kind {
+            WorkloadKind::Deep => self
+                .schema
+                .pack_values((0..self.schema.depth()).map(draw_index)),
+            _ => self.expand_rank(metric_index, draw_index(0)),
+        }
+    }
+
+    /// Returns the install age, locale and rank that a rank of `girasol` is reported as.
+    fn expand_rank(&self, metric_index: usize, rank_index: u64) -> PackedValues {
+        let seed = self
+            .layer_seed
+            .derive_child(metric_index as u64)
+            .derive_child(rank_index);
+        let locale_index = self.distributions[1].sample_index(seed.derive_child(0));
+        self.schema
+            .pack_values([seed.0 % 8, locale_index, rank_index])
+    }
+}

@@ -1,0 +1,225 @@
+//! The attributes of the reference metrics, and the packed form of their values.
+
+use std::borrow::Cow;
+use std::sync::LazyLock;
+
+use asterism_protocol::{Attribute, DEFAULT_MAX_BYTES, DEFAULT_THRESHOLD, Metric};
+
+const INSTALL_AGES: &str = "0-1d 2-7d 8-30d 31-90d 91-180d 181-365d 1-2y 2y+";
+const LANGUAGES: &str = "en es pt de fr ja ru it pl nl tr ko zh id vi ar hi sv cs uk";
+const COUNTRIES: &str = "US MX BR DE FR JP IN GB CA ES IT PL NL TR KR ID VN AU AR CO PH SE CZ UA \
+                         CH AT BE PT CL PE TH MY ZA NG EG RO HU GR DK FI NO NZ";
+
+const DEPTH_SHIFT: u32 = 52;
+const METRIC_SHIFT: u32 = 56;
+
+/// The largest number of attributes in a schema.
+pub(crate) const MAX_DEPTH: usize = 8;
+
+pub(super) static GIRASOL_SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
+    let locales = COUNTRIES.split(' ').take(10).flat_map(|country| {
+        LANGUAGES
+            .split(' ')
+            .map(move |language| format!("{language}-{country}"))
+    });
+    let attributes = [
+        ("install_age", Domain::from_words(INSTALL_AGES)),
+        ("locale", Domain::Labels(locales.collect())),
+        ("value", Domain::Ranks(1 << 41)),
+    ];
+    Schema::new(
+        (0..25).map(|index| format!("girasol.m{index:02}")),
+        attributes.into(),
+    )
+});
+
+pub(super) static DEEP_SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
+    let attributes = [
+        ("answer", Domain::Ranks(8)),
+        (
+            "version",
+            Domain::Labels((0..24).map(|age| format!("v{}", 140 - age)).collect()),
+        ),
+        (
+            "install_year",
+            Domain::from_words("2026 2025 2024 2023 2022 2021 2020 2019"),
+        ),
+        ("channel", Domain::from_words("release beta nightly")),
+        (
+            "platform",
+            Domain::from_words("windows android macos ios linux chromeos"),
+        ),
+        ("country", Domain::from_words(COUNTRIES)),
+        ("install_week", Domain::Ranks(52)),
+        ("locale", Domain::from_words(LANGUAGES)),
+    ];
+    Schema::new(
+        (0..175).map(|index| format!("deep.m{index:03}")),
+        attributes.into(),
+    )
+});
+
+/// One value index per attribute, as bit fields with the first attribute in the lowest bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct PackedValues(u64);
+
+/// A metric index, a depth and the values down to that depth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Prefix(pub u64);
+
+impl Prefix {
+    pub fn metric_index(self) -> usize {
+        (self.0 >> METRIC_SHIFT) as usize
+    }
+
+    pub fn depth(self) -> usize {
+        (self.0 >> DEPTH_SHIFT) as usize & 0xf
+    }
+}
+
+/// A family of metrics that have the same attributes.
+#[derive(Debug)]
+pub(crate) struct Schema {
+    pub metrics: Vec<Metric>,
+    domains: Vec<Domain>,
+    /// The start of each attribute's bit field, followed by the end of the last.
+    bit_offsets: Vec<u32>,
+}
+
+impl Schema {
+    fn new(metric_names: impl Iterator<Item = String>, domains: Vec<(&str, Domain)>) -> Self {
+        let (attributes, domains): (Vec<_>, Vec<_>) = domains
+            .into_iter()
+            .map(|(name, domain)| {
+                (
+                    Attribute {
+                        name: name.to_owned(),
+                        max_bytes: DEFAULT_MAX_BYTES,
+                    },
+                    domain,
+                )
+            })
+            .unzip();
+        let metrics = metric_names
+            .map(|name| Metric::new(name, DEFAULT_THRESHOLD, attributes.clone()))
+            .collect::<Result<_, _>>()
+            .expect("the reference metrics are within the protocol's limits");
+        let mut bit_offsets = vec![0];
+        for (index, domain) in domains.iter().enumerate() {
+            bit_offsets.push(bit_offsets[index] + domain.value_count().next_power_of_two().ilog2());
+        }
+        assert!(domains.len() <= MAX_DEPTH && bit_offsets[domains.len()] <= DEPTH_SHIFT);
+        Self {
+            metrics,
+            domains,
+            bit_offsets,
+        }
+    }
+
+    pub fn depth(&self) -> usize {
+        self.domains.len()
+    }
+
+    #[inline]
+    pub fn pack_values(&self, indexes: impl IntoIterator<Item = u64>) -> PackedValues {
+        let fields = indexes.into_iter().zip(&self.bit_offsets);
+        PackedValues(fields.map(|(index, offset)| index << offset).sum())
+    }
+
+    #[inline]
+    pub fn get_prefix(&self, metric_index: usize, values: PackedValues, depth: usize) -> Prefix {
+        let fields = values.0 & ((1 << self.bit_offsets[depth]) - 1);
+        Prefix((metric_index as u64) << METRIC_SHIFT | (depth as u64) << DEPTH_SHIFT | fields)
+    }
+
+    /// Returns the strings that clients report for `prefix`.
+    pub fn format_prefix(&self, prefix: Prefix) -> Vec<Cow<'_, str>> {
+        let fields = self
+            .domains
+            .iter()
+            .zip(self.bit_offsets.windows(2))
+            .take(prefix.depth());
+        fields
+            .map(|(domain, bits)| domain.format_value((prefix.0 & ((1 << bits[1]) - 1)) >> bits[0]))
+            .collect()
+    }
+
+    /// Inverts `format_prefix`. Returns `None` for values that no workload generates.
+    pub fn parse_prefix(&self, metric_index: usize, values: &[impl AsRef<str>]) -> Option<Prefix> {
+        let domains = self.domains.get(..values.len())?;
+        let indexes = domains.iter().zip(values);
+        let indexes: Option<Vec<_>> = indexes
+            .map(|(domain, value)| domain.parse_value(value.as_ref()))
+            .collect();
+        Some(self.get_prefix(metric_index, self.pack_values(indexes?), values.len()))
+    }
+}
+
+/// The values of one attribute, in rank order.
+#[derive(Debug)]
+enum Domain {
+    Labels(Vec<String>),
+    /// The decimal numbers from 1 to the given count.
+    Ranks(u64),
+}
+
+impl Domain {
+    fn from_words(words: &str) -> Self {
+        Self::Labels(words.split(' ').map(str::to_owned).collect())
+    }
+
+    fn value_count(&self) -> u64 {
+        match self {
+            Self::Labels(labels) => labels.len() as u64,
+            Self::Ranks(count) => *count,
+        }
+    }
+
+    fn format_value(&self, index: u64) -> Cow<'_, str> {
+        match self {
+            Self::Labels(labels) => Cow::Borrowed(&labels[index as usize]),
+            Self::Ranks(_) => Cow::Owned((index + 1).to_string()),
+        }
+    }
+
+    fn parse_value(&self, value: &str) -> Option<u64> {
+        match self {
+            Self::Labels(labels) => Some(labels.iter().position(|label| label == value)? as u64),
+            Self::Ranks(count) => {
+                let index = value.parse::<u64>().ok()?.checked_sub(1)?;
+                (index < *count && self.format_value(index) == value).then_some(index)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn domains_have_the_documented_sizes() {
+        let list_sizes = |schema: &Schema| {
+            schema
+                .domains
+                .iter()
+                .map(Domain::value_count)
+                .collect::<Vec<_>>()
+        };
+        assert_eq!(list_sizes(&GIRASOL_SCHEMA)[..2], [8, 200]);
+        assert_eq!(list_sizes(&DEEP_SCHEMA), [8, 24, 8, 3, 6, 42, 52, 20]);
+    }
+
+    #[test]
+    fn only_canonical_values_parse() {
+        let schema = &*GIRASOL_SCHEMA;
+        let values = ["8-30d", "es-MX", "1099511627776"];
+        let prefix = schema.parse_prefix(24, &values).unwrap();
+        assert_eq!((prefix.metric_index(), prefix.depth()), (24, 3));
+        assert_eq!(schema.format_prefix(prefix), values);
+        for rank in ["0", "01", "+1", "", "99999999999999"] {
+            assert_eq!(schema.parse_prefix(0, &["8-30d", "es-MX", rank]), None);
+        }
+        assert_eq!(schema.parse_prefix(0, &["8-30d", "es-MX", "1", "1"]), None);
+    }
+}
