@@ -36,6 +36,7 @@ pub use listener::{Listener, ListenerError};
 pub use response::{
     OCTET_STREAM, Problem, Response, build_empty_response, build_json_response, build_response,
 };
+pub use tls::{read_certificate_chain, read_private_key};
 
 /// The request type that a listener passes to its service.
 pub type Request = hyper::Request<RequestBody>;

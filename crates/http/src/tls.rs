@@ -22,7 +22,7 @@ pub(crate) struct ReloadingAcceptor {
 
 impl ReloadingAcceptor {
     pub fn new(files: TlsFiles) -> Result<Self, ListenerError> {
-        let chain = read_chain(&files.certificate_path)?;
+        let chain = read_certificate_chain(&files.certificate_path)?;
         let acceptor = build_acceptor(chain.clone(), &files.private_key_path)?;
         Ok(Self {
             files,
@@ -45,7 +45,7 @@ impl ReloadingAcceptor {
 
     fn reload_files(&mut self) -> Result<(), ListenerError> {
         // An unchanged certificate keeps its acceptor, and with it the session cache.
-        if read_chain(&self.files.certificate_path)? != self.chain {
+        if read_certificate_chain(&self.files.certificate_path)? != self.chain {
             *self = Self::new(self.files.clone())?;
             tracing::info!(path = %self.files.certificate_path.display(), "reloaded TLS certificate");
         }
@@ -53,7 +53,8 @@ impl ReloadingAcceptor {
     }
 }
 
-fn read_chain(path: &Path) -> Result<CertificateChain, ListenerError> {
+/// Reads one or more certificates from a PEM file.
+pub fn read_certificate_chain(path: &Path) -> Result<CertificateChain, ListenerError> {
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .and_then(|chain: CertificateChain| {
@@ -66,9 +67,14 @@ fn read_chain(path: &Path) -> Result<CertificateChain, ListenerError> {
         .map_err(|error| convert_pem_error(path, "certificate", error))
 }
 
+/// Reads a private key from a PEM file.
+pub fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, ListenerError> {
+    PrivateKeyDer::from_pem_file(path)
+        .map_err(|error| convert_pem_error(path, "private key", error))
+}
+
 fn build_acceptor(chain: CertificateChain, key_path: &Path) -> Result<TlsAcceptor, ListenerError> {
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .map_err(|error| convert_pem_error(key_path, "private key", error))?;
+    let key = read_private_key(key_path)?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let mut config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()

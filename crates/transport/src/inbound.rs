@@ -1,0 +1,102 @@
+//! The receiving end: authenticates each peer and passes its frames on.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::{
+    KEEPALIVE_INTERVAL, MAX_QUEUED_BYTES, TransportEvent, TransportOptions, limit_duration, tls,
+};
+
+const MAX_CONNECTION_COUNT: usize = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// rustls reads 4 KiB at a time, which would cost a system call each.
+const SOCKET_BUFFER_BYTES: usize = 128 << 10;
+
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    options: Arc<TransportOptions>,
+    events: mpsc::Sender<TransportEvent>,
+) {
+    let mut connections = JoinSet::new();
+    loop {
+        let accepted = listener.accept().await;
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok(_) if connections.len() >= MAX_CONNECTION_COUNT => {}
+            Ok((socket, _)) => {
+                let (options, events) = (options.clone(), events.clone());
+                connections.spawn(async move {
+                    let Err(error) = serve_connection(socket, &options, &events).await;
+                    tracing::debug!(%error, "a connection from a peer ended");
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection from a peer");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    options: &TransportOptions,
+    events: &mpsc::Sender<TransportEvent>,
+) -> io::Result<Infallible> {
+    socket.set_nodelay(true)?;
+    let acceptor = tls::create_acceptor(options).map_err(io::Error::other)?;
+    let mut stream =
+        limit_duration(acceptor.accept(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket)))
+            .await?;
+    let peer = limit_duration(stream.read_u16()).await?;
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    tls::verify_node_id(chain, peer).map_err(io::Error::other)?;
+    let (mut reader, writer) = tokio::io::split(stream);
+    let forward_frames = async {
+        loop {
+            let frame = read_frame(&mut reader).await?;
+            if !frame.is_empty() {
+                events
+                    .send(TransportEvent::Frame { peer, frame })
+                    .await
+                    .or(Err(io::ErrorKind::BrokenPipe))?;
+            }
+        }
+    };
+    tokio::select! {
+        result = forward_frames => result,
+        result = write_keepalives(writer) => result,
+    }
+}
+
+async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
+    let size_bytes = limit_duration(reader.read_u32()).await? as usize;
+    if size_bytes > MAX_QUEUED_BYTES {
+        return Err(io::Error::other(format!(
+            "frame size is {size_bytes}, expected at most {MAX_QUEUED_BYTES}"
+        )));
+    }
+    let mut frame = Vec::with_capacity(size_bytes).limit(size_bytes);
+    while frame.has_remaining_mut() {
+        if limit_duration(reader.read_buf(&mut frame)).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(frame.into_inner().into())
+}
+
+async fn write_keepalives(mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+    loop {
+        tokio::time::sleep(KEEPALIVE_INTERVAL).await;
+        writer.write_u8(0).await?;
+        writer.flush().await?;
+    }
+}

@@ -1,0 +1,125 @@
+//! The sending end: a bounded queue, and a connection that is dialled while frames are queued.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_rustls::client::TlsStream;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    KEEPALIVE_INTERVAL, MAX_QUEUED_BYTES, TransportEvent, TransportOptions, limit_duration, tls,
+};
+
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
+/// Each piece of a frame has its own timeout, so a slow link is not mistaken for a dead one.
+const WRITE_CHUNK_BYTES: usize = 256 << 10;
+
+/// A frame with its share of the queue's capacity.
+type QueuedFrame = (Bytes, OwnedSemaphorePermit);
+
+pub(crate) struct Link {
+    queue: mpsc::UnboundedSender<QueuedFrame>,
+    capacity: Arc<Semaphore>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Link {
+    pub fn start(
+        peer: u16,
+        address: String,
+        options: Arc<TransportOptions>,
+        events: mpsc::Sender<TransportEvent>,
+    ) -> Self {
+        let (queue, mut frames) = mpsc::unbounded_channel();
+        let task = tokio::spawn(async move {
+            let mut last_error_kind = None;
+            while let Some(first_frame) = frames.recv().await {
+                let error = match limit_duration(dial_peer(peer, &address, &options)).await {
+                    Ok(stream) => {
+                        last_error_kind = None;
+                        let (reader, writer) = tokio::io::split(stream);
+                        let Err(error) = tokio::select! {
+                            result = write_frames(writer, first_frame, &mut frames) => result,
+                            result = read_keepalives(reader) => result,
+                        };
+                        let _ = events.send(TransportEvent::Disconnected { peer }).await;
+                        error
+                    }
+                    Err(error) => error,
+                };
+                if last_error_kind.replace(error.kind()) != Some(error.kind()) {
+                    tracing::info!(peer, address, %error, "cannot reach a peer");
+                }
+                // The senders repeat what still matters, so old frames would only delay new ones.
+                while frames.try_recv().is_ok() {}
+                tokio::time::sleep(REDIAL_DELAY).await;
+            }
+        });
+        Self {
+            queue,
+            capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            _task: AbortOnDropHandle::new(task),
+        }
+    }
+
+    pub fn queue_frame(&self, frame: Bytes) -> bool {
+        let size_bytes = u32::try_from(frame.len()).unwrap_or(u32::MAX);
+        let permit = self.capacity.clone().try_acquire_many_owned(size_bytes);
+        permit.is_ok_and(|permit| self.queue.send((frame, permit)).is_ok())
+    }
+}
+
+async fn dial_peer(
+    peer: u16,
+    address: &str,
+    options: &TransportOptions,
+) -> io::Result<TlsStream<TcpStream>> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let connector = tls::create_connector(options).map_err(io::Error::other)?;
+    let mut stream = connector
+        .connect(tls::create_server_name(peer), socket)
+        .await?;
+    stream.get_mut().1.set_buffer_limit(Some(WRITE_CHUNK_BYTES));
+    stream.write_u16(options.node_id).await?;
+    Ok(stream)
+}
+
+async fn write_frames(
+    writer: impl AsyncWrite + Unpin,
+    first_frame: QueuedFrame,
+    frames: &mut mpsc::UnboundedReceiver<QueuedFrame>,
+) -> io::Result<std::convert::Infallible> {
+    let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, writer);
+    let mut next = Some(first_frame);
+    loop {
+        // An empty frame is the keepalive.
+        let (frame, _permit) = next.unzip();
+        let frame = frame.unwrap_or_default();
+        limit_duration(writer.write_u32(frame.len() as u32)).await?;
+        for chunk in frame.chunks(WRITE_CHUNK_BYTES) {
+            limit_duration(writer.write_all(chunk)).await?;
+        }
+        if frames.is_empty() {
+            limit_duration(writer.flush()).await?;
+        }
+        next = match tokio::time::timeout(KEEPALIVE_INTERVAL, frames.recv()).await {
+            Ok(frame) => Some(frame.ok_or(io::ErrorKind::BrokenPipe)?),
+            Err(_) => None,
+        };
+    }
+}
+
+async fn read_keepalives(
+    mut reader: impl AsyncRead + Unpin,
+) -> io::Result<std::convert::Infallible> {
+    loop {
+        limit_duration(reader.read_u8()).await?;
+    }
+}

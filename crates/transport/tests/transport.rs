@@ -1,0 +1,126 @@
+//! Transports on loopback with real certificates.
+
+use std::path::Path;
+use std::time::Duration;
+
+use asterism_transport::{
+    Lane, MAX_QUEUED_BYTES, Transport, TransportEvent, TransportOptions, format_node_name,
+};
+use bytes::Bytes;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tokio::sync::mpsc;
+
+type Authority = CertifiedIssuer<'static, KeyPair>;
+
+fn create_authority() -> Authority {
+    let mut parameters = CertificateParams::default();
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, "test authority");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
+}
+
+fn create_options(
+    directory: &Path,
+    node_id: u16,
+    issuer: &Authority,
+    trusted: &Authority,
+) -> TransportOptions {
+    let key = KeyPair::generate().unwrap();
+    let certificate = CertificateParams::new([format_node_name(node_id)])
+        .unwrap()
+        .signed_by(&key, issuer)
+        .unwrap();
+    let write_file = |name: &str, content: String| {
+        let path = directory.join(format!("{node_id}-{name}"));
+        std::fs::write(&path, content).unwrap();
+        path
+    };
+    TransportOptions {
+        node_id,
+        listen_address: "127.0.0.1:0".into(),
+        ca_certificate_path: write_file("ca", trusted.pem()),
+        certificate_path: write_file("certificate", certificate.pem()),
+        private_key_path: write_file("key", key.serialize_pem()),
+    }
+}
+
+async fn start_transport(options: TransportOptions) -> (Transport, mpsc::Receiver<TransportEvent>) {
+    let (sender, events) = mpsc::channel(16);
+    (Transport::start(options, sender).await.unwrap(), events)
+}
+
+async fn receive_event(events: &mut mpsc::Receiver<TransportEvent>) -> TransportEvent {
+    tokio::time::timeout(Duration::from_secs(60), events.recv())
+        .await
+        .unwrap()
+        .unwrap()
+}
+
+#[tokio::test]
+async fn frames_arrive_in_order_until_the_peer_stops() {
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    let (sender, mut sender_events) =
+        start_transport(create_options(directory.path(), 1, &authority, &authority)).await;
+    let (receiver, mut events) =
+        start_transport(create_options(directory.path(), 2, &authority, &authority)).await;
+    assert!(!sender.send_frame(2, Lane::Bulk, Bytes::from_static(b"unknown peer")));
+    sender.set_peers([(2, receiver.local_address().to_string())].into());
+    assert!(!sender.send_frame(2, Lane::Bulk, vec![0; MAX_QUEUED_BYTES + 1].into()));
+
+    let frames = [1, 70_000, 3, 5 << 20, 2].map(|size| {
+        (0..size)
+            .map(|index| (index % 251) as u8)
+            .collect::<Bytes>()
+    });
+    assert!(
+        frames
+            .iter()
+            .all(|frame| sender.send_frame(2, Lane::Bulk, frame.clone()))
+    );
+    for expected in frames {
+        let event = receive_event(&mut events).await;
+        assert!(matches!(event, TransportEvent::Frame { peer: 1, frame } if frame == expected));
+    }
+    drop(receiver);
+    assert!(matches!(
+        receive_event(&mut sender_events).await,
+        TransportEvent::Disconnected { peer: 2 }
+    ));
+}
+
+#[tokio::test]
+async fn certificate_of_another_authority_is_refused() {
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    let (sender, mut sender_events) = start_transport(create_options(
+        directory.path(),
+        1,
+        &create_authority(),
+        &authority,
+    ))
+    .await;
+    let (receiver, mut events) =
+        start_transport(create_options(directory.path(), 2, &authority, &authority)).await;
+    sender.set_peers([(2, receiver.local_address().to_string())].into());
+    sender.send_frame(2, Lane::Control, Bytes::from_static(b"frame"));
+    assert!(matches!(
+        receive_event(&mut sender_events).await,
+        TransportEvent::Disconnected { peer: 2 }
+    ));
+    assert!(events.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn certificate_of_another_node_is_refused_at_start() {
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    let options = TransportOptions {
+        node_id: 7,
+        ..create_options(directory.path(), 1, &authority, &authority)
+    };
+    let error = Transport::start(options, mpsc::channel(1).0)
+        .await
+        .err()
+        .unwrap();
+    assert!(error.to_string().contains("node-7"), "{error}");
+}
