@@ -1,0 +1,143 @@
+//! The operator's commands.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use asterism_http::ListenerConfig;
+use asterism_protocol::Epoch;
+use futures::future::join_all;
+
+use super::channel::Channel;
+use super::{AdminRequest, AdminResponse, ReplicaStatus};
+use crate::replica::ChainId;
+use crate::{Clock, RandomnessConfig, RandomnessError, Result, SystemClock};
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Sends commands to the replica that a configuration describes (the local one) and to its peers.
+pub struct AdminClient {
+    channel: Channel,
+    local_url: String,
+    peer_urls: Vec<String>,
+}
+
+impl AdminClient {
+    /// Reads the replica secret. Connects to nothing yet.
+    pub fn new(config: &RandomnessConfig) -> Result<Self> {
+        config.validate()?;
+        Ok(Self {
+            channel: Channel::new(config, COMMAND_TIMEOUT)?,
+            local_url: build_local_url(&config.admin_listener),
+            peer_urls: config.peer_urls.clone(),
+        })
+    }
+
+    /// Returns the admin URL and the status of each replica, the local one first.
+    pub async fn get_statuses(&self) -> Vec<(String, Result<ReplicaStatus>)> {
+        self.broadcast_request(&AdminRequest::GetStatus).await
+    }
+
+    /// Tells the local replica that `epoch` is current and that its wall clock is correct. It
+    /// destroys all earlier keys, irreversibly. Its peers follow within a second.
+    pub async fn confirm_epoch(&self, epoch: Epoch) -> Result<ReplicaStatus> {
+        let operator_ms = SystemClock.read_time().wall_ms;
+        self.send_request(
+            &self.local_url,
+            &AdminRequest::ConfirmEpoch { epoch, operator_ms },
+        )
+        .await
+    }
+
+    /// Replaces the keys from `first_epoch` (by default the next epoch) on, and returns that epoch
+    /// once every replica has stored the new seed.
+    ///
+    /// A replica that misses the reseed would serve other keys, so an unreachable peer is an error
+    /// unless `force` is set. A stopped peer fetches the new seed when it starts.
+    pub async fn reseed(&self, first_epoch: Option<Epoch>, force: bool) -> Result<Epoch> {
+        let statuses = self.synchronize_replicas(force).await?;
+        let local_status = self
+            .send_request(&self.local_url, &AdminRequest::GetStatus)
+            .await?;
+        let key_epoch = local_status
+            .public_keys
+            .into_keys()
+            .next()
+            .unwrap_or_default();
+        let first_epoch = first_epoch.unwrap_or(Epoch(key_epoch.0.saturating_add(1)));
+        let generation = statuses
+            .iter()
+            .map(|(_, status)| status.seed_generation)
+            .max()
+            .unwrap_or_default()
+            + 1;
+        let id = ChainId {
+            generation,
+            nonce: rand::random(),
+        };
+        let expected = self
+            .send_request(&self.local_url, &AdminRequest::Reseed { first_epoch, id })
+            .await?;
+
+        for (url, status) in self.synchronize_replicas(force).await? {
+            if status.public_keys.get(&first_epoch) != expected.public_keys.get(&first_epoch) {
+                let reason = format!(
+                    "it has not copied the new seed; restore its connection to its peers, or stop it \
+                     before epoch {first_epoch} starts"
+                );
+                return Err(RandomnessError::Replica { url, reason });
+            }
+        }
+        Ok(first_epoch)
+    }
+
+    /// Makes each replica poll its peers, and returns the resulting statuses.
+    async fn synchronize_replicas(
+        &self,
+        skip_unreachable: bool,
+    ) -> Result<Vec<(String, ReplicaStatus)>> {
+        let results = self.broadcast_request(&AdminRequest::PollPeers).await;
+        results
+            .into_iter()
+            .filter(|(_, result)| result.is_ok() || !skip_unreachable)
+            .map(|(url, result)| Ok((url, result?)))
+            .collect()
+    }
+
+    async fn broadcast_request(
+        &self,
+        request: &AdminRequest,
+    ) -> Vec<(String, Result<ReplicaStatus>)> {
+        let urls = std::iter::once(&self.local_url).chain(&self.peer_urls);
+        let results = join_all(urls.clone().map(|url| self.send_request(url, request))).await;
+        urls.cloned().zip(results).collect()
+    }
+
+    async fn send_request(&self, url: &str, request: &AdminRequest) -> Result<ReplicaStatus> {
+        let extract_status = |response| match response {
+            AdminResponse::Status(status) => Some(status),
+            _ => None,
+        };
+        self.channel
+            .send_request(url, request, extract_status)
+            .await
+    }
+}
+
+fn build_local_url(listener: &ListenerConfig) -> String {
+    let scheme = if listener.tls.is_some() {
+        "https"
+    } else {
+        "http"
+    };
+    match listener.address.parse::<SocketAddr>() {
+        Ok(mut address) if address.ip().is_unspecified() => {
+            address.set_ip(if address.is_ipv4() {
+                Ipv4Addr::LOCALHOST.into()
+            } else {
+                Ipv6Addr::LOCALHOST.into()
+            });
+            format!("{scheme}://{address}")
+        }
+        _ => format!("{scheme}://{}", listener.address),
+    }
+}

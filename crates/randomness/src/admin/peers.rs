@@ -1,0 +1,94 @@
+//! Polling of the other replicas for their clocks and chains.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use super::channel::Channel;
+use super::{AdminRequest, AdminResponse};
+use crate::server::SharedReplica;
+use crate::{RandomnessConfig, Result};
+
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that answers 503 waits for a peer, so it asks more often.
+const UNAVAILABLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Peers {
+    pub(super) channel: Channel,
+    /// Random. It exposes a `peer_urls` entry that leads back to this process, whose wall clock
+    /// would otherwise confirm itself.
+    pub(super) instance_id: u64,
+    replica: Arc<SharedReplica>,
+    peers: Vec<Peer>,
+}
+
+struct Peer {
+    url: String,
+    /// The outcome of the last poll.
+    is_reachable: Mutex<Option<bool>>,
+}
+
+impl Peers {
+    pub fn new(config: &RandomnessConfig, replica: Arc<SharedReplica>) -> Result<Self> {
+        let peers = config.peer_urls.iter().map(|url| Peer {
+            url: url.clone(),
+            is_reachable: Mutex::new(None),
+        });
+        Ok(Self {
+            channel: Channel::new(config, PEER_TIMEOUT)?,
+            instance_id: rand::random(),
+            replica,
+            peers: peers.collect(),
+        })
+    }
+
+    pub fn count_reachable(&self) -> usize {
+        self.peers
+            .iter()
+            .filter(|peer| *peer.is_reachable.lock() == Some(true))
+            .count()
+    }
+
+    pub async fn poll_once(&self) {
+        join_all(self.peers.iter().map(|peer| self.poll_peer(peer))).await;
+    }
+
+    pub async fn poll_periodically(&self) {
+        loop {
+            let is_available = self.replica.lock().get_keys_document().is_ok();
+            tokio::time::sleep(if is_available {
+                POLL_INTERVAL
+            } else {
+                UNAVAILABLE_POLL_INTERVAL
+            })
+            .await;
+            self.poll_once().await;
+        }
+    }
+
+    async fn poll_peer(&self, peer: &Peer) {
+        let known_ids = self.replica.lock().list_chain_ids();
+        let request = AdminRequest::GetUpdate {
+            instance_id: self.instance_id,
+            known_ids,
+        };
+        let result = self
+            .channel
+            .send_request(&peer.url, &request, |response| match response {
+                AdminResponse::Update(update) => Some(update),
+                _ => None,
+            });
+        let result = result
+            .await
+            .map(|update| self.replica.lock().handle_update(update));
+        if peer.is_reachable.lock().replace(result.is_ok()) != Some(result.is_ok()) {
+            match result {
+                Ok(()) => tracing::info!(url = peer.url, "peer is reachable"),
+                Err(error) => tracing::warn!(%error, "peer is unreachable"),
+            }
+        }
+    }
+}

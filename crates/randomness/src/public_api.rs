@@ -1,0 +1,182 @@
+//! The routes that clients use.
+
+use std::fmt::Display;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use asterism_http::{
+    Method, OCTET_STREAM, Problem, Request, Response, StatusCode, build_json_response,
+    build_response, cors, read_body,
+};
+use asterism_oprf::{ELEMENT_SIZE_BYTES, MAX_BATCH_SIZE, count_elements};
+use asterism_protocol::Epoch;
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+
+use crate::metrics::RequestMetrics;
+use crate::rate_limit::RateLimiter;
+use crate::replica::KeyError;
+use crate::server::SharedReplica;
+use crate::{RateLimitConfig, erase_stack};
+
+/// A request that waits this long for a core is refused, which bounds latency under overload.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_AFTER_S: u64 = 1;
+
+pub(crate) struct PublicApi {
+    replica: Arc<SharedReplica>,
+    rate_limiter: RateLimiter,
+    client_address_header: Option<String>,
+    core_permits: Arc<Semaphore>,
+    start_time: Instant,
+    metrics: RequestMetrics,
+}
+
+impl PublicApi {
+    pub fn new(
+        replica: Arc<SharedReplica>,
+        config: &RateLimitConfig,
+        metrics: RequestMetrics,
+    ) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            replica,
+            rate_limiter: RateLimiter::new(config),
+            client_address_header: config.client_address_header.clone(),
+            core_permits: Arc::new(Semaphore::new(core_count)),
+            start_time: Instant::now(),
+            metrics,
+        }
+    }
+
+    pub async fn handle_request(&self, request: Request, socket_address: IpAddr) -> Response {
+        let result = self.route_request(request, socket_address).await;
+        let mut response = result.unwrap_or_else(|problem| problem.to_response());
+        cors::allow_any_origin(response.headers_mut());
+        self.metrics.count_response(response.status());
+        response
+    }
+
+    async fn route_request(
+        &self,
+        request: Request,
+        socket_address: IpAddr,
+    ) -> Result<Response, Problem> {
+        let epoch = match (request.method(), request.uri().path()) {
+            (&Method::OPTIONS, _) => return Ok(cors::build_preflight_response()),
+            (&Method::GET, "/healthz") => return check_health(&self.replica),
+            (&Method::GET, "/v1/keys") => {
+                let document = self.replica.lock().get_keys_document()?;
+                return Ok(build_json_response(&document));
+            }
+            (_, "/healthz" | "/v1/keys") => return Err(Problem::method_not_allowed("GET")),
+            (_, path) => parse_evaluate_path(path)?,
+        };
+        if request.method() != Method::POST {
+            return Err(Problem::method_not_allowed("POST"));
+        }
+        let client_address = self
+            .get_forwarded_address(&request)
+            .unwrap_or(socket_address);
+        let body = read_body(request.into_body(), MAX_BATCH_SIZE * ELEMENT_SIZE_BYTES).await;
+        self.evaluate_batch(epoch, body.map_err(build_bad_request)?, client_address)
+            .await
+    }
+
+    async fn evaluate_batch(
+        &self,
+        epoch: Epoch,
+        body: Bytes,
+        client_address: IpAddr,
+    ) -> Result<Response, Problem> {
+        let element_count = count_elements(&body).map_err(build_bad_request)?;
+        // A request for another epoch costs no tokens.
+        self.replica.lock().get_key(epoch)?;
+        if let Err(delay) = self.rate_limiter.acquire_tokens(
+            client_address,
+            element_count,
+            self.start_time.elapsed(),
+        ) {
+            let problem = Problem::new(
+                StatusCode::TOO_MANY_REQUESTS,
+                "the client exceeded its evaluation rate limit",
+            );
+            return Err(problem.with_retry_after(delay.as_secs() + 1));
+        }
+        let permit =
+            tokio::time::timeout(QUEUE_TIMEOUT, self.core_permits.clone().acquire_owned()).await;
+        let permit = permit.map_err(|_| build_unavailable("the replica is overloaded"))?;
+        // Queued requests hold no key, so they do not delay its destruction.
+        let key = self.replica.lock().get_key(epoch)?;
+        let task = tokio::task::spawn_blocking(move || {
+            let result = key.evaluate_batch(&body, &mut rand::rng());
+            erase_stack();
+            drop(permit);
+            result
+        });
+        let response = task
+            .await
+            .map_err(build_internal_error)?
+            .map_err(build_bad_request)?;
+        self.metrics.evaluations.inc_by(element_count as u64);
+        Ok(build_response(OCTET_STREAM, response))
+    }
+
+    /// Only the last entry comes from the proxy. Earlier ones come from the client.
+    fn get_forwarded_address(&self, request: &Request) -> Option<IpAddr> {
+        let values = request
+            .headers()
+            .get_all(self.client_address_header.as_ref()?);
+        let entry = values
+            .iter()
+            .next_back()?
+            .as_bytes()
+            .rsplit(|&byte| byte == b',')
+            .next()?;
+        let entry = str::from_utf8(entry).ok()?.trim();
+        entry
+            .parse()
+            .or_else(|_| entry.parse().map(|address: SocketAddr| address.ip()))
+            .ok()
+    }
+}
+
+pub(crate) fn check_health(replica: &SharedReplica) -> Result<Response, Problem> {
+    replica.lock().get_keys_document()?;
+    Ok(build_response("text/plain", "ok\n"))
+}
+
+pub(crate) fn build_internal_error(cause: impl Display) -> Problem {
+    Problem::new(StatusCode::INTERNAL_SERVER_ERROR, cause.to_string())
+}
+
+fn build_bad_request(cause: impl Display) -> Problem {
+    Problem::new(StatusCode::BAD_REQUEST, cause.to_string())
+}
+
+fn build_unavailable(cause: impl Display) -> Problem {
+    Problem::new(StatusCode::SERVICE_UNAVAILABLE, cause.to_string()).with_retry_after(RETRY_AFTER_S)
+}
+
+fn parse_evaluate_path(path: &str) -> Result<Epoch, Problem> {
+    let epoch = path
+        .strip_prefix("/v1/epochs/")
+        .and_then(|rest| rest.strip_suffix("/evaluate"));
+    let epoch = epoch.ok_or_else(Problem::not_found)?.parse();
+    epoch
+        .map(Epoch)
+        .map_err(|_| build_bad_request("epoch is not an unsigned 32-bit integer"))
+}
+
+impl From<KeyError> for Problem {
+    fn from(error: KeyError) -> Self {
+        match error {
+            KeyError::Destroyed(_) => Self::new(StatusCode::GONE, error.to_string()),
+            KeyError::NotStarted(_) => Self::new(StatusCode::TOO_EARLY, error.to_string()),
+            KeyError::MissingState | KeyError::Unsaved | KeyError::Unconfirmed { .. } => {
+                build_unavailable(error)
+            }
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! One replica's keys and the rules for destroying them. Synchronous, without network access.
+
+mod clock;
+mod keyring;
+mod state_file;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use asterism_oprf::ServerKey;
+use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, PublicKeyBytes};
+use asterism_storage::Disk;
+use serde::{Deserialize, Serialize};
+
+pub use self::clock::{Clock, ClockReading, SystemClock};
+use self::clock::{ConfirmedClock, PeerTime};
+use self::keyring::{Chain, Keyring};
+pub(crate) use self::keyring::{ChainId, SecretBytes, generate_secret_bytes};
+pub(crate) use self::state_file::{STATE_FILE_NAME, StoredState};
+use crate::{RandomnessConfig, RandomnessError, ReplicaStatus, Result, erase_stack};
+
+/// Number of future epochs whose public keys are published.
+const FUTURE_KEY_COUNT: u32 = 4;
+const MAX_SAVE_INTERVAL_MS: u64 = 10_000;
+const OPERATOR_CLOCK_TOLERANCE_MS: u64 = 60_000;
+/// Time for peers and collectors to learn a new key before its epoch starts.
+const MAX_RESEED_LEAD_MS: u64 = 60_000;
+
+pub(crate) struct Replica {
+    schedule: EpochSchedule,
+    disk: Arc<dyn Disk>,
+    clock: ConfirmedClock,
+    /// `None` until a replica that started without state has copied it from a peer.
+    keys: Option<Keys>,
+    /// The file holds an ended seed, or lacks a chain.
+    has_unsaved_keys: bool,
+}
+
+/// What one replica tells another.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PeerUpdate {
+    time: PeerTime,
+    chains: Vec<Chain>,
+}
+
+/// Why a replica does not provide a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum KeyError {
+    #[error("the key of epoch {0} is destroyed")]
+    Destroyed(Epoch),
+    #[error("epoch {0} has not started")]
+    NotStarted(Epoch),
+    #[error("this replica has not yet copied the key state from a peer")]
+    MissingState,
+    #[error("this replica cannot write its state file")]
+    Unsaved,
+    #[error(
+        "the wall clock indicates epoch {wall_epoch}, but neither monotonic time, a peer nor the \
+         operator has confirmed the end of epoch {key_epoch}"
+    )]
+    Unconfirmed { key_epoch: Epoch, wall_epoch: Epoch },
+}
+
+/// Why a replica refuses an operator's command.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum CommandError {
+    #[error(transparent)]
+    Unavailable(#[from] KeyError),
+    #[error("cannot confirm epoch {epoch}: the replica's wall clock indicates epoch {wall_epoch}")]
+    EpochMismatch { epoch: Epoch, wall_epoch: Epoch },
+    #[error(
+        "the clocks of the operator and the replica differ by more than {OPERATOR_CLOCK_TOLERANCE_MS} ms"
+    )]
+    ClockMismatch,
+    #[error("first_epoch is {first_epoch}, expected {earliest} to {latest}")]
+    ReseedEpoch {
+        first_epoch: Epoch,
+        earliest: u32,
+        latest: u32,
+    },
+}
+
+impl Replica {
+    pub fn open(
+        config: &RandomnessConfig,
+        disk: Arc<dyn Disk>,
+        reading: ClockReading,
+    ) -> Result<Self> {
+        let has_peers = !config.peer_urls.is_empty();
+        let state = match StoredState::load(&*disk) {
+            Ok(None) if !has_peers => return Err(RandomnessError::MissingState),
+            Err(error) if error.is_corrupt() && has_peers => {
+                tracing::warn!(%error, "the key state will be copied from a peer");
+                None
+            }
+            result => result?,
+        };
+        let mut clock = ConfirmedClock::new(
+            state.as_ref().map_or(0, |state| state.confirmed_ms),
+            reading,
+        );
+        if let Some(state) = &state {
+            check_schedule(state, &config.epochs)?;
+            if !has_peers {
+                // Before the first start no client has used a key, so a wrong clock destroys none.
+                let max_gap_s = if state.has_started {
+                    config.max_restart_gap_s
+                } else {
+                    u64::MAX
+                };
+                clock.confirm_wall_clock(state.confirmed_ms, max_gap_s.saturating_mul(1000));
+            }
+        }
+        let mut replica = Self {
+            schedule: config.epochs,
+            disk,
+            clock,
+            keys: None,
+            has_unsaved_keys: false,
+        };
+        if let Some(state) = state {
+            replica.install_state(state)?;
+        }
+        Ok(replica)
+    }
+
+    /// Advances the time, and destroys the keys of the epochs that have ended.
+    pub fn handle_time(&mut self, reading: ClockReading) {
+        self.clock.advance_to(reading);
+        self.refresh_keys(false);
+    }
+
+    pub fn get_key(&self, epoch: Epoch) -> Result<Arc<ServerKey>, KeyError> {
+        // Clients that hold their reports rely on `Destroyed`, so it must be true of the file too.
+        if epoch < self.get_saved_keys()?.state.keyring.epoch() {
+            return Err(KeyError::Destroyed(epoch));
+        }
+        let keys = self.get_current_keys()?;
+        let time = self.clock.get_time();
+        if epoch > keys.state.keyring.epoch()
+            || time.confirmed_ms.max(time.wall_ms) < self.schedule.start_ms(epoch)
+        {
+            return Err(KeyError::NotStarted(epoch));
+        }
+        Ok(keys.current_key.clone())
+    }
+
+    pub fn get_keys_document(&self) -> Result<KeysDocument, KeyError> {
+        Ok(self.get_current_keys()?.document.clone())
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus {
+        let time = self.clock.get_time();
+        ReplicaStatus {
+            unavailable_reason: self.get_current_keys().err().map(|error| error.to_string()),
+            wall_clock_epoch: self.schedule.epoch_at(time.wall_ms),
+            clock_offset_ms: time.wall_ms.wrapping_sub(time.confirmed_ms).cast_signed(),
+            seed_generation: self.get_keyring().map_or(0, Keyring::generation),
+            public_keys: self
+                .keys
+                .iter()
+                .flat_map(|keys| keys.document.public_keys.clone())
+                .collect(),
+        }
+    }
+
+    pub fn list_chain_ids(&self) -> Vec<ChainId> {
+        self.list_chains().map(|chain| chain.id).collect()
+    }
+
+    /// A seed leaves the process only for a peer that does not list it in `known_ids`.
+    pub fn build_update(&self, known_ids: &[ChainId]) -> PeerUpdate {
+        let chains = self
+            .list_chains()
+            .filter(|chain| !known_ids.contains(&chain.id));
+        PeerUpdate {
+            time: self.clock.get_time(),
+            chains: chains.cloned().collect(),
+        }
+    }
+
+    pub fn handle_update(&mut self, update: PeerUpdate) {
+        self.clock.observe_peer(update.time);
+        self.insert_chains(update.chains);
+    }
+
+    /// Adopts the wall clock, if it agrees with the operator's `epoch` and `operator_ms`.
+    pub fn confirm_epoch(&mut self, epoch: Epoch, operator_ms: u64) -> Result<(), CommandError> {
+        let wall_epoch = self.schedule.epoch_at(self.clock.get_time().wall_ms);
+        if epoch != wall_epoch {
+            return Err(CommandError::EpochMismatch { epoch, wall_epoch });
+        }
+        if !self
+            .clock
+            .confirm_wall_clock(operator_ms, OPERATOR_CLOCK_TOLERANCE_MS)
+        {
+            return Err(CommandError::ClockMismatch);
+        }
+        self.refresh_keys(false);
+        Ok(())
+    }
+
+    /// Derives the keys from `first_epoch` on from a new seed. A repeated `id` changes nothing.
+    pub fn reseed(&mut self, first_epoch: Epoch, id: ChainId) -> Result<(), CommandError> {
+        let key_epoch = self.get_current_keys()?.state.keyring.epoch();
+        let lead_ms = MAX_RESEED_LEAD_MS.min(self.get_epoch_length_ms() / 2);
+        let imminent_epoch = self
+            .schedule
+            .epoch_at(self.clock.get_time().confirmed_ms.saturating_add(lead_ms));
+        let earliest = imminent_epoch.max(key_epoch).0.saturating_add(1);
+        let latest = key_epoch.0.saturating_add(FUTURE_KEY_COUNT);
+        if !(earliest..=latest).contains(&first_epoch.0) {
+            return Err(CommandError::ReseedEpoch {
+                first_epoch,
+                earliest,
+                latest,
+            });
+        }
+        self.insert_chains(vec![Chain::generate(id, first_epoch)]);
+        self.get_saved_keys()?;
+        Ok(())
+    }
+
+    /// Repeats a failed write, and limits the confirmed time that a crash loses.
+    pub fn save_state_if_due(&mut self) {
+        let interval_ms = MAX_SAVE_INTERVAL_MS.min(self.get_epoch_length_ms() / 20);
+        let confirmed_ms = self.clock.get_time().confirmed_ms;
+        let is_due = |keys: &Keys| keys.state.confirmed_ms.abs_diff(confirmed_ms) >= interval_ms;
+        if self.has_unsaved_keys || self.keys.as_ref().is_some_and(is_due) {
+            log_save_error(self.save_state());
+        }
+    }
+
+    pub fn save_state(&mut self) -> Result<()> {
+        if let Some(Keys { state, .. }) = &mut self.keys {
+            state.confirmed_ms = self.clock.get_time().confirmed_ms;
+            state.has_started = true;
+            let result = state.save(&*self.disk);
+            erase_stack();
+            result?;
+            self.has_unsaved_keys = false;
+        }
+        Ok(())
+    }
+
+    fn insert_chains(&mut self, chains: Vec<Chain>) {
+        let mut has_new_chain = false;
+        for chain in chains {
+            has_new_chain |= match &mut self.keys {
+                Some(keys) => keys.state.keyring.insert_chain(chain),
+                None => {
+                    self.keys = Some(Keys::new(StoredState::new(&self.schedule, 0, chain)));
+                    true
+                }
+            };
+        }
+        self.refresh_keys(has_new_chain);
+    }
+
+    fn refresh_keys(&mut self, has_new_chain: bool) {
+        let epoch = self.get_confirmed_epoch();
+        if let Some(keys) = self
+            .keys
+            .take_if(|keys| has_new_chain || keys.state.keyring.epoch() < epoch)
+        {
+            log_save_error(self.install_state(keys.state));
+        }
+    }
+
+    fn install_state(&mut self, mut state: StoredState) -> Result<()> {
+        state.keyring.advance_to(self.get_confirmed_epoch());
+        tracing::info!(epoch = %state.keyring.epoch(), seed_generation = state.keyring.generation(), "derived epoch key");
+        self.keys = Some(Keys::new(state));
+        self.has_unsaved_keys = true;
+        self.save_state()
+    }
+
+    fn get_current_keys(&self) -> Result<&Keys, KeyError> {
+        let keys = self.get_saved_keys()?;
+        let key_epoch = keys.state.keyring.epoch();
+        let wall_epoch = self.schedule.epoch_at(self.clock.get_time().wall_ms);
+        if wall_epoch > key_epoch {
+            return Err(KeyError::Unconfirmed {
+                key_epoch,
+                wall_epoch,
+            });
+        }
+        Ok(keys)
+    }
+
+    fn get_saved_keys(&self) -> Result<&Keys, KeyError> {
+        if self.has_unsaved_keys {
+            return Err(KeyError::Unsaved);
+        }
+        self.keys.as_ref().ok_or(KeyError::MissingState)
+    }
+
+    fn get_keyring(&self) -> Option<&Keyring> {
+        self.keys.as_ref().map(|keys| &keys.state.keyring)
+    }
+
+    fn list_chains(&self) -> impl Iterator<Item = &Chain> {
+        self.get_keyring().into_iter().flat_map(Keyring::chains)
+    }
+
+    fn get_confirmed_epoch(&self) -> Epoch {
+        self.schedule.epoch_at(self.clock.get_time().confirmed_ms)
+    }
+
+    fn get_epoch_length_ms(&self) -> u64 {
+        self.schedule.length_s.saturating_mul(1000)
+    }
+}
+
+/// The stored state and what is derived from it.
+struct Keys {
+    state: StoredState,
+    current_key: Arc<ServerKey>,
+    document: KeysDocument,
+}
+
+impl Keys {
+    fn new(state: StoredState) -> Self {
+        let keyring = &state.keyring;
+        let current_epoch = keyring.epoch();
+        let public_keys = (current_epoch.0..=current_epoch.0.saturating_add(FUTURE_KEY_COUNT))
+            .map(Epoch)
+            .map(|epoch| {
+                (
+                    epoch,
+                    PublicKeyBytes(*keyring.derive_key(epoch).public_key().as_bytes()),
+                )
+            })
+            .collect();
+        Self {
+            current_key: Arc::new(keyring.derive_key(current_epoch)),
+            document: KeysDocument {
+                current_epoch,
+                public_keys,
+            },
+            state,
+        }
+    }
+}
+
+/// An edited schedule would renumber the epochs, and so destroy the current key.
+fn check_schedule(state: &StoredState, schedule: &EpochSchedule) -> Result<()> {
+    if (state.epoch_origin_s, state.epoch_length_s) == (schedule.origin_s, schedule.length_s) {
+        return Ok(());
+    }
+    Err(RandomnessError::Config(format!(
+        "epochs.origin_s and epochs.length_s are {} and {}, but the key state was created with {} and {}",
+        schedule.origin_s, schedule.length_s, state.epoch_origin_s, state.epoch_length_s
+    )))
+}
+
+/// The write is repeated by [`Replica::save_state_if_due`].
+fn log_save_error(result: Result<()>) {
+    if let Err(error) = result {
+        tracing::error!(%error, "cannot write the key state");
+    }
+}

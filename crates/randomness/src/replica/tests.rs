@@ -1,0 +1,414 @@
+//! Replicas on virtual clocks and in-memory disks.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use asterism_http::ListenerConfig;
+use asterism_storage::MemoryDisk;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const DAY_MS: i64 = 86_400_000;
+const WEEK_MS: i64 = 7 * DAY_MS;
+
+struct Machine {
+    disk: Arc<MemoryDisk>,
+    clock_error_ms: i64,
+    replica: Option<Replica>,
+}
+
+/// Starts one day into epoch 100.
+struct Simulation {
+    config: RandomnessConfig,
+    true_ms: u64,
+    machines: Vec<Machine>,
+}
+
+impl Simulation {
+    fn new(replica_count: usize, seed: u64) -> Self {
+        let listener = ListenerConfig::new("127.0.0.1:0");
+        let mut config =
+            RandomnessConfig::new(listener.clone(), listener, EpochSchedule::default());
+        config.peer_urls = vec![String::new(); replica_count - 1];
+        let true_ms = config.epochs.start_ms(Epoch(100)) + DAY_MS as u64;
+        let state = StoredState::generate(&config.epochs, true_ms);
+        let mut simulation = Self {
+            config,
+            true_ms,
+            machines: Vec::new(),
+        };
+        for index in 0..replica_count {
+            let disk = Arc::new(MemoryDisk::new(seed));
+            state.save(&*disk).unwrap();
+            simulation.machines.push(Machine {
+                disk,
+                clock_error_ms: 0,
+                replica: None,
+            });
+            simulation.restart_replica(index).unwrap();
+        }
+        simulation
+    }
+
+    fn read_clock(&self, index: usize) -> ClockReading {
+        let wall_ms = self
+            .true_ms
+            .saturating_add_signed(self.machines[index].clock_error_ms);
+        ClockReading {
+            wall_ms,
+            monotonic_ms: self.true_ms,
+        }
+    }
+
+    fn stop_replica(&mut self, index: usize) {
+        self.machines[index].replica = None;
+        self.machines[index].disk.lose_power();
+    }
+
+    fn restart_replica(&mut self, index: usize) -> Result<()> {
+        self.stop_replica(index);
+        let disk = self.machines[index].disk.clone();
+        self.machines[index].replica =
+            Some(Replica::open(&self.config, disk, self.read_clock(index))?);
+        Ok(())
+    }
+
+    fn get_replica(&mut self, index: usize) -> &mut Replica {
+        let reading = self.read_clock(index);
+        let replica = self.machines[index].replica.as_mut().unwrap();
+        replica.handle_time(reading);
+        replica
+    }
+
+    fn list_running(&self) -> Vec<usize> {
+        (0..self.machines.len())
+            .filter(|&index| self.machines[index].replica.is_some())
+            .collect()
+    }
+
+    /// Advances the time, then lets each running replica poll the others.
+    fn advance_time(&mut self, duration_ms: i64) {
+        self.true_ms += duration_ms as u64;
+        for index in self.list_running() {
+            for peer in self
+                .list_running()
+                .into_iter()
+                .filter(|&peer| peer != index)
+            {
+                let known_ids = self.get_replica(index).list_chain_ids();
+                let update = self.get_replica(peer).build_update(&known_ids);
+                self.get_replica(index).handle_update(update);
+            }
+            self.get_replica(index).save_state_if_due();
+        }
+    }
+
+    fn get_key(&mut self, index: usize, epoch: u32) -> Result<PublicKeyBytes, KeyError> {
+        let key = self.get_replica(index).get_key(Epoch(epoch))?;
+        Ok(PublicKeyBytes(*key.public_key().as_bytes()))
+    }
+
+    fn get_published_key(&mut self, index: usize, epoch: u32) -> PublicKeyBytes {
+        self.get_replica(index).get_status().public_keys[&Epoch(epoch)]
+    }
+
+    fn reseed(
+        &mut self,
+        index: usize,
+        first_epoch: u32,
+        generation: u32,
+    ) -> Result<(), CommandError> {
+        self.get_replica(index).reseed(
+            Epoch(first_epoch),
+            ChainId {
+                generation,
+                nonce: index as u64,
+            },
+        )
+    }
+
+    /// Tries each 32-byte window of each file as the seed of `epoch`.
+    fn can_recover_key(&self, index: usize, epoch: u32, key: PublicKeyBytes) -> bool {
+        let disk = &self.machines[index].disk;
+        let info = [b"asterism-v1 epoch key".as_slice(), &epoch.to_be_bytes()].concat();
+        disk.list_files(Path::new("")).unwrap().iter().any(|path| {
+            let file = disk.open_file(path).unwrap();
+            let mut content = vec![0; file.get_size().unwrap() as usize];
+            file.read_at(0, &mut content).unwrap();
+            let mut seeds = content.array_windows().filter(|seed| **seed != [0; 32]);
+            seeds.any(|seed| *ServerKey::derive(seed, &info).public_key().as_bytes() == key.0)
+        })
+    }
+}
+
+fn is_unconfirmed(result: Result<PublicKeyBytes, KeyError>) -> bool {
+    matches!(result, Err(KeyError::Unconfirmed { .. }))
+}
+
+#[test]
+fn key_is_destroyed_in_memory_and_on_disk_exactly_when_its_epoch_ends() {
+    let mut simulation = Simulation::new(1, 0);
+    let [key, next_key] = [100, 101].map(|epoch| simulation.get_published_key(0, epoch));
+    simulation.advance_time(6 * DAY_MS - 1);
+    assert_eq!(simulation.get_key(0, 100), Ok(key));
+    assert_eq!(
+        simulation.get_key(0, 101),
+        Err(KeyError::NotStarted(Epoch(101)))
+    );
+    assert!(simulation.can_recover_key(0, 100, key));
+    simulation.advance_time(1);
+    assert_eq!(
+        simulation.get_key(0, 100),
+        Err(KeyError::Destroyed(Epoch(100)))
+    );
+    assert_eq!(simulation.get_key(0, 101), Ok(next_key));
+    simulation.stop_replica(0);
+    assert!(!simulation.can_recover_key(0, 100, key));
+}
+
+#[test]
+fn clock_a_week_ahead_destroys_no_key_even_across_a_restart() {
+    for replica_count in 1..=3 {
+        let mut simulation = Simulation::new(replica_count, 0);
+        let key = simulation.get_published_key(0, 100);
+        simulation.machines[0].clock_error_ms = WEEK_MS;
+        simulation.advance_time(1000);
+        assert!(is_unconfirmed(simulation.get_key(0, 100)));
+        simulation.restart_replica(0).unwrap();
+        simulation.advance_time(DAY_MS);
+        assert!(is_unconfirmed(simulation.get_key(0, 101)));
+        simulation.machines[0].clock_error_ms = 0;
+        for index in 0..replica_count {
+            assert_eq!(simulation.get_key(index, 100), Ok(key));
+        }
+    }
+}
+
+#[test]
+fn clock_ahead_within_the_epoch_does_not_end_it_early_after_a_restart() {
+    let mut simulation = Simulation::new(1, 0);
+    simulation.machines[0].clock_error_ms = 5 * DAY_MS;
+    simulation.restart_replica(0).unwrap();
+    simulation.advance_time(2 * DAY_MS);
+    simulation.machines[0].clock_error_ms = 0;
+    assert!(simulation.get_key(0, 100).is_ok());
+}
+
+#[test]
+fn clock_a_week_behind_does_not_extend_a_key() {
+    for replica_count in 1..=2 {
+        let mut simulation = Simulation::new(replica_count, 0);
+        simulation.machines[0].clock_error_ms = -WEEK_MS;
+        simulation.restart_replica(0).unwrap();
+        simulation.advance_time(6 * DAY_MS);
+        assert_eq!(
+            simulation.get_key(0, 100),
+            Err(KeyError::Destroyed(Epoch(100)))
+        );
+        assert!(simulation.get_key(0, 101).is_ok());
+    }
+}
+
+#[test]
+fn replicas_confirm_each_other_after_an_outage_across_two_boundaries() {
+    let mut simulation = Simulation::new(2, 0);
+    let key = simulation.get_published_key(0, 102);
+    simulation.stop_replica(0);
+    simulation.stop_replica(1);
+    simulation.advance_time(2 * WEEK_MS);
+    simulation.restart_replica(0).unwrap();
+    assert!(is_unconfirmed(simulation.get_key(0, 102)));
+    simulation.restart_replica(1).unwrap();
+    simulation.advance_time(1);
+    assert_eq!(
+        [0, 1].map(|index| simulation.get_key(index, 102)),
+        [Ok(key); 2]
+    );
+}
+
+#[test]
+fn single_replica_needs_the_operator_only_beyond_max_restart_gap() {
+    for (downtime_ms, needs_operator) in [(300_000, false), (300_001, true)] {
+        let mut simulation = Simulation::new(1, 0);
+        simulation.advance_time(6 * DAY_MS - 1000);
+        simulation.stop_replica(0);
+        simulation.advance_time(downtime_ms);
+        simulation.restart_replica(0).unwrap();
+        let true_ms = simulation.true_ms;
+        let replica = simulation.get_replica(0);
+        assert!(replica.confirm_epoch(Epoch(102), true_ms).is_err());
+        assert_eq!(
+            replica.confirm_epoch(Epoch(101), true_ms - 60_001),
+            Err(CommandError::ClockMismatch)
+        );
+        assert_eq!(is_unconfirmed(simulation.get_key(0, 101)), needs_operator);
+        simulation
+            .get_replica(0)
+            .confirm_epoch(Epoch(101), true_ms)
+            .unwrap();
+        assert!(simulation.get_key(0, 101).is_ok());
+    }
+}
+
+#[test]
+fn reseed_changes_only_future_keys_and_reaches_a_replica_that_was_down() {
+    let mut simulation = Simulation::new(2, 0);
+    let old_keys = [101, 102].map(|epoch| simulation.get_published_key(0, epoch));
+    simulation.stop_replica(1);
+    assert!(simulation.reseed(0, 100, 1).is_err());
+    assert!(simulation.reseed(0, 105, 1).is_err());
+    simulation.reseed(0, 102, 1).unwrap();
+    let new_key = simulation.get_published_key(0, 102);
+    assert_eq!(simulation.get_published_key(0, 101), old_keys[0]);
+    assert_ne!(new_key, old_keys[1]);
+
+    // The same request again, as in a replay.
+    simulation.reseed(0, 102, 1).unwrap();
+    simulation.advance_time(2 * WEEK_MS);
+    simulation.restart_replica(1).unwrap();
+    simulation.advance_time(1);
+    assert_eq!(
+        [0, 1].map(|index| simulation.get_key(index, 102)),
+        [Ok(new_key); 2]
+    );
+}
+
+#[test]
+fn reseed_is_refused_in_the_last_minute_before_its_epoch() {
+    let mut simulation = Simulation::new(1, 0);
+    simulation.advance_time(6 * DAY_MS - 60_001);
+    assert_eq!(simulation.reseed(0, 101, 1), Ok(()));
+    simulation.advance_time(1);
+    assert!(simulation.reseed(0, 101, 2).is_err());
+}
+
+#[test]
+fn concurrent_reseeds_converge() {
+    for first_epochs in [[101, 101], [101, 103], [103, 101]] {
+        let mut simulation = Simulation::new(2, 0);
+        for (index, first_epoch) in first_epochs.into_iter().enumerate() {
+            simulation.reseed(index, first_epoch, 1).unwrap();
+        }
+        simulation.advance_time(1);
+        let [first, second] = [0, 1].map(|index| simulation.get_replica(index).get_status());
+        assert_eq!(first, second);
+    }
+}
+
+#[test]
+fn key_is_not_reported_destroyed_until_the_file_is_overwritten() {
+    let mut simulation = Simulation::new(1, 0);
+    simulation.machines[0].disk.set_sync_failure(true);
+    simulation.advance_time(WEEK_MS);
+    assert_eq!(simulation.get_key(0, 100), Err(KeyError::Unsaved));
+    simulation.machines[0].disk.set_sync_failure(false);
+    simulation.advance_time(1);
+    assert_eq!(
+        simulation.get_key(0, 100),
+        Err(KeyError::Destroyed(Epoch(100)))
+    );
+}
+
+#[test]
+fn power_loss_at_each_step_of_the_overwrite_preserves_the_next_key() {
+    for seed in 0..48 {
+        let mut simulation = Simulation::new(1, seed);
+        let [key, next_key] = [100, 101].map(|epoch| simulation.get_published_key(0, epoch));
+        simulation.advance_time(6 * DAY_MS - 1);
+        simulation.machines[0]
+            .disk
+            .set_operation_limit(Some(seed % 6));
+        simulation.advance_time(1);
+        simulation.machines[0].disk.set_operation_limit(None);
+        simulation.restart_replica(0).unwrap();
+        assert_eq!(simulation.get_key(0, 101), Ok(next_key), "seed={seed}");
+        assert!(!simulation.can_recover_key(0, 100, key), "seed={seed}");
+    }
+}
+
+#[test]
+fn damaged_copies_are_repaired_from_each_other_or_from_a_peer() {
+    for replica_count in 1..=2 {
+        let mut simulation = Simulation::new(replica_count, 0);
+        let key = simulation.get_published_key(0, 100);
+        for byte_offsets in [&[40][..], &[4136], &[40, 4136]] {
+            for offset in byte_offsets {
+                simulation.machines[0]
+                    .disk
+                    .flip_bit(STATE_FILE_NAME.as_ref(), offset * 8)
+                    .unwrap();
+            }
+            let is_repairable = byte_offsets.len() == 1 || replica_count > 1;
+            assert_eq!(simulation.restart_replica(0).is_ok(), is_repairable);
+            if is_repairable {
+                simulation.advance_time(1);
+                assert_eq!(simulation.get_key(0, 100), Ok(key));
+            }
+        }
+    }
+}
+
+#[test]
+fn changed_schedule_and_missing_state_are_refused_at_start() {
+    let mut simulation = Simulation::new(1, 0);
+    simulation.config.epochs.length_s = 60;
+    assert!(matches!(
+        simulation.restart_replica(0),
+        Err(RandomnessError::Config(_))
+    ));
+    simulation.machines[0].disk = Arc::new(MemoryDisk::new(0));
+    assert!(matches!(
+        simulation.restart_replica(0),
+        Err(RandomnessError::MissingState)
+    ));
+}
+
+/// Machine 0 has an arbitrary clock. Machines 0 and 1 lose their disks or revert to old copies.
+#[test]
+fn random_faults_never_split_a_key_or_destroy_it_early() {
+    for seed in 0..40 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut simulation = Simulation::new(3, seed);
+        let old_disk = simulation.machines[0].disk.create_deep_copy();
+        let mut served_keys = BTreeMap::new();
+        for step in 0..=60 {
+            let index = rng.random_range(0..3);
+            match rng.random_range(0..6) {
+                _ if step == 60 => {
+                    simulation.machines[0].clock_error_ms = 0;
+                    (0..3).for_each(|index| simulation.restart_replica(index).unwrap());
+                }
+                0 => simulation.stop_replica(index),
+                1 => {
+                    simulation.machines[0].clock_error_ms =
+                        rng.random_range(-2 * WEEK_MS..2 * WEEK_MS)
+                }
+                2 if index < 2 => {
+                    let disk = if rng.random() {
+                        old_disk.create_deep_copy()
+                    } else {
+                        MemoryDisk::new(seed)
+                    };
+                    simulation.machines[index].disk = Arc::new(disk);
+                    simulation.restart_replica(index).unwrap();
+                }
+                _ => simulation.restart_replica(index).unwrap(),
+            }
+            simulation.advance_time(rng.random_range(1..4 * DAY_MS));
+            let epoch = simulation.config.epochs.epoch_at(simulation.true_ms);
+            for index in simulation.list_running() {
+                match simulation.get_key(index, epoch.0) {
+                    Ok(key) => {
+                        assert_eq!(*served_keys.entry(epoch).or_insert(key), key, "seed={seed}")
+                    }
+                    Err(error) => assert!(
+                        step < 60 && error != KeyError::Destroyed(epoch),
+                        "seed={seed}: {error}"
+                    ),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! One replica's listeners and background tasks.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use asterism_http::{Listener, Request, Response, service_fn};
+use futures::FutureExt;
+use parking_lot::{Mutex, MutexGuard};
+use prometheus_client::registry::Registry;
+use tokio_util::sync::CancellationToken;
+
+use crate::admin::{AdminApi, Peers};
+use crate::metrics::{RequestMetrics, StatusMetrics};
+use crate::public_api::PublicApi;
+use crate::replica::Replica;
+use crate::setup::open_disk;
+use crate::{Clock, RandomnessConfig, Result, SystemClock};
+
+/// An idle replica destroys a key at most this long after its epoch ends.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Runs one replica until `shutdown` is cancelled. The admin listener serves `registry`.
+pub async fn serve(
+    config: RandomnessConfig,
+    data_directory: &Path,
+    registry: Registry,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    let server = Server {
+        listener: Listener::bind(&config.listener)?,
+        admin_listener: Listener::bind(&config.admin_listener)?,
+        clock: Arc::new(SystemClock),
+        config,
+    };
+    server.run(data_directory, registry, shutdown).await
+}
+
+/// The parts of [`serve`], for callers that bind the sockets or supply the time themselves.
+pub struct Server {
+    /// The replica's settings.
+    pub config: RandomnessConfig,
+    /// The socket for clients.
+    pub listener: Listener,
+    /// The socket for peers and the operator.
+    pub admin_listener: Listener,
+    /// The source of time.
+    pub clock: Arc<dyn Clock>,
+}
+
+impl Server {
+    /// See [`serve`].
+    pub async fn run(
+        self,
+        data_directory: &Path,
+        mut registry: Registry,
+        shutdown: CancellationToken,
+    ) -> Result<()> {
+        let Self {
+            config,
+            listener,
+            admin_listener,
+            clock,
+        } = self;
+        config.validate()?;
+        let replica = Replica::open(
+            &config,
+            Arc::new(open_disk(data_directory)?),
+            clock.read_time(),
+        )?;
+        let replica = Arc::new(SharedReplica {
+            replica: Mutex::new(replica),
+            clock,
+        });
+        let peers = Arc::new(Peers::new(&config, replica.clone())?);
+
+        let metrics = registry.sub_registry_with_prefix("randomness");
+        listener.register_metrics(metrics);
+        let public_api = Arc::new(PublicApi::new(
+            replica.clone(),
+            &config.rate_limit,
+            RequestMetrics::new(metrics),
+        ));
+        let admin_api = Arc::new(AdminApi::new(
+            replica.clone(),
+            peers.clone(),
+            StatusMetrics::new(metrics),
+            registry,
+        ));
+        tracing::info!(
+            url = listener.url(),
+            admin_url = admin_listener.url(),
+            "randomness replica started"
+        );
+
+        let serve_admin = serve_listener(admin_listener, &shutdown, move |request, _| {
+            let api = admin_api.clone();
+            async move { api.handle_request(request).await }
+        });
+        let serve_clients = async {
+            // The file may predate a reseed or the end of an epoch.
+            peers.poll_once().await;
+            serve_listener(listener, &shutdown, move |request, address| {
+                let api = public_api.clone();
+                async move { api.handle_request(request, address.ip()).await }
+            })
+            .await
+        };
+        let run_timers = async {
+            let timers =
+                futures::future::join(peers.poll_periodically(), tick_periodically(&replica));
+            shutdown.run_until_cancelled(timers).await;
+            Ok(())
+        };
+        tokio::try_join!(serve_admin, serve_clients, run_timers)?;
+        replica.lock().save_state()
+    }
+}
+
+/// A replica that is brought up to the current time whenever it is locked.
+pub(crate) struct SharedReplica {
+    replica: Mutex<Replica>,
+    clock: Arc<dyn Clock>,
+}
+
+impl SharedReplica {
+    pub fn lock(&self) -> MutexGuard<'_, Replica> {
+        let mut replica = self.replica.lock();
+        replica.handle_time(self.clock.read_time());
+        replica
+    }
+}
+
+async fn tick_periodically(replica: &SharedReplica) {
+    loop {
+        tokio::time::sleep(TICK_INTERVAL).await;
+        replica.lock().save_state_if_due();
+    }
+}
+
+async fn serve_listener<F: Future<Output = Response> + Send + 'static>(
+    listener: Listener,
+    shutdown: &CancellationToken,
+    handle_request: impl Fn(Request, SocketAddr) -> F + Clone + Send + 'static,
+) -> Result<()> {
+    let create_service = move |address| {
+        let handle_request = handle_request.clone();
+        service_fn(move |request| handle_request(request, address).map(Ok::<_, Infallible>))
+    };
+    Ok(listener.serve(create_service, shutdown.clone()).await?)
+}

@@ -1,0 +1,227 @@
+//! The service over HTTP, as clients and the operator use it.
+
+mod harness;
+
+use std::os::unix::fs::PermissionsExt;
+
+use asterism_oprf::BlindedBatch;
+use asterism_protocol::Epoch;
+use asterism_randomness::{AdminClient, RandomnessConfig, RandomnessError, initialize_replicas};
+use harness::{TestReplica, create_http_client, create_replicas};
+
+fn start_replicas<const COUNT: usize>() -> [TestReplica; COUNT] {
+    let mut replicas = create_replicas();
+    replicas.iter_mut().for_each(TestReplica::start_server);
+    replicas
+}
+
+fn build_request(element_count: usize) -> Vec<u8> {
+    BlindedBatch::new(["a"], &mut rand::rng())
+        .unwrap()
+        .request()
+        .repeat(element_count)
+}
+
+#[tokio::test]
+async fn restarted_and_replaced_replicas_give_the_same_output() {
+    let [mut first, mut second] = start_replicas();
+    let expected = first.fetch_output().await;
+    assert_eq!(second.fetch_output().await, expected);
+    first.stop_server().await;
+    second.stop_server().await;
+
+    std::fs::remove_dir_all(&second.data_directory).unwrap();
+    second.start_server();
+    assert_eq!(second.send_get("/v1/keys").await.status(), 503);
+    first.start_server();
+    assert_eq!(first.fetch_output().await, expected);
+    assert_eq!(second.fetch_output().await, expected);
+
+    first.stop_server().await;
+    second.stop_server().await;
+    second.start_server();
+    assert_eq!(second.fetch_output().await, expected);
+}
+
+#[tokio::test]
+async fn replica_with_another_secret_gets_no_state() {
+    let [mut first, mut second] = create_replicas();
+    std::fs::remove_dir_all(&second.data_directory).unwrap();
+    std::fs::write(&second.config.secret_path, "ab".repeat(32) + "\n").unwrap();
+    first.start_server();
+    second.start_server();
+    assert_eq!(second.send_get("/healthz").await.status(), 503);
+    let statuses = AdminClient::new(&second.config)
+        .unwrap()
+        .get_statuses()
+        .await;
+    assert!(
+        statuses[1]
+            .1
+            .as_ref()
+            .unwrap_err()
+            .to_string()
+            .contains("authentication failed")
+    );
+}
+
+#[tokio::test]
+async fn evaluation_has_the_statuses_of_the_protocol() {
+    let [replica] = start_replicas();
+    for (epoch, body, expected_status) in [
+        (100, build_request(1024), 200),
+        (100, build_request(1025), 400),
+        (100, build_request(0), 400),
+        (100, vec![0; 31], 400),
+        (100, vec![0; 32], 400),
+        (1 << 32, build_request(1), 400),
+        (99, build_request(1), 410),
+        (101, build_request(1), 425),
+    ] {
+        let response = replica.build_evaluation(epoch, &body).send().await.unwrap();
+        assert_eq!(
+            response.status(),
+            expected_status,
+            "epoch={epoch} length={}",
+            body.len()
+        );
+        assert_eq!(response.headers()["access-control-allow-origin"], "*");
+        assert_eq!(
+            response.headers()["content-type"] == "application/problem+json",
+            expected_status != 200
+        );
+    }
+    let preflight =
+        create_http_client().request(reqwest::Method::OPTIONS, replica.build_url("/v1/keys"));
+    assert_eq!(preflight.send().await.unwrap().status(), 204);
+    assert_eq!(replica.send_get("/metrics").await.status(), 404);
+    let metrics = create_http_client().get(replica.get_admin_url() + "/metrics");
+    let metrics = metrics.send().await.unwrap().text().await.unwrap();
+    assert!(metrics.contains("asterism_randomness_evaluations_total 1024\n"));
+    assert!(metrics.contains("asterism_randomness_key_epoch 100\n"));
+}
+
+#[tokio::test]
+async fn rate_limit_uses_the_forwarded_address_only_if_configured() {
+    for (header, other_address_status) in [(None, 429), (Some("X-Forwarded-For"), 200)] {
+        let [mut replica] = create_replicas();
+        replica.config.rate_limit.evaluations_per_s = 1;
+        replica.config.rate_limit.burst_evaluations = 1024;
+        replica.config.rate_limit.client_address_header = header.map(String::from);
+        replica.start_server();
+        for (addresses, expected_status) in [
+            ("192.0.2.1", 200),
+            ("192.0.2.2, 192.0.2.1", 429),
+            ("192.0.2.2", other_address_status),
+        ] {
+            let request = replica.build_evaluation(100, &build_request(600));
+            let response = request
+                .header("x-forwarded-for", addresses)
+                .send()
+                .await
+                .unwrap();
+            assert_eq!(response.status(), expected_status);
+            assert_eq!(
+                response.headers().contains_key("retry-after"),
+                expected_status == 429
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn replica_that_lists_itself_does_not_confirm_its_own_clock() {
+    let [mut replica] = create_replicas();
+    replica.config.peer_urls = vec![replica.get_admin_url()];
+    replica.set_clock_offset(1);
+    replica.start_server();
+    assert_eq!(replica.send_get("/healthz").await.status(), 503);
+    replica.set_clock_offset(0);
+    assert_eq!(replica.fetch_keys().await.current_epoch, Epoch(100));
+
+    let admin = AdminClient::new(&replica.config).unwrap();
+    assert!(
+        admin
+            .confirm_epoch(Epoch(101))
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("indicates epoch 100")
+    );
+    assert!(
+        admin
+            .confirm_epoch(Epoch(100))
+            .await
+            .unwrap()
+            .to_string()
+            .starts_with("serving, epoch 100")
+    );
+}
+
+#[tokio::test]
+async fn reseed_needs_every_replica_unless_forced() {
+    let [first, mut second] = start_replicas();
+    let admin = AdminClient::new(&first.config).unwrap();
+    let original_keys = first.fetch_keys().await.public_keys;
+    assert_eq!(admin.reseed(None, false).await.unwrap(), Epoch(101));
+    let keys = second.fetch_keys().await.public_keys;
+    assert_eq!(keys[&Epoch(100)], original_keys[&Epoch(100)]);
+    assert_ne!(keys[&Epoch(101)], original_keys[&Epoch(101)]);
+
+    second.stop_server().await;
+    assert!(admin.reseed(None, false).await.is_err());
+    assert_eq!(first.fetch_keys().await.public_keys, keys);
+    admin.reseed(None, true).await.unwrap();
+    first.set_clock_offset(2);
+    second.set_clock_offset(2);
+    second.start_server();
+    assert_eq!(second.fetch_output().await, first.fetch_output().await);
+    assert_ne!(
+        second.fetch_keys().await.public_keys[&Epoch(102)],
+        keys[&Epoch(102)]
+    );
+}
+
+#[test]
+fn initialization_writes_private_files_and_never_overwrites_them() {
+    let [replica] = create_replicas();
+    for path in [
+        &replica.data_directory.join("ratchet"),
+        &replica.config.secret_path,
+    ] {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    let result = initialize_replicas(&[replica.get_paths()], &replica.config.epochs);
+    assert!(matches!(
+        result,
+        Err(RandomnessError::AlreadyInitialized(_))
+    ));
+}
+
+#[test]
+fn configuration_round_trips_and_errors_name_the_key() {
+    let [mut replica, _] = create_replicas();
+    let text = toml::to_string(&replica.config).unwrap();
+    assert_eq!(
+        toml::from_str::<RandomnessConfig>(&text).unwrap(),
+        replica.config
+    );
+    replica.config.peer_urls = vec!["localhost:9000".into()];
+    assert!(
+        replica
+            .config
+            .validate()
+            .unwrap_err()
+            .to_string()
+            .contains("peer_urls")
+    );
+    replica.config.rate_limit.burst_evaluations = 1023;
+    assert!(
+        replica
+            .config
+            .validate()
+            .unwrap_err()
+            .to_string()
+            .contains("rate_limit.burst_evaluations")
+    );
+}
