@@ -3,7 +3,7 @@
 import { createSvgElement } from "./dom.js";
 import { formatCompact, formatInteger } from "./format.js";
 
-const HEIGHT_PX = 176;
+const HEIGHT_PX = 220;
 const MARGIN_PX = { top: 10, right: 8, bottom: 24, left: 42 };
 const MAX_TICK_INTERVAL_COUNT = 4;
 const MAX_MARKER_COUNT = 16;

@@ -4,12 +4,18 @@ import {
   renderBadge,
   renderBar,
   renderHeading,
-  renderNote,
   renderStatistic,
   renderSwatch,
 } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
-import { formatInteger, formatQuantity, formatShare, formatTime, renderValue } from "./format.js";
+import {
+  formatCompact,
+  formatInteger,
+  formatQuantity,
+  formatShare,
+  formatTime,
+  renderValue,
+} from "./format.js";
 import { buildValuesLink } from "./route.js";
 
 /** @import { View } from "./route.js" */
@@ -18,12 +24,22 @@ import { buildValuesLink } from "./route.js";
 const OUTCOMES = /** @type {const} */ ([
   {
     key: "counted",
-    label: "First attribute revealed",
+    description: "with the first attribute revealed",
     color: "var(--accent)",
     className: "accent",
   },
-  { key: "sealed", label: "Entirely sealed", color: "var(--muted)", className: "sealed" },
-  { key: "invalid", label: "Invalid", color: "var(--bad)", className: "bad" },
+  {
+    key: "sealed",
+    description: "with no attribute revealed",
+    color: "var(--muted)",
+    className: "sealed",
+  },
+  {
+    key: "invalid",
+    description: "with an invalid first layer",
+    color: "var(--bad)",
+    className: "bad",
+  },
 ]);
 
 /** @param {View} view */
@@ -79,27 +95,27 @@ export function updateStatistics({ metric }, { parent, revealed, sealed, coverag
 }
 
 /** @param {EpochDocument} epoch */
-export function updateEpochTotals({ reports, row_count }) {
+export function updateEpochTotals({ reports }) {
   const bars = OUTCOMES.map(({ key, className }) =>
     renderBar(reports[key] / reports.accepted, className),
   );
-  const legend = OUTCOMES.map(({ key, label, color }) =>
+  const legend = OUTCOMES.map(({ key, description, color }) =>
     createElement(
       "li",
-      {},
+      { title: `${formatInteger(reports[key])} ${description}` },
       renderSwatch(color),
-      createElement("span", {}, label),
-      createElement("span", { class: "number" }, formatInteger(reports[key])),
+      `${formatCompact(reports[key])} ${key}`,
     ),
   );
   updateContent(
     "epoch-totals",
-    createElement("h2", {}, "This epoch, all metrics"),
-    renderNote(
-      `${formatQuantity(reports.accepted, "report")} · ${formatQuantity(row_count, "published row")}`,
+    createElement(
+      "h2",
+      { class: "note" },
+      `This epoch, all metrics: ${formatQuantity(reports.accepted, "report")}`,
     ),
     createElement("div", { class: "stacked-bar" }, ...bars),
-    createElement("ul", { class: "legend" }, ...legend),
+    createElement("ul", { class: "note" }, ...legend),
   );
 }
 

@@ -33,8 +33,8 @@ export function updateValueTable(view, page, trendValues, newValues) {
     totalReports: page.parent?.reports ?? page.revealed.reports / (page.coverage ?? 1),
   };
   getElement("value-table").style.setProperty(
-    "--count-width",
-    `${formatInteger(scale.reports).length + 1}ch`,
+    "--digit-count",
+    String(formatInteger(scale.reports).length + 1),
   );
   const rows = page.values.map((row, index) => {
     const isNew = newValues.has(row.value);
@@ -48,7 +48,10 @@ export function updateValueTable(view, page, trendValues, newValues) {
   const header = createElement(
     "tr",
     {},
-    ...["Value", "Clients", "Reports"].map((name) => createElement("th", { scope: "col" }, name)),
+    createElement("th", { scope: "col" }, "Value"),
+    ...["Clients", "Reports"].map((name) =>
+      createElement("th", { scope: "col" }, createElement("span", { class: "number count" }, name)),
+    ),
     createElement("th", { scope: "col", class: "number", title: "Share of reports" }, "Share"),
   );
   const sealedRow =
@@ -113,7 +116,7 @@ function renderCountCells(counts, scale, isSealed) {
     const text = (isSealed && name === "clients" ? "≥" : "") + formatInteger(counts[name]);
     const bar = renderBar(counts[name] / scale[name], isSealed ? "sealed" : "");
     const content = [
-      createElement("span", { class: "number" }, text),
+      createElement("span", { class: "number count" }, text),
       createElement("span", { class: "track" }, bar),
     ];
     return createElement(

@@ -1,5 +1,6 @@
 //! The JSONL and CSV encodings of rows.
 
+use std::borrow::Cow;
 use std::io::{self, Write};
 
 use asterism_shard::row_key::RowKeyParts;
@@ -55,10 +56,12 @@ impl<W: Write> CsvEncoder<W> {
     }
 
     fn write_value(&mut self, value: &str) -> io::Result<()> {
+        let value = if self.escapes_formulas {
+            escape_formulas(value)
+        } else {
+            value.into()
+        };
         self.output.write_all(b"\"")?;
-        if self.escapes_formulas && is_formula(value) {
-            self.output.write_all(b"'")?;
-        }
         for (index, part) in value.as_bytes().split(|&byte| byte == b'"').enumerate() {
             if index > 0 {
                 self.output.write_all(b"\"\"")?;
@@ -81,6 +84,26 @@ impl<W: Write> RowEncoder for CsvEncoder<W> {
         write_integer(&mut self.output, counts.clients, ",")?;
         Ok(write_integer(&mut self.output, counts.reports, "\r\n")?)
     }
+}
+
+/// Inserts an apostrophe before a formula at the start of `value`, or between two separators inside
+/// it: a spreadsheet that splits at semicolons does not recognize our quotes after a comma.
+fn escape_formulas(value: &str) -> Cow<'_, str> {
+    let mut escaped = Cow::Borrowed(value);
+    let mut cell_end = None;
+    for (index, byte) in value.bytes().enumerate().rev() {
+        if matches!(byte, b';' | b'\r' | b'\n')
+            && cell_end
+                .replace(index)
+                .is_some_and(|end| is_formula(&value[index + 1..end]))
+        {
+            escaped.to_mut().insert(index + 1, '\'');
+        }
+    }
+    if is_formula(value) {
+        escaped.to_mut().insert(0, '\'');
+    }
+    escaped
 }
 
 /// Returns whether a spreadsheet could evaluate `value`. Leading apostrophes are skipped, so that
@@ -108,7 +131,12 @@ fn write_integer(output: &mut impl Write, integer: u64, suffix: &str) -> io::Res
 
 #[cfg(test)]
 mod tests {
-    use super::is_formula;
+    use super::{escape_formulas, is_formula};
+
+    #[test]
+    fn formula_between_separators_is_escaped() {
+        assert_eq!(escape_formulas("=1;=2;-3;é\n@A1\n"), "'=1;'=2;-3;é\n'@A1\n");
+    }
 
     #[test]
     fn formulas_are_distinguished_from_plain_values() {

@@ -30,7 +30,7 @@ async fn close_and_archive_epoch(fixture: &Fixture, epoch: u32) {
     wait_until(async || path.exists()).await;
 }
 
-async fn expire_results(fixture: &Fixture, epoch: u32) -> Response {
+pub async fn expire_results(fixture: &Fixture, epoch: u32) -> Response {
     let request = fixture
         .build_request(Method::POST, "/v1/results/expire")
         .bearer_auth(ADMIN_TOKEN);

@@ -5,4 +5,5 @@ mod archive;
 mod export;
 mod fixture;
 mod memory_cluster;
+mod s3;
 mod values;

@@ -1,0 +1,111 @@
+//! The archive against a real S3-compatible server, SeaweedFS.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Stdio;
+
+use asterism_cluster_api::EpochState;
+use object_store::ObjectStoreExt;
+use object_store::aws::AmazonS3Builder;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+use tokio::process::{Child, Command};
+
+use crate::archive::expire_results;
+use crate::export::{Rows, parse_parquet};
+use crate::fixture::*;
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS (weed) on PATH"]
+async fn epoch_expires_only_after_its_multipart_upload() {
+    let server_directory = tempfile::tempdir().unwrap();
+    let (_server, endpoint) = start_seaweedfs(server_directory.path());
+    let store = AmazonS3Builder::new()
+        .with_endpoint(&endpoint)
+        .with_allow_http(true)
+        .with_bucket_name("results")
+        .with_access_key_id("test-key")
+        .with_secret_access_key("test-secret")
+        .build()
+        .unwrap();
+    // An administrator's first write creates the bucket.
+    wait_until(async || store.put(&"ready".into(), "1".into()).await.is_ok()).await;
+
+    let credentials_path = server_directory.path().join("credentials.toml");
+    let write_credentials = |secret| {
+        let text = format!("access_key_id = 'test-key'\nsecret_access_key = '{secret}'");
+        fs::write(&credentials_path, text).unwrap();
+    };
+    write_credentials("revoked-secret");
+    let s3 = json!({
+        "endpoint": endpoint, "bucket": "results", "prefix": "eu/production/",
+        "credentials_path": credentials_path,
+    });
+    let fixture = Fixture::start_with(&["a", "b", "c"], 3, |config| {
+        config.archive = serde_json::from_value(json!({"s3": s3})).unwrap();
+    });
+    let fixture = fixture.await.unwrap();
+    let mut generator = StdRng::seed_from_u64(1);
+    let mut expected = Rows::new();
+    for index in 0..250_000 {
+        let values = vec![hex::encode(generator.random::<[u8; 50]>())];
+        fixture.cluster.add_row(5, index, &values, (50, 71));
+        expected.push((values, (50, 71)));
+    }
+    expected.sort();
+    fixture.cluster.set_epoch_state(5, EpochState::Closed);
+    assert_problem(expire_results(&fixture, 5).await, 409, "403").await;
+
+    write_credentials("test-secret");
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    let object = store
+        .get(&"eu/production/5/usage.parquet".into())
+        .await
+        .unwrap();
+    assert!(
+        object.meta.size > 20 << 20,
+        "the upload has fewer than three parts"
+    );
+    assert!(parse_parquet(object.bytes().await.unwrap()) == expected);
+}
+
+/// Returns the process, which ends when it is dropped, and its S3 endpoint.
+fn start_seaweedfs(directory: &Path) -> (Child, String) {
+    let identities = json!({"identities": [{
+        "name": "test",
+        "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}],
+        "actions": ["Admin"],
+    }]});
+    fs::write(directory.join("s3.json"), identities.to_string()).unwrap();
+    let mut command = Command::new("weed");
+    command
+        .current_dir(directory)
+        .kill_on_drop(true)
+        .stdout(Stdio::null())
+        .stderr(Stdio::null());
+    command.args([
+        "-logdir=.",
+        "server",
+        "-dir=.",
+        "-ip=127.0.0.1",
+        "-master.telemetry=false",
+    ]);
+    command.args(["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]);
+    command.args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"]);
+    command.args(["-master.volumeSizeLimitMB=64", "-volume.max=32"]);
+    let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    for (service, pair) in ["s3", "master", "volume", "filer"]
+        .iter()
+        .zip(ports.chunks(2))
+    {
+        command.arg(format!("-{service}.port={}", pair[0]));
+        command.arg(format!("-{service}.port.grpc={}", pair[1]));
+    }
+    (
+        command.spawn().expect("weed is on PATH"),
+        format!("http://127.0.0.1:{}", ports[0]),
+    )
+}
