@@ -44,7 +44,8 @@ pub async fn discard_body(
     Ok(())
 }
 
-async fn read_chunk(
+/// Reads the next chunk of a body of which `read_bytes` were read. Returns `None` at its end.
+pub async fn read_chunk(
     mut body: Pin<&mut impl Body<Data = Bytes>>,
     read_bytes: usize,
     max_bytes: usize,

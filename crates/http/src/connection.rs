@@ -11,7 +11,6 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -19,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::activity::{Activity, MonitoredStream, Phase};
 use crate::metrics::ListenerMetrics;
+use crate::socket::MigratingSocket;
 use crate::{BoxError, Request, RequestBody, ServerLimits};
 
 /// Bounds a request head, and the read and write buffers of a connection.
@@ -40,13 +40,15 @@ impl Connection {
     }
 
     /// Serves requests until the client closes, a timeout expires or the listener shuts down.
+    ///
+    /// The future may move to another runtime between two polls, while the previous one still runs.
     pub async fn serve<S, B>(self, service: S)
     where
         S: Service<Request, Response = hyper::Response<B>, Error: Into<BoxError>>,
         B: Body<Error: Into<BoxError>> + 'static,
     {
         let context = self.context;
-        let Ok(stream) = register_stream(self.stream) else {
+        let Ok(stream) = MigratingSocket::new(self.stream) else {
             return context.metrics.count_dropped_connection("socket_error");
         };
         let Some(acceptor) = self.tls_acceptor else {
@@ -63,11 +65,6 @@ impl Connection {
         })
         .await;
     }
-}
-
-fn register_stream(stream: std::net::TcpStream) -> std::io::Result<TcpStream> {
-    stream.set_nodelay(true)?;
-    TcpStream::from_std(stream)
 }
 
 pub(crate) struct ConnectionContext {

@@ -23,10 +23,14 @@ mod connection;
 pub mod cors;
 mod listener;
 mod metrics;
+pub mod ohttp;
 mod response;
+mod socket;
 mod tls;
+#[cfg(feature = "upstream")]
+pub mod upstream;
 
-pub use body::{BodyError, RequestBody, discard_body, read_body};
+pub use body::{BodyError, RequestBody, discard_body, read_body, read_chunk};
 pub use config::{ListenerConfig, ServerLimits, TlsFiles};
 pub use connection::Connection;
 pub use hyper::service::service_fn;

@@ -44,6 +44,7 @@ pub fn build_json_response(document: &impl Serialize) -> Response {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{status}: {detail}")]
 pub struct Problem {
+    type_uri: &'static str,
     status: StatusCode,
     detail: String,
     headers: Vec<(HeaderName, HeaderValue)>,
@@ -53,6 +54,7 @@ impl Problem {
     /// `detail` names the cause. It must not contain a secret or a client address.
     pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {
         Self {
+            type_uri: "about:blank",
             status,
             detail: detail.into(),
             headers: Vec::new(),
@@ -71,6 +73,11 @@ impl Problem {
             format!("this path supports only {allowed_methods}"),
         )
         .with_header(header::ALLOW, HeaderValue::from_static(allowed_methods))
+    }
+
+    /// Sets the URI that identifies the kind of problem.
+    pub fn with_type(self, type_uri: &'static str) -> Self {
+        Self { type_uri, ..self }
     }
 
     /// Adds a `Retry-After` header.
@@ -97,7 +104,7 @@ impl Problem {
     /// Encodes the problem as an `application/problem+json` response.
     pub fn to_response(&self) -> Response {
         let document = ProblemDocument {
-            r#type: "about:blank",
+            r#type: self.type_uri,
             title: self.status.canonical_reason().unwrap_or("Error"),
             status: self.status.as_u16(),
             detail: &self.detail,

@@ -1,0 +1,211 @@
+//! Bounds on the memory and the CPU backlog of requests.
+//!
+//! A request is refused on its head alone, before its body is buffered, hashed or decrypted.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use asterism_cluster_api::Unavailable;
+use asterism_http::{discard_body, read_chunk};
+use bytes::Bytes;
+use hyper::body::Body;
+use tokio::sync::Semaphore;
+
+use crate::rejection::Rejection;
+use crate::{CollectorConfig, Context};
+
+/// Larger bodies go to the compute queue. Smaller ones cost less than the two thread wake-ups.
+const MAX_INLINE_BYTES: usize = 32 << 10;
+/// Roughly 100 ms of opening.
+const COMPUTE_QUEUE_BYTES_PER_THREAD: usize = 24 << 20;
+/// Limits a client that ignores `Retry-After` to 20 refusals per second and connection.
+const REFUSAL_DELAY: Duration = Duration::from_millis(50);
+const BUFFER_GROWTH_FACTOR: usize = 8;
+
+pub(crate) struct Admission {
+    pub memory: ByteCounter,
+    memory_limit_bytes: usize,
+    compute_queue: ByteCounter,
+    compute_queue_limit_bytes: usize,
+    compute_permits: Arc<Semaphore>,
+}
+
+impl Admission {
+    pub fn new(config: &CollectorConfig) -> Self {
+        let thread_count = config.get_thread_count();
+        Self {
+            memory: ByteCounter::default(),
+            memory_limit_bytes: config.request_memory_mib << 20,
+            compute_queue: ByteCounter::default(),
+            compute_queue_limit_bytes: thread_count * COMPUTE_QUEUE_BYTES_PER_THREAD,
+            compute_permits: Arc::new(Semaphore::new(thread_count)),
+        }
+    }
+
+    /// Checks that a body buffer may grow from `old_bytes` to `new_bytes`.
+    fn check_memory(&self, old_bytes: usize, new_bytes: usize) -> Result<(), Rejection> {
+        // Large batches leave a quarter of the memory to single reports.
+        let limit_bytes = if new_bytes > MAX_INLINE_BYTES {
+            self.memory_limit_bytes / 4 * 3
+        } else {
+            self.memory_limit_bytes
+        };
+        if self.memory.get_bytes() + new_bytes > limit_bytes + old_bytes {
+            return Err(Rejection::MemoryExhausted);
+        }
+        Ok(())
+    }
+}
+
+/// A body whose memory is counted until it is dropped.
+pub(crate) struct AdmittedBody {
+    pub bytes: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for AdmittedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Context {
+    /// Reads `body`, unless the node or the cluster cannot take it now.
+    pub async fn admit_body(
+        &self,
+        body: impl Body<Data = Bytes>,
+        max_bytes: usize,
+        is_ready: bool,
+    ) -> Result<AdmittedBody, Rejection> {
+        let mut body = pin!(body);
+        let result = match is_ready {
+            true => self.buffer_body(body.as_mut(), max_bytes).await,
+            false => Err(Unavailable::NotReady.into()),
+        };
+        if !matches!(result, Ok(_) | Err(Rejection::Body(_))) {
+            // Discarding the body costs less than the client's next connection and handshake.
+            discard_body(body, max_bytes).await?;
+            Box::pin(tokio::time::sleep(REFUSAL_DELAY)).await;
+        }
+        result
+    }
+
+    /// Calls `process` with `body`: on another thread, in FIFO order, if it could delay the other
+    /// connections of this thread.
+    pub async fn process_body<T: Send + 'static>(
+        &self,
+        body: AdmittedBody,
+        process: impl FnOnce(AdmittedBody) -> T + Send + 'static,
+    ) -> Result<T, Rejection> {
+        if body.bytes.len() <= MAX_INLINE_BYTES {
+            return Ok(process(body));
+        }
+        let queue_reservation = self.admission.compute_queue.reserve_bytes(body.bytes.len());
+        let permit = self.admission.compute_permits.clone().acquire_owned().await;
+        let task = self.runtime.spawn_blocking(move || {
+            let _guards = (queue_reservation, permit);
+            process(body)
+        });
+        task.await.map_err(|_| Unavailable::NotReady.into())
+    }
+
+    async fn buffer_body(
+        &self,
+        mut body: Pin<&mut impl Body<Data = Bytes>>,
+        max_bytes: usize,
+    ) -> Result<AdmittedBody, Rejection> {
+        let admission = &self.admission;
+        let expected_bytes = body
+            .size_hint()
+            .upper()
+            .unwrap_or(u64::MAX)
+            .min(max_bytes as u64) as usize;
+        if let Some(cause) = self.cluster.get_backpressure() {
+            return Err(cause.into());
+        }
+        if expected_bytes > MAX_INLINE_BYTES
+            && admission.compute_queue.get_bytes() >= admission.compute_queue_limit_bytes
+        {
+            return Err(Rejection::ComputeQueueFull);
+        }
+        admission.check_memory(0, expected_bytes)?;
+
+        // Memory is reserved as bytes arrive, so a declared length alone holds none.
+        let mut reservation = admission.memory.reserve_bytes(0);
+        let mut buffer = Vec::new();
+        while let Some(chunk) = read_chunk(body.as_mut(), buffer.len(), max_bytes).await? {
+            let size_bytes = buffer.len() + chunk.len();
+            if buffer.is_empty() && body.is_end_stream() {
+                reservation.grow_to(size_bytes);
+                return Ok(AdmittedBody {
+                    bytes: chunk,
+                    _reservation: reservation,
+                });
+            }
+            if size_bytes > buffer.capacity() {
+                let capacity_bytes = (size_bytes * BUFFER_GROWTH_FACTOR)
+                    .min(expected_bytes)
+                    .max(size_bytes);
+                admission.check_memory(buffer.capacity(), capacity_bytes)?;
+                reservation.grow_to(capacity_bytes);
+                buffer.reserve_exact(capacity_bytes - buffer.len());
+            }
+            buffer.extend_from_slice(&chunk);
+        }
+        Ok(AdmittedBody {
+            bytes: buffer.into(),
+            _reservation: reservation,
+        })
+    }
+}
+
+/// The sum of all live [`Reservation`]s.
+#[derive(Default)]
+pub(crate) struct ByteCounter(Arc<AtomicUsize>);
+
+impl ByteCounter {
+    pub fn reserve_bytes(&self, size_bytes: usize) -> Reservation {
+        let mut reservation = Reservation {
+            total_bytes: self.0.clone(),
+            size_bytes: 0,
+        };
+        reservation.grow_to(size_bytes);
+        reservation
+    }
+
+    /// Counts `buffer` until its last reference is dropped, for example after a slow client read it.
+    pub fn track_buffer(&self, buffer: Vec<u8>) -> Bytes {
+        let _reservation = self.reserve_bytes(buffer.capacity());
+        Bytes::from_owner(AdmittedBody {
+            bytes: buffer.into(),
+            _reservation,
+        })
+    }
+
+    fn get_bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+}
+
+pub(crate) struct Reservation {
+    total_bytes: Arc<AtomicUsize>,
+    size_bytes: usize,
+}
+
+impl Reservation {
+    fn grow_to(&mut self, size_bytes: usize) {
+        if size_bytes > self.size_bytes {
+            self.total_bytes
+                .fetch_add(size_bytes - self.size_bytes, Relaxed);
+            self.size_bytes = size_bytes;
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
+}

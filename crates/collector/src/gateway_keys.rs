@@ -1,0 +1,128 @@
+//! The key file of the Oblivious HTTP gateway.
+
+use std::path::Path;
+
+use ohttp::hpke::{Aead, Kdf, Kem};
+use ohttp::{KeyConfig, SymmetricSuite};
+use serde::Deserialize;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+const KEY_FILE_VERSION: u32 = 1;
+
+/// Returns the text of a new, secret key file for [`ohttp_key_path`](crate::CollectorConfig).
+pub fn generate_ohttp_key_file() -> Zeroizing<String> {
+    let seed = Zeroizing::new(hex::encode(Zeroizing::new(rand::random::<[u8; 32]>())));
+    Zeroizing::new(format!(
+        "# Secret keys of the Oblivious HTTP gateway. The first is published, and all are accepted.\n\
+         version = {KEY_FILE_VERSION}\n\n[[key]]\nid = 1\nseed = \"{}\"\n",
+        *seed
+    ))
+}
+
+/// Returns at least one key, or the reason why the file is unusable.
+pub(crate) fn read_key_file(path: &Path) -> Result<Vec<KeyConfig>, String> {
+    parse_key_file(&Zeroizing::new(
+        std::fs::read_to_string(path).map_err(|error| error.to_string())?,
+    ))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    version: u32,
+    #[serde(default)]
+    key: Vec<KeyEntry>,
+}
+
+#[derive(Deserialize, ZeroizeOnDrop)]
+#[serde(deny_unknown_fields)]
+struct KeyEntry {
+    id: u8,
+    #[serde(with = "hex")]
+    seed: [u8; 32],
+}
+
+fn parse_key_file(text: &str) -> Result<Vec<KeyConfig>, String> {
+    let file: KeyFile = toml::from_str(text).map_err(|error| {
+        // The parser's own message quotes the line, which may hold a seed.
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text
+            .bytes()
+            .take(offset)
+            .filter(|&byte| byte == b'\n')
+            .count();
+        format!(
+            "line {line_number} is invalid, expected `version`, then [[key]] tables with `id` \
+                 (0 to 255) and `seed` (a string of 64 hexadecimal digits)"
+        )
+    })?;
+    if file.version != KEY_FILE_VERSION {
+        return Err(format!(
+            "version is {}, expected {KEY_FILE_VERSION}",
+            file.version
+        ));
+    }
+    if file.key.is_empty() {
+        return Err("expected at least one [[key]] table".to_owned());
+    }
+    let mut keys: Vec<KeyConfig> = Vec::new();
+    for entry in &file.key {
+        if keys.iter().any(|key| key.key_id() == entry.id) {
+            return Err(format!("two keys have id {}", entry.id));
+        }
+        let suites = [Aead::Aes128Gcm, Aead::ChaCha20Poly1305]
+            .map(|aead| SymmetricSuite::new(Kdf::HkdfSha256, aead));
+        keys.push(
+            KeyConfig::derive(entry.id, Kem::X25519Sha256, suites.into(), &entry.seed)
+                .map_err(|error| error.to_string())?,
+        );
+    }
+    Ok(keys)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn key_depends_only_on_the_seed() {
+        let encode_key = |text: &str| parse_key_file(text).unwrap()[0].encode().unwrap();
+        let text = generate_ohttp_key_file();
+        let windows_text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        assert_eq!(encode_key(&text), encode_key(&windows_text));
+        assert_ne!(encode_key(&text), encode_key(&generate_ohttp_key_file()));
+    }
+
+    #[test]
+    fn errors_name_the_cause_and_never_the_seed() {
+        let key = format!("[[key]]\nid = 7\nseed = \"{}\"\n", "ab".repeat(32));
+        for (text, expected_message) in [
+            (format!("version = 2\n{key}"), "version is 2"),
+            (format!("version = 1\n{key}{key}"), "two keys have id 7"),
+            (
+                format!("version = 1\n{}", key.replace("b\"", "\"")),
+                "line 4",
+            ),
+            ("version = 1".to_owned(), "at least one"),
+        ] {
+            assert!(
+                parse_key_file(&text)
+                    .unwrap_err()
+                    .contains(expected_message)
+            );
+        }
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..2000 {
+            let mut bytes = format!("version = 1\n{key}").into_bytes();
+            let index = random.random_range(0..bytes.len());
+            bytes[index] = random.random_range(0..128);
+            bytes.truncate(random.random_range(0..2 * bytes.len()));
+            if let Err(message) = parse_key_file(str::from_utf8(&bytes).unwrap()) {
+                assert!(!message.contains("abab"), "{message}");
+            }
+        }
+    }
+}

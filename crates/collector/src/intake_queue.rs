@@ -1,0 +1,180 @@
+//! Joins the reports of many requests into one intake per flush interval.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use asterism_cluster_api::IntakeOutcome;
+use asterism_protocol::Epoch;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{SetOnce, watch};
+use tokio::time::Instant;
+
+use crate::Context;
+use crate::opening::OpeningCounts;
+use crate::rejection::Rejection;
+
+/// An intake of this size amortizes its commit, so it is submitted without delay.
+pub(crate) const FULL_INTAKE_BYTES: usize = 512 << 10;
+
+pub(crate) struct IntakeQueue {
+    context: Arc<Context>,
+    epoch: Epoch,
+    miss_count: watch::Sender<u64>,
+    state: Mutex<QueueState>,
+}
+
+struct QueueState {
+    intake: Option<Intake>,
+    is_flush_scheduled: bool,
+    next_flush_at: Instant,
+}
+
+struct Intake {
+    payload: Vec<u8>,
+    counts: OpeningCounts,
+    metric_count: u32,
+    created_at: Instant,
+    /// One cell per runtime with waiting requests. Waking a task from another thread costs a system
+    /// call, so each cell is set on its own runtime.
+    outcomes: Vec<(Handle, Arc<SetOnce<IntakeOutcome>>)>,
+}
+
+/// The future outcome of an intake. Dropping it does not withdraw the reports.
+pub(crate) struct PendingOutcome {
+    epoch: Epoch,
+    outcome: Arc<SetOnce<IntakeOutcome>>,
+}
+
+impl PendingOutcome {
+    pub async fn wait_for_commit(&self) -> Result<(), Rejection> {
+        Rejection::check_outcome(*self.outcome.wait().await, self.epoch)
+    }
+}
+
+impl IntakeQueue {
+    pub fn new(context: Arc<Context>, epoch: Epoch, miss_count: watch::Sender<u64>) -> Self {
+        let state = QueueState {
+            intake: None,
+            is_flush_scheduled: false,
+            next_flush_at: Instant::now(),
+        };
+        Self {
+            context,
+            epoch,
+            miss_count,
+            state: Mutex::new(state),
+        }
+    }
+
+    /// Appends `payload`, the output of an `IntakeBuilder`, to the next intake.
+    pub fn append_reports(
+        self: &Arc<Self>,
+        payload: &[u8],
+        counts: OpeningCounts,
+        metric_count: u32,
+    ) -> PendingOutcome {
+        let runtime = Handle::current();
+        let mut state = self.state.lock();
+        let intake = state.intake.get_or_insert_with(Intake::new);
+        intake.payload.extend_from_slice(payload);
+        intake.counts += counts;
+        intake.metric_count = intake.metric_count.max(metric_count);
+        let outcome = intake.get_outcome_cell(runtime);
+        if let Some(intake) = state
+            .intake
+            .take_if(|intake| intake.payload.len() >= FULL_INTAKE_BYTES)
+        {
+            drop(state);
+            self.context
+                .runtime
+                .spawn(self.clone().submit_intake(intake));
+        } else if !std::mem::replace(&mut state.is_flush_scheduled, true) {
+            let flush_at = state.next_flush_at;
+            drop(state);
+            self.context
+                .runtime
+                .spawn(self.clone().flush_intake(flush_at));
+        }
+        PendingOutcome {
+            epoch: self.epoch,
+            outcome,
+        }
+    }
+
+    async fn flush_intake(self: Arc<Self>, flush_at: Instant) {
+        if flush_at > Instant::now() {
+            tokio::time::sleep_until(flush_at).await;
+        }
+        let intake = {
+            let mut state = self.state.lock();
+            state.is_flush_scheduled = false;
+            state.next_flush_at =
+                Instant::now() + Duration::from_millis(self.context.config.flush_interval_ms);
+            state.intake.take()
+        };
+        if let Some(intake) = intake {
+            self.submit_intake(intake).await;
+        }
+    }
+
+    fn submit_intake(self: Arc<Self>, intake: Intake) -> impl Future<Output = ()> {
+        // Reserved before the first poll, so that intakes waiting for a busy runtime count too.
+        let reservation = self
+            .context
+            .admission
+            .memory
+            .reserve_bytes(intake.payload.capacity());
+        async move {
+            let Context {
+                cluster, metrics, ..
+            } = &*self.context;
+            let counts = intake.counts;
+            metrics.opened_layers.inc_by(counts.opened_layers);
+            metrics.invalid_layers.inc_by(counts.invalid_layers);
+            metrics.key_cache_misses.inc_by(counts.misses);
+            metrics.intake_bytes.inc_by(intake.payload.len() as u64);
+            if counts.misses > 0 {
+                self.miss_count.send_modify(|total| *total += counts.misses);
+            }
+            let outcome = cluster
+                .submit_intake(self.epoch, intake.metric_count, intake.payload.into())
+                .await;
+            drop(reservation);
+            metrics
+                .intake_duration_seconds
+                .observe(intake.created_at.elapsed().as_secs_f64());
+            if outcome == IntakeOutcome::Accepted {
+                metrics.acknowledged_reports.inc_by(counts.reports);
+            }
+            for (runtime, cell) in intake.outcomes {
+                runtime.spawn(async move { cell.set(outcome) });
+            }
+        }
+    }
+}
+
+impl Intake {
+    fn new() -> Self {
+        Self {
+            payload: Vec::new(),
+            counts: OpeningCounts::default(),
+            metric_count: 0,
+            created_at: Instant::now(),
+            outcomes: Vec::new(),
+        }
+    }
+
+    fn get_outcome_cell(&mut self, runtime: Handle) -> Arc<SetOnce<IntakeOutcome>> {
+        if let Some((_, cell)) = self
+            .outcomes
+            .iter()
+            .find(|(other, _)| other.id() == runtime.id())
+        {
+            return cell.clone();
+        }
+        let cell = Arc::new(SetOnce::new());
+        self.outcomes.push((runtime, cell.clone()));
+        cell
+    }
+}

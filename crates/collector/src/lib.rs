@@ -1,0 +1,198 @@
+//! The collector: the public endpoint that turns reports into durable intakes.
+//!
+//! A report passes through these modules in order:
+//!
+//! 1. `workers` serves its connection, and `routes` dispatches the request, through the
+//!    `gateway` if it uses Oblivious HTTP.
+//! 2. `admission` refuses it early if the node or the cluster is overloaded.
+//! 3. `catalog` validates its header against the metrics and epochs.
+//! 4. `opening` hashes it and opens each layer whose key `key_feed` has put in the `key_cache`.
+//! 5. `intake_queue` joins it with other requests' reports and commits them to the cluster.
+//!
+//! `ingest` drives steps 2 to 5. The collector keeps no durable state, and acknowledges a report
+//! only after the cluster has.
+
+mod admission;
+mod catalog;
+mod config;
+mod echo;
+mod gateway;
+mod gateway_keys;
+mod ingest;
+mod intake_queue;
+mod key_cache;
+mod key_feed;
+mod metrics;
+mod opening;
+mod public_keys;
+mod rejection;
+mod routes;
+mod workers;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use asterism_cluster_api::Cluster;
+use asterism_http::upstream::UpstreamError;
+use asterism_http::{Connection, Listener, ListenerError, ServerLimits, service_fn};
+use futures::FutureExt;
+use prometheus_client::registry::Registry;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::admission::Admission;
+use crate::catalog::SharedCatalog;
+pub use crate::config::CollectorConfig;
+pub use crate::echo::serve_echo;
+use crate::gateway::Gateway;
+pub use crate::gateway_keys::generate_ohttp_key_file;
+use crate::metrics::CollectorMetrics;
+use crate::public_keys::PublicKeyMirror;
+use crate::workers::WorkerPool;
+
+/// Binds the listener and serves until `shutdown` is cancelled.
+///
+/// Connections run on the collector's own threads, and background tasks on the current runtime.
+pub fn start_collector(
+    config: CollectorConfig,
+    cluster: Arc<dyn Cluster>,
+    registry: &mut Registry,
+    shutdown: CancellationToken,
+) -> Result<RunningCollector, CollectorError> {
+    config.validate_ranges()?;
+    let gateway = config
+        .ohttp_key_path
+        .as_deref()
+        .map(Gateway::load)
+        .transpose()?;
+    let limits = ServerLimits {
+        max_connections: config.max_connections,
+        ..ServerLimits::default()
+    };
+    let listener = Listener::bind(&config.listener)?.with_limits(limits);
+    let registry = registry.sub_registry_with_prefix("collector");
+    listener.register_metrics(registry);
+    let context = Arc::new(Context {
+        admission: Admission::new(&config),
+        metrics: CollectorMetrics::new(registry),
+        runtime: tokio::runtime::Handle::current(),
+        cluster,
+        config,
+    });
+    let mirror = PublicKeyMirror::new(context.clone())?;
+    let mut workers =
+        WorkerPool::start(context.config.get_thread_count()).map_err(CollectorError::Thread)?;
+    let catalog = Arc::new(SharedCatalog::new(context.clone(), mirror.watch_keys()));
+    let background_tasks = [
+        tokio::spawn(mirror.poll_replicas()),
+        tokio::spawn(catalog.clone().follow_cluster()),
+    ]
+    .map(AbortOnDropHandle::new);
+    let collector = Arc::new(Collector {
+        context,
+        catalog,
+        gateway,
+    });
+    let (local_address, url) = (listener.local_address(), listener.url());
+    let task = tokio::spawn(async move {
+        let _background_tasks = background_tasks;
+        let dispatch = move |connection| {
+            workers.spawn_task(serve_connection(collector.clone(), connection).boxed())
+        };
+        listener.accept_connections(dispatch, shutdown).await
+    });
+    Ok(RunningCollector {
+        local_address,
+        url,
+        task,
+    })
+}
+
+/// A collector that is serving.
+#[derive(Debug)]
+pub struct RunningCollector {
+    local_address: SocketAddr,
+    url: String,
+    task: JoinHandle<Result<(), ListenerError>>,
+}
+
+impl RunningCollector {
+    /// The bound address, with the actual port.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// The base URL, without a trailing slash.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Returns once shutdown was requested and the requests in progress were answered. Stop the
+    /// cluster only afterwards, because those requests wait for their commits.
+    pub async fn wait_until_stopped(self) -> Result<(), CollectorError> {
+        Ok(self.task.await??)
+    }
+}
+
+/// Why a collector could not start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum CollectorError {
+    /// A setting is out of range.
+    #[error("collector.{key} is {value}, expected {minimum} to {maximum}")]
+    Setting {
+        /// The configuration key.
+        key: &'static str,
+        /// Its value.
+        value: u64,
+        /// The lowest valid value.
+        minimum: u64,
+        /// The highest valid value.
+        maximum: u64,
+    },
+    /// The settings of the randomness service are invalid.
+    #[error("collector.randomness_urls or randomness_ca_certificate_path: {0}")]
+    Randomness(UpstreamError),
+    /// The key file of the Oblivious HTTP gateway is unusable.
+    #[error("cannot load collector.ohttp_key_path {path}: {reason}")]
+    OhttpKey {
+        /// The key file.
+        path: std::path::PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// The listener failed.
+    #[error(transparent)]
+    Listener(#[from] ListenerError),
+    /// A worker thread could not start.
+    #[error("cannot start a collector thread: {0}")]
+    Thread(std::io::Error),
+    /// The accept loop panicked, or its runtime stopped.
+    #[error("the collector's accept loop ended unexpectedly")]
+    Task(#[from] tokio::task::JoinError),
+}
+
+/// What requests and background tasks share.
+struct Context {
+    config: CollectorConfig,
+    cluster: Arc<dyn Cluster>,
+    admission: Admission,
+    metrics: CollectorMetrics,
+    /// Runs everything except connections.
+    runtime: tokio::runtime::Handle,
+}
+
+/// The request handler. Its methods are in `routes` and `ingest`.
+struct Collector {
+    context: Arc<Context>,
+    catalog: Arc<SharedCatalog>,
+    gateway: Option<Gateway>,
+}
+
+async fn serve_connection(collector: Arc<Collector>, connection: Connection) {
+    let collector = &*collector;
+    let service =
+        service_fn(move |request| collector.handle_request(request).map(Ok::<_, Infallible>));
+    connection.serve(service).await;
+}

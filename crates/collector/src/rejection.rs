@@ -1,0 +1,90 @@
+//! Every cause for which a request or a report is not accepted.
+
+use asterism_cluster_api::{IntakeOutcome, Unavailable};
+use asterism_http::{BodyError, Problem, StatusCode};
+use asterism_protocol::{BatchError, Epoch, HeaderError, MetricId, ReportStatus};
+
+/// The value of every `Retry-After` header. Clients add jitter and backoff.
+pub(crate) const RETRY_AFTER_S: u64 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Rejection {
+    #[error(transparent)]
+    Body(#[from] BodyError),
+    #[error(transparent)]
+    Framing(#[from] BatchError),
+    #[error(transparent)]
+    Header(#[from] HeaderError),
+    #[error("report length is {actual_bytes} bytes, expected {expected_bytes} for its metric")]
+    Length {
+        actual_bytes: usize,
+        expected_bytes: usize,
+    },
+    #[error("no registered metric has metric_id {:016x}", u64::from_be_bytes(.0.0))]
+    UnknownMetric(MetricId),
+    #[error("epoch {0} is closed")]
+    EpochClosed(Epoch),
+    #[error("epoch {0} has not started")]
+    EpochNotStarted(Epoch),
+    #[error("the shards of epoch {0} are not created yet")]
+    EpochNotCreated(Epoch),
+    #[error("the collector is overloaded: request_memory_mib is exhausted")]
+    MemoryExhausted,
+    #[error("the collector is overloaded: its compute queue is full")]
+    ComputeQueueFull,
+    #[error(transparent)]
+    Cluster(#[from] Unavailable),
+}
+
+impl Rejection {
+    pub fn check_outcome(outcome: IntakeOutcome, epoch: Epoch) -> Result<(), Self> {
+        match outcome {
+            IntakeOutcome::Accepted => Ok(()),
+            IntakeOutcome::Closed => Err(Self::EpochClosed(epoch)),
+            IntakeOutcome::NotStarted => Err(Self::EpochNotStarted(epoch)),
+            IntakeOutcome::Unavailable(cause) => Err(cause.into()),
+        }
+    }
+
+    pub fn status(self) -> ReportStatus {
+        self.get_class().0
+    }
+
+    /// The `reason` label of the rejection counters.
+    pub fn reason(self) -> &'static str {
+        self.get_class().1
+    }
+
+    pub fn to_problem(self) -> Problem {
+        let code = StatusCode::from_u16(self.status().code()).expect("each status is an HTTP code");
+        let problem = Problem::new(code, self.to_string());
+        match self.status() {
+            ReportStatus::Unavailable => problem.with_retry_after(RETRY_AFTER_S),
+            _ => problem,
+        }
+    }
+
+    fn get_class(self) -> (ReportStatus, &'static str) {
+        use ReportStatus as Status;
+        match self {
+            Self::Body(BodyError::TooLarge { .. }) => (Status::TooLarge, "body_too_large"),
+            Self::Body(BodyError::Incomplete) => (Status::Malformed, "body_incomplete"),
+            Self::Framing(_) => (Status::Malformed, "batch_framing"),
+            Self::Header(HeaderError::UnsupportedVersion(_)) => (Status::Malformed, "version"),
+            Self::Header(HeaderError::Truncated(_)) | Self::Length { .. } => {
+                (Status::Malformed, "length")
+            }
+            Self::UnknownMetric(_) => (Status::UnknownMetric, "unknown_metric"),
+            Self::EpochClosed(_) => (Status::EpochClosed, "epoch_closed"),
+            Self::EpochNotStarted(_) => (Status::EpochNotStarted, "epoch_not_started"),
+            Self::EpochNotCreated(_) => (Status::Unavailable, "epoch_not_created"),
+            Self::MemoryExhausted => (Status::Unavailable, "memory_exhausted"),
+            Self::ComputeQueueFull => (Status::Unavailable, "compute_queue_full"),
+            Self::Cluster(Unavailable::NotReady) => (Status::Unavailable, "not_ready"),
+            Self::Cluster(Unavailable::NoQuorum) => (Status::Unavailable, "no_quorum"),
+            Self::Cluster(Unavailable::Overloaded) => (Status::Unavailable, "cluster_overloaded"),
+            Self::Cluster(Unavailable::DiskFull) => (Status::Unavailable, "disk_full"),
+            Self::Cluster(Unavailable::Timeout) => (Status::Unavailable, "commit_timeout"),
+        }
+    }
+}

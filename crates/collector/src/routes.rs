@@ -1,0 +1,186 @@
+//! The HTTP interface, which `docs/collector-api.md` describes.
+
+use asterism_cluster_api::Unavailable;
+use asterism_http::{
+    Method, OCTET_STREAM, Problem, Request, Response, StatusCode, build_empty_response,
+    build_response, cors, ohttp,
+};
+use asterism_protocol::{
+    MAX_BATCH_SIZE_BYTES, MAX_REPORT_SIZE_BYTES, ReportStatus, encode_statuses,
+};
+use bytes::Bytes;
+use hyper::body::Body;
+use hyper::header::{self, HeaderValue};
+
+use crate::Collector;
+use crate::admission::AdmittedBody;
+use crate::gateway::Gateway;
+use crate::rejection::{RETRY_AFTER_S, Rejection};
+
+#[derive(Clone, Copy)]
+pub(crate) enum Route {
+    Report,
+    Batch,
+    Config,
+    Health,
+    Preflight,
+    WrongMethod { allowed_methods: &'static str },
+    NotFound,
+}
+
+impl Route {
+    pub fn parse(method: &Method, path: &str) -> Self {
+        let is_read = matches!(*method, Method::GET | Method::HEAD);
+        match path {
+            _ if method == Method::OPTIONS => Self::Preflight,
+            "/v1/reports" if method == Method::POST => Self::Report,
+            "/v1/reports/batch" if method == Method::POST => Self::Batch,
+            "/v1/reports" | "/v1/reports/batch" => Self::WrongMethod {
+                allowed_methods: "POST",
+            },
+            "/v1/config" if is_read => Self::Config,
+            "/healthz" if is_read => Self::Health,
+            "/v1/config" | "/healthz" => Self::WrongMethod {
+                allowed_methods: "GET, HEAD",
+            },
+            _ => Self::NotFound,
+        }
+    }
+}
+
+/// The target of a request from the network. An encapsulated request can name only a [`Route`].
+enum Target<'a> {
+    Collector(Route),
+    GatewayKeys(&'a Gateway),
+    GatewayRequest(&'a Gateway),
+    GatewayWrongMediaType,
+}
+
+impl Collector {
+    pub fn handle_request(&self, request: Request) -> impl Future<Output = Response> {
+        let target = self.select_target(&request);
+        // The head refers to the connection's read buffer, so it must not live until the commit.
+        let body = request.into_body();
+        async move {
+            let mut response = self.finish_request(match target {
+                Target::Collector(route) => self.serve_route(route, body).await,
+                Target::GatewayKeys(gateway) => Ok(gateway.serve_keys()),
+                Target::GatewayRequest(gateway) => {
+                    Box::pin(gateway.serve_request(self, body)).await
+                }
+                Target::GatewayWrongMediaType => {
+                    Ok(self.reject_request("media_type", &ohttp::build_media_type_problem()))
+                }
+            });
+            cors::allow_any_origin(response.headers_mut());
+            response
+        }
+    }
+
+    pub async fn serve_route(
+        &self,
+        route: Route,
+        body: impl Body<Data = Bytes>,
+    ) -> Result<Response, Rejection> {
+        match route {
+            Route::Report => {
+                let body = self.admit_body(body, MAX_REPORT_SIZE_BYTES).await?;
+                self.ingest_report(body).await?;
+                Ok(build_empty_response(StatusCode::NO_CONTENT))
+            }
+            // Boxing the other routes keeps the future of a single report small.
+            Route::Batch => Box::pin(self.serve_batch(body)).await,
+            Route::Config => Box::pin(self.serve_config()).await,
+            Route::Health => Ok(match self.check_ready() {
+                Ok(()) => build_response("text/plain", "ok\n"),
+                Err(rejection) => rejection.to_problem().to_response(),
+            }),
+            Route::Preflight => Ok(cors::build_preflight_response()),
+            Route::WrongMethod { allowed_methods } => {
+                Ok(self.reject_request("method", &Problem::method_not_allowed(allowed_methods)))
+            }
+            Route::NotFound => Ok(self.reject_request("path", &Problem::not_found())),
+        }
+    }
+
+    pub fn finish_request(&self, result: Result<Response, Rejection>) -> Response {
+        result.unwrap_or_else(|rejection| {
+            self.reject_request(rejection.reason(), &rejection.to_problem())
+        })
+    }
+
+    pub fn reject_request(&self, reason: &'static str, problem: &Problem) -> Response {
+        self.context.metrics.count_rejected_request(reason);
+        problem.to_response()
+    }
+
+    pub fn admit_body(
+        &self,
+        body: impl Body<Data = Bytes>,
+        max_bytes: usize,
+    ) -> impl Future<Output = Result<AdmittedBody, Rejection>> {
+        self.context
+            .admit_body(body, max_bytes, self.check_ready().is_ok())
+    }
+
+    fn select_target(&self, request: &Request) -> Target<'_> {
+        let path = request.uri().path();
+        let Some(gateway) = self
+            .gateway
+            .as_ref()
+            .filter(|_| path == ohttp::GATEWAY_PATH)
+        else {
+            return Target::Collector(Route::parse(request.method(), path));
+        };
+        match *request.method() {
+            Method::POST if ohttp::has_request_media_type(request.headers()) => {
+                Target::GatewayRequest(gateway)
+            }
+            Method::POST => Target::GatewayWrongMediaType,
+            Method::GET | Method::HEAD => Target::GatewayKeys(gateway),
+            Method::OPTIONS => Target::Collector(Route::Preflight),
+            _ => Target::Collector(Route::WrongMethod {
+                allowed_methods: "GET, HEAD, POST",
+            }),
+        }
+    }
+
+    async fn serve_batch(&self, body: impl Body<Data = Bytes>) -> Result<Response, Rejection> {
+        let body = self.admit_body(body, MAX_BATCH_SIZE_BYTES).await?;
+        let statuses = self.ingest_batch(body).await?;
+        let mut response = build_response(
+            OCTET_STREAM,
+            self.context
+                .admission
+                .memory
+                .track_buffer(encode_statuses(&statuses)),
+        );
+        if statuses.contains(&ReportStatus::Unavailable) {
+            response
+                .headers_mut()
+                .insert(header::RETRY_AFTER, RETRY_AFTER_S.into());
+        }
+        Ok(response)
+    }
+
+    async fn serve_config(&self) -> Result<Response, Rejection> {
+        self.check_ready()?;
+        self.catalog.wait_for_public_key().await;
+        let mut response = build_response(
+            "application/json",
+            self.catalog.get_snapshot().get_config_json(),
+        );
+        response
+            .headers_mut()
+            .insert(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+        Ok(response)
+    }
+
+    fn check_ready(&self) -> Result<(), Rejection> {
+        self.catalog
+            .get_snapshot()
+            .is_ready()
+            .then_some(())
+            .ok_or(Unavailable::NotReady.into())
+    }
+}

@@ -1,0 +1,218 @@
+//! The threads that serve connections.
+//!
+//! Waking a thread costs about as much as a small request, so the pool minimizes wake-ups:
+//!
+//! - Each thread has its own single-threaded runtime, so no thread wakes another to steal work.
+//! - Connections are packed on as few threads as the load needs, and migrate when it changes.
+//! - A thread that runs out of work sleeps briefly, so that one wake-up serves many requests.
+//!
+//! `journal/collector-threads.md` has the gain of each.
+
+use std::cell::Cell;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Handle};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+/// Minimum time between two wake-ups of a thread. It adds at most twice this to a request.
+const WAKE_INTERVAL: Duration = Duration::from_micros(500);
+const RESIZE_INTERVAL: Duration = Duration::from_millis(50);
+/// The pool grows if its active threads are busier than this.
+const MAX_UTILIZATION: f64 = 0.75;
+/// A resized pool has at most this utilization.
+const TARGET_UTILIZATION: f64 = 0.55;
+/// The pool shrinks after this many consecutive intervals in which fewer threads sufficed.
+const SHRINK_INTERVAL_COUNT: u32 = 20;
+
+/// Dropping the pool stops its threads and their tasks.
+pub(crate) struct WorkerPool {
+    workers: Arc<Workers>,
+    task_count: usize,
+    _stop_guard: DropGuard,
+}
+
+struct Workers {
+    runtimes: Vec<Handle>,
+    /// Task `n` belongs on runtime `n % active_count`.
+    active_count: AtomicUsize,
+}
+
+impl WorkerPool {
+    pub fn start(thread_count: usize) -> io::Result<Self> {
+        let stop = CancellationToken::new();
+        let stop_guard = stop.clone().drop_guard();
+        let runtimes = (0..thread_count)
+            .map(|index| start_thread(index, stop.clone()))
+            .collect::<io::Result<_>>()?;
+        let workers = Arc::new(Workers {
+            runtimes,
+            active_count: AtomicUsize::new(1),
+        });
+        tokio::spawn(stop.run_until_cancelled_owned(workers.clone().follow_load()));
+        Ok(Self {
+            workers,
+            task_count: 0,
+            _stop_guard: stop_guard,
+        })
+    }
+
+    pub fn spawn_task(&mut self, task: BoxFuture<'static, ()>) {
+        self.task_count = self.task_count.wrapping_add(1);
+        self.workers.assign_task(self.task_count, task);
+    }
+}
+
+impl Workers {
+    fn assign_task(self: &Arc<Self>, task_number: usize, mut task: BoxFuture<'static, ()>) {
+        let workers = self.clone();
+        let index = self.select_runtime(task_number);
+        self.runtimes[index].spawn(async move {
+            let must_migrate = std::future::poll_fn(|context| {
+                if workers.select_runtime(task_number) != index {
+                    return Poll::Ready(true);
+                }
+                task.as_mut().poll(context).map(|()| false)
+            });
+            if must_migrate.await {
+                workers.assign_task(task_number, task);
+            }
+        });
+    }
+
+    fn select_runtime(&self, task_number: usize) -> usize {
+        task_number % self.active_count.load(Relaxed)
+    }
+
+    async fn follow_load(self: Arc<Self>) {
+        let mut sizer = PoolSizer::new(self.runtimes.len());
+        let (mut sampled_at, mut sampled_busy_time) = (Instant::now(), Duration::ZERO);
+        loop {
+            tokio::time::sleep(RESIZE_INTERVAL).await;
+            let now = Instant::now();
+            let busy_time: Duration = self
+                .runtimes
+                .iter()
+                .map(|runtime| runtime.metrics().worker_total_busy_duration(0))
+                .sum();
+            let load = (busy_time - sampled_busy_time).div_duration_f64(now - sampled_at);
+            (sampled_at, sampled_busy_time) = (now, busy_time);
+            self.active_count.store(sizer.handle_sample(load), Relaxed);
+        }
+    }
+}
+
+/// Chooses the number of active threads. It grows at once and shrinks slowly.
+struct PoolSizer {
+    max_count: usize,
+    active_count: usize,
+    window_sample_count: u32,
+    window_max_required_count: usize,
+}
+
+impl PoolSizer {
+    fn new(max_count: usize) -> Self {
+        Self {
+            max_count,
+            active_count: 1,
+            window_sample_count: 0,
+            window_max_required_count: 1,
+        }
+    }
+
+    /// `load` is the busy time of all threads per unit of wall time.
+    fn handle_sample(&mut self, load: f64) -> usize {
+        let required_count = ((load / TARGET_UTILIZATION).ceil() as usize).clamp(1, self.max_count);
+        if load > MAX_UTILIZATION * self.active_count as f64 {
+            self.active_count = required_count;
+        }
+        self.window_max_required_count = self.window_max_required_count.max(required_count);
+        self.window_sample_count += 1;
+        if self.window_sample_count == SHRINK_INTERVAL_COUNT {
+            self.active_count = self.active_count.min(self.window_max_required_count);
+            (self.window_sample_count, self.window_max_required_count) = (0, 1);
+        }
+        self.active_count
+    }
+}
+
+fn start_thread(index: usize, stop: CancellationToken) -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(delay_wake_up)
+        .build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new()
+        .name(format!("collector-{index}"))
+        .spawn(move || runtime.block_on(stop.cancelled()))?;
+    Ok(handle)
+}
+
+/// Runs before a thread waits for I/O. Events that arrive during the sleep wake nobody.
+fn delay_wake_up() {
+    thread_local! {
+        static NEXT_WAKE_UP: Cell<Instant> = Cell::new(Instant::now());
+    }
+    let now = Instant::now();
+    let wake_up = NEXT_WAKE_UP.get().max(now);
+    NEXT_WAKE_UP.set(wake_up + WAKE_INTERVAL);
+    std::thread::sleep(wake_up - now);
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn pool_grows_at_once_and_shrinks_after_a_quiet_window() {
+        let mut sizer = PoolSizer::new(6);
+        let counts = [0.7, 1.0, 2.0, 4.0].map(|load| sizer.handle_sample(load));
+        assert_eq!(counts, [1, 2, 4, 6]);
+        let counts: Vec<_> = (0..2 * SHRINK_INTERVAL_COUNT)
+            .map(|_| sizer.handle_sample(1.0))
+            .collect();
+        assert_eq!(counts[SHRINK_INTERVAL_COUNT as usize - 1], 6);
+        assert_eq!(counts.last(), Some(&2));
+    }
+
+    #[tokio::test]
+    async fn task_migrates_when_the_active_count_changes() {
+        let stop = CancellationToken::new();
+        let _stop_guard = stop.clone().drop_guard();
+        let runtimes = (0..2)
+            .map(|index| start_thread(index, stop.clone()).unwrap())
+            .collect();
+        let workers = Arc::new(Workers {
+            runtimes,
+            active_count: AtomicUsize::new(1),
+        });
+        let (request_sender, mut requests) = mpsc::unbounded_channel();
+        let (name_sender, mut thread_names) = mpsc::unbounded_channel();
+        let task = async move {
+            while let Some(()) = requests.recv().await {
+                name_sender
+                    .send(std::thread::current().name().unwrap().to_owned())
+                    .unwrap();
+            }
+        };
+        workers.assign_task(1, task.boxed());
+        for (active_count, expected_name) in
+            [(1, "collector-0"), (2, "collector-1"), (1, "collector-0")]
+        {
+            workers.active_count.store(active_count, Relaxed);
+            // A poll that started before the change has ended once each runtime has run a task.
+            for runtime in &workers.runtimes {
+                runtime.spawn(async {}).await.unwrap();
+            }
+            request_sender.send(()).unwrap();
+            assert_eq!(thread_names.recv().await.unwrap(), expected_name);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! A TCP socket that follows its task from one runtime to another.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::runtime::{self, Handle};
+
+/// Moves its registration to the current runtime on each write. Otherwise every later event of a
+/// migrated connection would wake two threads.
+pub(crate) struct MigratingSocket {
+    /// `None` after a failed migration.
+    stream: Option<TcpStream>,
+    runtime_id: runtime::Id,
+}
+
+impl MigratingSocket {
+    pub fn new(stream: std::net::TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self {
+            stream: Some(TcpStream::from_std(stream)?),
+            runtime_id: Handle::current().id(),
+        })
+    }
+
+    fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        self.stream
+            .as_mut()
+            .map(Pin::new)
+            .ok_or(io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for MigratingSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.get_stream()?.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for MigratingSocket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        if self.runtime_id != Handle::current().id()
+            && let Some(stream) = self.stream.take()
+        {
+            *self = Self::new(stream.into_std()?)?;
+            // The old registration held the waker of a pending read.
+            context.waker().wake_by_ref();
+        }
+        self.get_stream()?.poll_write(context, buffer)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_stream()?.poll_shutdown(context)
+    }
+}

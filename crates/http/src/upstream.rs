@@ -1,0 +1,80 @@
+//! The HTTP client with which one service calls another.
+
+use std::error::Error;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use reqwest::{Certificate, Client, Url, redirect};
+
+/// Appends `path`, which starts with a slash, to `base_url`.
+pub fn build_url(base_url: &str, path: &str) -> Result<Url, UpstreamError> {
+    Url::parse(&format!("{}{path}", base_url.trim_end_matches('/')))
+        .ok()
+        .filter(|url| matches!(url.scheme(), "http" | "https") && url.path().ends_with(path))
+        .ok_or_else(|| UpstreamError::Url(base_url.to_owned()))
+}
+
+/// Returns a client for `urls` that uses no proxy and follows no redirect.
+///
+/// It trusts only the certificates in `ca_certificate_path`, or else the system's roots.
+pub fn build_client(
+    urls: &[Url],
+    ca_certificate_path: Option<&Path>,
+    timeout: Duration,
+) -> Result<Client, UpstreamError> {
+    let mut builder = Client::builder()
+        .no_proxy()
+        .redirect(redirect::Policy::none())
+        .timeout(timeout)
+        .connect_timeout(timeout.min(CONNECT_TIMEOUT));
+    if let Some(path) = ca_certificate_path {
+        let certificates = read_certificates(path).map_err(|error| UpstreamError::Certificate {
+            path: path.to_owned(),
+            reason: describe_root_cause(&*error),
+        })?;
+        builder = builder.tls_certs_only(certificates);
+    } else if urls.iter().all(|url| url.scheme() == "http") {
+        // Plain HTTP must work on a system without root certificates.
+        builder = builder.tls_certs_only([]);
+    }
+    builder
+        .build()
+        .map_err(|error| UpstreamError::Client(describe_root_cause(&error)))
+}
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the message of the innermost source of `error`, such as "Connection refused".
+pub fn describe_root_cause(mut error: &dyn Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}
+
+/// Why the settings of an upstream service are unusable.
+#[derive(Debug, thiserror::Error)]
+pub enum UpstreamError {
+    /// A base URL is invalid.
+    #[error("URL {0:?} is invalid, expected http://HOST[:PORT] or https://HOST[:PORT]")]
+    Url(String),
+    /// The CA file is missing or invalid.
+    #[error("cannot load CA certificate {path}: {reason}")]
+    Certificate {
+        /// The CA file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// TLS could not be initialized.
+    #[error("cannot create the HTTP client: {0}")]
+    Client(String),
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<Certificate>, crate::BoxError> {
+    let certificates = Certificate::from_pem_bundle(&std::fs::read(path)?)?;
+    if certificates.is_empty() {
+        return Err("expected a certificate in PEM format".into());
+    }
+    Ok(certificates)
+}
