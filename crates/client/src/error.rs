@@ -1,0 +1,93 @@
+//! The client's errors.
+
+use std::time::Duration;
+
+use asterism_oprf::OprfError;
+use asterism_protocol::{Epoch, ValueError};
+
+/// Why an operation failed. No variant contains a measured value or a secret.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ClientError {
+    /// The configuration is unusable, or contradicts the collector's.
+    #[error("invalid client configuration: {0}")]
+    Config(String),
+    /// The configuration has no metric of this name.
+    #[error("metric {0:?} is not in the client's configuration")]
+    UnknownMetric(String),
+    /// A value is too long, or the number of values is wrong.
+    #[error(transparent)]
+    Value(#[from] ValueError),
+    /// This many measurements already wait for delivery.
+    #[error("max_pending_count of {0} measurements is reached")]
+    QueueFull(usize),
+    /// The state could not be read or written.
+    #[error("client state store: {0}")]
+    Store(std::io::Error),
+    /// A request got no response, or a malformed one.
+    #[error("request to {url} failed: {reason}")]
+    Transport {
+        /// The request's URL.
+        url: String,
+        /// The cause.
+        reason: String,
+    },
+    /// A server refused a request.
+    #[error("{url} answered {status}: {detail}")]
+    Status {
+        /// The request's URL.
+        url: String,
+        /// The HTTP status.
+        status: u16,
+        /// The `detail` of the problem document, without control characters.
+        detail: String,
+        /// The `Retry-After` header.
+        retry_after: Option<Duration>,
+    },
+    /// The services name different current epochs, as they may for a moment at a boundary.
+    #[error(
+        "current epoch is {randomness} at the randomness service, but {collector} at the collector"
+    )]
+    EpochDisagreement {
+        /// The epoch according to the randomness service.
+        randomness: Epoch,
+        /// The epoch according to the collector.
+        collector: Epoch,
+    },
+    /// One service lacks the public key of this epoch, or they have different ones.
+    #[error("the randomness service and the collector do not agree on the public key of epoch {0}")]
+    KeyDisagreement(Epoch),
+    /// The services changed the key of this epoch, or returned to it from a later epoch.
+    #[error("the services announce a key for epoch {0} that contradicts the pinned epoch and key")]
+    PinViolation(Epoch),
+    /// The randomness service sent an invalid key, element or proof.
+    #[error("randomness: {0}")]
+    Oprf(#[from] OprfError),
+    /// The collector refused reports of a batch.
+    #[error("the collector refused {report_count} reports, the last with status {status}")]
+    ReportsRefused {
+        /// Number of refused reports.
+        report_count: usize,
+        /// The status of the last one.
+        status: u16,
+    },
+}
+
+impl ClientError {
+    pub(crate) fn has_status(&self, expected_status: u16) -> bool {
+        matches!(self, Self::Status { status, .. } if *status == expected_status)
+    }
+
+    /// Returns `Retry-After` plus an exponential backoff with jitter, each at most `max_delay`.
+    pub(crate) fn draw_retry_delay(&self, failure_count: u32, max_delay: Duration) -> Duration {
+        let backoff = Duration::from_secs(1 << failure_count.min(32)).min(max_delay);
+        let retry_after = match self {
+            Self::Status {
+                retry_after: Some(delay),
+                ..
+            } => max_delay.min(*delay),
+            _ => Duration::ZERO,
+        };
+        retry_after + rand::random_range(backoff / 2..=backoff)
+    }
+}

@@ -1,0 +1,170 @@
+//! From cached randomness to a report in which the client has at most one share per tag.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use asterism_oprf::Output;
+use asterism_protocol::{
+    ClientSecret, Epoch, EpochSchedule, Header, LayerSecrets, Metric, Share, Tag, build_oprf_input,
+    seal_report,
+};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
+
+use crate::Result;
+
+pub(crate) type SecretBytes = Zeroizing<[u8; 32]>;
+
+/// Identifies the share of one client for one tag.
+type ShareId = [u8; 16];
+
+/// Verified OPRF outputs, by the hash of their input.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RandomnessCache(HashMap<[u8; 32], [SecretBytes; 2]>);
+
+impl RandomnessCache {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Adds the OPRF input of each uncached prefix of `values` to `inputs`.
+    pub fn collect_missing_inputs(
+        &self,
+        metric: &Metric,
+        epoch: Epoch,
+        values: &[String],
+        inputs: &mut BTreeSet<Vec<u8>>,
+    ) -> Result<()> {
+        metric.validate_values(values)?;
+        for depth in 1..=values.len() {
+            let input = build_oprf_input(metric, epoch, &values[..depth])?;
+            if !self.0.contains_key(&hash_parts(&[&input])) {
+                inputs.insert(input);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn insert_outputs(&mut self, inputs: &[Vec<u8>], outputs: &[Output]) {
+        for (input, output) in inputs.iter().zip(outputs) {
+            // Serde supports arrays of at most 32 elements.
+            let (halves, _) = output.as_chunks();
+            self.0
+                .insert(hash_parts(&[input]), [halves[0].into(), halves[1].into()]);
+        }
+    }
+
+    /// Returns the secrets of the last layer of `prefix`, or `None` if it is not cached.
+    fn derive_layer(
+        &self,
+        metric: &Metric,
+        epoch: Epoch,
+        prefix: &[String],
+        parent_tag: Tag,
+    ) -> Option<LayerSecrets> {
+        let [first, second] =
+            self.0.get(&hash_parts(&[
+                &build_oprf_input(metric, epoch, prefix).ok()?
+            ]))?;
+        let halves = Zeroizing::new([**first, **second]);
+        let (value, parents) = prefix.split_last()?;
+        LayerSecrets::derive(
+            metric,
+            epoch,
+            parents.len(),
+            parent_tag,
+            value,
+            halves.as_flattened().first_chunk()?,
+        )
+        .ok()
+    }
+
+    /// Extends `layers`, which holds the secrets of a prefix of `values`, to all of `values`.
+    pub fn derive_layers(
+        &self,
+        metric: &Metric,
+        epoch: Epoch,
+        values: &[String],
+        layers: &mut Vec<LayerSecrets>,
+    ) -> Option<()> {
+        for index in layers.len()..values.len() {
+            let parent_tag = layers.last().map_or(Tag::ROOT, LayerSecrets::tag);
+            layers.push(self.derive_layer(metric, epoch, &values[..=index], parent_tag)?);
+        }
+        Some(())
+    }
+}
+
+/// A report, and what to undo if it is dropped.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SealedReport {
+    pub bytes: Vec<u8>,
+    share_ids: Vec<ShareId>,
+}
+
+/// The shares of one epoch that are in a pending or acknowledged report.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ShareSet(HashSet<ShareId>);
+
+impl ShareSet {
+    /// Seals a report with only those shares that the client has not sent before. The caller must
+    /// persist the report and this set in one write before it sends the report.
+    pub fn seal_report(
+        &mut self,
+        header: &Header,
+        layers: &[LayerSecrets],
+        secret: &SecretBytes,
+    ) -> SealedReport {
+        let client_secret = ClientSecret::new(secret);
+        let (mut bytes, mut share_ids) = (Vec::new(), Vec::new());
+        let layers = layers.iter().map(|layer| {
+            let digest = hash_parts(&[b"asterism-v1 share id", secret.as_slice(), &layer.tag().0]);
+            let share_id = *digest
+                .first_chunk()
+                .expect("a digest is longer than a share ID");
+            if !self.0.insert(share_id) {
+                return (layer, Share::ABSENT);
+            }
+            share_ids.push(share_id);
+            (layer, layer.compute_share(&client_secret))
+        });
+        seal_report(header, layers, &mut bytes);
+        SealedReport { bytes, share_ids }
+    }
+
+    /// Lets later reports carry the shares of a dropped one.
+    pub fn release_shares(&mut self, report: &SealedReport) {
+        for share_id in &report.share_ids {
+            self.0.remove(share_id);
+        }
+    }
+}
+
+pub(crate) fn generate_header(
+    metric: &Metric,
+    epoch: Epoch,
+    schedule: &EpochSchedule,
+    unix_ms: u64,
+) -> Header {
+    // A slot beyond the close can only come from a wrong clock, and its rarity would link all of
+    // the client's reports. Such a client uses slot 0, like one whose clock is behind.
+    let unix_ms = if unix_ms < schedule.close_ms(epoch) {
+        unix_ms
+    } else {
+        0
+    };
+    Header {
+        metric_id: metric.id(),
+        epoch,
+        slot: schedule.slot_at(epoch, unix_ms),
+        nonce: rand::random(),
+    }
+}
+
+pub(crate) fn hash_parts(parts: &[&[u8]]) -> [u8; 32] {
+    parts
+        .iter()
+        .fold(Sha256::new(), Sha256::chain_update)
+        .finalize()
+        .into()
+}

@@ -1,0 +1,142 @@
+//! Epoch boundaries, wrong clocks and held reports.
+
+use std::time::Duration;
+
+use asterism_client::*;
+use asterism_protocol::Header;
+
+use crate::mock::{DAY_MS, Mock, VALUES, create_config};
+
+const CLOCK_ERRORS_DAYS: [i64; 7] = [0, 3, -3, 7, -7, 4000, -600];
+
+#[tokio::test]
+async fn client_with_a_wrong_clock_reports_in_the_current_epoch() {
+    for error_days in CLOCK_ERRORS_DAYS {
+        let mock = Mock::new();
+        mock.lock().client_clock_error_ms = error_days * DAY_MS;
+        let client = mock.create_client();
+        for _ in 0..4 {
+            mock.deliver_values(&client, VALUES).await;
+            mock.advance_time(4 * DAY_MS);
+        }
+        assert_eq!(
+            mock.list_epochs(),
+            [100, 100, 101, 101],
+            "error_days={error_days}"
+        );
+        assert_eq!(
+            mock.extract_share_flags(VALUES),
+            [[true; 2], [false; 2]].repeat(2)
+        );
+        assert!(
+            mock.lock()
+                .reports
+                .iter()
+                .all(|report| Header::parse(report).unwrap().slot.0 < 192)
+        );
+    }
+}
+
+#[tokio::test]
+async fn clock_jumps_neither_stall_a_report_nor_renew_the_secret() {
+    let mock = Mock::new();
+    let config = ClientConfig {
+        max_send_delay: Duration::from_secs(600),
+        ..create_config()
+    };
+    let client = mock.open_client(config, MemoryStore::default());
+    for error_days in CLOCK_ERRORS_DAYS {
+        client.record("m0", &VALUES).unwrap();
+        client.process_pending().await;
+        mock.lock().client_clock_error_ms = error_days * DAY_MS;
+        mock.drain_client(&client).await;
+    }
+    assert_eq!(mock.list_epochs(), [100; 7]);
+    assert_eq!(mock.extract_share_flags(VALUES)[1..], [[false; 2]; 6]);
+}
+
+#[tokio::test]
+async fn destroyed_key_moves_an_unsealed_measurement_to_the_current_epoch() {
+    let mock = Mock::new();
+    mock.lock().client_clock_error_ms = -DAY_MS;
+    mock.advance_time(6 * DAY_MS - 1);
+    let client = mock.create_client();
+    mock.deliver_values(&client, ["", ""]).await;
+    mock.advance_time(1);
+    let deadline_ms = mock.lock().true_ms + 1000;
+    mock.deliver_values(&client, VALUES).await;
+    assert_eq!(mock.list_epochs(), [100, 101]);
+    assert!(mock.lock().true_ms <= deadline_ms);
+}
+
+#[tokio::test]
+async fn sealed_measurement_is_never_sealed_in_a_second_epoch() {
+    for (offline_days, expected_epochs) in [(6, &[100, 100][..]), (7, &[101]), (30, &[104])] {
+        let mock = Mock::new();
+        mock.lock().report_statuses = [503].into();
+        let client = mock.create_client();
+        client.record("m0", &["", ""]).unwrap();
+        client.record("m0", &VALUES).unwrap();
+        client.process_pending().await;
+        mock.advance_time(offline_days * DAY_MS);
+        mock.drain_client(&client).await;
+        assert_eq!(mock.list_epochs(), expected_epochs);
+        assert_eq!(mock.extract_share_flags(VALUES), [[true; 2]]);
+    }
+}
+
+#[tokio::test]
+async fn report_of_an_unknown_metric_is_kept_until_its_epoch_closes() {
+    let mock = Mock::new();
+    mock.lock().report_statuses = [422; 1000].into();
+    mock.deliver_values(&mock.create_client(), VALUES).await;
+    let close_ms = EpochSchedule::default().close_ms(Epoch(100));
+    assert!((close_ms..=close_ms + 3_600_000).contains(&mock.lock().true_ms));
+}
+
+#[tokio::test]
+async fn client_never_returns_to_an_earlier_epoch() {
+    let mock = Mock::new();
+    let client = mock.create_client();
+    mock.deliver_values(&client, VALUES).await;
+    mock.lock().true_ms -= 7 * DAY_MS as u64;
+    client.record("m0", &VALUES).unwrap();
+    assert!(matches!(
+        client.process_pending().await.last_error,
+        Some(ClientError::PinViolation(Epoch(99)))
+    ));
+}
+
+#[tokio::test]
+async fn held_reports_arrive_in_the_grace_period() {
+    for error_days in CLOCK_ERRORS_DAYS {
+        let mock = Mock::new();
+        mock.lock().client_clock_error_ms = error_days * DAY_MS;
+        let config = ClientConfig {
+            hold_until_key_destroyed: true,
+            max_send_delay: Duration::from_secs(600),
+            ..create_config()
+        };
+        let client = mock.open_client(config, MemoryStore::default());
+        (0..7).for_each(|_| client.record("m0", &VALUES).unwrap());
+        mock.drain_client(&client).await;
+        assert_eq!(mock.list_epochs(), [100; 7], "error_days={error_days}");
+        assert!(mock.lock().attempts[0].0 >= EpochSchedule::default().end_ms(Epoch(100)));
+    }
+}
+
+#[tokio::test]
+async fn idle_client_erases_everything_of_an_ended_epoch() {
+    let (mock, mut store) = (Mock::new(), MemoryStore::default());
+    let client = mock.open_client(create_config(), store.clone());
+    mock.deliver_values(&client, VALUES).await;
+    let old_state = store.load_state().unwrap().unwrap();
+    mock.advance_time(6 * DAY_MS);
+    client.process_pending().await;
+    let new_state = store.load_state().unwrap().unwrap();
+    assert!(
+        old_state
+            .windows(16)
+            .all(|old| new_state.windows(16).all(|new| old != new))
+    );
+}

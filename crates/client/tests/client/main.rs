@@ -1,0 +1,7 @@
+//! The client rules of the protocol, checked on the reports that reach a mock collector.
+
+mod bulk;
+mod delivery;
+mod epochs;
+mod mock;
+mod persistence;

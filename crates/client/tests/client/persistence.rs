@@ -1,0 +1,134 @@
+//! Crashes, rollbacks and damage of the client's state.
+
+use std::io;
+
+use asterism_client::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::mock::{Mock, VALUES, create_config};
+
+struct FailingStore {
+    store: MemoryStore,
+    remaining_write_count: usize,
+}
+
+impl StateStore for FailingStore {
+    fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
+        self.store.load_state()
+    }
+
+    fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
+        self.remaining_write_count = self
+            .remaining_write_count
+            .checked_sub(1)
+            .ok_or(io::ErrorKind::StorageFull)?;
+        self.store.save_state(state)
+    }
+}
+
+#[tokio::test]
+async fn crash_at_each_write_neither_loses_nor_repeats_a_report() {
+    for remaining_write_count in 2..10 {
+        let (mock, store) = (Mock::new(), MemoryStore::default());
+        let client = mock.open_client(
+            create_config(),
+            FailingStore {
+                store: store.clone(),
+                remaining_write_count,
+            },
+        );
+        client.record("m0", &VALUES).unwrap();
+        client.record("m0", &VALUES).unwrap();
+        assert_eq!(
+            client.process_pending().await.last_error.is_some(),
+            remaining_write_count < 9
+        );
+        mock.drain_client(&mock.open_client(create_config(), store))
+            .await;
+        assert_eq!(
+            mock.extract_share_flags(VALUES),
+            [[true; 2], [false; 2]],
+            "{remaining_write_count} writes"
+        );
+    }
+}
+
+#[tokio::test]
+async fn restored_backup_repeats_the_same_share() {
+    let (mock, mut store) = (Mock::new(), MemoryStore::default());
+    mock.deliver_values(&mock.open_client(create_config(), store.clone()), ["", ""])
+        .await;
+    let backup = store.load_state().unwrap().unwrap();
+    for _ in 0..2 {
+        store.save_state(&backup).unwrap();
+        mock.deliver_values(&mock.open_client(create_config(), store.clone()), VALUES)
+            .await;
+    }
+    mock.deliver_values(&mock.create_client(), VALUES).await;
+    let shares = mock.extract_shares(VALUES);
+    assert_eq!(shares[0], shares[1]);
+    assert_ne!(shares[0], shares[2]);
+}
+
+#[tokio::test]
+async fn damaged_file_suspends_reporting_until_the_next_epoch() {
+    let (mock, directory) = (Mock::new(), tempfile::tempdir().unwrap());
+    let open_client = || mock.open_client(create_config(), FileStore::open(&directory).unwrap());
+    mock.deliver_values(&open_client(), VALUES).await;
+    mock.deliver_values(&open_client(), VALUES).await;
+    std::fs::write(directory.path().join("state"), "").unwrap();
+    mock.deliver_values(&open_client(), VALUES).await;
+    assert_eq!(mock.list_epochs(), [100, 100, 101]);
+    assert_eq!(
+        mock.extract_share_flags(VALUES),
+        [[true; 2], [false; 2], [true; 2]]
+    );
+}
+
+#[test]
+fn file_store_is_exclusive() {
+    let directory = tempfile::tempdir().unwrap();
+    let _store = FileStore::open(&directory).unwrap();
+    assert!(
+        FileStore::open(&directory)
+            .unwrap_err()
+            .to_string()
+            .contains("another client")
+    );
+}
+
+#[test]
+fn measurements_of_a_removed_metric_are_discarded() {
+    let (mock, store, mut config) = (Mock::new(), MemoryStore::default(), create_config());
+    let client = mock.open_client(config.clone(), store.clone());
+    client.record("m0", &VALUES).unwrap();
+    client.record("m1", &VALUES).unwrap();
+    config.metrics.remove(0);
+    assert_eq!(mock.open_client(config, store).count_pending(), 1);
+}
+
+#[tokio::test]
+async fn mutated_state_is_refused_only_for_its_version() {
+    let (mock, mut store) = (Mock::new(), MemoryStore::default());
+    mock.lock().report_statuses = [503].into();
+    let client = mock.open_client(create_config(), store.clone());
+    client.record("m0", &VALUES).unwrap();
+    client.record("m0", &VALUES).unwrap();
+    client.process_pending().await;
+    mock.lock().unreachable_pattern = Some("reports");
+    let original = store.load_state().unwrap().unwrap();
+    let mut rng = StdRng::seed_from_u64(1);
+    for index in 0..original.len() {
+        let mut mutated = original.clone();
+        mutated[index] ^= rng.random_range(1..=u8::MAX);
+        for (state, is_supported) in [(&mutated[..], index > 0), (&original[..index], true)] {
+            store.save_state(state).unwrap();
+            let client = Client::open(create_config(), mock.clone(), store.clone());
+            assert_eq!(client.is_ok(), is_supported, "index={index}");
+            if let Ok(client) = client {
+                assert_eq!(client.process_pending().await.acknowledged_count, 0);
+            }
+        }
+    }
+}
