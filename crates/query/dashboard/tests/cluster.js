@@ -1,0 +1,131 @@
+// Runs a real cluster in a temporary directory.
+
+import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+const BINARY = resolve(
+  process.env.ASTERISM_BINARY ?? join(import.meta.dirname, "../../../../target/debug/asterism"),
+);
+const PORT_COUNT = 100;
+const TIMEOUT_MS = 60_000;
+const METRICS = `
+[[metric]]
+name = "usage"
+attributes = [{ name = "age" }, { name = "locale" }]
+
+[[metric]]
+name = "labels"
+attributes = [{ name = "label", max_bytes = 60 }]
+
+[[metric]]
+name = "pages"
+attributes = [{ name = "page" }]
+
+[[metric]]
+name = "themes"
+attributes = [{ name = "theme" }]
+`;
+
+export class Cluster {
+  #directory;
+  #processes = new Map();
+  #clientCount = 0;
+
+  /** Epoch 0 starts now. */
+  async start(epochLength, gracePeriod) {
+    this.#directory = await mkdtemp(join(tmpdir(), "asterism-dashboard-"));
+    await writeFile(join(this.#directory, "metrics.toml"), METRICS);
+    await this.#runCommand(
+      "init",
+      "--metrics=metrics.toml",
+      "--randomness-nodes=1",
+      `--base-port=${await findBasePort()}`,
+      `--epoch-length=${epochLength}`,
+      `--grace-period=${gracePeriod}`,
+      `--epoch-origin=${Math.floor(Date.now() / 1000)}`,
+    );
+    for (const name of ["randomness-1", "node-1", "node-2", "node-3"]) {
+      const options = { cwd: this.#directory, stdio: "ignore" };
+      const child = spawn(BINARY, ["serve", `--config=cluster/${name}/config.toml`], options);
+      this.#processes.set(name, { child, exit: once(child, "exit") });
+    }
+    const description = JSON.parse(await readFile(join(this.#directory, "cluster/cluster.json")));
+    this.url = description.operator_urls[0];
+    this.token = description.operator_token;
+    for (const url of [
+      ...description.operator_urls,
+      ...description.collector_urls,
+      ...description.randomness_urls,
+    ]) {
+      await waitUntil(() =>
+        fetch(`${url}/healthz`).then(
+          ({ ok }) => ok,
+          () => false,
+        ),
+      );
+    }
+  }
+
+  async stop() {
+    await Promise.all([...this.#processes.keys()].map((name) => this.killProcess(name)));
+    await rm(this.#directory, { recursive: true });
+  }
+
+  async killProcess(name) {
+    const { child, exit } = this.#processes.get(name);
+    child.kill("SIGKILL");
+    await exit;
+  }
+
+  async fetchDocument(path) {
+    const response = await fetch(`${this.url}/v1/${path}`, {
+      headers: { Authorization: `Bearer ${this.token}` },
+    });
+    return response.json();
+  }
+
+  /** Each group is a client count, then the values that each of these new clients reports. */
+  async submitGroups(metric, attributes, groups) {
+    const rows = groups.flatMap(([count, ...values]) =>
+      Array.from({ length: count }, () => [`client-${this.#clientCount++}`, ...values]),
+    );
+    const quoteField = (field) => `"${field.replaceAll('"', '""')}"`;
+    const lines = [["client_id", ...attributes], ...rows].map((row) =>
+      row.map(quoteField).join(","),
+    );
+    await writeFile(join(this.#directory, "reports.csv"), lines.join("\n"));
+    await this.#runCommand("submit", `--metric=${metric}`, "reports.csv");
+  }
+
+  #runCommand(command, ...parameters) {
+    return promisify(execFile)(BINARY, [command, "--directory=cluster", ...parameters], {
+      cwd: this.#directory,
+    });
+  }
+}
+
+export async function waitUntil(condition) {
+  const deadlineMs = Date.now() + TIMEOUT_MS;
+  while (!(await condition())) {
+    if (Date.now() > deadlineMs) throw new Error(`false after ${TIMEOUT_MS} ms: ${condition}`);
+    await sleep(100);
+  }
+}
+
+/** Returns the first of `PORT_COUNT` free loopback ports below the ephemeral range. */
+async function findBasePort() {
+  const basePort = randomInt(10_000, 32_000);
+  const servers = Array.from({ length: PORT_COUNT }, (_, index) =>
+    createServer().listen(basePort + index, "127.0.0.1"),
+  );
+  const results = await Promise.allSettled(servers.map((server) => once(server, "listening")));
+  await Promise.all(servers.map((server) => new Promise((resolve) => server.close(resolve))));
+  return results.every(({ status }) => status === "fulfilled") ? basePort : findBasePort();
+}
