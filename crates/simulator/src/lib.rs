@@ -8,6 +8,7 @@
 //! ```
 //!
 //! [`run_simulation`] sends a workload, and [`verify_run`] compares the result with the model.
+//! [`plan`] estimates what a fleet would reveal, from a plaintext sample.
 
 mod cluster_file;
 mod generator;
@@ -15,6 +16,7 @@ mod model;
 mod operator;
 mod options;
 mod pipeline_size;
+pub mod plan;
 mod replicas;
 mod reveal_lag;
 mod run;

@@ -26,7 +26,7 @@ pub(crate) use schema::{MAX_DEPTH, PackedValues, Prefix, Schema};
 /// The largest run. Each report of `singletons` needs an index in a 40-bit field.
 pub(crate) const MAX_REPORT_COUNT: u64 = 1 << 39;
 
-const REPORTS_PER_CLIENT: u64 = 175;
+pub(crate) const REPORTS_PER_CLIENT: u64 = 175;
 const MAX_PERIOD_COUNT: usize = 7;
 const RANK_COUNT: u64 = 1 << 40;
 const REDRAW_PROBABILITY: f64 = 0.1;
