@@ -38,10 +38,10 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    pub fn read_array<const N: usize>(&mut self) -> Option<[u8; N]> {
+    pub fn read_array<const N: usize>(&mut self) -> Option<&'a [u8; N]> {
         let (array, rest) = self.0.split_first_chunk()?;
         self.0 = rest;
-        Some(*array)
+        Some(array)
     }
 
     #[inline]
@@ -68,14 +68,25 @@ impl<'a> Reader<'a> {
         self.read_bytes(size_bytes)
     }
 
+    /// Reads entries up to the first that `read_entry` rejects, which stays unread. So the input
+    /// was well-formed if the reader is empty afterwards.
+    #[inline]
+    pub fn read_entries<T>(
+        &mut self,
+        read_entry: impl Fn(&mut Self) -> Option<T>,
+    ) -> impl Iterator<Item = T> {
+        std::iter::from_fn(move || {
+            let mut reader = *self;
+            let entry = read_entry(&mut reader)?;
+            *self = reader;
+            Some(entry)
+        })
+    }
+
     /// Returns whether the input is a whole number of entries that `read_entry` accepts.
     pub fn is_sequence_of<T>(mut self, read_entry: impl Fn(&mut Self) -> Option<T>) -> bool {
-        while !self.is_empty() {
-            if read_entry(&mut self).is_none() {
-                return false;
-            }
-        }
-        true
+        self.read_entries(read_entry).for_each(drop);
+        self.is_empty()
     }
 }
 

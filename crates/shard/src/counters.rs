@@ -61,7 +61,7 @@ define_counters! {
     sealed,
     /// Reports whose first layer is invalid under its group's revealed key.
     invalid,
-    /// Published groups.
+    /// Revealed groups.
     row_count,
     /// Layers of any depth that are stored sealed. It decreases at a reveal.
     sealed_layers,

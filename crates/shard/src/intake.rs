@@ -9,12 +9,16 @@
 use asterism_protocol::{LayerContext, MAX_ATTRIBUTE_COUNT, Slot};
 use bytes::Bytes;
 
-use crate::codec::{write_prefixed, write_varint};
+use crate::codec::{Reader, write_varint};
+use crate::message::LayerMessage;
 use crate::{ReportId, RowNumber, row_key};
 
 /// Later slots share one partition of the deduplication index.
 const MAX_SLOT: u8 = 191;
+const ID_OFFSET: usize = 2;
+const SLOT_OFFSET: usize = 14;
 const FLAGS_OFFSET: usize = 15;
+const REPORT_HEADER_BYTES: usize = 16;
 const ENDING_SHIFT: u32 = 5;
 const ENDING_OPENED: u8 = 0;
 const ENDING_INVALID: u8 = 1;
@@ -39,9 +43,9 @@ impl IntakeBuilder {
     #[inline]
     pub fn begin_report(&mut self, id: ReportId, slot: Slot) -> ReportEncoder<'_> {
         let committed_bytes = self.encoded.len();
-        let mut header = [0; FLAGS_OFFSET + 1];
-        header[2..14].copy_from_slice(&id.0);
-        header[14] = slot.0.min(MAX_SLOT.into()) as u8;
+        let mut header = [0; REPORT_HEADER_BYTES];
+        header[ID_OFFSET..SLOT_OFFSET].copy_from_slice(&id.0);
+        header[SLOT_OFFSET] = slot.0.min(MAX_SLOT.into()) as u8;
         self.encoded.extend_from_slice(&header);
         self.prefix.clear();
         ReportEncoder {
@@ -117,11 +121,14 @@ impl ReportEncoder<'_> {
     #[inline]
     pub fn finish_sealed(self, metric_index: u32, context: &LayerContext, layer: &[u8]) {
         let IntakeBuilder { encoded, prefix } = &mut *self.builder;
-        write_varint(encoded, metric_index.into());
-        encoded.push(self.opened_count);
-        write_prefixed(encoded, prefix);
-        encoded.extend_from_slice(&context.0);
-        write_prefixed(encoded, layer);
+        LayerMessage {
+            metric_index,
+            layer_index: self.opened_count,
+            prefix,
+            context: &context.0,
+            layer,
+        }
+        .write(encoded);
         self.finish(ENDING_SEALED);
     }
 
@@ -129,7 +136,7 @@ impl ReportEncoder<'_> {
     fn finish(mut self, ending: u8) {
         let report = &mut self.builder.encoded[self.committed_bytes..];
         let size_bytes = u16::try_from(report.len()).expect("a valid report has at most 32 KiB");
-        report[..2].copy_from_slice(&size_bytes.to_le_bytes());
+        report[..ID_OFFSET].copy_from_slice(&size_bytes.to_le_bytes());
         report[FLAGS_OFFSET] = ending << ENDING_SHIFT | self.opened_count;
         self.committed_bytes += report.len();
     }
@@ -139,5 +146,63 @@ impl Drop for ReportEncoder<'_> {
     #[inline]
     fn drop(&mut self) {
         self.builder.encoded.truncate(self.committed_bytes);
+    }
+}
+
+/// One encoded report, of at least the header's size.
+#[derive(Clone, Copy)]
+pub(crate) struct IntakeReport<'a>(&'a [u8]);
+
+/// What follows the opened layers of a report.
+pub(crate) enum ReportEnding<'a> {
+    Opened,
+    Invalid,
+    Sealed(LayerMessage<'a>),
+}
+
+impl<'a> IntakeReport<'a> {
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
+        let size_bytes = u16::from_le_bytes(*reader.0.first_chunk()?);
+        let encoded = reader.read_bytes(size_bytes.into())?;
+        (encoded.len() >= REPORT_HEADER_BYTES).then_some(Self(encoded))
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.0
+    }
+
+    #[inline]
+    pub fn id(&self) -> [u8; 12] {
+        *self.0[ID_OFFSET..]
+            .first_chunk()
+            .expect("the header contains the ID")
+    }
+
+    #[inline]
+    pub fn slot(&self) -> u8 {
+        self.0[SLOT_OFFSET].min(MAX_SLOT)
+    }
+
+    #[inline]
+    pub fn opened_count(&self) -> u8 {
+        self.0[FLAGS_OFFSET] % (1 << ENDING_SHIFT)
+    }
+
+    /// Calls `visit(row, has_share)` for each opened layer. Returns `None` if the report is malformed.
+    #[inline]
+    pub fn visit_layers(&self, mut visit: impl FnMut(RowNumber, bool)) -> Option<ReportEnding<'a>> {
+        let mut reader = Reader(&self.0[REPORT_HEADER_BYTES..]);
+        for _ in 0..self.opened_count() {
+            let layer: u64 = reader.read_varint()?;
+            visit(RowNumber(layer >> 1), layer & 1 == 1);
+        }
+        match self.0[FLAGS_OFFSET] >> ENDING_SHIFT {
+            ENDING_OPENED => Some(ReportEnding::Opened),
+            ENDING_INVALID => Some(ReportEnding::Invalid),
+            ENDING_SEALED => LayerMessage::read(&mut reader).map(ReportEnding::Sealed),
+            _ => None,
+        }
     }
 }

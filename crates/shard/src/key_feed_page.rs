@@ -104,9 +104,9 @@ fn read_key<'a>(reader: &mut Reader<'a>) -> Option<RevealedKey<'a>> {
     Some(RevealedKey {
         metric_index: reader.read_varint()?,
         depth: reader.read_u8()?,
-        parent_tag: Tag(reader.read_array()?),
-        tag: Tag(reader.read_array()?),
-        key: LayerKey(reader.read_array()?),
+        parent_tag: Tag(*reader.read_array()?),
+        tag: Tag(*reader.read_array()?),
+        key: LayerKey(*reader.read_array()?),
         value: reader.read_prefixed()?,
         row: RowNumber(reader.read_varint()?),
     })

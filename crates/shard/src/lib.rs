@@ -1,21 +1,47 @@
 //! The deterministic state machine of one shard of one epoch.
+//!
+//! A report passes three stages, usually on three shards that are connected by exactly-once channels:
+//!
+//! 1. *Intake*, on any shard, forwards it to the shard of its ID.
+//! 2. *Deduplication* drops repeated IDs, counts the layers that the collector opened, and forwards
+//!    the first unopened layer to the shard of its group.
+//! 3. *Tally* stores the layer until its group is revealed, counts it, and forwards the layer inside.
+//!
+//! Every batch, row, counter and result byte is a function of the applied [`Command`]s alone. None
+//! depends on a clock, the memory budget, or the timing of queries, maintenance and checkpoints.
 
+mod channels;
+mod checkpoint;
 mod codec;
+mod combiner;
 mod command;
 mod counters;
+mod deduplicator;
 mod identity;
 mod intake;
 mod key_feed_page;
+mod message;
 mod query;
 mod report_id;
+mod result_file;
+mod routing;
 pub mod row_key;
 mod row_page;
+mod rows;
+mod shard;
+mod tally;
+#[cfg(feature = "testing")]
+mod testing;
 
-pub use command::{ChannelBatch, Command, CommandError};
+pub use command::{ChannelBatch, Command, CommandError, compute_exchange_interval_ms};
 pub use counters::{ShardCounters, ShardProgress};
 pub use identity::{RowNumber, ShardId, ShardIdentity};
 pub use intake::{IntakeBuilder, ReportEncoder};
 pub use key_feed_page::{KeyFeedPage, KeyFeedPageBuilder, RevealedKey};
 pub use query::{ShardQuery, ShardResponse};
 pub use report_id::{ReportId, ReportIdHasher};
+pub use result_file::ResultFile;
 pub use row_page::{RowPage, RowPageBuilder, RowPageIter};
+pub use shard::Shard;
+#[cfg(feature = "testing")]
+pub use testing::{LocalReplica, LocalShards};

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{KeyFeedPage, RowPage, ShardCounters};
 
+/// Upper limit of `max_bytes`.
+const MAX_PAGE_BYTES: usize = 16 << 20;
+
 /// A read request. A page ends with the first entry that reaches `max_bytes`, so it is empty only
 /// if no entry remains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,4 +40,9 @@ pub enum ShardResponse {
     Rows(RowPage),
     /// A page of revealed keys.
     KeyFeed(KeyFeedPage),
+}
+
+/// Returns the size at which a page is full, given a query's `max_bytes`.
+pub(crate) fn clamp_page_bytes(max_bytes: u32) -> usize {
+    (max_bytes as usize).clamp(1, MAX_PAGE_BYTES)
 }

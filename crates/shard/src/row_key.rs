@@ -31,7 +31,7 @@ impl<'a> Iterator for RowValues<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        let size_bytes = u16::from_be_bytes(self.0.read_array()?);
+        let size_bytes = u16::from_be_bytes(*self.0.read_array()?);
         self.0.read_bytes(size_bytes.into())
     }
 }
@@ -65,7 +65,7 @@ pub fn build_descendant_range(
 pub fn split_key(key: &[u8]) -> Option<RowKeyParts<'_>> {
     let mut reader = Reader(key);
     let parts = RowKeyParts {
-        metric_index: u32::from_be_bytes(reader.read_array()?),
+        metric_index: u32::from_be_bytes(*reader.read_array()?),
         depth: reader.read_u8()?,
         values: RowValues(reader),
     };
@@ -83,9 +83,16 @@ pub(crate) fn append_value(output: &mut Vec<u8>, value: &[u8]) {
     output.extend_from_slice(value);
 }
 
+/// Returns the part of a key that precedes its values.
+#[inline]
+pub(crate) fn encode_header(metric_index: u32, depth: u8) -> [u8; 5] {
+    let mut header = [depth; 5];
+    header[..4].copy_from_slice(&metric_index.to_be_bytes());
+    header
+}
+
 fn build_key_prefix(metric_index: u32, depth: usize, values: &[impl AsRef<[u8]>]) -> Vec<u8> {
-    let mut key = metric_index.to_be_bytes().to_vec();
-    key.push(u8::try_from(depth).unwrap_or(u8::MAX));
+    let mut key = encode_header(metric_index, u8::try_from(depth).unwrap_or(u8::MAX)).to_vec();
     for value in values {
         append_value(&mut key, value.as_ref());
     }

@@ -1,0 +1,118 @@
+//! The intake and deduplication stages.
+
+use asterism_dedup::DedupIndex;
+use asterism_storage::Result;
+
+use crate::RowNumber;
+use crate::channels::Channels;
+use crate::codec::Reader;
+use crate::intake::{IntakeReport, ReportEnding};
+use crate::message::{Counts, RowCounts};
+use crate::routing::Router;
+use crate::shard::ShardState;
+
+pub(crate) struct Deduplicator {
+    pub index: DedupIndex,
+    router: Router,
+    entries: Vec<(u8, [u8; 12])>,
+    is_new: Vec<bool>,
+}
+
+impl Deduplicator {
+    pub fn new(index: DedupIndex, router: Router) -> Self {
+        Self {
+            index,
+            router,
+            entries: Vec::new(),
+            is_new: Vec::new(),
+        }
+    }
+
+    /// Sends each report of `payload` to the shard of its ID, unless the intake is closed.
+    pub fn route_reports(&self, payload: &[u8], state: &mut ShardState) {
+        let mut reader = Reader(payload);
+        let reports = reader.read_entries(IntakeReport::read);
+        if state.is_intake_closed {
+            state.counters.late_reports += reports.count() as u64;
+            return;
+        }
+        for report in reports {
+            let output = state
+                .channels
+                .get_output(self.router.select_shard(&report.id()));
+            output.reports.extend_from_slice(report.as_bytes());
+        }
+        state.counters.malformed_messages += u64::from(!reader.is_empty());
+    }
+
+    /// Accepts the first copy of each report. All `sections` share one index lookup, because with
+    /// many shards each has only a few reports.
+    pub fn deduplicate_reports<'a>(
+        &mut self,
+        sections: impl Iterator<Item = &'a [u8]> + Clone,
+        state: &mut ShardState,
+    ) -> Result<()> {
+        self.entries.clear();
+        for mut reader in sections.clone().map(Reader) {
+            let reports = reader.read_entries(IntakeReport::read);
+            self.entries
+                .extend(reports.map(|report| (report.slot(), report.id())));
+            state.counters.malformed_messages += u64::from(!reader.is_empty());
+        }
+        if self.entries.is_empty() {
+            return Ok(());
+        }
+        self.is_new.clear();
+        self.index.insert_batch(&self.entries, &mut self.is_new)?;
+
+        let mut is_new = self.is_new.iter();
+        for mut reader in sections.map(Reader) {
+            for (report, &is_new) in reader.read_entries(IntakeReport::read).zip(&mut is_new) {
+                if !is_new {
+                    state.counters.duplicate += 1;
+                } else if self.accept_report(report, state).is_none() {
+                    state.counters.malformed_messages += 1;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the combined increments to the shards of their rows.
+    pub fn flush_combiner(&self, state: &mut ShardState) {
+        for entry in state.combiner.drain_entries() {
+            self.send_delta(entry, &mut state.channels);
+        }
+    }
+
+    /// Counts the opened layers of `report` and forwards the rest. Returns `None` if it is malformed.
+    #[inline]
+    fn accept_report(&self, report: IntakeReport<'_>, state: &mut ShardState) -> Option<()> {
+        let ending = report.visit_layers(|row, has_share| {
+            if let Some(evicted) = state
+                .combiner
+                .add_counts(row, Counts::from_layer(has_share))
+            {
+                self.send_delta(evicted, &mut state.channels);
+            }
+        })?;
+        let is_first_layer_opened = report.opened_count() > 0;
+        state.counters.accepted += 1;
+        state.counters.counted += u64::from(is_first_layer_opened);
+        match ending {
+            ReportEnding::Opened => {}
+            ReportEnding::Invalid => {
+                state.counters.invalid_layers += 1;
+                state.counters.invalid += u64::from(!is_first_layer_opened);
+            }
+            ReportEnding::Sealed(message) => state.send_layer(&self.router, &message),
+        }
+        Some(())
+    }
+
+    #[inline]
+    fn send_delta(&self, (row, counts): (RowNumber, Counts), channels: &mut Channels) {
+        let (destination, row_index) = self.router.locate_row(row);
+        RowCounts { row_index, counts }.write(&mut channels.get_output(destination).deltas);
+    }
+}

@@ -1,0 +1,241 @@
+//! Incremental checkpoints of the row table.
+//!
+//! Definitions are append-only, so they are cut into chunk files that are written once. Counts are
+//! a log of the rows that changed, which is rewritten when it outgrows the table. A remainder that is
+//! too small for a file of its own goes into the root file.
+
+use asterism_storage::{FileId, FileSet, Result, StorageError};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::RowTable;
+use super::definition::RowDefinition;
+use crate::checkpoint::{read_versioned_file, write_versioned_file};
+use crate::codec::Reader;
+use crate::message::RowCounts;
+
+const DEFINITION_CHUNK_BYTES: usize = 2 << 20;
+const MIN_COUNT_FILE_BYTES: usize = 256 << 10;
+/// The count log is rewritten when it has this many entries per row.
+const MAX_COUNT_ENTRIES_PER_ROW: u64 = 4;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RowCheckpoint {
+    files: RowFiles,
+    remaining_definitions: Bytes,
+    remaining_counts: Bytes,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct RowFiles {
+    definition_files: Vec<FileId>,
+    /// Oldest first. A later entry of a row replaces an earlier one.
+    count_files: Vec<FileId>,
+    count_entry_count: u64,
+}
+
+impl RowCheckpoint {
+    pub fn list_files(&self) -> impl Iterator<Item = FileId> {
+        self.files
+            .definition_files
+            .iter()
+            .chain(&self.files.count_files)
+            .copied()
+    }
+}
+
+impl RowTable {
+    pub fn write_checkpoint(&mut self, files: &FileSet) -> Result<RowCheckpoint> {
+        let written_bytes = self.files.definition_files.len() * DEFINITION_CHUNK_BYTES;
+        let chunks = self.definitions[written_bytes..].chunks_exact(DEFINITION_CHUNK_BYTES);
+        let remaining_definitions = Bytes::copy_from_slice(chunks.remainder());
+        for chunk in chunks {
+            self.files
+                .definition_files
+                .push(write_versioned_file(files, chunk)?);
+        }
+        let remaining_counts = self.write_counts(files)?;
+        Ok(RowCheckpoint {
+            files: self.files.clone(),
+            remaining_definitions,
+            remaining_counts,
+        })
+    }
+
+    /// Fills the empty table from `checkpoint`.
+    pub fn load_checkpoint(&mut self, files: &FileSet, checkpoint: RowCheckpoint) -> Result<()> {
+        let build_error =
+            |part| StorageError::corrupt(files.directory(), format!("undecodable row {part}"));
+        self.files = checkpoint.files;
+        for &id in &self.files.definition_files {
+            read_versioned_file(files, id, &mut self.definitions)?;
+        }
+        if self.definitions.len() != self.files.definition_files.len() * DEFINITION_CHUNK_BYTES {
+            return Err(build_error("definitions"));
+        }
+        self.definitions
+            .extend_from_slice(&checkpoint.remaining_definitions);
+        self.register_all_rows()
+            .ok_or_else(|| build_error("definitions"))?;
+
+        for id in self.files.count_files.clone() {
+            let mut encoded = Vec::new();
+            read_versioned_file(files, id, &mut encoded)?;
+            self.load_counts(&encoded)
+                .ok_or_else(|| build_error("counts"))?;
+        }
+        self.dirty_words.fill(0);
+        self.load_counts(&checkpoint.remaining_counts)
+            .ok_or_else(|| build_error("counts"))
+    }
+
+    /// Writes the changed counts to a file, or returns them if they are few.
+    fn write_counts(&mut self, files: &FileSet) -> Result<Bytes> {
+        if self.files.count_entry_count > MAX_COUNT_ENTRIES_PER_ROW * self.len() as u64 {
+            self.files
+                .count_files
+                .drain(..)
+                .try_for_each(|id| files.retire_file(id))?;
+            self.files.count_entry_count = 0;
+            (0..self.len()).for_each(|row_index| self.mark_dirty(row_index));
+        }
+        let mut encoded = Vec::new();
+        let mut entry_count = 0;
+        for (word_index, mut word) in self.dirty_words.iter().copied().enumerate() {
+            while word != 0 {
+                let row_index = 64 * word_index + word.trailing_zeros() as usize;
+                RowCounts {
+                    row_index,
+                    counts: self.rows[row_index].counts,
+                }
+                .write(&mut encoded);
+                entry_count += 1;
+                word &= word - 1;
+            }
+        }
+        if encoded.len() < MIN_COUNT_FILE_BYTES {
+            return Ok(encoded.into());
+        }
+        self.files
+            .count_files
+            .push(write_versioned_file(files, &encoded)?);
+        self.files.count_entry_count += entry_count;
+        self.dirty_words.fill(0);
+        Ok(Bytes::new())
+    }
+
+    fn register_all_rows(&mut self) -> Option<()> {
+        let mut offset = 0;
+        while offset < self.definitions.len() {
+            let mut reader = Reader(&self.definitions[offset..]);
+            let group = RowDefinition::read(&mut reader)?.group;
+            let next_offset = self.definitions.len() - reader.0.len();
+            self.register_row(&group, offset);
+            offset = next_offset;
+        }
+        Some(())
+    }
+
+    fn load_counts(&mut self, encoded: &[u8]) -> Option<()> {
+        let mut reader = Reader(encoded);
+        for RowCounts { row_index, counts } in reader.read_entries(RowCounts::read) {
+            self.rows.get_mut(row_index)?.counts = counts;
+            self.mark_dirty(row_index);
+        }
+        reader.is_empty().then_some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use asterism_protocol::{Attribute, Epoch, LayerKey, Metric, RecoveredGroup, Tag};
+    use asterism_storage::{Disk, MemoryBudget, MemoryDisk};
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::message::Counts;
+    use crate::routing::{GroupId, Router};
+    use crate::{ShardId, ShardIdentity};
+
+    #[test]
+    fn large_table_survives_incremental_checkpoints_and_count_log_rewrites() {
+        let router = Router::new(&ShardIdentity {
+            epoch: Epoch(1),
+            shard: ShardId(0),
+            shard_count: 1,
+            hash_key: [1; 32],
+        });
+        let metric = Metric::new("metric", 2, vec![Attribute::new("attribute", 8)]).unwrap();
+        let build_group = |index| GroupId {
+            tag: Tag((index as u128).to_le_bytes()),
+            ..GroupId::default()
+        };
+        let disk = Arc::new(MemoryDisk::new(0));
+        let files = FileSet::open(disk.clone(), "rows".into(), &[]).unwrap();
+        let create_table = || RowTable::new(router, &MemoryBudget::new(0));
+        let (mut table, mut expected) = (create_table(), Vec::new());
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut count_file_counts = Vec::new();
+
+        for step in 0..24 {
+            for _ in 0..[80_000, 100][usize::from(step > 0)] {
+                let recovered = RecoveredGroup {
+                    key: LayerKey([0; 16]),
+                    value: format!("{:08}", 99_999_999 - table.len()),
+                };
+                table.insert_row(&build_group(table.len()), &metric, &[], &recovered);
+                expected.push(Counts::default());
+            }
+            for _ in 0..[200_000, 1000, 1000][step % 3] {
+                let (row_index, counts) = (
+                    rng.random_range(0..table.len()),
+                    Counts::from_layer(rng.random()),
+                );
+                table.add_counts(row_index, counts);
+                expected[row_index] += counts;
+            }
+            let checkpoint = table.write_checkpoint(&files).unwrap();
+            let file_ids: Vec<_> = checkpoint.list_files().collect();
+            files.commit(&file_ids).unwrap();
+            assert_eq!(
+                disk.list_files(files.directory()).unwrap().len(),
+                file_ids.len()
+            );
+            assert_eq!(checkpoint.files.definition_files, [FileId(1), FileId(2)]);
+            count_file_counts.push(checkpoint.files.count_files.len());
+            if step % 2 == 1 {
+                table = create_table();
+                table.load_checkpoint(&files, checkpoint).unwrap();
+                assert!(
+                    table.rows.iter().map(|row| &row.counts).eq(&expected),
+                    "step={step}"
+                );
+            }
+        }
+        assert!(
+            !count_file_counts.is_sorted(),
+            "the count log was never rewritten"
+        );
+
+        for (row_index, group) in (0..table.len()).map(build_group).enumerate() {
+            assert_eq!(
+                table.find_row(router.hash_group(&group), &group),
+                Some(row_index)
+            );
+        }
+        while table.run_maintenance() {}
+        let expected = expected
+            .into_iter()
+            .rev()
+            .filter(|counts| counts.clients >= 2);
+        assert!(
+            table
+                .scan_published_rows(&[])
+                .map(|(_, counts)| counts)
+                .eq(expected)
+        );
+    }
+}

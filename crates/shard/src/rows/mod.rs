@@ -1,0 +1,153 @@
+//! The revealed groups of a shard and their counts, in memory, in reveal order.
+//!
+//! A row's index is its position in the key feed. Rows are never removed, and counts only grow.
+
+mod checkpoint;
+mod definition;
+mod group_index;
+mod scan;
+
+use asterism_protocol::{Metric, RecoveredGroup};
+use asterism_sealed_store::GroupKey;
+use asterism_storage::{MemoryAccount, MemoryBudget, prefetch_cache_line};
+
+pub(crate) use self::checkpoint::RowCheckpoint;
+use self::checkpoint::RowFiles;
+use self::definition::{RowDefinition, write_definition};
+use self::group_index::GroupIndex;
+use crate::codec::Reader;
+use crate::message::Counts;
+use crate::routing::{GroupId, Router};
+
+/// The memory budget's lock is taken once per this many new rows.
+const ACCOUNTING_ROW_COUNT: usize = 1024;
+const CACHE_LINE_BYTES: usize = 64;
+
+pub(crate) struct RowTable {
+    router: Router,
+    /// The concatenated definitions of all rows.
+    definitions: Vec<u8>,
+    rows: Vec<Row>,
+    group_index: GroupIndex,
+    /// The indexes of the first `key_order.len()` rows, sorted by row key.
+    key_order: Vec<u32>,
+    /// One bit per row, set if its counts differ from those in `files`.
+    dirty_words: Vec<u64>,
+    files: RowFiles,
+    account: MemoryAccount,
+}
+
+struct Row {
+    definition_offset: usize,
+    counts: Counts,
+}
+
+impl RowTable {
+    pub fn new(router: Router, budget: &MemoryBudget) -> Self {
+        Self {
+            router,
+            definitions: Vec::new(),
+            rows: Vec::new(),
+            group_index: GroupIndex::new(),
+            key_order: Vec::new(),
+            dirty_words: Vec::new(),
+            files: RowFiles::default(),
+            account: budget.register_account(),
+        }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Adds a row with zero counts for `group`, which has none yet, and returns its index.
+    pub fn insert_row(
+        &mut self,
+        group: &GroupId,
+        metric: &Metric,
+        prefix: &[u8],
+        recovered: &RecoveredGroup,
+    ) -> usize {
+        let definition_offset = self.definitions.len();
+        write_definition(&mut self.definitions, group, metric, prefix, recovered);
+        self.register_row(group, definition_offset)
+    }
+
+    /// Returns the row index of `group`, whose hash is `key`.
+    #[inline]
+    pub fn find_row(&self, key: GroupKey, group: &GroupId) -> Option<usize> {
+        self.group_index
+            .list_candidates(key)
+            .find(|&row_index| self.get_definition(row_index).group == *group)
+    }
+
+    #[inline]
+    pub fn get_definition(&self, row_index: usize) -> RowDefinition<'_> {
+        RowDefinition::read(&mut self.locate_definition(row_index))
+            .expect("definitions are validated on load")
+    }
+
+    #[inline]
+    pub fn add_counts(&mut self, row_index: usize, counts: Counts) {
+        self.rows[row_index].counts += counts;
+        self.mark_dirty(row_index);
+    }
+
+    /// Prefetches for [`Self::find_row`]. Each pass loads the addresses that the next one needs.
+    #[inline]
+    pub fn prefetch_groups(&self, keys: &[GroupKey]) {
+        keys.iter()
+            .for_each(|&key| self.group_index.prefetch_slot(key));
+        let list_rows = || {
+            keys.iter()
+                .filter_map(|&key| self.group_index.list_candidates(key).next())
+        };
+        list_rows().for_each(|row_index| self.prefetch_counts(row_index));
+        list_rows().for_each(|row_index| self.prefetch_definition(row_index));
+    }
+
+    #[inline]
+    pub fn prefetch_counts(&self, row_index: usize) {
+        if let Some(row) = self.rows.get(row_index) {
+            prefetch_cache_line(&row.counts);
+        }
+    }
+
+    /// A typical definition overlaps up to 3 cache lines.
+    #[inline]
+    fn prefetch_definition(&self, row_index: usize) {
+        let bytes = self.locate_definition(row_index).0.iter();
+        bytes
+            .step_by(CACHE_LINE_BYTES)
+            .take(3)
+            .for_each(prefetch_cache_line);
+    }
+
+    #[inline]
+    fn locate_definition(&self, row_index: usize) -> Reader<'_> {
+        Reader(&self.definitions[self.rows[row_index].definition_offset..])
+    }
+
+    #[inline]
+    fn mark_dirty(&mut self, row_index: usize) {
+        self.dirty_words[row_index / 64] |= 1 << (row_index % 64);
+    }
+
+    fn register_row(&mut self, group: &GroupId, definition_offset: usize) -> usize {
+        let row_index = self.rows.len();
+        self.rows.push(Row {
+            definition_offset,
+            counts: Counts::default(),
+        });
+        self.dirty_words.resize(self.rows.len().div_ceil(64), 0);
+        self.group_index
+            .insert_row(self.router.hash_group(group), row_index);
+        if self.rows.len().is_multiple_of(ACCOUNTING_ROW_COUNT) {
+            let row_bytes = self.rows.len() * (size_of::<Row>() + size_of::<u32>());
+            self.account
+                .set_usage(self.definitions.len() + row_bytes + self.group_index.size_bytes());
+        }
+        row_index
+    }
+}

@@ -1,0 +1,339 @@
+//! The state machine: applies commands by passing their messages through the stages.
+
+use std::fmt;
+
+use asterism_dedup::DedupIndex;
+use asterism_protocol::Metric;
+use asterism_sealed_store::SealedStore;
+use asterism_storage::{BlockWriter, FileId, FileSet, MemoryBudget, Result, StorageError};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::channels::{Channels, DeliveryError};
+use crate::checkpoint::{CheckpointRoot, read_root, write_root};
+use crate::combiner::Combiner;
+use crate::deduplicator::Deduplicator;
+use crate::message::{LayerMessage, Sections};
+use crate::result_file::ResultWriter;
+use crate::routing::Router;
+use crate::rows::RowTable;
+use crate::tally::{RevealSchedule, Tally};
+use crate::{
+    ChannelBatch, Command, CommandError, ShardCounters, ShardIdentity, ShardProgress, ShardQuery,
+    ShardResponse, compute_exchange_interval_ms,
+};
+
+/// An `Intake` processes the reports that this shard owns itself once they reach this size.
+const MAX_LOCAL_INTAKE_BYTES: usize = 256 << 10;
+/// The backlog that a deferred reveal represents: about the size of a group at the threshold.
+const REVEAL_BACKLOG_BYTES: usize = 16 << 10;
+
+/// One replica of one shard.
+///
+/// After a [`StorageError`], drop it, open the last checkpoint and apply the log again.
+pub struct Shard {
+    identity: ShardIdentity,
+    files: FileSet,
+    root: Option<FileId>,
+    state: ShardState,
+    deduplicator: Deduplicator,
+    tally: Tally,
+    local_messages: Sections<Vec<u8>>,
+}
+
+/// The state that the stages share. Every checkpoint writes all of it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShardState {
+    pub metrics: Vec<Metric>,
+    pub counters: ShardCounters,
+    pub channels: Channels,
+    pub combiner: Combiner,
+    pub reveals: RevealSchedule,
+    pub is_intake_closed: bool,
+    is_final: bool,
+}
+
+impl Shard {
+    /// Opens the checkpoint `root`, or creates an empty shard.
+    ///
+    /// # Panics
+    ///
+    /// If `identity.shard` is not below `identity.shard_count`.
+    pub fn open(
+        identity: ShardIdentity,
+        files: FileSet,
+        budget: &MemoryBudget,
+        root: Option<FileId>,
+    ) -> Result<Self> {
+        assert!(
+            identity.shard.0 < identity.shard_count,
+            "shard is out of range in {identity:?}"
+        );
+        let router = Router::new(&identity);
+        let mut rows = RowTable::new(router, budget);
+        let (state, dedup_index, sealed_store) = match root {
+            None => (ShardState::new(&identity), None, None),
+            Some(id) => {
+                let root = read_root(&files, id, &identity)?;
+                rows.load_checkpoint(&files, root.rows)?;
+                if !root.state.reveals.is_consistent(&root.state.metrics, &rows) {
+                    return Err(StorageError::corrupt(
+                        files.directory(),
+                        "a reveal names an unknown metric or row",
+                    ));
+                }
+                (root.state, Some(root.dedup_index), Some(root.sealed_store))
+            }
+        };
+        let dedup_index = DedupIndex::open(files.clone(), budget, dedup_index.as_deref())?;
+        let sealed_store = SealedStore::open(files.clone(), budget, sealed_store.as_deref())?;
+        Ok(Self {
+            identity,
+            files,
+            root,
+            state,
+            deduplicator: Deduplicator::new(dedup_index, router),
+            tally: Tally::new(identity.epoch, router, rows, sealed_store),
+            local_messages: Sections::default(),
+        })
+    }
+
+    /// Applies the next committed log entry, which is the output of [`Command::encode`].
+    pub fn apply_command(&mut self, encoded: Bytes) -> Result<()> {
+        match Command::decode(encoded) {
+            Ok(Command::DefineMetrics {
+                first_index,
+                metrics,
+            }) => self.define_metrics(first_index, metrics),
+            Ok(Command::Intake(_)) if self.state.is_final => {}
+            Ok(Command::Intake(payload)) => {
+                self.deduplicator.route_reports(&payload, &mut self.state);
+                if self.state.channels.get_local_bytes() >= MAX_LOCAL_INTAKE_BYTES {
+                    self.process_local_messages()?;
+                }
+            }
+            Ok(Command::Exchange {
+                deliveries,
+                acknowledgements,
+            }) => {
+                for (destination, sequence) in acknowledgements {
+                    self.state.channels.trim_outbox(destination, sequence);
+                }
+                if !self.state.is_final {
+                    self.apply_exchange(&deliveries)?;
+                }
+            }
+            Ok(Command::CloseIntake) => self.state.is_intake_closed = true,
+            // Replicas of a newer release apply this entry, so skipping it would diverge from them.
+            Err(CommandError::UnsupportedVersion(version)) => {
+                let path = self.files.directory().into();
+                return Err(StorageError::UnsupportedVersion {
+                    path,
+                    version: version.into(),
+                });
+            }
+            Err(_) => self.count_malformed_command(),
+        }
+        Ok(())
+    }
+
+    /// Returns the batches cut since the last call, or after `open` every unacknowledged batch.
+    pub fn take_new_batches(&mut self) -> Vec<ChannelBatch> {
+        self.state.channels.take_new_batches()
+    }
+
+    /// Returns the shard's progress, in time proportional to the shard count.
+    pub fn get_progress(&self) -> ShardProgress {
+        let state = &self.state;
+        let pending_bytes = state.channels.get_pending_bytes();
+        let reveal_bytes = state.reveals.runnable_count() * REVEAL_BACKLOG_BYTES;
+        ShardProgress {
+            metric_count: state.metrics.len() as u32,
+            received_sequences: state.channels.get_received_sequences(),
+            trimmed_sequences: state.channels.get_trimmed_sequences(),
+            backlog_bytes: (pending_bytes + state.channels.get_outbox_bytes() + reveal_bytes)
+                as u64,
+            needs_exchange: pending_bytes > 0
+                || !state.combiner.is_empty()
+                || state.reveals.has_tasks()
+                || state.is_at_barrier(),
+            is_intake_closed: state.is_intake_closed,
+            is_final: state.is_final,
+            counters: state.counters.clone(),
+        }
+    }
+
+    /// Answers `query` from the applied state.
+    pub fn execute_query(&mut self, query: &ShardQuery) -> Result<ShardResponse> {
+        let rows = &mut self.tally.rows;
+        Ok(match query {
+            ShardQuery::Counters => ShardResponse::Counters(self.state.counters.clone()),
+            ShardQuery::Rows {
+                start_key,
+                end_key,
+                max_bytes,
+            } => ShardResponse::Rows(rows.read_row_page(start_key, end_key, *max_bytes)),
+            ShardQuery::KeyFeed { cursor, max_bytes } => {
+                ShardResponse::KeyFeed(rows.read_key_page(*cursor, *max_bytes))
+            }
+        })
+    }
+
+    /// Writes and fsyncs the changes since the last checkpoint. Returns the root for [`Self::open`]
+    /// and every file that it needs, the root included.
+    pub fn write_checkpoint(&mut self) -> Result<(FileId, Vec<FileId>)> {
+        let (dedup_index, mut file_ids) = self.deduplicator.index.write_checkpoint()?;
+        let (sealed_store, sealed_file_ids) = self.tally.store.write_checkpoint()?;
+        let root = CheckpointRoot {
+            epoch: self.identity.epoch,
+            state: &self.state,
+            dedup_index: dedup_index.into(),
+            sealed_store: sealed_store.into(),
+            rows: self.tally.rows.write_checkpoint(&self.files)?,
+        };
+        let root_id = write_root(&self.files, &root)?;
+        if let Some(previous_id) = self.root.replace(root_id) {
+            self.files.retire_file(previous_id)?;
+        }
+        file_ids.extend(
+            sealed_file_ids
+                .into_iter()
+                .chain(root.rows.list_files())
+                .chain([root_id]),
+        );
+        Ok((root_id, file_ids))
+    }
+
+    /// Does one bounded step of spilling, compaction or indexing. Returns whether to call again.
+    pub fn run_maintenance(&mut self) -> Result<bool> {
+        Ok(self.deduplicator.index.run_maintenance()?
+            | self.tally.store.run_maintenance()?
+            | self.tally.rows.run_maintenance())
+    }
+
+    /// Writes the published rows and the counters for [`ResultFile`](crate::ResultFile) to the empty
+    /// `writer`. All final replicas of a shard write identical bytes.
+    pub fn write_results(&mut self, writer: &mut BlockWriter) -> Result<()> {
+        let mut results = ResultWriter::new(writer)?;
+        for (key, counts) in self.tally.rows.scan_published_rows(&[]) {
+            results.append_row(key, counts)?;
+        }
+        results.finish(self.state.counters.clone())
+    }
+
+    fn define_metrics(&mut self, first_index: u32, metrics: Vec<Metric>) {
+        match self.state.metrics.len().checked_sub(first_index as usize) {
+            Some(known_count) => self
+                .state
+                .metrics
+                .extend(metrics.into_iter().skip(known_count)),
+            None => self.count_malformed_command(),
+        }
+    }
+
+    fn count_malformed_command(&mut self) {
+        // Replicas write their results at different log positions, so final counters are frozen.
+        self.state.counters.malformed_messages += u64::from(!self.state.is_final);
+    }
+
+    fn apply_exchange(&mut self, deliveries: &[ChannelBatch]) -> Result<()> {
+        let mut inputs = Vec::with_capacity(deliveries.len());
+        for batch in deliveries {
+            match self.state.channels.accept_batch(batch) {
+                Ok(sections) => inputs.push(sections),
+                Err(DeliveryError::OutOfSequence) => self.state.counters.discarded_batches += 1,
+                Err(DeliveryError::Malformed) => self.state.counters.malformed_messages += 1,
+            }
+        }
+        self.state
+            .reveals
+            .advance_clock(compute_exchange_interval_ms(self.identity.shard_count));
+
+        // New and deferred reveals get a budget each, so that neither can starve the other.
+        self.state.reveals.refill_budget();
+        self.process_messages(&inputs)?;
+        self.process_local_messages()?;
+        self.state.reveals.refill_budget();
+        self.run_deferred_work()?;
+
+        while self.state.is_at_barrier() {
+            self.state.reveals.skip_delays();
+            self.run_deferred_work()?;
+            if self.state.reveals.has_tasks() {
+                break;
+            }
+            self.state.is_final = !self.state.channels.advance_round();
+        }
+        self.state.channels.flush_output();
+        Ok(())
+    }
+
+    /// Runs reveals within the budget. Afterwards the combiner and the local channel are empty.
+    fn run_deferred_work(&mut self) -> Result<()> {
+        loop {
+            self.tally.run_deferred_reveals(&mut self.state)?;
+            self.deduplicator.flush_combiner(&mut self.state);
+            if self.state.channels.get_local_bytes() == 0 {
+                return Ok(());
+            }
+            self.process_local_messages()?;
+        }
+    }
+
+    /// The loop is bounded, because each pass emits only messages of later stages.
+    fn process_local_messages(&mut self) -> Result<()> {
+        let mut messages = std::mem::take(&mut self.local_messages);
+        self.state.channels.take_local_messages(&mut messages);
+        while messages.size_bytes() > 0 {
+            self.process_messages(&[messages.as_slices()])?;
+            self.state.channels.take_local_messages(&mut messages);
+        }
+        self.local_messages = messages;
+        Ok(())
+    }
+
+    fn process_messages(&mut self, inputs: &[Sections<&[u8]>]) -> Result<()> {
+        let state = &mut self.state;
+        self.deduplicator
+            .deduplicate_reports(inputs.iter().map(|input| input.reports), state)?;
+        self.tally
+            .process_layers(inputs.iter().map(|input| input.layers), state)?;
+        self.tally
+            .apply_deltas(inputs.iter().map(|input| input.deltas), state)
+    }
+}
+
+impl fmt::Debug for Shard {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Shard")
+            .field("identity", &self.identity)
+            .finish_non_exhaustive()
+    }
+}
+
+impl ShardState {
+    fn new(identity: &ShardIdentity) -> Self {
+        Self {
+            metrics: Vec::new(),
+            counters: ShardCounters::default(),
+            channels: Channels::new(identity),
+            combiner: Combiner::default(),
+            reveals: RevealSchedule::default(),
+            is_intake_closed: false,
+            is_final: false,
+        }
+    }
+
+    /// Sends `message` to the shard of its group.
+    #[inline]
+    pub fn send_layer(&mut self, router: &Router, message: &LayerMessage<'_>) {
+        let destination = router.select_shard(&router.hash_group(&message.get_group()).0);
+        message.write(&mut self.channels.get_output(destination).layers);
+    }
+
+    /// Returns whether only this shard's own work separates it from its next barrier round.
+    fn is_at_barrier(&self) -> bool {
+        self.is_intake_closed && !self.is_final && self.channels.has_received_round()
+    }
+}

@@ -1,0 +1,164 @@
+//! The tally stage: stores the layers of sealed groups and counts those of revealed groups.
+//!
+//! Invariant: a layer is counted once, either on arrival if its group has a row, or when the reveal
+//! reads it back from the store. No layer is stored after its group's row exists.
+
+mod opener;
+mod record;
+mod reveal;
+mod schedule;
+
+use asterism_protocol::{Epoch, Metric, has_share};
+use asterism_sealed_store::{GroupKey, RecordBuffer, SealedStore};
+use asterism_storage::Result;
+
+use self::opener::LayerOpener;
+pub(crate) use self::schedule::RevealSchedule;
+use crate::codec::Reader;
+use crate::message::{LayerMessage, RowCounts};
+use crate::routing::Router;
+use crate::rows::RowTable;
+use crate::shard::ShardState;
+
+/// The number of messages whose cache misses overlap.
+const PREFETCH_BATCH_COUNT: usize = 32;
+
+pub(crate) struct Tally {
+    pub rows: RowTable,
+    pub store: SealedStore,
+    epoch: Epoch,
+    router: Router,
+    opener: LayerOpener,
+    /// The chunk of stored records that a reveal is processing.
+    stored_records: RecordBuffer,
+    /// Scratch space for one record.
+    record: Vec<u8>,
+}
+
+impl Tally {
+    pub fn new(epoch: Epoch, router: Router, rows: RowTable, store: SealedStore) -> Self {
+        Self {
+            rows,
+            store,
+            epoch,
+            router,
+            opener: LayerOpener::new(router),
+            stored_records: RecordBuffer::default(),
+            record: Vec::new(),
+        }
+    }
+
+    /// Counts or stores each layer message of `sections`.
+    pub fn process_layers<'a>(
+        &mut self,
+        sections: impl Iterator<Item = &'a [u8]>,
+        state: &mut ShardState,
+    ) -> Result<()> {
+        let malformed_count = process_in_batches(sections, LayerMessage::read, |messages| {
+            let mut keys = [GroupKey([0; 16]); PREFETCH_BATCH_COUNT];
+            let keys = &mut keys[..messages.len()];
+            for (message, key) in messages.iter().zip(&mut *keys) {
+                *key = self.router.hash_group(&message.get_group());
+                self.store.prefetch_group(*key);
+            }
+            self.rows.prefetch_groups(keys);
+            messages
+                .iter()
+                .zip(keys)
+                .try_for_each(|(message, key)| self.process_layer(message, *key, state))
+        })?;
+        state.counters.malformed_messages += malformed_count;
+        Ok(())
+    }
+
+    /// Adds the layers that collectors opened to their rows.
+    pub fn apply_deltas<'a>(
+        &mut self,
+        sections: impl Iterator<Item = &'a [u8]>,
+        state: &mut ShardState,
+    ) -> Result<()> {
+        let malformed_count = process_in_batches(sections, RowCounts::read, |deltas| {
+            deltas
+                .iter()
+                .for_each(|delta| self.rows.prefetch_counts(delta.row_index));
+            for delta in deltas {
+                if delta.row_index < self.rows.len() {
+                    self.rows.add_counts(delta.row_index, delta.counts);
+                } else {
+                    state.counters.malformed_messages += 1;
+                }
+            }
+            Ok(())
+        })?;
+        state.counters.malformed_messages += malformed_count;
+        Ok(())
+    }
+
+    #[inline]
+    fn process_layer(
+        &mut self,
+        message: &LayerMessage<'_>,
+        key: GroupKey,
+        state: &mut ShardState,
+    ) -> Result<()> {
+        let metric = state.metrics.get(message.metric_index as usize);
+        let Some(threshold) = metric
+            .filter(|metric| matches_metric(message, metric))
+            .map(Metric::threshold)
+        else {
+            state.counters.malformed_messages += 1;
+            return Ok(());
+        };
+        if let Some(row_index) = self.rows.find_row(key, &message.get_group()) {
+            self.record.clear();
+            self.record.extend_from_slice(message.context);
+            self.record.extend_from_slice(message.layer);
+            self.opener
+                .count_record(&mut self.record, row_index, &mut self.rows, state);
+            return Ok(());
+        }
+        record::pack_record(message, &mut self.record);
+        state.counters.sealed_layers += 1;
+        state.counters.sealed += u64::from(message.layer_index == 0);
+        state.reveals.credit_stored_layer();
+        match self
+            .store
+            .insert_layer(key, has_share(message.layer), &self.record, threshold)?
+        {
+            Some(share_count) => {
+                self.request_reveal(key, message, share_count == threshold.into(), state)
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+fn matches_metric(message: &LayerMessage<'_>, metric: &Metric) -> bool {
+    let layer_index = usize::from(message.layer_index);
+    layer_index < metric.attributes().len()
+        && message.layer.len() == metric.layer_size_bytes(layer_index)
+}
+
+/// Passes the messages of all `sections` to `process_batch`, at most [`PREFETCH_BATCH_COUNT`] at a
+/// time. Returns the number of sections that end with undecodable bytes.
+#[inline]
+fn process_in_batches<'a, T>(
+    sections: impl Iterator<Item = &'a [u8]>,
+    read_message: impl Fn(&mut Reader<'a>) -> Option<T>,
+    mut process_batch: impl FnMut(&[T]) -> Result<()>,
+) -> Result<u64> {
+    let mut batch = Vec::with_capacity(PREFETCH_BATCH_COUNT);
+    let mut malformed_count = 0;
+    for mut reader in sections.filter(|section| !section.is_empty()).map(Reader) {
+        for message in reader.read_entries(&read_message) {
+            batch.push(message);
+            if batch.len() == PREFETCH_BATCH_COUNT {
+                process_batch(&batch)?;
+                batch.clear();
+            }
+        }
+        malformed_count += u64::from(!reader.is_empty());
+    }
+    process_batch(&batch)?;
+    Ok(malformed_count)
+}

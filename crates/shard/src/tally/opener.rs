@@ -1,0 +1,65 @@
+//! Opens and counts the layers of revealed groups.
+
+use asterism_protocol::{LayerCipher, LayerKey, has_share, split_record};
+
+use crate::message::{Counts, LayerMessage};
+use crate::routing::Router;
+use crate::rows::RowTable;
+use crate::shard::ShardState;
+
+/// Collectors open the layers of popular groups, so a shard mostly needs its newest keys.
+const CACHED_CIPHER_COUNT: usize = 256;
+
+pub(super) struct LayerOpener {
+    router: Router,
+    /// Direct-mapped cache of key schedules, with their row indexes.
+    ciphers: Vec<Option<(usize, LayerCipher)>>,
+}
+
+impl LayerOpener {
+    pub fn new(router: Router) -> Self {
+        Self {
+            router,
+            ciphers: (0..CACHED_CIPHER_COUNT).map(|_| None).collect(),
+        }
+    }
+
+    /// Decrypts `record` in place. If it is valid, counts it and forwards the layer inside it.
+    pub fn count_record(
+        &mut self,
+        record: &mut [u8],
+        row_index: usize,
+        rows: &mut RowTable,
+        state: &mut ShardState,
+    ) {
+        let row = rows.get_definition(row_index);
+        let cached = &mut self.ciphers[row_index % CACHED_CIPHER_COUNT];
+        cached.take_if(|(cached_index, _)| *cached_index != row_index);
+        let (_, cipher) =
+            cached.get_or_insert_with(|| (row_index, LayerCipher::new(&LayerKey(*row.key))));
+
+        let (mut context, layer) =
+            split_record(record).expect("the layer's size was checked on arrival");
+        let attributes = state.metrics[row.group.metric_index as usize].attributes();
+        let max_bytes = attributes[usize::from(row.group.layer_index)].max_bytes;
+        let counts = Counts::from_layer(has_share(layer));
+        let is_first_layer = row.group.layer_index == 0;
+        let Ok(inner_layer) = cipher.open_layer(&mut context, layer, row.value, max_bytes) else {
+            state.counters.invalid_layers += 1;
+            state.counters.invalid += u64::from(is_first_layer);
+            return;
+        };
+        if !inner_layer.is_empty() {
+            let message = LayerMessage {
+                metric_index: row.group.metric_index,
+                layer_index: row.group.layer_index + 1,
+                prefix: row.encoded_values,
+                context: &context.0,
+                layer: inner_layer,
+            };
+            state.send_layer(&self.router, &message);
+        }
+        state.counters.counted += u64::from(is_first_layer);
+        rows.add_counts(row_index, counts);
+    }
+}

@@ -1,0 +1,175 @@
+//! Decides when each reveal runs. Time advances by `Exchange` commands and work is an estimate, so
+//! every replica makes the same decisions.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use asterism_protocol::{Metric, RecoveryAttempt, RecoveryRetry};
+use serde::{Deserialize, Serialize};
+
+use crate::message::LayerMessage;
+use crate::routing::GroupId;
+use crate::rows::RowTable;
+
+/// The estimated CPU time of reveals that one refill allows.
+const BUDGET_US: i64 = 25_000;
+/// Each stored layer extends the budget by more than its part of a reveal. So the reveal rate
+/// follows the input rate, whatever the interval between `Exchange` commands.
+const STORED_LAYER_CREDIT_US: i64 = 4;
+
+/// The bytes of a `GroupKey`.
+type GroupKeyBytes = [u8; 16];
+
+/// The reveal of a group that has at least `threshold` shares.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RevealTask {
+    pub key: GroupKeyBytes,
+    pub group: GroupId,
+    /// The values of the enclosing layers, encoded as in a row key.
+    pub prefix: Vec<u8>,
+    pub phase: RevealPhase,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum RevealPhase {
+    /// Reading the stored records to recover the key.
+    Recovering(RecoveryAttempt),
+    /// Opening and counting the stored records.
+    Counting {
+        row_index: usize,
+        next_record_index: u64,
+    },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RevealSchedule {
+    clock_ms: u64,
+    budget_us: i64,
+    /// Served round-robin, so that a huge group does not delay the others.
+    runnable: VecDeque<RevealTask>,
+    /// Retries that wait for their group's backoff to end.
+    delayed: BTreeMap<GroupKeyBytes, RevealTask>,
+    /// The groups that have a running, runnable or delayed task.
+    active_groups: BTreeSet<GroupKeyBytes>,
+    /// Groups whose last attempt failed. An entry is dropped once it no longer affects a retry.
+    backoffs: BTreeMap<GroupKeyBytes, Backoff>,
+    /// The unexpired backoffs, by `end_ms`.
+    timers: BTreeSet<(u64, GroupKeyBytes)>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Backoff {
+    end_ms: u64,
+    first_record_index: u64,
+}
+
+impl RevealSchedule {
+    pub fn has_tasks(&self) -> bool {
+        !self.runnable.is_empty() || !self.delayed.is_empty()
+    }
+
+    pub fn runnable_count(&self) -> usize {
+        self.runnable.len()
+    }
+
+    pub fn refill_budget(&mut self) {
+        self.budget_us = BUDGET_US;
+    }
+
+    pub fn advance_clock(&mut self, elapsed_ms: u64) {
+        self.clock_ms += elapsed_ms;
+        while let Some(&(end_ms, key)) = self.timers.first()
+            && end_ms <= self.clock_ms
+        {
+            self.timers.pop_first();
+            self.runnable.extend(self.delayed.remove(&key));
+            if self
+                .backoffs
+                .get(&key)
+                .is_some_and(|backoff| backoff.first_record_index == 0)
+            {
+                self.backoffs.remove(&key);
+            }
+        }
+    }
+
+    /// Ends every backoff, because a barrier round must not pass an unexamined share.
+    pub fn skip_delays(&mut self) {
+        if let Some(&(end_ms, _)) = self.timers.last() {
+            self.advance_clock(end_ms.saturating_sub(self.clock_ms));
+        }
+    }
+
+    /// Returns whether the tasks of a checkpoint reference only existing metrics and rows.
+    pub fn is_consistent(&self, metrics: &[Metric], rows: &RowTable) -> bool {
+        self.runnable.iter().chain(self.delayed.values()).all(|task| {
+            let metric = metrics.get(task.group.metric_index as usize);
+            metric.is_some_and(|metric| usize::from(task.group.layer_index) < metric.attributes().len())
+                && !matches!(task.phase, RevealPhase::Counting { row_index, .. } if row_index >= rows.len() || rows.get_definition(row_index).group != task.group)
+        })
+    }
+
+    #[inline]
+    pub(super) fn credit_stored_layer(&mut self) {
+        self.budget_us += STORED_LAYER_CREDIT_US;
+    }
+
+    pub(super) fn charge_work(&mut self, work_us: u64) {
+        self.budget_us = self.budget_us.saturating_sub_unsigned(work_us);
+    }
+
+    pub(super) fn has_budget(&self) -> bool {
+        self.budget_us > 0
+    }
+
+    /// Registers a new share of the group of `message`. Returns a task that the caller must run or
+    /// enqueue, unless the group is in backoff or has a task, which will read the share.
+    pub(super) fn create_task(
+        &mut self,
+        key: GroupKeyBytes,
+        message: &LayerMessage<'_>,
+    ) -> Option<RevealTask> {
+        if !self.active_groups.insert(key) {
+            return None;
+        }
+        let backoff = self.backoffs.get(&key).copied().unwrap_or_default();
+        let task = RevealTask {
+            key,
+            group: message.get_group(),
+            prefix: message.prefix.to_vec(),
+            phase: RevealPhase::Recovering(RecoveryAttempt::new(backoff.first_record_index)),
+        };
+        if backoff.end_ms > self.clock_ms {
+            self.delayed.insert(key, task);
+            return None;
+        }
+        Some(task)
+    }
+
+    pub(super) fn enqueue_task(&mut self, task: RevealTask) {
+        self.runnable.push_back(task);
+    }
+
+    /// Returns the next task to run, while the budget lasts.
+    pub(super) fn dequeue_task(&mut self) -> Option<RevealTask> {
+        self.has_budget().then(|| self.runnable.pop_front())?
+    }
+
+    pub(super) fn complete_task(&mut self, key: GroupKeyBytes) {
+        self.active_groups.remove(&key);
+        self.backoffs.remove(&key);
+    }
+
+    pub(super) fn fail_task(&mut self, key: GroupKeyBytes, retry: RecoveryRetry) {
+        // At least 1 ms, so that a group gets one attempt per `Exchange`, not one per share.
+        let end_ms = self.clock_ms + u64::from(retry.delay_ms.max(1));
+        self.active_groups.remove(&key);
+        self.backoffs.insert(
+            key,
+            Backoff {
+                end_ms,
+                first_record_index: retry.first_record_index,
+            },
+        );
+        self.timers.insert((end_ms, key));
+    }
+}

@@ -1,0 +1,10 @@
+//! Tests of the state machine through its public interface.
+
+mod bad_input;
+mod collector;
+mod counting;
+mod decoders;
+mod fixture;
+mod reads;
+mod replication;
+mod sealing;
