@@ -1,0 +1,84 @@
+//! Identities of Raft groups, replicas, logs and disks.
+
+use std::fmt;
+
+use asterism_cluster_api::NodeId;
+use asterism_protocol::Epoch;
+use asterism_shard::ShardId;
+use rand::{RngExt, rngs::StdRng};
+use serde::{Deserialize, Serialize};
+
+/// A Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum GroupId {
+    /// The group that holds membership, metrics and epochs.
+    Metadata,
+    /// One shard of one epoch.
+    Shard(Epoch, ShardId),
+}
+
+impl GroupId {
+    pub(crate) fn log_id(self) -> LogId {
+        self.epoch().map_or(LogId::Metadata, LogId::Epoch)
+    }
+
+    pub(crate) fn epoch(self) -> Option<Epoch> {
+        match self {
+            Self::Metadata => None,
+            Self::Shard(epoch, _) => Some(epoch),
+        }
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Metadata => formatter.write_str("metadata"),
+            Self::Shard(epoch, shard) => write!(formatter, "{epoch}/{shard}"),
+        }
+    }
+}
+
+/// A write-ahead log. The shards of an epoch share one, so that one fsync serves them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LogId {
+    /// The log of the metadata group.
+    Metadata,
+    /// The log of an epoch's shards.
+    Epoch(Epoch),
+}
+
+/// A Raft identity: the node in the upper 16 bits and a nonce in the rest. A replica that loses
+/// its state continues under a new nonce, so it can never contradict its earlier votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ReplicaId(pub u64);
+
+impl ReplicaId {
+    const NONCE_BITS: u32 = 48;
+
+    /// Returns the identity of `node` in a group's initial configuration.
+    pub fn new_initial(node: NodeId) -> Self {
+        Self(u64::from(node.0) << Self::NONCE_BITS)
+    }
+
+    pub fn new_random(node: NodeId, rng: &mut StdRng) -> Self {
+        Self(Self::new_initial(node).0 | rng.random_range(1..1 << Self::NONCE_BITS))
+    }
+
+    pub fn node(self) -> NodeId {
+        NodeId((self.0 >> Self::NONCE_BITS) as u16)
+    }
+}
+
+/// One unbroken history of a node's disk. It changes when the disk is found empty, old or damaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DiskId(pub u64);
+
+impl DiskId {
+    /// Only `init` writes this value.
+    pub const INITIAL: Self = Self(0);
+
+    pub fn new_random(rng: &mut StdRng) -> Self {
+        Self(rng.random_range(1..=u64::MAX))
+    }
+}

@@ -1,0 +1,116 @@
+//! Reads a log after a restart, and tells a torn write from damage.
+//!
+//! Only bytes that were never fsynced may be dropped, because a replica has promised all others to
+//! its peers. A log that ends before its sync marker, or has a hole, is corrupt.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use asterism_storage::{Disk, Result, StorageError};
+use bytes::Bytes;
+
+use super::record::{
+    EntryKind, RecordHeader, SEGMENT_HEADER, SYNC_MARKER_FILE, Segment, decode_sync_marker,
+};
+use super::{RaftLog, SharedLog};
+use crate::ids::{GroupId, ReplicaId};
+use crate::stored::WithPath;
+
+pub(crate) type RecoveredLogs = BTreeMap<(GroupId, ReplicaId), RaftLog>;
+
+/// Opens the log in `directory`, and adds the entries of its replicas to `replicas`. Everything
+/// that it finds is durable when it returns.
+pub(crate) fn recover_log(
+    disk: &Arc<dyn Disk>,
+    directory: PathBuf,
+    segment_bytes: u64,
+    replicas: &mut RecoveredLogs,
+) -> Result<SharedLog> {
+    let names = disk.list_directory(&directory).with_path(&directory)?;
+    let mut segments: VecDeque<_> = names
+        .iter()
+        .filter_map(|name| Segment::from_name(&directory, name))
+        .map(Arc::new)
+        .collect();
+    let mut end_position = segments.front().map_or(0, |first| first.start_position);
+    let mut content = Vec::new();
+    for segment in &segments {
+        if segment.start_position != end_position {
+            let reason = format!("the valid records before it end at position {end_position}");
+            return Err(StorageError::corrupt(&segment.path, reason));
+        }
+        read_file(&**disk, &segment.path, &mut content).with_path(&segment.path)?;
+        end_position += index_segment(disk, segment, &content, replicas) as u64;
+    }
+    let synced_position = read_sync_marker(&**disk, &directory).unwrap_or(0);
+    if end_position < synced_position {
+        let reason = format!("valid records end at {end_position}, expected {synced_position}");
+        return Err(StorageError::corrupt(directory, reason));
+    }
+    if let Some(last) = segments.pop_back() {
+        let size_bytes = end_position - last.start_position;
+        truncate_segment(&**disk, &last.path, size_bytes).with_path(&last.path)?;
+        disk.sync_directory(&directory).with_path(&directory)?;
+        segments.extend((size_bytes > 0).then_some(last));
+    }
+    Ok(SharedLog::from_segments(
+        directory,
+        segment_bytes,
+        segments,
+        end_position,
+    ))
+}
+
+/// Indexes the valid records at the start of `content`, and returns their size.
+fn index_segment(
+    disk: &Arc<dyn Disk>,
+    segment: &Arc<Segment>,
+    content: &[u8],
+    replicas: &mut RecoveredLogs,
+) -> usize {
+    if !content.starts_with(SEGMENT_HEADER) {
+        return 0;
+    }
+    let mut offset = SEGMENT_HEADER.len();
+    while let Some((record, range)) = RecordHeader::decode_record(&content[offset..]) {
+        let mut rest = &content[offset + range.start..];
+        let payloads = record.entries.iter().map(|entry| {
+            let payload = rest.split_off(..entry.size_bytes as usize)?;
+            (entry.kind == EntryKind::Membership).then(|| Bytes::copy_from_slice(payload))
+        });
+        let position = segment.start_position + (offset + range.start) as u64;
+        replicas
+            .entry((record.group, record.replica))
+            .or_insert_with(|| RaftLog::new(disk.clone(), record.group, record.replica))
+            .index_record(&record, segment, position, payloads);
+        offset += range.end;
+    }
+    offset
+}
+
+fn read_file(disk: &dyn Disk, path: &Path, content: &mut Vec<u8>) -> std::io::Result<()> {
+    let file = disk.open_file(path)?;
+    content.resize(file.get_size()? as usize, 0);
+    file.read_at(0, content)
+}
+
+/// The marker is not fsynced with each write, so a power loss may leave it missing or torn.
+fn read_sync_marker(disk: &dyn Disk, directory: &Path) -> Option<u64> {
+    let mut marker = [0; 12];
+    disk.open_file(&directory.join(SYNC_MARKER_FILE))
+        .ok()?
+        .read_at(0, &mut marker)
+        .ok()?;
+    decode_sync_marker(&marker)
+}
+
+fn truncate_segment(disk: &dyn Disk, path: &Path, size_bytes: u64) -> std::io::Result<()> {
+    if size_bytes == 0 {
+        return disk.remove_file(path);
+    }
+    let file = disk.open_file(path)?;
+    file.set_size(size_bytes)?;
+    // After a crash without power loss, valid records may exist in the page cache only.
+    file.sync()
+}

@@ -1,0 +1,198 @@
+//! Group commit: records of many replicas accumulate while the previous write is in progress.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use asterism_storage::{Disk, Result};
+use bytes::Bytes;
+
+use super::record::{SEGMENT_HEADER, Segment};
+use super::writer::{Extent, LogWriter};
+use crate::context::Interval;
+
+const RETRY_DELAY_MS: u64 = 500;
+const MARKER_SYNC_INTERVAL_MS: u64 = 1000;
+/// A write that takes longer means that the disk is stuck.
+const WRITE_TIMEOUT_MS: u64 = 10_000;
+
+pub(crate) struct SharedLog {
+    directory: PathBuf,
+    segment_bytes: u64,
+    segments: VecDeque<Arc<Segment>>,
+    end_position: u64,
+    durable_position: u64,
+    /// The position that the fsynced marker holds.
+    marked_position: u64,
+    marker_interval: Interval,
+    pending: VecDeque<Extent>,
+    obsolete: VecDeque<Arc<Segment>>,
+    /// `None` while a write is in progress.
+    writer: Option<LogWriter>,
+    write_start_ms: u64,
+    has_failed: bool,
+}
+
+/// One batch of work for the log's job queue.
+pub(crate) struct LogWrite {
+    writer: LogWriter,
+    extents: VecDeque<Extent>,
+    obsolete: VecDeque<Arc<Segment>>,
+    should_sync_marker: bool,
+    durable_position: u64,
+}
+
+impl SharedLog {
+    pub fn new(directory: PathBuf, segment_bytes: u64) -> Self {
+        Self::from_segments(directory, segment_bytes, VecDeque::new(), 0)
+    }
+
+    pub(super) fn from_segments(
+        directory: PathBuf,
+        segment_bytes: u64,
+        segments: VecDeque<Arc<Segment>>,
+        end_position: u64,
+    ) -> Self {
+        Self {
+            writer: Some(LogWriter::new(directory.clone())),
+            directory,
+            segment_bytes,
+            segments,
+            end_position,
+            durable_position: end_position,
+            marked_position: end_position,
+            marker_interval: Interval::default(),
+            pending: VecDeque::new(),
+            obsolete: VecDeque::new(),
+            write_start_ms: 0,
+            has_failed: false,
+        }
+    }
+
+    pub fn end_position(&self) -> u64 {
+        self.end_position
+    }
+
+    pub fn durable_position(&self) -> u64 {
+        self.durable_position
+    }
+
+    /// The start of the segment that receives new records.
+    pub fn current_segment_position(&self) -> u64 {
+        self.segments
+            .back()
+            .map_or(0, |segment| segment.start_position)
+    }
+
+    /// Returns false while writes fail or hang.
+    pub fn is_writable(&self, now_ms: u64) -> bool {
+        !self.has_failed
+            && (self.writer.is_some() || now_ms < self.write_start_ms + WRITE_TIMEOUT_MS)
+    }
+
+    /// Queues a record, and returns its segment and the position of its first payload.
+    pub(super) fn append_record(
+        &mut self,
+        header: Bytes,
+        payloads: impl Iterator<Item = Bytes>,
+    ) -> (Arc<Segment>, u64) {
+        let segment = match self.segments.back() {
+            Some(last) if self.end_position - last.start_position < self.segment_bytes => {
+                last.clone()
+            }
+            _ => {
+                let segment = Arc::new(Segment::new(&self.directory, self.end_position));
+                self.segments.push_back(segment.clone());
+                self.append_chunk(&segment, Bytes::from_static(SEGMENT_HEADER));
+                segment
+            }
+        };
+        self.append_chunk(&segment, header);
+        let payload_position = self.end_position;
+        payloads.for_each(|payload| self.append_chunk(&segment, payload));
+        (segment, payload_position)
+    }
+
+    fn append_chunk(&mut self, segment: &Arc<Segment>, chunk: Bytes) {
+        let start_position = self.end_position;
+        self.end_position += chunk.len() as u64;
+        match self.pending.back_mut() {
+            Some(extent) if Arc::ptr_eq(&extent.segment, segment) => {
+                extent.end_position = self.end_position;
+                extent.chunks.push(chunk);
+            }
+            _ => self.pending.push_back(Extent {
+                segment: segment.clone(),
+                start_position,
+                end_position: self.end_position,
+                chunks: vec![chunk],
+            }),
+        }
+    }
+
+    /// Removes the segments that end at or before `position`, after all queued records are durable.
+    pub fn purge_segments(&mut self, position: u64) {
+        while self
+            .segments
+            .get(1)
+            .is_some_and(|next| next.start_position <= position)
+        {
+            self.obsolete.extend(self.segments.pop_front());
+        }
+    }
+
+    /// Returns the next write, if there is work and no write is in progress.
+    pub fn poll_write(&mut self, now_ms: u64) -> Option<LogWrite> {
+        if self.writer.is_none() || self.has_failed && now_ms < self.write_start_ms + RETRY_DELAY_MS
+        {
+            return None;
+        }
+        let should_sync_marker = self.marked_position < self.end_position
+            && self
+                .marker_interval
+                .poll_due(now_ms, MARKER_SYNC_INTERVAL_MS);
+        if should_sync_marker {
+            self.marked_position = self.end_position;
+        } else if self.pending.is_empty() && self.obsolete.is_empty() && !self.has_failed {
+            return None;
+        }
+        self.write_start_ms = now_ms;
+        Some(LogWrite {
+            writer: self.writer.take()?,
+            extents: std::mem::take(&mut self.pending),
+            obsolete: std::mem::take(&mut self.obsolete),
+            should_sync_marker,
+            durable_position: self.durable_position,
+        })
+    }
+
+    /// Takes back a write after [`LogWrite::execute`], and queues whatever it left undone.
+    pub fn finish_write(&mut self, mut write: LogWrite, has_failed: bool) {
+        write.extents.append(&mut self.pending);
+        write.obsolete.append(&mut self.obsolete);
+        self.pending = write.extents;
+        self.obsolete = write.obsolete;
+        self.writer = Some(write.writer);
+        self.durable_position = write.durable_position;
+        self.has_failed = has_failed;
+    }
+}
+
+impl LogWrite {
+    pub fn execute(&mut self, disk: &dyn Disk) -> Result<()> {
+        while let Some(extent) = self.extents.front() {
+            self.writer.write_extent(disk, extent)?;
+            self.durable_position = extent.end_position;
+            self.extents.pop_front();
+        }
+        if self.should_sync_marker {
+            self.writer.sync_marker()?;
+        }
+        // One removal per write bounds the delay of the acknowledgements that wait for it.
+        if let Some(segment) = self.obsolete.front() {
+            self.writer.remove_segment(disk, segment)?;
+            self.obsolete.pop_front();
+        }
+        Ok(())
+    }
+}

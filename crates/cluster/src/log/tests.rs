@@ -1,0 +1,191 @@
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use asterism_storage::{Disk, MemoryDisk, Result};
+use raft::Storage;
+use raft::eraftpb::{ConfState, HardState};
+
+use super::*;
+use crate::ids::{GroupId, ReplicaId};
+
+const DIRECTORY: &str = "log";
+const SEGMENT_BYTES: u64 = 200;
+const KEY: (GroupId, ReplicaId) = (GroupId::Metadata, ReplicaId(1));
+
+struct TestLog {
+    disk: MemoryDisk,
+    shared: SharedLog,
+    entries: RaftLog,
+}
+
+impl TestLog {
+    fn open(disk: &MemoryDisk) -> Result<Self> {
+        let handle: Arc<dyn Disk> = Arc::new(disk.clone());
+        let mut replicas = RecoveredLogs::new();
+        let shared = recover_log(
+            &handle,
+            PathBuf::from(DIRECTORY),
+            SEGMENT_BYTES,
+            &mut replicas,
+        )?;
+        let entries = replicas
+            .remove(&KEY)
+            .unwrap_or_else(|| RaftLog::new(handle, KEY.0, KEY.1));
+        Ok(Self {
+            disk: disk.clone(),
+            shared,
+            entries,
+        })
+    }
+
+    fn append_entries(&mut self, indexes: std::ops::RangeInclusive<u64>, term: u64) {
+        for index in indexes {
+            let entry = LogEntry {
+                term,
+                kind: EntryKind::Command,
+                data: format!("{index}@{term}").into(),
+            };
+            let state = HardState {
+                term,
+                vote: 9,
+                ..HardState::default()
+            };
+            self.entries
+                .append_entries(&mut self.shared, &state, &[entry.into_raft(index)]);
+        }
+    }
+
+    fn flush_writes(&mut self, now_ms: u64) -> Result<()> {
+        while let Some(mut write) = self.shared.poll_write(now_ms) {
+            let result = write.execute(&self.disk);
+            self.shared.finish_write(write, result.is_err());
+            result?;
+        }
+        Ok(())
+    }
+
+    fn read_entries(&self) -> Vec<String> {
+        let entries = self
+            .entries
+            .iterate_entries(self.entries.first_index().unwrap()..u64::MAX, u64::MAX);
+        entries
+            .map(|entry| String::from_utf8(entry.read_data(&self.disk).unwrap().into()).unwrap())
+            .collect()
+    }
+}
+
+fn create_log(seed: u64, entry_count: u64) -> TestLog {
+    let mut log = TestLog::open(&MemoryDisk::new(seed)).unwrap();
+    log.append_entries(1..=entry_count, 1);
+    log.flush_writes(0).unwrap();
+    log
+}
+
+#[test]
+fn later_record_replaces_conflicting_entries() {
+    let mut log = create_log(0, 4);
+    log.append_entries(3..=3, 2);
+    log.flush_writes(0).unwrap();
+    log.disk.lose_power();
+    assert_eq!(
+        TestLog::open(&log.disk).unwrap().read_entries(),
+        ["1@1", "2@1", "3@2"]
+    );
+}
+
+#[test]
+fn torn_write_keeps_every_fsynced_entry() {
+    for seed in 0..200 {
+        let mut log = create_log(seed, 1 + seed % 20);
+        let (expected, position) = (log.read_entries(), log.shared.durable_position());
+        log.disk.set_sync_failure(true);
+        log.append_entries(expected.len() as u64 + 1..=40, 1);
+        assert!(log.flush_writes(0).is_err());
+        assert_eq!(log.shared.durable_position(), position);
+        log.disk.lose_power();
+        log.disk.set_sync_failure(false);
+        assert!(
+            TestLog::open(&log.disk)
+                .unwrap()
+                .read_entries()
+                .starts_with(&expected),
+            "seed={seed}"
+        );
+    }
+}
+
+#[test]
+fn write_is_repeated_after_failed_fsync() {
+    let mut log = create_log(0, 2);
+    log.disk.set_sync_failure(true);
+    log.append_entries(3..=20, 1);
+    assert!(log.flush_writes(0).is_err());
+    assert!(!log.shared.is_writable(0));
+    log.disk.set_sync_failure(false);
+    log.flush_writes(1000).unwrap();
+    assert!(log.shared.is_writable(1000));
+    log.disk.lose_power();
+    assert_eq!(TestLog::open(&log.disk).unwrap().read_entries().len(), 20);
+}
+
+#[test]
+fn every_flipped_bit_and_truncation_of_a_segment_is_detected() {
+    let log = create_log(0, 15);
+    let mut paths = log.disk.list_files(Path::new(DIRECTORY)).unwrap();
+    paths.retain(|path| !path.ends_with(record::SYNC_MARKER_FILE));
+    assert!(paths.len() > 1);
+    for path in paths {
+        for offset in 0..log.disk.open_file(&path).unwrap().get_size().unwrap() {
+            let (flipped, truncated) = (log.disk.create_deep_copy(), log.disk.create_deep_copy());
+            flipped.flip_bit(&path, offset * 8 + offset % 8).unwrap();
+            truncated
+                .open_file(&path)
+                .unwrap()
+                .set_size(offset)
+                .unwrap();
+            for disk in [flipped, truncated] {
+                assert!(
+                    TestLog::open(&disk).is_err_and(|error| error.is_corrupt()),
+                    "{path:?} at {offset}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn purged_log_opens_only_with_a_checkpoint_that_covers_the_gap() {
+    let mut log = create_log(0, 40);
+    log.entries.compact_through(30);
+    log.shared
+        .purge_segments(log.entries.get_needed_position().unwrap());
+    log.flush_writes(0).unwrap();
+    let mut reopened = TestLog::open(&log.disk).unwrap();
+    assert!(
+        !reopened
+            .entries
+            .attach_checkpoint(1, 1, ConfState::default())
+    );
+    assert!(
+        reopened
+            .entries
+            .attach_checkpoint(30, 1, ConfState::default())
+    );
+    assert_eq!(reopened.read_entries(), log.read_entries());
+    assert_eq!(reopened.entries.initial_state().unwrap().hard_state.vote, 9);
+}
+
+#[test]
+fn conflicting_snapshot_discards_the_log() {
+    let mut log = create_log(0, 10);
+    assert!(log.entries.attach_checkpoint(5, 2, ConfState::default()));
+    log.append_entries(6..=6, 2);
+    log.flush_writes(0).unwrap();
+    let mut reopened = TestLog::open(&log.disk).unwrap();
+    assert!(
+        reopened
+            .entries
+            .attach_checkpoint(5, 2, ConfState::default())
+    );
+    assert_eq!(reopened.read_entries(), ["6@2"]);
+}

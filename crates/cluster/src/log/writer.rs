@@ -1,0 +1,126 @@
+//! The blocking half of a log: writes, fsyncs and segment removal.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use asterism_storage::{Disk, File, Result};
+use bytes::Bytes;
+
+use super::record::{SYNC_MARKER_FILE, Segment, encode_sync_marker};
+use crate::stored::WithPath;
+
+/// Smaller chunks are copied together, because the copy costs less than a system call.
+const DIRECT_WRITE_BYTES: usize = 64 << 10;
+
+/// Consecutive bytes of one segment.
+pub(super) struct Extent {
+    pub segment: Arc<Segment>,
+    pub start_position: u64,
+    pub end_position: u64,
+    pub chunks: Vec<Bytes>,
+}
+
+pub(super) struct LogWriter {
+    directory: PathBuf,
+    /// The open segment and its start position.
+    current: Option<(u64, Arc<dyn File>)>,
+    marker: Option<Arc<dyn File>>,
+    buffer: Vec<u8>,
+}
+
+impl LogWriter {
+    pub fn new(directory: PathBuf) -> Self {
+        Self {
+            directory,
+            current: None,
+            marker: None,
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Makes `extent` durable. After an error, call it again with the same extent: a failed fsync
+    /// may have dropped the dirty pages, so the retry truncates the file and writes them again.
+    pub fn write_extent(&mut self, disk: &dyn Disk, extent: &Extent) -> Result<()> {
+        let segment = &extent.segment;
+        let offset = extent.start_position - segment.start_position;
+        let file = match self.current.take() {
+            Some((start_position, file)) if start_position == segment.start_position => file,
+            _ => self
+                .open_segment(disk, segment, offset)
+                .with_path(&segment.path)?,
+        };
+        self.write_chunks(&*file, offset, &extent.chunks)
+            .with_path(&segment.path)?;
+        file.sync().with_path(&segment.path)?;
+        self.write_marker(disk, extent.end_position)
+            .with_path(&self.directory)?;
+        self.current = Some((segment.start_position, file));
+        Ok(())
+    }
+
+    /// Makes the marker survive a power loss. Without this it only survives a crash.
+    pub fn sync_marker(&self) -> Result<()> {
+        self.marker
+            .as_ref()
+            .map_or(Ok(()), |marker| marker.sync())
+            .with_path(&self.directory)
+    }
+
+    /// Removes the oldest segment. Each removal is durable, so the rest stay contiguous.
+    pub fn remove_segment(&self, disk: &dyn Disk, segment: &Segment) -> Result<()> {
+        disk.remove_file(&segment.path).with_path(&segment.path)?;
+        disk.sync_directory(&self.directory)
+            .with_path(&self.directory)
+    }
+
+    fn open_segment(
+        &self,
+        disk: &dyn Disk,
+        segment: &Segment,
+        size_bytes: u64,
+    ) -> std::io::Result<Arc<dyn File>> {
+        if size_bytes > 0 {
+            let file = disk.open_file(&segment.path)?;
+            file.set_size(size_bytes)?;
+            return Ok(file);
+        }
+        disk.create_directory(&self.directory)?;
+        let file = disk.create_file(&segment.path)?;
+        disk.sync_directory(&self.directory)?;
+        Ok(file)
+    }
+
+    fn write_chunks(
+        &mut self,
+        file: &dyn File,
+        mut offset: u64,
+        chunks: &[Bytes],
+    ) -> std::io::Result<()> {
+        let is_small = |chunk: &Bytes| chunk.len() < DIRECT_WRITE_BYTES;
+        for run in chunks.chunk_by(|left, right| is_small(left) && is_small(right)) {
+            let data = if let [chunk] = run {
+                &chunk[..]
+            } else {
+                self.buffer.clear();
+                run.iter()
+                    .for_each(|chunk| self.buffer.extend_from_slice(chunk));
+                &self.buffer
+            };
+            file.write_at(offset, data)?;
+            offset += data.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn write_marker(&mut self, disk: &dyn Disk, position: u64) -> std::io::Result<()> {
+        let marker = match &self.marker {
+            Some(marker) => marker,
+            None => {
+                let marker = disk.create_file(&self.directory.join(SYNC_MARKER_FILE))?;
+                disk.sync_directory(&self.directory)?;
+                self.marker.insert(marker)
+            }
+        };
+        marker.write_at(0, &encode_sync_marker(position))
+    }
+}

@@ -1,0 +1,199 @@
+//! The protocol between nodes. A frame may be lost or delayed, but is delivered at most once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use asterism_cluster_api::{AdminCommand, ClusterStatus, NodeId, Unavailable};
+use asterism_protocol::Epoch;
+use asterism_shard::{ChannelBatch, ShardId, ShardQuery, ShardResponse};
+use asterism_transport::Lane;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{DiskId, GroupId, LogId, ReplicaId};
+use crate::metadata::{Metadata, NodeReport, ResultId, Tombstone};
+use crate::replica::{Checkpoint, RaftMessage};
+
+const WIRE_VERSION: u8 = 1;
+
+/// The fsynced size of each log. It grows with every promise that a node makes, so it serves as
+/// the generation counter of the disk.
+pub(crate) type LogPositions = BTreeMap<LogId, u64>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Frame {
+    /// Random for each start of the sender.
+    pub boot_id: u64,
+    pub log_positions: LogPositions,
+    pub metadata_version: u64,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum FrameError {
+    #[error("frame version is {0:?}, expected {WIRE_VERSION}")]
+    Version(Option<u8>),
+    #[error("frame is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+impl Frame {
+    pub fn encode(&self) -> Bytes {
+        let content = (WIRE_VERSION, self);
+        let encoded = postcard::experimental::serialized_size(&content)
+            .and_then(|size_bytes| postcard::to_io(&content, Vec::with_capacity(size_bytes)));
+        encoded
+            .expect("every sequence in a frame has a known length")
+            .into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, FrameError> {
+        match bytes.split_first() {
+            Some((&WIRE_VERSION, content)) => Ok(postcard::from_bytes(content)?),
+            _ => Err(FrameError::Version(bytes.first().copied())),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    Ping(Box<Ping>),
+    /// A frame that a third node forwards, because the direct link is broken.
+    Relay {
+        source: NodeId,
+        destination: NodeId,
+        is_control: bool,
+        frame: Bytes,
+    },
+    Raft(GroupId, RaftMessage),
+    /// Asks the leader to add a replica that it may not know.
+    Join(GroupId, ReplicaId),
+    /// Channel output, from leader to leader. The receiver must know `metric_count` metrics.
+    Batch {
+        epoch: Epoch,
+        metric_count: u32,
+        batch: ChannelBatch,
+    },
+    /// `destination` has applied the batches of `source` through `sequence`.
+    BatchAcknowledgement {
+        epoch: Epoch,
+        source: ShardId,
+        destination: ShardId,
+        sequence: u64,
+    },
+    Request(u64, Request),
+    Response(u64, Response),
+}
+
+impl Message {
+    /// Selects the connection, so that heartbeats never wait behind bulk data.
+    pub fn select_lane(&self) -> Lane {
+        match self {
+            Self::Raft(_, message) if message.is_append() => Lane::Bulk,
+            Self::Batch { .. } | Self::Request(_, Request::Intake { .. }) => Lane::Bulk,
+            Self::Response(_, Response::Shard(_) | Response::Chunk(_)) => Lane::Transfer,
+            Self::Relay {
+                is_control: false, ..
+            } => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+
+    pub fn compute_size_bytes(&self) -> usize {
+        postcard::experimental::serialized_size(self).expect("every sequence has a known length")
+    }
+}
+
+/// The periodic message from each node to each other node.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Ping {
+    pub disk_id: DiskId,
+    /// The log positions that the sender found on its disk when it started.
+    pub boot_positions: LogPositions,
+    pub tombstone: Tombstone,
+    /// What the sender concluded about the receiver's disk.
+    pub verdict: Option<Verdict>,
+    pub address: Option<String>,
+    pub unix_ms: u64,
+    pub is_disk_low: bool,
+    /// The nodes from which the sender receives nothing directly.
+    pub silent_peers: Vec<NodeId>,
+    /// The groups that the sender leads, with their terms.
+    pub led_groups: Vec<(GroupId, u64)>,
+    /// Present for the members of the metadata group.
+    pub report: Option<NodeReport>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub boot_id: u64,
+    pub is_rolled_back: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Intake {
+        group: GroupId,
+        metric_count: u32,
+        intake: Bytes,
+    },
+    ReadShard(Epoch, ShardId, ShardQuery),
+    ReadMetadata,
+    ReadStatus,
+    Execute(AdminCommand),
+    OpenSnapshot(GroupId),
+    OpenResult(ResultId),
+    ReadChunk {
+        transfer_id: u64,
+        file_index: usize,
+        offset: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Committed,
+    /// The intake was not saved, because the shard's intake is closed.
+    IntakeClosed,
+    /// The command is invalid.
+    Rejected(String),
+    Shard(ShardResponse),
+    Metadata(Arc<Metadata>),
+    Status(Box<ClusterStatus>),
+    Transfer(TransferOffer),
+    Chunk(Bytes),
+    /// After [`Unavailable::Timeout`] the request may still take effect; otherwise it cannot.
+    Failed(Unavailable),
+}
+
+impl Response {
+    /// Returns why a request did not get the response that its caller expects.
+    pub fn get_failure(&self) -> Unavailable {
+        match self {
+            Self::Failed(cause) => *cause,
+            _ => Unavailable::Timeout,
+        }
+    }
+}
+
+/// Files that the sender keeps open for [`Request::ReadChunk`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TransferOffer {
+    pub transfer_id: u64,
+    pub file_sizes: Vec<u64>,
+    /// Present if the files are a snapshot.
+    pub checkpoint: Option<Checkpoint>,
+}
+
+/// The return address of a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub node: NodeId,
+    pub call_id: u64,
+}
+
+impl Caller {
+    pub fn send_response(self, context: &mut crate::context::Context, response: Response) {
+        context.send_message(self.node, Message::Response(self.call_id, response));
+    }
+}

@@ -1,0 +1,191 @@
+//! Validation and effects of operator commands. An error is the message for the operator.
+
+use asterism_cluster_api::{
+    AdminCommand, EpochState, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId,
+};
+use asterism_protocol::{Epoch, Metric};
+
+use super::{MemberRecord, Metadata};
+
+const MAX_SHARD_COUNT: u16 = 1024;
+const MAX_METRIC_COUNT: usize = 16_384;
+/// Fewer storage nodes tolerate no failure.
+const MIN_REPLICATED_NODE_COUNT: u8 = 3;
+
+impl Metadata {
+    pub(super) fn apply_genesis(&mut self, genesis: &Genesis) -> Result<(), String> {
+        if self.settings.schedule.length_s == 0 {
+            return Err("epoch length is 0 s, expected at least 1 s".into());
+        }
+        let mut members = genesis.members.clone();
+        members.sort_by_key(|member| member.id);
+        members
+            .into_iter()
+            .try_for_each(|member| self.add_node(member))?;
+        if self.iterate_storage_nodes().count() == 0 {
+            return Err("the cluster has no storage node, expected at least 1".into());
+        }
+        if let Some(factor) = self.settings.replication_factor {
+            self.set_replication_factor(factor)?;
+        }
+        self.set_shard_count(self.settings.shard_count)?;
+        genesis
+            .metrics
+            .iter()
+            .cloned()
+            .try_for_each(|metric| self.add_metric(metric))
+    }
+
+    pub(super) fn apply_admin_command(&mut self, command: AdminCommand) -> Result<(), String> {
+        match command {
+            AdminCommand::ApplyMetrics(metrics) => metrics
+                .into_iter()
+                .try_for_each(|metric| self.add_metric(metric)),
+            AdminCommand::AddNode(member) => self.add_node(member),
+            AdminCommand::RemoveNode(node) => self.drain_node(node),
+            AdminCommand::SetReplicationFactor(factor) => self.set_replication_factor(factor),
+            AdminCommand::SetShardCount(shard_count) => self.set_shard_count(shard_count),
+            AdminCommand::ForceClose(epoch) => self.force_close(epoch),
+            AdminCommand::ExpireResults(last) => {
+                let expired = self
+                    .epochs
+                    .extract_if(..=last, |_, record| record.state == EpochState::Closed);
+                self.expired_through = expired
+                    .map(|(epoch, _)| epoch)
+                    .max()
+                    .max(self.expired_through);
+                Ok(())
+            }
+        }
+    }
+
+    fn add_metric(&mut self, metric: Metric) -> Result<(), String> {
+        let (name, threshold) = (metric.name(), metric.threshold());
+        let minimum_threshold = self.settings.minimum_threshold;
+        let is_same = |known: &&Metric| known.name() == name || known.id() == metric.id();
+        match self.metrics.iter().find(is_same) {
+            Some(known) if *known == metric => Ok(()),
+            Some(known) => Err(format!(
+                "metric \"{}\" is registered with another definition; definitions are immutable, \
+                 so a change needs a new name",
+                known.name()
+            )),
+            None if threshold < minimum_threshold => Err(format!(
+                "metric \"{name}\" has threshold {threshold}, below the cluster's \
+                 minimum_threshold {minimum_threshold}"
+            )),
+            None if self.metrics.len() >= MAX_METRIC_COUNT => Err(format!(
+                "metric \"{name}\" exceeds the limit of {MAX_METRIC_COUNT} metrics"
+            )),
+            None => {
+                self.metrics.push(metric);
+                Ok(())
+            }
+        }
+    }
+
+    fn add_node(&mut self, member: Member) -> Result<(), String> {
+        let (id, address) = (member.id, &member.peer_address);
+        if self
+            .members
+            .get(&id)
+            .is_some_and(|known| known.member == member && !known.is_draining)
+        {
+            return Ok(());
+        }
+        if id < self.next_node_id || id.0 == u16::MAX {
+            let (first, last) = (self.next_node_id, u16::MAX - 1);
+            return Err(format!(
+                "node number {id} is not free, expected {first} to {last}"
+            ));
+        }
+        if let Some(other) = self
+            .members
+            .values()
+            .find(|other| other.member.peer_address == *address)
+        {
+            return Err(format!(
+                "peer address {address} belongs to node {}",
+                other.member.id
+            ));
+        }
+        if member.is_storage
+            && self.settings.replication_factor.is_none()
+            && self.iterate_storage_nodes().count() >= MAX_FULL_REPLICA_COUNT
+        {
+            return Err(format!(
+                "more than {MAX_FULL_REPLICA_COUNT} storage nodes need a replication_factor of 3 or 5"
+            ));
+        }
+        self.next_node_id = NodeId(id.0 + 1);
+        self.members.insert(
+            id,
+            MemberRecord {
+                member,
+                disk_id: None,
+                is_draining: false,
+            },
+        );
+        Ok(())
+    }
+
+    fn drain_node(&mut self, node: NodeId) -> Result<(), String> {
+        if node.0 > 0 && node < self.next_node_id && !self.members.contains_key(&node) {
+            return Ok(());
+        }
+        let record = self.get_member_mut(node)?;
+        let holds_replicas = record.member.is_storage && record.disk_id.is_some();
+        record.is_draining = true;
+        let required_count = self
+            .settings
+            .replication_factor
+            .unwrap_or(MIN_REPLICATED_NODE_COUNT);
+        let remaining_count = self
+            .iterate_storage_nodes()
+            .filter(|record| record.disk_id.is_some())
+            .count();
+        if holds_replicas && remaining_count < usize::from(required_count) {
+            return Err(format!(
+                "removing node {node} leaves {remaining_count} storage nodes, expected at least \
+                 {required_count}; add and start its replacement first"
+            ));
+        }
+        Ok(())
+    }
+
+    fn set_replication_factor(&mut self, factor: u8) -> Result<(), String> {
+        if ![3, 5].contains(&factor) {
+            return Err(format!("replication_factor is {factor}, expected 3 or 5"));
+        }
+        let node_count = self.iterate_storage_nodes().count();
+        if node_count < usize::from(factor) {
+            return Err(format!(
+                "replication_factor {factor} exceeds the {node_count} storage nodes"
+            ));
+        }
+        self.settings.replication_factor = Some(factor);
+        Ok(())
+    }
+
+    fn set_shard_count(&mut self, shard_count: Option<u16>) -> Result<(), String> {
+        if let Some(count) = shard_count.filter(|count| !(1..=MAX_SHARD_COUNT).contains(count)) {
+            return Err(format!(
+                "shard_count is {count}, expected 1 to {MAX_SHARD_COUNT}"
+            ));
+        }
+        self.settings.shard_count = shard_count;
+        Ok(())
+    }
+
+    fn force_close(&mut self, epoch: Epoch) -> Result<(), String> {
+        let record = self.get_epoch_mut(epoch)?;
+        match record.state {
+            EpochState::Open | EpochState::Grace => {
+                return Err(format!("the grace period of epoch {epoch} has not ended"));
+            }
+            EpochState::Closing => record.is_incomplete = true,
+            EpochState::Closed => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! The commands of the metadata group.
+
+use asterism_cluster_api::{AdminCommand, EpochState, NodeId};
+use asterism_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::{Digest, EpochRecord, Metadata, Placement};
+use crate::ids::{DiskId, GroupId};
+
+/// A log entry of the metadata group is a list of changes. The leader plans all but
+/// [`Change::Admin`] only when it has applied its whole log, so they need no validation.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Change {
+    Admin(AdminCommand),
+    SetDiskId(NodeId, DiskId),
+    AdvanceTime(u64),
+    CreateEpoch(Epoch, EpochRecord),
+    /// Has one digest for each shard.
+    CloseEpoch(Epoch, Vec<Option<Digest>>),
+    ConfirmDeletion(Epoch, NodeId),
+    SetReplicas(GroupId, Vec<NodeId>),
+    ClearRetiring(GroupId),
+    RemoveMember(NodeId),
+}
+
+impl Metadata {
+    /// Returns the next version, or why an operator command is invalid.
+    pub fn apply_changes(&self, changes: Vec<Change>) -> Result<Self, String> {
+        let mut next = self.clone();
+        next.version += 1;
+        changes
+            .into_iter()
+            .try_for_each(|change| next.apply_change(change))?;
+        Ok(next)
+    }
+
+    fn apply_change(&mut self, change: Change) -> Result<(), String> {
+        match change {
+            Change::Admin(command) => self.apply_admin_command(command)?,
+            Change::SetDiskId(node, disk_id) => self.get_member_mut(node)?.disk_id = Some(disk_id),
+            Change::AdvanceTime(time_ms) => {
+                self.time_ms = self.time_ms.max(time_ms);
+                let epochs: Vec<_> = self.iterate_live_epochs().map(|(epoch, _)| epoch).collect();
+                for epoch in epochs {
+                    self.get_epoch_mut(epoch)?.state = self.compute_state(epoch, self.time_ms);
+                }
+            }
+            Change::CreateEpoch(epoch, record) => {
+                assert!(
+                    epoch >= self.next_epoch,
+                    "epoch {epoch} was created or skipped before"
+                );
+                self.next_epoch = Epoch(epoch.0 + 1);
+                self.epochs.insert(epoch, record);
+            }
+            Change::CloseEpoch(epoch, digests) => {
+                let members = self.members.values().map(|record| &record.member);
+                let nodes = members
+                    .filter(|member| member.is_storage)
+                    .map(|member| member.id)
+                    .collect();
+                let record = self.get_epoch_mut(epoch)?;
+                record.pending_deletions = nodes;
+                record.state = EpochState::Closed;
+                record.hash_key = [0; 32];
+                record.initial_disks.clear();
+                for (shard, digest) in record.shards.iter_mut().zip(digests) {
+                    shard.initial_voters.clear();
+                    shard.digest = digest;
+                }
+            }
+            Change::ConfirmDeletion(epoch, node) => {
+                self.get_epoch_mut(epoch)?.pending_deletions.remove(&node);
+            }
+            Change::SetReplicas(group, replicas) => {
+                let version = self.version;
+                let placement = self.get_placement_mut(group)?;
+                let former = placement
+                    .replicas
+                    .iter()
+                    .chain(&placement.retiring)
+                    .copied();
+                let retiring = former.filter(|node| !replicas.contains(node)).collect();
+                *placement = Placement {
+                    replicas,
+                    retiring,
+                    version,
+                };
+            }
+            Change::ClearRetiring(group) => self.get_placement_mut(group)?.retiring.clear(),
+            Change::RemoveMember(node) => {
+                self.members.remove(&node);
+                for record in self.epochs.values_mut() {
+                    record.pending_deletions.remove(&node);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_member_mut(
+        &mut self,
+        node: NodeId,
+    ) -> Result<&mut super::MemberRecord, String> {
+        self.members
+            .get_mut(&node)
+            .ok_or_else(|| format!("node {node} is not a member"))
+    }
+
+    pub(super) fn get_epoch_mut(&mut self, epoch: Epoch) -> Result<&mut EpochRecord, String> {
+        self.epochs
+            .get_mut(&epoch)
+            .ok_or_else(|| format!("epoch {epoch} does not exist"))
+    }
+
+    fn get_placement_mut(&mut self, group: GroupId) -> Result<&mut Placement, String> {
+        Ok(match group {
+            GroupId::Metadata => &mut self.placement,
+            GroupId::Shard(epoch, shard) => {
+                &mut self.get_epoch_mut(epoch)?.shards[usize::from(shard.0)].placement
+            }
+        })
+    }
+}

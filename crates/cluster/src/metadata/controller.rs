@@ -1,0 +1,240 @@
+//! The decisions of the metadata leader, as a function of the metadata and its observations.
+
+use asterism_cluster_api::{EpochState, NodeId};
+use asterism_protocol::Epoch;
+use asterism_shard::ShardId;
+use rand::{RngExt, rngs::StdRng};
+
+use super::placement::Planner;
+use super::{Change, Digest, EpochRecord, Metadata, Observations, Placement, ShardRecord};
+use crate::ids::GroupId;
+
+/// An epoch is created half its length before it starts, within these bounds.
+const CREATION_LEAD_MS: (u64, u64) = (3000, 3_600_000);
+/// After an outage, at most this many past epochs are created for their late reports.
+const MAX_PAST_EPOCH_COUNT: u32 = 8;
+
+/// Returns the changes to commit next. Each step sees the committed effect of the previous one.
+pub(crate) fn plan_changes(
+    metadata: &Metadata,
+    observations: &Observations,
+    rng: &mut StdRng,
+) -> Vec<Change> {
+    let mut changes = plan_disk_changes(metadata, observations);
+    changes.extend(plan_closes(metadata, observations));
+    // Closing is irreversible, so time advances only on fresh readings from a majority.
+    if changes.is_empty()
+        && let Some(time_ms) = observations.majority_time_ms
+    {
+        changes = plan_epochs(metadata, observations, time_ms.max(metadata.time_ms), rng);
+    }
+    if changes.is_empty() {
+        changes = plan_placements(metadata, observations);
+        changes.extend(plan_deletion_confirmations(metadata, observations));
+        changes.extend(plan_removals(metadata, observations));
+    }
+    changes
+}
+
+fn plan_disk_changes(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
+    let changes = metadata.members.iter().filter_map(|(&node, record)| {
+        let disk_id = observations.nodes.get(&node)?.disk_id;
+        (record.disk_id != Some(disk_id)).then_some(Change::SetDiskId(node, disk_id))
+    });
+    changes.collect()
+}
+
+fn plan_epochs(
+    metadata: &Metadata,
+    observations: &Observations,
+    time_ms: u64,
+    rng: &mut StdRng,
+) -> Vec<Change> {
+    let schedule = &metadata.settings.schedule;
+    let current = schedule.epoch_at(time_ms);
+    let oldest_in_grace =
+        schedule.epoch_at(time_ms.saturating_sub(schedule.grace_period_s.saturating_mul(1000)));
+    let past_epoch_count = if metadata.time_ms == 0 {
+        0
+    } else {
+        MAX_PAST_EPOCH_COUNT
+    };
+    let first = oldest_in_grace
+        .max(metadata.next_epoch)
+        .0
+        .max(current.0.saturating_sub(past_epoch_count));
+    let lead_ms = schedule
+        .length_s
+        .saturating_mul(500)
+        .clamp(CREATION_LEAD_MS.0, CREATION_LEAD_MS.1);
+    let mut changes: Vec<_> = (first..=schedule.epoch_at(time_ms + lead_ms).0)
+        .map(Epoch)
+        .map(|epoch| Change::CreateEpoch(epoch, create_epoch(metadata, observations, epoch, rng)))
+        .collect();
+    let mut live_epochs = metadata.iterate_live_epochs();
+    if !changes.is_empty()
+        || current != schedule.epoch_at(metadata.time_ms)
+        || live_epochs.any(|(epoch, record)| record.state != metadata.compute_state(epoch, time_ms))
+    {
+        changes.push(Change::AdvanceTime(time_ms));
+    }
+    changes
+}
+
+fn create_epoch(
+    metadata: &Metadata,
+    observations: &Observations,
+    epoch: Epoch,
+    rng: &mut StdRng,
+) -> EpochRecord {
+    let replica_count = metadata.get_replica_count(GroupId::Shard(epoch, ShardId(0)));
+    let initial_disks: std::collections::BTreeMap<_, _> = metadata
+        .iterate_storage_nodes()
+        .filter_map(|record| Some((record.member.id, record.disk_id?)))
+        .collect();
+    let is_lost = |node: &NodeId| observations.lost_nodes.contains(node);
+    let needs_lost_nodes =
+        initial_disks.keys().filter(|node| !is_lost(node)).count() < replica_count;
+    let mut planner = Planner::new(metadata, |node| needs_lost_nodes || !is_lost(&node));
+    let shards = planner
+        .plan_epoch(replica_count)
+        .into_iter()
+        .map(|replicas| ShardRecord {
+            initial_voters: replicas.clone(),
+            placement: Placement {
+                replicas,
+                retiring: Vec::new(),
+                version: metadata.version + 1,
+            },
+            digest: None,
+        });
+    EpochRecord {
+        state: EpochState::Open,
+        hash_key: rng.random(),
+        is_incomplete: false,
+        shards: shards.collect(),
+        initial_disks,
+        pending_deletions: Default::default(),
+    }
+}
+
+fn plan_closes(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
+    let epochs = metadata.iterate_live_epochs();
+    let closing = epochs.filter(|(_, record)| record.state == EpochState::Closing);
+    let closes = closing.filter_map(|(epoch, record)| {
+        let digests = record
+            .iterate_shards()
+            .map(|(shard, ShardRecord { placement, .. })| {
+                let (digest, copy_count) =
+                    count_result_copies(observations, epoch, shard, placement);
+                let is_abandoned = record.is_incomplete
+                    && observations
+                        .find_leader(GroupId::Shard(epoch, shard))
+                        .is_none();
+                (copy_count > placement.replicas.len() / 2 || is_abandoned).then_some(digest)
+            });
+        Some(Change::CloseEpoch(epoch, digests.collect::<Option<_>>()?))
+    });
+    closes.collect()
+}
+
+/// Returns the digest that most replicas of a shard have fsynced, and their number.
+fn count_result_copies(
+    observations: &Observations,
+    epoch: Epoch,
+    shard: ShardId,
+    placement: &Placement,
+) -> (Option<Digest>, usize) {
+    let reports = placement
+        .replicas
+        .iter()
+        .filter_map(|&node| observations.get_report(node));
+    let digests: Vec<_> = reports
+        .flat_map(|report| &report.new_results)
+        .filter(|result| (result.epoch, result.shard) == (epoch, shard))
+        .map(|result| result.digest)
+        .collect();
+    let count_copies = |digest| digests.iter().filter(|&&other| other == digest).count();
+    let counts = digests
+        .iter()
+        .map(|&digest| (Some(digest), count_copies(digest)));
+    counts.max_by_key(|&(_, count)| count).unwrap_or((None, 0))
+}
+
+fn plan_placements(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
+    let mut planner = Planner::new(metadata, |node| !observations.lost_nodes.contains(&node));
+    for (_, placement) in metadata
+        .iterate_placements()
+        .filter(|(group, _)| metadata.is_live(*group))
+    {
+        planner.add_load(&placement.replicas);
+    }
+    let changes = metadata
+        .iterate_placements()
+        .filter_map(|(group, placement)| {
+            let replicas =
+                planner.select_replicas(&placement.replicas, metadata.get_replica_count(group));
+            if replicas != placement.replicas && !replicas.is_empty() {
+                return Some(Change::SetReplicas(group, replicas));
+            }
+            (!placement.retiring.is_empty() && is_settled(metadata, observations, group, placement))
+                .then_some(Change::ClearRetiring(group))
+        });
+    changes.collect()
+}
+
+/// Returns whether the replicas of `placement` hold all of the group's data.
+fn is_settled(
+    metadata: &Metadata,
+    observations: &Observations,
+    group: GroupId,
+    placement: &Placement,
+) -> bool {
+    if metadata.is_live(group) {
+        return observations
+            .find_leader(group)
+            .is_some_and(|(leader, report)| {
+                let version = observations
+                    .get_report(leader)
+                    .map(|report| report.metadata_version);
+                report.is_settled && version >= Some(placement.version)
+            });
+    }
+    metadata.get_result(group).is_none_or(|result| {
+        let mut replicas = placement.replicas.iter();
+        replicas.all(|&node| observations.has_result(node, &result, placement.version))
+    })
+}
+
+fn plan_deletion_confirmations(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
+    let pending = metadata.epochs.iter().flat_map(|(&epoch, record)| {
+        record
+            .pending_deletions
+            .iter()
+            .map(move |&node| (epoch, node))
+    });
+    let confirmed = pending.filter(|(epoch, node)| {
+        observations.get_report(*node).is_some_and(|report| {
+            report.tombstone.contains(*epoch) && !report.stored_epochs.contains(epoch)
+        })
+    });
+    confirmed
+        .map(|(epoch, node)| Change::ConfirmDeletion(epoch, node))
+        .collect()
+}
+
+/// Removes each draining node that holds nothing. One that is up deletes its sealed data first.
+fn plan_removals(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
+    let drained = metadata.members.iter().filter(|&(&node, record)| {
+        record.is_draining
+            && metadata
+                .iterate_placements()
+                .all(|(_, placement)| !placement.contains(node))
+            && observations
+                .get_report(node)
+                .is_none_or(|report| report.stored_epochs.is_empty())
+    });
+    drained
+        .map(|(&node, _)| Change::RemoveMember(node))
+        .collect()
+}

@@ -1,0 +1,238 @@
+//! The state of the metadata group: members, metrics, epochs and placements.
+
+mod admin;
+mod change;
+mod controller;
+mod observation;
+mod placement;
+mod status;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use asterism_cluster_api::{
+    ClusterSettings, EpochState, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId,
+};
+use asterism_protocol::{Epoch, Metric};
+use asterism_shard::ShardId;
+pub(crate) use change::Change;
+pub(crate) use controller::plan_changes;
+pub(crate) use observation::{GroupReport, NodeObservation, NodeReport, Observations};
+use serde::{Deserialize, Serialize};
+pub(crate) use status::compute_status;
+
+use crate::ids::{DiskId, GroupId};
+
+/// The SHA-256 of a result file's content.
+pub(crate) type Digest = [u8; 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ResultId {
+    pub epoch: Epoch,
+    pub shard: ShardId,
+    pub digest: Digest,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Metadata {
+    /// Grows with every change.
+    pub version: u64,
+    pub settings: ClusterSettings,
+    /// A time that the clocks of a majority have reached. It advances when an epoch changes state.
+    pub time_ms: u64,
+    pub members: BTreeMap<NodeId, MemberRecord>,
+    pub next_node_id: NodeId,
+    /// The placement of the metadata group itself.
+    pub placement: Placement,
+    pub metrics: Vec<Metric>,
+    pub epochs: BTreeMap<Epoch, EpochRecord>,
+    /// No epoch below this one is ever created.
+    pub next_epoch: Epoch,
+    /// Nodes delete the result files of unlisted epochs through this one.
+    pub expired_through: Option<Epoch>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MemberRecord {
+    pub member: Member,
+    /// `None` until an added node first reports.
+    pub disk_id: Option<DiskId>,
+    pub is_draining: bool,
+}
+
+/// The nodes that should hold a group. Its leader changes the Raft configuration to match.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Placement {
+    /// The first is the preferred leader.
+    pub replicas: Vec<NodeId>,
+    /// Former replicas, which keep their data until `replicas` have all of it.
+    pub retiring: Vec<NodeId>,
+    /// The metadata version that set `replicas`.
+    pub version: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EpochRecord {
+    pub state: EpochState,
+    pub hash_key: [u8; 32],
+    pub is_incomplete: bool,
+    /// The disks at the epoch's creation. Only these may create its initial voters.
+    pub initial_disks: BTreeMap<NodeId, DiskId>,
+    pub shards: Vec<ShardRecord>,
+    /// After the close, the storage nodes that have not confirmed the deletion of sealed data.
+    pub pending_deletions: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ShardRecord {
+    pub initial_voters: Vec<NodeId>,
+    /// The holders of the replicas, and after the close of the result file.
+    pub placement: Placement,
+    /// Set at the close, except for a lost shard.
+    pub digest: Option<Digest>,
+}
+
+/// The set of closed epochs. A node stores it before it deletes an epoch.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    closed_below: Option<Epoch>,
+    /// Epochs below `closed_below` that still have shards.
+    exceptions: BTreeSet<Epoch>,
+}
+
+impl Tombstone {
+    /// Adds the epochs with shards for which `is_needed` returns false.
+    pub fn retain_exceptions(&mut self, is_needed: impl Fn(Epoch) -> bool) {
+        self.exceptions.retain(|&epoch| is_needed(epoch));
+    }
+
+    pub fn contains(&self, epoch: Epoch) -> bool {
+        Some(epoch) < self.closed_below && !self.exceptions.contains(&epoch)
+    }
+}
+
+impl Placement {
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.replicas.contains(&node) || self.retiring.contains(&node)
+    }
+}
+
+impl EpochRecord {
+    pub fn iterate_shards(&self) -> impl Iterator<Item = (ShardId, &ShardRecord)> {
+        (0..).map(ShardId).zip(&self.shards)
+    }
+}
+
+impl Metadata {
+    /// Validates `genesis` with the rules of the operator commands.
+    pub fn from_genesis(genesis: &Genesis) -> Result<Self, String> {
+        let mut metadata = Self {
+            version: 1,
+            settings: genesis.settings.clone(),
+            time_ms: 0,
+            members: BTreeMap::new(),
+            next_node_id: NodeId(1),
+            placement: Placement::default(),
+            metrics: Vec::new(),
+            epochs: BTreeMap::new(),
+            next_epoch: Epoch(0),
+            expired_through: None,
+        };
+        metadata.apply_genesis(genesis)?;
+        for record in metadata.members.values_mut() {
+            record.disk_id = Some(DiskId::INITIAL);
+        }
+        metadata.placement.replicas = placement::Planner::new(&metadata, |_| true)
+            .select_replicas(&[], metadata.get_replica_count(GroupId::Metadata));
+        Ok(metadata)
+    }
+
+    /// Iterates over the nodes that may receive replicas.
+    pub fn iterate_storage_nodes(&self) -> impl Iterator<Item = &MemberRecord> {
+        self.members
+            .values()
+            .filter(|record| record.member.is_storage && !record.is_draining)
+    }
+
+    /// Iterates over the epochs that have shards.
+    pub fn iterate_live_epochs(&self) -> impl Iterator<Item = (Epoch, &EpochRecord)> {
+        let epochs = self.epochs.iter().map(|(&epoch, record)| (epoch, record));
+        epochs.filter(|(_, record)| record.state != EpochState::Closed)
+    }
+
+    /// Iterates over the metadata group and the shards of all epochs, closed ones included.
+    pub fn iterate_placements(&self) -> impl Iterator<Item = (GroupId, &Placement)> {
+        let shards = self.epochs.iter().flat_map(|(&epoch, record)| {
+            let shards = record.iterate_shards();
+            shards.map(move |(shard, record)| (GroupId::Shard(epoch, shard), &record.placement))
+        });
+        std::iter::once((GroupId::Metadata, &self.placement)).chain(shards)
+    }
+
+    pub fn get_shard(&self, epoch: Epoch, shard: ShardId) -> Option<&ShardRecord> {
+        self.epochs.get(&epoch)?.shards.get(usize::from(shard.0))
+    }
+
+    pub fn get_placement(&self, group: GroupId) -> Option<&Placement> {
+        match group {
+            GroupId::Metadata => Some(&self.placement),
+            GroupId::Shard(epoch, shard) => Some(&self.get_shard(epoch, shard)?.placement),
+        }
+    }
+
+    /// Returns the result file of `group`, once its epoch is closed.
+    pub fn get_result(&self, group: GroupId) -> Option<ResultId> {
+        let GroupId::Shard(epoch, shard) = group else {
+            return None;
+        };
+        Some(ResultId {
+            epoch,
+            shard,
+            digest: self.get_shard(epoch, shard)?.digest?,
+        })
+    }
+
+    /// Returns whether `group` has replicas, as opposed to results or nothing.
+    pub fn is_live(&self, group: GroupId) -> bool {
+        group.epoch().is_none_or(|epoch| {
+            self.epochs
+                .get(&epoch)
+                .is_some_and(|record| record.state != EpochState::Closed)
+        })
+    }
+
+    /// Returns how many replicas `group` has if there are enough nodes.
+    pub fn get_replica_count(&self, group: GroupId) -> usize {
+        match (group, self.settings.replication_factor) {
+            (GroupId::Shard(..), Some(factor)) => usize::from(factor),
+            _ => MAX_FULL_REPLICA_COUNT,
+        }
+    }
+
+    pub fn get_addresses(&self) -> BTreeMap<NodeId, String> {
+        self.members
+            .iter()
+            .map(|(&node, record)| (node, record.member.peer_address.clone()))
+            .collect()
+    }
+
+    pub fn get_tombstone(&self) -> Tombstone {
+        Tombstone {
+            closed_below: Some(self.next_epoch),
+            exceptions: self.iterate_live_epochs().map(|(epoch, _)| epoch).collect(),
+        }
+    }
+
+    /// Returns the state of an epoch that is not closed, at `time_ms`.
+    fn compute_state(&self, epoch: Epoch, time_ms: u64) -> EpochState {
+        let schedule = &self.settings.schedule;
+        if time_ms >= schedule.close_ms(epoch) {
+            EpochState::Closing
+        } else if time_ms >= schedule.end_ms(epoch) {
+            EpochState::Grace
+        } else {
+            EpochState::Open
+        }
+    }
+}

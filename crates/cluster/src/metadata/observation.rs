@@ -1,0 +1,80 @@
+//! What the metadata leader hears from the nodes. None of it is replicated.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use asterism_cluster_api::NodeId;
+use asterism_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::{ResultId, Tombstone};
+use crate::ids::{DiskId, GroupId};
+
+/// A node's description of itself.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// The version that the other fields refer to; 0 before the node has read the metadata.
+    pub metadata_version: u64,
+    /// The epochs that are closed in that version.
+    pub tombstone: Tombstone,
+    pub led_groups: BTreeMap<GroupId, GroupReport>,
+    /// Fsynced result files of epochs that are closing.
+    pub new_results: BTreeSet<ResultId>,
+    /// Result files that the node is assigned but does not have.
+    pub missing_results: BTreeSet<ResultId>,
+    /// Epochs whose directory may exist on the node's disk.
+    pub stored_epochs: BTreeSet<Epoch>,
+    pub available_disk_bytes: u64,
+    pub backlog_bytes: u64,
+    pub replica_count: u32,
+}
+
+/// A leader's description of its group.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GroupReport {
+    pub term: u64,
+    pub voter_count: usize,
+    /// The voters that answer the leader.
+    pub healthy_replicas: Vec<NodeId>,
+    /// True if the voters are exactly the placement's replicas, and all of them know it.
+    pub is_settled: bool,
+}
+
+pub(crate) struct NodeObservation<'a> {
+    pub disk_id: DiskId,
+    pub unix_ms: u64,
+    /// `None` unless the observer is in the metadata group.
+    pub report: Option<&'a NodeReport>,
+}
+
+#[derive(Default)]
+pub(crate) struct Observations<'a> {
+    /// The nodes that are up.
+    pub nodes: BTreeMap<NodeId, NodeObservation<'a>>,
+    /// The nodes that have been down for the rebuild delay.
+    pub lost_nodes: BTreeSet<NodeId>,
+    /// The time that fresh clock readings of a majority of the metadata group have reached.
+    pub majority_time_ms: Option<u64>,
+}
+
+impl Observations<'_> {
+    pub fn get_report(&self, node: NodeId) -> Option<&NodeReport> {
+        self.nodes.get(&node)?.report
+    }
+
+    pub fn find_leader(&self, group: GroupId) -> Option<(NodeId, &GroupReport)> {
+        let nodes = self.nodes.iter();
+        nodes
+            .filter_map(|(&node, observed)| Some((node, observed.report?.led_groups.get(&group)?)))
+            .max_by_key(|(_, report)| report.term)
+    }
+
+    /// Returns whether `node` confirms that it has a result file that was assigned to it in
+    /// metadata version `version`.
+    pub fn has_result(&self, node: NodeId, result: &ResultId, version: u64) -> bool {
+        self.get_report(node).is_some_and(|report| {
+            report.metadata_version >= version
+                && report.tombstone.contains(result.epoch)
+                && !report.missing_results.contains(result)
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! Selects nodes for replicas: spread over zones first, then balanced by count.
+
+use std::collections::BTreeMap;
+
+use asterism_cluster_api::NodeId;
+
+use super::Metadata;
+
+/// Up to this many nodes, each leads two shards. Above it, one: channels grow with the square of
+/// the shard count.
+const MAX_NODE_COUNT_WITH_TWO_SHARDS: usize = 24;
+
+pub(super) struct Planner<'a> {
+    metadata: &'a Metadata,
+    /// The candidate nodes, with the number of replicas that each was given.
+    loads: BTreeMap<NodeId, usize>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(metadata: &'a Metadata, is_available: impl Fn(NodeId) -> bool) -> Self {
+        let candidates = metadata
+            .iterate_storage_nodes()
+            .filter(|record| record.disk_id.is_some());
+        let nodes = candidates
+            .map(|record| record.member.id)
+            .filter(|&node| is_available(node));
+        Self {
+            metadata,
+            loads: nodes.map(|node| (node, 0)).collect(),
+        }
+    }
+
+    /// Returns the replicas of each shard of a new epoch, with the leaders in rotation.
+    pub fn plan_epoch(&mut self, replica_count: usize) -> Vec<Vec<NodeId>> {
+        let nodes: Vec<_> = self.loads.keys().copied().collect();
+        let shards_per_node = if nodes.len() <= MAX_NODE_COUNT_WITH_TWO_SHARDS {
+            2
+        } else {
+            1
+        };
+        let shard_count = self
+            .metadata
+            .settings
+            .shard_count
+            .map_or(nodes.len() * shards_per_node, usize::from);
+        let leaders: Vec<_> = nodes.into_iter().cycle().take(shard_count).collect();
+        self.add_load(&leaders);
+        leaders
+            .into_iter()
+            .map(|leader| self.select_replicas(&[leader], replica_count))
+            .collect()
+    }
+
+    pub fn add_load(&mut self, nodes: &[NodeId]) {
+        for node in nodes {
+            self.loads.entry(*node).and_modify(|load| *load += 1);
+        }
+    }
+
+    /// Returns `current` with as few changes as give `replica_count` available nodes.
+    pub fn select_replicas(&mut self, current: &[NodeId], replica_count: usize) -> Vec<NodeId> {
+        let (mut selected, unavailable): (Vec<_>, Vec<_>) = current
+            .iter()
+            .partition(|node| self.loads.contains_key(node));
+        while selected.len() < replica_count
+            && let Some(node) = self.find_candidate(&selected)
+        {
+            self.add_load(&[node]);
+            selected.push(node);
+        }
+        // A lost node without a replacement keeps its replica, since it may return.
+        selected.extend(
+            unavailable
+                .into_iter()
+                .filter(|node| !self.metadata.members[node].is_draining),
+        );
+        selected.truncate(replica_count);
+        selected.sort_by_key(|node| {
+            current
+                .iter()
+                .position(|other| other == node)
+                .unwrap_or(usize::MAX)
+        });
+        selected
+    }
+
+    fn find_candidate(&self, selected: &[NodeId]) -> Option<NodeId> {
+        let get_zone = |node: &NodeId| &self.metadata.members[node].member.zone;
+        let origin = selected.first().map_or(0, |node| node.0);
+        let candidates = self
+            .loads
+            .iter()
+            .filter(|(node, _)| !selected.contains(node));
+        let best = candidates.min_by_key(|&(node, load)| {
+            let zone_count = selected
+                .iter()
+                .filter(|other| get_zone(other) == get_zone(node))
+                .count();
+            (zone_count, load, node.0.wrapping_sub(origin))
+        });
+        best.map(|(&node, _)| node)
+    }
+}

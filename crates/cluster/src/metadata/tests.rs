@@ -1,0 +1,163 @@
+use asterism_cluster_api::AdminCommand;
+use asterism_protocol::{Attribute, EpochSchedule};
+use rand::{SeedableRng, rngs::StdRng};
+
+use super::*;
+
+fn create_member(id: u16) -> Member {
+    Member {
+        id: NodeId(id),
+        peer_address: format!("host-{id}:1"),
+        zone: format!("zone-{}", id % 3),
+        is_storage: true,
+    }
+}
+
+fn create_metadata(node_count: u16, replication_factor: Option<u8>) -> Result<Metadata, String> {
+    let schedule = EpochSchedule {
+        origin_s: 0,
+        length_s: 100,
+        grace_period_s: 10,
+    };
+    Metadata::from_genesis(&Genesis {
+        settings: ClusterSettings {
+            schedule,
+            minimum_threshold: 50,
+            replication_factor,
+            shard_count: None,
+        },
+        members: (1..=node_count).map(create_member).collect(),
+        metrics: Vec::new(),
+    })
+}
+
+fn run_controller(mut metadata: Metadata, observations: &Observations) -> Metadata {
+    for _ in 0..10 {
+        let changes = plan_changes(&metadata, observations, &mut StdRng::seed_from_u64(0));
+        if changes.is_empty() {
+            return metadata;
+        }
+        metadata = metadata.apply_changes(changes).unwrap();
+    }
+    panic!("the controller does not converge");
+}
+
+fn observe_time(time_s: u64) -> Observations<'static> {
+    Observations {
+        majority_time_ms: Some(time_s * 1000),
+        ..Observations::default()
+    }
+}
+
+fn execute_command(metadata: &Metadata, command: AdminCommand) -> Result<Metadata, String> {
+    metadata.apply_changes(vec![Change::Admin(command)])
+}
+
+#[test]
+fn replicas_are_balanced_and_in_distinct_zones() {
+    for node_count in [6, 12, 48, 96] {
+        let metadata = run_controller(
+            create_metadata(node_count, Some(3)).unwrap(),
+            &observe_time(100),
+        );
+        let shards = &metadata.epochs[&Epoch(1)].shards;
+        let mut loads = BTreeMap::<NodeId, usize>::new();
+        for shard in shards {
+            let zones: BTreeSet<_> = shard.initial_voters.iter().map(|node| node.0 % 3).collect();
+            assert_eq!(zones.len(), 3);
+            shard
+                .initial_voters
+                .iter()
+                .for_each(|&node| *loads.entry(node).or_default() += 1);
+        }
+        let expected = shards.len() * 3 / usize::from(node_count);
+        assert!(loads.values().all(|&load| load == expected), "{loads:?}");
+    }
+}
+
+#[test]
+fn epoch_closes_only_when_a_majority_has_each_result() {
+    let metadata = run_controller(create_metadata(3, None).unwrap(), &observe_time(100));
+    let metadata = run_controller(metadata, &observe_time(209));
+    assert_eq!(metadata.epochs[&Epoch(1)].state, EpochState::Grace);
+    let new_results = (0..6).map(|shard| ResultId {
+        epoch: Epoch(1),
+        shard: ShardId(shard),
+        digest: [1; 32],
+    });
+    let report = NodeReport {
+        new_results: new_results.collect(),
+        ..NodeReport::default()
+    };
+    let mut observations = observe_time(210);
+    for (node, expected) in [(1, EpochState::Closing), (2, EpochState::Closed)] {
+        let observation = NodeObservation {
+            disk_id: DiskId::INITIAL,
+            unix_ms: 0,
+            report: Some(&report),
+        };
+        observations.nodes.insert(NodeId(node), observation);
+        assert_eq!(
+            run_controller(metadata.clone(), &observations).epochs[&Epoch(1)].state,
+            expected
+        );
+    }
+}
+
+#[test]
+fn lost_node_is_replaced_but_keeps_its_data_until_the_group_settles() {
+    let metadata = run_controller(create_metadata(6, Some(3)).unwrap(), &observe_time(100));
+    let observations = Observations {
+        lost_nodes: [NodeId(2)].into(),
+        ..observe_time(100)
+    };
+    let next = run_controller(metadata.clone(), &observations);
+    for ((_, before), (_, after)) in metadata.iterate_placements().zip(next.iterate_placements()) {
+        assert_eq!(after.replicas.len(), before.replicas.len());
+        assert!(!after.replicas.contains(&NodeId(2)));
+        assert_eq!(after.retiring == [NodeId(2)], before.contains(NodeId(2)));
+    }
+}
+
+#[test]
+fn invalid_commands_name_their_cause() {
+    let apply_metric = |threshold| {
+        let attribute = Attribute {
+            name: "locale".into(),
+            max_bytes: 30,
+        };
+        AdminCommand::ApplyMetrics(vec![
+            Metric::new("usage", threshold, vec![attribute]).unwrap(),
+        ])
+    };
+    let metadata = execute_command(&create_metadata(3, None).unwrap(), apply_metric(50)).unwrap();
+    assert_eq!(
+        execute_command(&metadata, apply_metric(50))
+            .unwrap()
+            .metrics
+            .len(),
+        1
+    );
+    for (result, cause) in [
+        (execute_command(&metadata, apply_metric(51)), "immutable"),
+        (
+            execute_command(&create_metadata(3, None).unwrap(), apply_metric(49)),
+            "minimum_threshold",
+        ),
+        (
+            execute_command(&metadata, AdminCommand::RemoveNode(NodeId(1))),
+            "leaves 2",
+        ),
+        (
+            execute_command(&metadata, AdminCommand::RemoveNode(NodeId(9))),
+            "not a member",
+        ),
+        (
+            execute_command(&metadata, AdminCommand::SetReplicationFactor(5)),
+            "exceeds",
+        ),
+        (create_metadata(6, None), "replication_factor"),
+    ] {
+        assert!(result.is_err_and(|error| error.contains(cause)), "{cause}");
+    }
+}

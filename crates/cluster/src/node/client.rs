@@ -1,0 +1,128 @@
+//! Reads and operator commands on behalf of this node's HTTP services.
+
+use asterism_cluster_api::{
+    AdminCommand, AdminError, ClusterStatus, NodeId, ReadError, Unavailable,
+};
+use asterism_protocol::Epoch;
+use asterism_shard::{ShardId, ShardQuery, ShardResponse};
+
+use super::Node;
+use crate::ids::GroupId;
+use crate::message::{Request, Response};
+use crate::metadata::compute_status;
+
+impl Node {
+    /// See [`asterism_cluster_api::Cluster::read_shard`].
+    pub fn read_shard(
+        &mut self,
+        epoch: Epoch,
+        shard: ShardId,
+        query: ShardQuery,
+        reply: impl FnOnce(Result<ShardResponse, ReadError>) + 'static,
+    ) {
+        let Some(metadata) = &self.metadata else {
+            return reply(Err(ReadError::Unavailable {
+                epoch,
+                shard,
+                cause: Unavailable::NotReady,
+            }));
+        };
+        let group = GroupId::Shard(epoch, shard);
+        if metadata.get_shard(epoch, shard).is_none() {
+            return reply(Err(ReadError::UnknownEpoch(epoch)));
+        }
+        if !metadata.is_live(group) && metadata.get_result(group).is_none() {
+            return reply(Ok(create_empty_response(&query)));
+        }
+        self.call_with_retries(
+            Request::ReadShard(epoch, shard, query),
+            move |_, response| {
+                reply(match response {
+                    Response::Shard(response) => Ok(response),
+                    other => Err(ReadError::Unavailable {
+                        epoch,
+                        shard,
+                        cause: other.get_failure(),
+                    }),
+                });
+            },
+        );
+    }
+
+    /// See [`asterism_cluster_api::Cluster::execute_command`].
+    pub fn execute_command(
+        &mut self,
+        command: AdminCommand,
+        reply: impl FnOnce(Result<(), AdminError>) + 'static,
+    ) {
+        self.call_with_retries(Request::Execute(command), |node, response| match response {
+            Response::Committed => {
+                node.fetch_metadata(|_, result| reply(result.map_err(AdminError::from)))
+            }
+            Response::Rejected(reason) => reply(Err(AdminError::Rejected(reason))),
+            other => reply(Err(other.get_failure().into())),
+        });
+    }
+
+    /// See [`asterism_cluster_api::Cluster::fetch_status`].
+    pub fn fetch_status(
+        &mut self,
+        reply: impl FnOnce(Result<ClusterStatus, Unavailable>) + 'static,
+    ) {
+        let target = self
+            .find_leader(GroupId::Metadata)
+            .unwrap_or(self.node_id());
+        self.call_node(
+            target,
+            Request::ReadStatus,
+            |node, response| match response {
+                Response::Status(status) => reply(Ok(*status)),
+                _ => reply(node.compute_local_status()),
+            },
+        );
+    }
+
+    pub(super) fn compute_local_status(&self) -> Result<ClusterStatus, Unavailable> {
+        let metadata = self.metadata.as_ref().ok_or(Unavailable::NotReady)?;
+        Ok(compute_status(
+            metadata,
+            &self.collect_observations(metadata, &self.create_report()),
+        ))
+    }
+
+    /// Returns the node that can serve `request` now.
+    pub(super) fn select_target(&mut self, request: &Request) -> Option<NodeId> {
+        let Request::ReadShard(epoch, shard, query) = request else {
+            return self.find_leader(GroupId::Metadata);
+        };
+        let group = GroupId::Shard(*epoch, *shard);
+        let metadata = self.metadata.as_ref()?;
+        let Some(result) = metadata.get_result(group) else {
+            let is_local = matches!(query, ShardQuery::KeyFeed { .. })
+                && self
+                    .replicas
+                    .get(&group)
+                    .is_some_and(|replica| replica.is_active() && replica.is_caught_up());
+            return if is_local {
+                Some(self.node_id())
+            } else {
+                self.find_leader(group)
+            };
+        };
+        if self.results.contains(&result) {
+            return Some(self.node_id());
+        }
+        let (placement, now_ms) = (metadata.get_placement(group)?, self.now_ms());
+        self.peers
+            .select_holder(placement, now_ms, &mut self.context.rng)
+    }
+}
+
+/// Returns the answer of a shard that was lost before a forced close.
+fn create_empty_response(query: &ShardQuery) -> ShardResponse {
+    match query {
+        ShardQuery::Counters => ShardResponse::Counters(Default::default()),
+        ShardQuery::Rows { .. } => ShardResponse::Rows(Default::default()),
+        ShardQuery::KeyFeed { .. } => ShardResponse::KeyFeed(Default::default()),
+    }
+}

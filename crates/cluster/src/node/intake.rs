@@ -1,0 +1,233 @@
+//! Routes a collector's reports to any shard that commits them soon.
+//!
+//! A slow attempt is hedged on a shard of another node; the dedup stage removes the duplicate.
+//! The outcome is `Closed` only if no attempt can have saved anything.
+
+use std::collections::BTreeMap;
+
+use asterism_cluster_api::{EpochState, IntakeOutcome, NodeId, Unavailable};
+use asterism_protocol::Epoch;
+use asterism_shard::ShardId;
+use bytes::Bytes;
+
+use super::Node;
+use crate::ids::GroupId;
+use crate::message::{Request, Response};
+
+const HEDGE_DELAY_MS: u64 = 80;
+const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 2;
+/// While the slow node still commits other intakes, one intake in this many may be hedged.
+const HEDGE_COST: u32 = 20;
+const MAX_HEDGE_CREDIT: u32 = 10 * HEDGE_COST;
+/// The wait before an intake that an overloaded shard refused is sent over the network.
+const OVERLOAD_RETRY_DELAY_MS: u64 = 200;
+/// No attempt starts after this time.
+const INTAKE_TIMEOUT_MS: u64 = 3000;
+/// An intake that has found no shard for this long makes the collector refuse new ones.
+const BACKPRESSURE_DELAY_MS: u64 = 1000;
+const MAX_IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Intakes {
+    tasks: BTreeMap<u64, Task>,
+    next_shard_offset: usize,
+    hedge_credit: u32,
+    /// When each node last committed an intake of this node.
+    last_commit_ms: BTreeMap<NodeId, u64>,
+    pub backpressure: Option<Unavailable>,
+}
+
+struct Task {
+    epoch: Epoch,
+    metric_count: u32,
+    intake: Bytes,
+    reply: Box<dyn FnOnce(IntakeOutcome)>,
+    start_ms: u64,
+    last_attempt_ms: u64,
+    attempt_count: u32,
+    /// The nodes with an attempt in progress.
+    targets: Vec<NodeId>,
+    last_failure: Unavailable,
+    is_outcome_unknown: bool,
+    is_epoch_closed: bool,
+}
+
+impl Intakes {
+    pub fn is_empty(&self) -> bool {
+        self.tasks.is_empty()
+    }
+}
+
+impl Node {
+    /// See [`asterism_cluster_api::Cluster::submit_intake`].
+    pub fn submit_intake(
+        &mut self,
+        epoch: Epoch,
+        metric_count: u32,
+        intake: Bytes,
+        reply: impl FnOnce(IntakeOutcome) + 'static,
+    ) {
+        if self.metadata.is_none() {
+            return reply(IntakeOutcome::Unavailable(Unavailable::NotReady));
+        }
+        if epoch > self.sync.current_epoch {
+            return reply(IntakeOutcome::NotStarted);
+        }
+        let task = Task {
+            epoch,
+            metric_count,
+            intake,
+            reply: Box::new(reply),
+            start_ms: self.now_ms(),
+            last_attempt_ms: self.now_ms(),
+            attempt_count: 0,
+            targets: Vec::new(),
+            last_failure: Unavailable::NoQuorum,
+            is_outcome_unknown: false,
+            is_epoch_closed: false,
+        };
+        self.intakes.hedge_credit = MAX_HEDGE_CREDIT.min(self.intakes.hedge_credit + 1);
+        let task_id = self.calls.allocate_id();
+        self.advance_intake(task_id, task);
+    }
+
+    pub(super) fn tick_intakes(&mut self) {
+        for (task_id, task) in std::mem::take(&mut self.intakes.tasks) {
+            self.advance_intake(task_id, task);
+        }
+        let mut waiting = self
+            .intakes
+            .tasks
+            .values()
+            .filter(|task| task.targets.is_empty());
+        let stalled =
+            waiting.find(|task| self.context.now_ms() >= task.start_ms + BACKPRESSURE_DELAY_MS);
+        self.intakes.backpressure = stalled.map(|task| task.last_failure);
+    }
+
+    /// Finishes `task`, or starts an attempt if one is due and keeps it.
+    fn advance_intake(&mut self, task_id: u64, mut task: Task) {
+        let now_ms = self.now_ms();
+        task.is_epoch_closed |= self.is_intake_closed(task.epoch);
+        if self.admission.is_cluster_full {
+            task.last_failure = Unavailable::DiskFull;
+        }
+        let is_over = task.is_epoch_closed
+            || self.admission.is_cluster_full
+            || now_ms >= task.start_ms + INTAKE_TIMEOUT_MS;
+        if is_over && task.targets.is_empty() {
+            return (task.reply)(match (task.is_outcome_unknown, task.is_epoch_closed) {
+                (true, _) => IntakeOutcome::Unavailable(Unavailable::Timeout),
+                (false, true) => IntakeOutcome::Closed,
+                (false, false) => IntakeOutcome::Unavailable(task.last_failure),
+            });
+        }
+        if !is_over
+            && (task.targets.is_empty() || self.is_hedge_due(&task))
+            && let Some((group, target)) = self.select_shard(&mut task)
+        {
+            if !task.targets.is_empty() {
+                self.intakes.hedge_credit = self.intakes.hedge_credit.saturating_sub(HEDGE_COST);
+                self.counters.hedge_count += 1;
+            }
+            task.targets.push(target);
+            task.attempt_count += 1;
+            task.last_attempt_ms = now_ms;
+            let request = Request::Intake {
+                group,
+                metric_count: task.metric_count,
+                intake: task.intake.clone(),
+            };
+            self.call_node(target, request, move |node, response| {
+                node.finish_attempt(task_id, target, response)
+            });
+        }
+        self.intakes.tasks.insert(task_id, task);
+    }
+
+    fn is_intake_closed(&self, epoch: Epoch) -> bool {
+        self.metadata
+            .as_ref()
+            .is_some_and(|metadata| match metadata.epochs.get(&epoch) {
+                Some(record) => record.state >= EpochState::Closing,
+                None => epoch < metadata.next_epoch,
+            })
+    }
+
+    fn is_hedge_due(&self, task: &Task) -> bool {
+        let is_overdue = |time_ms: u64| self.now_ms() >= time_ms + HEDGE_DELAY_MS;
+        let is_stalled = |node| {
+            self.intakes
+                .last_commit_ms
+                .get(node)
+                .is_none_or(|&time_ms| is_overdue(time_ms))
+        };
+        task.targets.len() < MAX_CONCURRENT_ATTEMPT_COUNT
+            && is_overdue(task.last_attempt_ms)
+            && (self.intakes.hedge_credit >= HEDGE_COST || task.targets.iter().all(is_stalled))
+    }
+
+    /// Selects a shard in rotation, preferably one that this node leads.
+    fn select_shard(&mut self, task: &mut Task) -> Option<(GroupId, NodeId)> {
+        self.intakes.next_shard_offset += 1;
+        let offset = self.intakes.next_shard_offset;
+        let groups =
+            GroupId::Shard(task.epoch, ShardId(0))..=GroupId::Shard(task.epoch, ShardId(u16::MAX));
+        if !task.targets.contains(&self.node_id()) && !self.is_stopping {
+            let local = self
+                .replicas
+                .range(groups)
+                .filter(|(_, replica)| replica.can_propose());
+            let (overloaded, available): (Vec<_>, Vec<_>) =
+                local.partition(|(_, replica)| replica.is_overloaded(&self.context));
+            if !available.is_empty() {
+                return Some((*available[offset % available.len()].0, self.node_id()));
+            }
+            if !overloaded.is_empty() {
+                task.last_failure = Unavailable::Overloaded;
+            }
+        }
+        if task.last_failure == Unavailable::Overloaded
+            && self.now_ms() < task.last_attempt_ms + OVERLOAD_RETRY_DELAY_MS
+        {
+            return None;
+        }
+        let shard_count = self
+            .metadata
+            .as_ref()?
+            .epochs
+            .get(&task.epoch)?
+            .shards
+            .len();
+        (offset..offset + shard_count).find_map(|index| {
+            let group = GroupId::Shard(task.epoch, ShardId((index % shard_count) as u16));
+            let leader = self.find_leader(group)?;
+            (leader != self.node_id() && !task.targets.contains(&leader)).then_some((group, leader))
+        })
+    }
+
+    fn finish_attempt(&mut self, task_id: u64, target: NodeId, response: Response) {
+        if matches!(response, Response::Committed) {
+            self.intakes
+                .last_commit_ms
+                .insert(target, self.context.now_ms());
+        }
+        let Some(mut task) = self.intakes.tasks.remove(&task_id) else {
+            return;
+        };
+        task.targets.retain(|&node| node != target);
+        match response {
+            Response::Committed => return (task.reply)(IntakeOutcome::Accepted),
+            Response::IntakeClosed => task.is_epoch_closed = true,
+            other => {
+                task.last_failure = other.get_failure();
+                task.is_outcome_unknown |= task.last_failure == Unavailable::Timeout;
+            }
+        }
+        if task.attempt_count < MAX_IMMEDIATE_ATTEMPT_COUNT {
+            self.advance_intake(task_id, task);
+        } else {
+            self.intakes.tasks.insert(task_id, task);
+        }
+    }
+}

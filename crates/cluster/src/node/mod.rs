@@ -1,0 +1,146 @@
+//! The deterministic core of a node. Each submodule holds one part of its state and behavior.
+
+mod admission;
+mod boot;
+mod calls;
+mod client;
+mod deletion;
+mod download;
+mod frames;
+mod gauges;
+mod intake;
+mod metadata_sync;
+mod peers;
+mod pings;
+mod reconcile;
+mod replicas;
+mod results;
+mod scrub;
+mod server;
+mod state;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use asterism_cluster_api::{ClusterConfig, ClusterView, NodeId};
+use asterism_transport::Lane;
+pub use boot::{NodeError, NodeOptions, initialize_disk};
+use bytes::Bytes;
+pub use gauges::NodeGauges;
+pub(crate) use results::publish_result_file;
+
+use crate::context::{Completion, Context, Job, Timestamp};
+use crate::ids::{GroupId, LogId};
+use crate::log::{RecoveredLogs, SharedLog};
+use crate::metadata::Metadata;
+use crate::replica::Replica;
+
+/// One node of the cluster, without threads, sockets or clocks.
+///
+/// A driver repeats three steps: [`Self::set_time`]; any number of inputs (`handle_*` and the
+/// client requests); [`Self::poll_outputs`].
+pub struct Node {
+    context: Context,
+    config: ClusterConfig,
+    boot: boot::Boot,
+    state: state::StateFile,
+    /// `None` until the first linearizable read. Until then no shard replica runs.
+    metadata: Option<Arc<Metadata>>,
+    sync: metadata_sync::MetadataSync,
+    peers: peers::Peers,
+    logs: BTreeMap<LogId, SharedLog>,
+    /// The entries of replicas that have not started yet.
+    recovered_logs: RecoveredLogs,
+    replicas: BTreeMap<GroupId, Replica>,
+    calls: calls::Calls,
+    intakes: intake::Intakes,
+    admission: admission::Admission,
+    results: results::Results,
+    transfers: transfer::Transfers,
+    deletions: deletion::Deletions,
+    scrub: scrub::Scrub,
+    counters: gauges::Counters,
+    is_stopping: bool,
+}
+
+/// An effect that the driver carries out.
+pub enum Output {
+    /// Sends a frame at most once. Report a known loss with [`Node::handle_disconnect`].
+    Frame {
+        /// The receiver.
+        peer: NodeId,
+        /// The connection to use.
+        lane: Lane,
+        /// The argument of the receiver's [`Node::handle_frame`].
+        frame: Bytes,
+    },
+    /// Runs a job.
+    Job(Job),
+    /// Publishes a new view to the HTTP services.
+    View(Arc<ClusterView>),
+    /// Replaces the addresses of the other nodes.
+    Peers(BTreeMap<NodeId, String>),
+}
+
+impl Node {
+    /// Sets the time of the following inputs.
+    pub fn set_time(&mut self, now: Timestamp) {
+        self.context.now = now;
+    }
+
+    /// Advances every timeout. Call it every [`crate::TICK_INTERVAL_MS`], and skip missed ticks.
+    pub fn handle_tick(&mut self) {
+        self.tick_admission();
+        self.tick_pings();
+        self.tick_boot();
+        self.tick_replicas();
+        self.tick_metadata();
+        self.tick_calls();
+        self.tick_intakes();
+        self.tick_transfers();
+        self.tick_results();
+        self.tick_deletions();
+        self.tick_scrub();
+    }
+
+    /// Takes the result of a job.
+    pub fn handle_completion(&mut self, completion: Completion) {
+        self.context.running_jobs.remove(&completion.job_id);
+        (completion.callback)(self);
+    }
+
+    /// Returns the effects of all inputs so far.
+    pub fn poll_outputs(&mut self) -> Vec<Output> {
+        let mut remote_messages = Vec::new();
+        loop {
+            self.poll_replicas();
+            self.poll_pings();
+            if !self.deliver_local_messages(&mut remote_messages) {
+                break;
+            }
+        }
+        self.poll_logs();
+        self.poll_state();
+        self.send_frames(remote_messages);
+        std::mem::take(&mut self.context.outputs)
+    }
+
+    /// Starts a graceful shutdown: the node transfers its leaderships to other nodes.
+    pub fn begin_shutdown(&mut self) {
+        self.is_stopping = true;
+    }
+
+    /// Returns whether stopping now would delay no request of another node.
+    pub fn is_drained(&self) -> bool {
+        self.intakes.is_empty() && !self.replicas.values().any(Replica::is_leader)
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.context.now_ms()
+    }
+
+    fn node_id(&self) -> NodeId {
+        self.context.node_id
+    }
+}

@@ -1,0 +1,185 @@
+//! Pings, and the detection of a peer whose disk was rolled back.
+//!
+//! Every frame carries the sender's fsynced log positions, and each node stores the highest that
+//! it has seen. A peer that starts with lower ones has lost promises: its frames are ignored, and
+//! it is told to abandon its disk.
+
+use asterism_cluster_api::NodeId;
+
+use super::state::PeerDisk;
+use super::{Node, Output};
+use crate::ids::{GroupId, LogId};
+use crate::message::{LogPositions, Message, Ping, Verdict};
+
+/// Earlier disks of a peer are remembered too, because a copy of one may come back.
+const REMEMBERED_DISK_COUNT: usize = 8;
+
+impl Node {
+    pub(super) fn tick_pings(&mut self) {
+        let interval_ms = self.peers.get_ping_interval_ms();
+        if self
+            .peers
+            .ping_interval
+            .poll_due(self.context.now_ms(), interval_ms)
+        {
+            self.publish_addresses();
+            self.announce_leaderships();
+        }
+    }
+
+    pub(super) fn announce_leaderships(&mut self) {
+        self.peers
+            .record_leaderships(self.node_id(), &self.list_led_groups(), self.now_ms());
+        self.peers.request_pings();
+    }
+
+    fn list_led_groups(&self) -> Vec<(GroupId, u64)> {
+        let leaders = self.replicas.values().filter(|replica| replica.is_leader());
+        leaders
+            .map(|replica| (replica.group, replica.term()))
+            .collect()
+    }
+
+    /// Gives the driver the addresses of the members, and of other nodes that send pings: this
+    /// node may have missed their addition, or they their removal.
+    pub(super) fn publish_addresses(&mut self) {
+        let mut addresses = self.state.current.addresses.clone();
+        if addresses.is_empty() {
+            addresses.extend(self.config.seed_peers.iter().cloned());
+        }
+        for &node in self.peers.nodes.keys() {
+            if let Some((
+                Ping {
+                    address: Some(address),
+                    ..
+                },
+                _,
+            )) = self.peers.get_ping(node, self.now_ms())
+            {
+                addresses.entry(node).or_insert_with(|| address.clone());
+            }
+        }
+        addresses.remove(&self.node_id());
+        if addresses != self.peers.addresses {
+            self.peers.addresses = addresses.clone();
+            self.context.outputs.push(Output::Peers(addresses));
+        }
+    }
+
+    pub(super) fn poll_pings(&mut self) {
+        if self.peers.due_pings.is_empty() {
+            return;
+        }
+        let state = &self.state.current;
+        let report = self.create_report();
+        let template = Ping {
+            disk_id: state.disk_id,
+            boot_positions: self.boot.log_positions.clone(),
+            tombstone: state.tombstone.clone(),
+            verdict: None,
+            address: state.addresses.get(&self.node_id()).cloned(),
+            unix_ms: self.context.now.unix_ms,
+            is_disk_low: self.is_disk_low(),
+            silent_peers: self.peers.list_silent_peers(self.now_ms()),
+            led_groups: self.list_led_groups(),
+            report: None,
+        };
+        let metadata_leader = self.find_leader(GroupId::Metadata);
+        for node in std::mem::take(&mut self.peers.due_pings) {
+            let verdict = self.peers.nodes.get(&node).and_then(|peer| peer.verdict);
+            let is_observer = metadata_leader.is_none_or(|leader| leader == node)
+                || self
+                    .metadata
+                    .as_ref()
+                    .is_some_and(|metadata| metadata.placement.contains(node));
+            let ping = Ping {
+                verdict,
+                report: is_observer.then(|| report.clone()),
+                ..template.clone()
+            };
+            self.context
+                .send_message(node, Message::Ping(Box::new(ping)));
+        }
+    }
+
+    pub(super) fn handle_ping(&mut self, sender: NodeId, boot_id: u64, ping: Box<Ping>) {
+        if ping.verdict
+            == Some(Verdict {
+                boot_id: self.boot.id,
+                is_rolled_back: true,
+            })
+        {
+            self.abandon_disk(&format!(
+                "node {sender} has seen a later state of this disk"
+            ));
+        }
+        let verdict = Verdict {
+            boot_id,
+            is_rolled_back: !self.admit_boot(sender, boot_id, &ping),
+        };
+        let now_ms = self.now_ms();
+        let peer = self.peers.nodes.entry(sender).or_default();
+        if peer.verdict.replace(verdict) != Some(verdict) {
+            self.peers.due_pings.insert(sender);
+        }
+        if !verdict.is_rolled_back {
+            let led_groups = ping.led_groups.clone();
+            peer.ping = Some((ping, now_ms));
+            self.peers.record_leaderships(sender, &led_groups, now_ms);
+        }
+    }
+
+    /// Records the start `boot_id` of `sender`, unless its disk lacks something seen before.
+    fn admit_boot(&mut self, sender: NodeId, boot_id: u64, ping: &Ping) -> bool {
+        let disks = self.state.current.peer_disks.entry(sender).or_default();
+        let Some(disk) = disks.iter_mut().find(|disk| disk.disk_id == ping.disk_id) else {
+            disks.drain(..(disks.len() + 1).saturating_sub(REMEMBERED_DISK_COUNT));
+            disks.push(PeerDisk {
+                disk_id: ping.disk_id,
+                boot_id,
+                log_positions: LogPositions::new(),
+            });
+            return true;
+        };
+        disk.log_positions.retain(
+            |log, _| !matches!(log, LogId::Epoch(epoch) if ping.tombstone.contains(*epoch)),
+        );
+        let is_intact = disk.boot_id == boot_id
+            || disk
+                .log_positions
+                .iter()
+                .all(|(log, seen)| ping.boot_positions.get(log).unwrap_or(&0) >= seen);
+        if is_intact {
+            disk.boot_id = boot_id;
+        }
+        is_intact
+    }
+
+    /// Remembers the log positions in a frame. Returns false if the sender's start is not admitted.
+    pub(super) fn record_log_positions(
+        &mut self,
+        sender: NodeId,
+        boot_id: u64,
+        positions: LogPositions,
+    ) -> bool {
+        let mut disks = self
+            .state
+            .current
+            .peer_disks
+            .get_mut(&sender)
+            .into_iter()
+            .flatten();
+        let Some(disk) = disks.find(|disk| disk.boot_id == boot_id) else {
+            return false;
+        };
+        for (log, position) in positions {
+            let seen = disk.log_positions.entry(log).or_default();
+            *seen = position.max(*seen);
+        }
+        true
+    }
+
+    pub(super) fn find_leader(&self, group: GroupId) -> Option<NodeId> {
+        self.peers.find_leader(group, self.now_ms())
+    }
+}

@@ -1,0 +1,175 @@
+//! Drives the replicas and their shared logs.
+
+use asterism_storage::Disk;
+
+use super::Node;
+use crate::context::JobQueue;
+use crate::ids::{GroupId, LogId, ReplicaId};
+use crate::replica::{JobResult, SnapshotState};
+
+const LOG_INVARIANT: &str = "a log outlives its replicas";
+
+impl Node {
+    pub(super) fn poll_replicas(&mut self) {
+        let now_ms = self.now_ms();
+        let (has_disk_space, should_pause_shards) =
+            (self.has_disk_space(), self.should_pause_shards());
+        let mut has_leadership_changed = false;
+        for (group, replica) in &mut self.replicas {
+            let log = self.logs.get_mut(&group.log_id()).expect(LOG_INVARIANT);
+            let is_paused = should_pause_shards && *group != GroupId::Metadata;
+            replica.update_activity(log.is_writable(now_ms) && !is_paused);
+            has_leadership_changed |= replica.poll_consensus(&mut self.context, log);
+            replica.poll_worker(&mut self.context, log, has_disk_space);
+            replica.poll_channels(&mut self.context, |group| {
+                self.peers.find_leader(group, now_ms)
+            });
+        }
+        if has_leadership_changed {
+            self.announce_leaderships();
+        }
+    }
+
+    pub(super) fn poll_logs(&mut self) {
+        let disk_id = self.state.current.disk_id;
+        for (&log_id, log) in &mut self.logs {
+            let Some(mut write) = log.poll_write(self.context.now_ms()) else {
+                continue;
+            };
+            let execute = move |disk: &dyn Disk| (write.execute(disk), write);
+            self.context.spawn_job(
+                JobQueue::Log(log_id),
+                execute,
+                move |node, (result, write)| {
+                    let log = node
+                        .logs
+                        .get_mut(&log_id)
+                        .filter(|_| node.state.current.disk_id == disk_id);
+                    let Some(log) = log else { return };
+                    log.finish_write(write, result.is_err());
+                    if let Err(error) = result {
+                        node.report_io_error(&error);
+                        if log_id == LogId::Metadata {
+                            node.shrink_reserve();
+                        }
+                    }
+                },
+            );
+        }
+    }
+
+    pub(crate) fn finish_replica_job(&mut self, group: GroupId, id: ReplicaId, result: JobResult) {
+        let Some(replica) = self
+            .replicas
+            .get_mut(&group)
+            .filter(|replica| replica.id == id)
+        else {
+            // Freeing a large state machine would stall this thread.
+            return self.context.spawn_job(
+                JobQueue::Replica(group),
+                move |_| drop(result),
+                |_, ()| {},
+            );
+        };
+        match replica.finish_job(&mut self.context, result) {
+            Ok(result) => {
+                // A replica's state may be old, so it never replaces the first linearizable read.
+                if let Some(metadata) = replica.metadata.clone().filter(|_| self.metadata.is_some())
+                {
+                    self.adopt_metadata(metadata);
+                }
+                result
+                    .into_iter()
+                    .for_each(|result| self.add_result(result));
+            }
+            Err(error) => self.handle_replica_error(group, id, &error),
+        }
+    }
+
+    pub(super) fn tick_replicas(&mut self) {
+        self.start_replicas();
+        for group in self.replicas.keys().copied().collect::<Vec<_>>() {
+            self.tick_replica(group);
+            self.recover_replica(group);
+        }
+        for (log_id, log) in &mut self.logs {
+            let groups = self.state.current.replicas.keys().chain(
+                self.state
+                    .saved
+                    .iter()
+                    .flat_map(|saved| saved.replicas.keys()),
+            );
+            // A recorded replica that has not started may need any segment.
+            let positions = groups
+                .filter(|group| group.log_id() == *log_id)
+                .map(|group| {
+                    self.replicas
+                        .get(group)
+                        .map_or(0, |replica| replica.get_needed_position(log))
+                });
+            let position = positions.min().unwrap_or(log.end_position());
+            log.purge_segments(position);
+        }
+    }
+
+    fn tick_replica(&mut self, group: GroupId) {
+        let known_leader = self.find_leader(group);
+        let is_metadata_current = self.is_metadata_current();
+        let retention_bytes = match (
+            self.is_disk_low(),
+            self.transfers.is_sending_snapshot(group),
+        ) {
+            (true, _) => 0,
+            (false, true) => u64::MAX,
+            (false, false) => self.context.tuning.lagging_log_bytes,
+        };
+        let Some(replica) = self
+            .replicas
+            .get_mut(&group)
+            .filter(|replica| replica.is_active())
+        else {
+            return;
+        };
+        let metadata = self.metadata.clone().or_else(|| replica.metadata.clone());
+        let placement = metadata
+            .as_ref()
+            .and_then(|metadata| metadata.get_placement(group));
+        replica.tick_consensus(&mut self.context);
+        if !replica.is_leader() {
+            let may_lead = self.sync.is_ready && !self.is_stopping;
+            replica.tick_follower(&mut self.context, placement, known_leader, may_lead);
+        } else if self.is_stopping {
+            replica.resign_leadership();
+        } else {
+            replica.tick_leader(placement.filter(|_| is_metadata_current));
+            if let Some(epoch) = group
+                .epoch()
+                .and_then(|epoch| metadata.as_ref()?.epochs.get(&epoch))
+            {
+                replica.tick_shard(&self.context, epoch);
+            }
+        }
+        let log = self.logs.get(&group.log_id()).expect(LOG_INVARIANT);
+        replica.truncate_log(&self.context, log, retention_bytes);
+    }
+
+    /// Takes the next step for a replica that is damaged, has failed or needs a snapshot.
+    fn recover_replica(&mut self, group: GroupId) {
+        let Some(replica) = self.replicas.get(&group) else {
+            return;
+        };
+        let id = replica.id;
+        if let Some(error) = replica.take_read_error() {
+            self.handle_replica_error(group, id, &error);
+        } else if replica.is_reopen_due(self.now_ms())
+            && let Some(replica) = self.replicas.remove(&group)
+        {
+            match replica.reopen(&mut self.context) {
+                Ok(replica) => drop(self.replicas.insert(group, replica)),
+                Err(error) => self.rebuild_replica(group, &error),
+            }
+        } else if let SnapshotState::Needed(source) = self.replicas[&group].snapshot {
+            self.download_snapshot(group, source);
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! The result files on this node: queries, repair and removal.
+//!
+//! A file's name holds the SHA-256 of its content, and the metadata holds the digest that a
+//! majority wrote. So a node serves only a file that matches the committed close.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::path::Path;
+use std::sync::Arc;
+
+use asterism_cluster_api::Unavailable;
+use asterism_protocol::Epoch;
+use asterism_shard::{ResultFile, ShardId, ShardQuery};
+use asterism_storage::{BlockReader, Disk, Result, StorageError};
+use aws_lc_rs::digest;
+use rand::seq::IteratorRandom;
+
+use super::Node;
+use crate::context::JobQueue;
+use crate::ids::GroupId;
+use crate::layout;
+use crate::message::{Caller, Response};
+use crate::metadata::ResultId;
+use crate::stored::WithPath;
+use crate::tuning::MIB;
+
+const MAX_OPEN_FILE_COUNT: usize = 64;
+const QUERY_QUEUE_COUNT: u16 = 8;
+
+#[derive(Default)]
+pub(super) struct Results {
+    stored: BTreeSet<ResultId>,
+    /// The stored files of epochs that are not closed yet.
+    pub new_results: BTreeSet<ResultId>,
+    pub missing_results: BTreeSet<ResultId>,
+    open_files: VecDeque<(ResultId, Arc<ResultFile>)>,
+    pub is_downloading: bool,
+}
+
+/// Durably moves the finished `file` to its path in the results directory.
+pub(crate) fn publish_result_file(
+    disk: &dyn Disk,
+    file: &BlockReader,
+    epoch: Epoch,
+    shard: ShardId,
+) -> Result<ResultId> {
+    let mut hasher = digest::Context::new(&digest::SHA256);
+    let mut chunk = Vec::new();
+    for offset in (0..file.size_bytes()).step_by(MIB as usize) {
+        chunk.clear();
+        file.read_into_vec(offset, MIB.min(file.size_bytes() - offset), &mut chunk)?;
+        hasher.update(&chunk);
+    }
+    let digest = hasher
+        .finish()
+        .as_ref()
+        .try_into()
+        .expect("SHA-256 has 32 bytes");
+    let result = ResultId {
+        epoch,
+        shard,
+        digest,
+    };
+    let directory = layout::get_results_directory(epoch);
+    disk.create_directory(&directory).with_path(&directory)?;
+    disk.rename(file.path(), &layout::get_result_path(&result))
+        .with_path(&directory)?;
+    disk.sync_directory(&directory).with_path(&directory)?;
+    Ok(result)
+}
+
+impl Results {
+    pub fn open(disk: &dyn Disk) -> Result<Self> {
+        let directory = Path::new(layout::RESULTS_DIRECTORY);
+        let paths = disk.list_files(directory).with_path(directory)?;
+        let stored: BTreeSet<_> = paths
+            .iter()
+            .filter_map(|path| layout::parse_result_path(path))
+            .collect();
+        // A crash may have come between a rename and the fsync of its directory.
+        for epoch in stored
+            .iter()
+            .map(|result| result.epoch)
+            .collect::<BTreeSet<_>>()
+        {
+            disk.sync_directory(&layout::get_results_directory(epoch))
+                .with_path(directory)?;
+        }
+        Ok(Self {
+            stored,
+            ..Self::default()
+        })
+    }
+
+    pub fn contains(&self, result: &ResultId) -> bool {
+        self.stored.contains(result)
+    }
+
+    pub fn iterate_stored(&self) -> impl Iterator<Item = ResultId> {
+        self.stored.iter().copied()
+    }
+}
+
+impl Node {
+    pub(super) fn add_result(&mut self, result: ResultId) {
+        self.results.stored.insert(result);
+        self.reconcile_results();
+        self.peers.due_pings.extend(
+            self.find_leader(GroupId::Metadata)
+                .filter(|&node| node != self.context.node_id),
+        );
+    }
+
+    /// Compares the stored files with the metadata, and removes those that nobody needs.
+    pub(super) fn reconcile_results(&mut self) {
+        let Some(metadata) = self.metadata.clone() else {
+            return;
+        };
+        let node_id = self.node_id();
+        let get_group = |result: &ResultId| GroupId::Shard(result.epoch, result.shard);
+        let stored = &self.results.stored;
+        let is_obsolete = |result: &&ResultId| {
+            let group = get_group(result);
+            match (metadata.get_placement(group), metadata.get_result(group)) {
+                (None, _) => Some(result.epoch) <= metadata.expired_through,
+                (Some(placement), Some(expected)) => {
+                    !placement.contains(node_id)
+                        || expected != **result && stored.contains(&expected)
+                }
+                (Some(_), None) => false,
+            }
+        };
+        for result in stored
+            .iter()
+            .filter(is_obsolete)
+            .copied()
+            .collect::<Vec<_>>()
+        {
+            self.remove_result(result);
+        }
+        let assigned = metadata
+            .iterate_placements()
+            .filter(|(_, placement)| placement.replicas.contains(&node_id));
+        let results = &mut self.results;
+        results.missing_results = assigned
+            .filter_map(|(group, _)| metadata.get_result(group))
+            .filter(|result| !results.stored.contains(result))
+            .collect();
+        results.new_results = results
+            .iterate_stored()
+            .filter(|result| metadata.is_live(get_group(result)))
+            .collect();
+    }
+
+    fn remove_result(&mut self, result: ResultId) {
+        self.results.stored.remove(&result);
+        self.results
+            .open_files
+            .retain(|(other, _)| *other != result);
+        let is_closed = self.state.current.tombstone.contains(result.epoch);
+        let remove = move |disk: &dyn Disk| {
+            let directory = layout::get_results_directory(result.epoch);
+            disk.remove_file(&layout::get_result_path(&result))?;
+            if is_closed && disk.list_directory(&directory)?.is_empty() {
+                disk.remove_directory(&directory)?;
+            }
+            Ok::<_, std::io::Error>(())
+        };
+        // The queue orders the removal before a download of the same file.
+        self.context
+            .spawn_job(JobQueue::Transfer, remove, move |_, outcome| {
+                if let Err(error) = outcome {
+                    tracing::warn!(%error, epoch = %result.epoch, "cannot remove a result file");
+                }
+            });
+    }
+
+    /// Drops a damaged file, so that it is downloaded or written again.
+    pub(super) fn handle_result_error(&mut self, result: ResultId, error: &StorageError) {
+        if !error.is_corrupt() {
+            self.report_io_error(error);
+        } else if self.results.stored.remove(&result) {
+            tracing::error!(%error, "a result file is damaged; copying it from a peer");
+            self.counters.repair_count += 1;
+            // The file stays until its replacement overwrites it, since it may be the last copy.
+            self.results
+                .open_files
+                .retain(|(other, _)| *other != result);
+            if let Some(replica) = self
+                .replicas
+                .get_mut(&GroupId::Shard(result.epoch, result.shard))
+            {
+                replica.request_reopen();
+            }
+            self.reconcile_results();
+        }
+    }
+
+    pub(super) fn tick_results(&mut self) {
+        let now_ms = self.now_ms();
+        if !self.results.is_downloading
+            && let Some(&result) = self
+                .results
+                .missing_results
+                .iter()
+                .choose(&mut self.context.rng)
+            && let Some(metadata) = &self.metadata
+            && let Some(placement) =
+                metadata.get_placement(GroupId::Shard(result.epoch, result.shard))
+            && let Some(source) = self
+                .peers
+                .select_holder(placement, now_ms, &mut self.context.rng)
+        {
+            self.download_result(result, source);
+        }
+    }
+
+    pub(super) fn query_result(
+        &mut self,
+        caller: Caller,
+        result: ResultId,
+        query: ShardQuery,
+    ) -> Result<(), Unavailable> {
+        if !self.results.contains(&result) {
+            return Err(Unavailable::NoQuorum);
+        }
+        let mut open_files = self.results.open_files.iter();
+        let cached_file = open_files
+            .find(|(other, _)| *other == result)
+            .map(|(_, file)| file.clone());
+        let execute = move |disk: &dyn Disk| {
+            let file = match cached_file {
+                Some(file) => file,
+                None => Arc::new(ResultFile::open(BlockReader::open(
+                    disk,
+                    &layout::get_result_path(&result),
+                )?)?),
+            };
+            Ok((file.execute_query(&query)?, file))
+        };
+        let queue = JobQueue::Results((result.shard.0 % QUERY_QUEUE_COUNT) as u8);
+        self.context
+            .spawn_job(queue, execute, move |node, outcome: Result<_>| {
+                let response = match outcome {
+                    Ok((response, file)) => {
+                        let Results {
+                            open_files, stored, ..
+                        } = &mut node.results;
+                        open_files.retain(|(other, _)| *other != result);
+                        if stored.contains(&result) {
+                            open_files.push_front((result, file));
+                            open_files.truncate(MAX_OPEN_FILE_COUNT);
+                        }
+                        Response::Shard(response)
+                    }
+                    Err(error) => {
+                        node.handle_result_error(result, &error);
+                        Response::Failed(Unavailable::NoQuorum)
+                    }
+                };
+                caller.send_response(&mut node.context, response);
+            });
+        Ok(())
+    }
+}

@@ -1,0 +1,269 @@
+//! Feeds committed entries and reads to the worker, one job at a time, and truncates the log.
+
+use asterism_shard::ShardIdentity;
+use asterism_storage::Result;
+
+use super::Replica;
+use super::checkpoint::Checkpoint;
+use super::worker::{Worker, WorkerInput, WorkerOutput};
+use crate::context::{Context, JobQueue};
+use crate::ids::GroupId;
+use crate::log::{EntryKind, SharedLog};
+use crate::metadata::ResultId;
+use crate::tuning::MIB;
+
+const MAX_JOB_BYTES: u64 = 2 * MIB;
+const REOPEN_DELAY_MS: u64 = 1000;
+/// A quiet replica writes a checkpoint when it keeps this many checkpoint intervals of the shared
+/// log alive.
+const MAX_SHARED_LOG_INTERVAL_COUNT: u64 = 8;
+/// The metadata is small, and a restart replays each change by copying it.
+const METADATA_CHECKPOINT_INTERVAL_BYTES: u64 = 128 << 10;
+
+pub(super) struct Pipeline {
+    pub identity: Option<ShardIdentity>,
+    worker: WorkerState,
+    is_open: bool,
+    committed_index: u64,
+    dispatched_index: u64,
+    pub applied_index: u64,
+    /// The last entry with a visible effect. An intake has none before the next exchange, so it
+    /// does not wake the worker by itself.
+    urgent_index: u64,
+    needs_maintenance: bool,
+}
+
+enum WorkerState {
+    Unopened,
+    Idle(Box<Worker>),
+    Running,
+    Failed { retry_ms: u64 },
+}
+
+/// What a job returns to its replica.
+pub(crate) struct JobResult(Result<(Box<Worker>, WorkerOutput)>);
+
+impl Pipeline {
+    pub fn new(identity: Option<ShardIdentity>, index: u64) -> Self {
+        Self {
+            identity,
+            worker: WorkerState::Unopened,
+            is_open: false,
+            committed_index: index,
+            dispatched_index: index,
+            applied_index: index,
+            urgent_index: index,
+            needs_maintenance: false,
+        }
+    }
+
+    pub fn record_commit(&mut self, index: u64, kind: EntryKind) {
+        self.committed_index = index;
+        if kind != EntryKind::Intake {
+            self.urgent_index = index;
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.worker, WorkerState::Failed { .. })
+    }
+
+    pub fn is_quiescent(&self, now_ms: u64) -> bool {
+        match self.worker {
+            WorkerState::Running => false,
+            WorkerState::Failed { retry_ms } => now_ms >= retry_ms,
+            _ => true,
+        }
+    }
+
+    /// Frees the state machine in a job, because that may take long.
+    pub fn release_worker(&mut self, group: GroupId, context: &mut Context) {
+        if let WorkerState::Idle(worker) = std::mem::replace(&mut self.worker, WorkerState::Running)
+        {
+            context.spawn_job(JobQueue::Replica(group), move |_| drop(worker), |_, ()| {});
+        }
+    }
+}
+
+impl Replica {
+    /// Starts the next job, if there is work. `has_disk_space` permits optional writes.
+    pub fn poll_worker(&mut self, context: &mut Context, log: &SharedLog, has_disk_space: bool) {
+        let input = match self.pipeline.worker {
+            WorkerState::Unopened => WorkerInput::default(),
+            WorkerState::Idle(_) if !self.needs_reopen() => {
+                let Some(input) = self.take_input(context, log, has_disk_space) else {
+                    return;
+                };
+                input
+            }
+            _ => return,
+        };
+        let open_worker: Box<dyn FnOnce() -> Result<Box<Worker>> + Send> =
+            match std::mem::replace(&mut self.pipeline.worker, WorkerState::Running) {
+                WorkerState::Idle(worker) => Box::new(|| Ok(worker)),
+                _ => {
+                    let (disk, budget) = (context.disk.clone(), context.budget.clone());
+                    let (directory, checkpoint) = (self.directory.clone(), self.checkpoint.clone());
+                    let identity = self.pipeline.identity;
+                    Box::new(move || {
+                        Worker::open(disk, &budget, directory, identity, &checkpoint).map(Box::new)
+                    })
+                }
+            };
+        let (group, id) = (self.group, self.id);
+        context.spawn_job(
+            JobQueue::Replica(group),
+            move |disk| {
+                JobResult(open_worker().and_then(|mut worker| {
+                    let output = worker.process_input(disk, input)?;
+                    Ok((worker, output))
+                }))
+            },
+            move |node, result| node.finish_replica_job(group, id, result),
+        );
+    }
+
+    fn take_input(
+        &mut self,
+        context: &Context,
+        log: &SharedLog,
+        has_disk_space: bool,
+    ) -> Option<WorkerInput> {
+        let checkpoint = (has_disk_space && self.is_checkpoint_due(context, log))
+            .then(|| self.plan_checkpoint());
+        let store = self.raft.store();
+        let pipeline = &mut self.pipeline;
+        let first_index = pipeline.dispatched_index + 1;
+        let committed_bytes = store.get_bytes_after(pipeline.dispatched_index)
+            - store.get_bytes_after(pipeline.committed_index);
+        let is_due = pipeline.urgent_index >= first_index
+            || committed_bytes >= MAX_JOB_BYTES.min(context.tuning.backlog_limit_bytes / 4)
+            || self.requests.has_read(pipeline.committed_index)
+            || checkpoint.is_some()
+            || pipeline.needs_maintenance;
+        if !is_due {
+            return None;
+        }
+        let indexes = first_index..pipeline.committed_index + 1;
+        let entries: Vec<_> = store
+            .iterate_entries(indexes, MAX_JOB_BYTES)
+            .cloned()
+            .collect();
+        pipeline.dispatched_index += entries.len() as u64;
+        while let Some((_, state)) = self
+            .state_changes
+            .pop_front_if(|(index, _)| *index <= pipeline.dispatched_index)
+        {
+            self.dispatched_state = state;
+        }
+        let reads = self.requests.take_reads(pipeline.dispatched_index);
+        Some(WorkerInput {
+            checkpoint,
+            first_index,
+            entries,
+            reads,
+            may_run_maintenance: has_disk_space,
+        })
+    }
+
+    fn is_checkpoint_due(&self, context: &Context, log: &SharedLog) -> bool {
+        let store = self.raft.store();
+        let mut interval_bytes = context.tuning.checkpoint_interval_bytes;
+        if self.group == GroupId::Metadata {
+            interval_bytes = interval_bytes.min(METADATA_CHECKPOINT_INTERVAL_BYTES);
+        }
+        let applied_bytes =
+            store.get_bytes_after(self.checkpoint.index) - self.get_unapplied_bytes();
+        let oldest = store
+            .get_entry(self.checkpoint.index + 1)
+            .filter(|_| applied_bytes > 0);
+        let retained_bytes = oldest.map_or(0, |entry| log.end_position() - entry.position());
+        // A replica that is far behind also retains old segments, but must not checkpoint per job.
+        let is_quiet = self.get_unapplied_bytes() < applied_bytes;
+        applied_bytes >= interval_bytes
+            || is_quiet && retained_bytes >= MAX_SHARED_LOG_INTERVAL_COUNT * interval_bytes
+    }
+
+    fn plan_checkpoint(&self) -> Checkpoint {
+        let index = self.pipeline.applied_index;
+        let term = raft::Storage::term(self.raft.store(), index)
+            .expect("the log holds every entry after the last checkpoint");
+        Checkpoint {
+            index,
+            term,
+            state: self.dispatched_state.clone(),
+            ..self.checkpoint.clone()
+        }
+    }
+
+    /// Takes the output of a job, and returns the result file that it wrote, if any.
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        result: JobResult,
+    ) -> Result<Option<ResultId>> {
+        self.pipeline.worker = WorkerState::Failed {
+            retry_ms: context.now_ms() + REOPEN_DELAY_MS,
+        };
+        let (worker, output) = result.0?;
+        self.pipeline.worker = WorkerState::Idle(worker);
+        self.pipeline.is_open = true;
+        self.pipeline.applied_index = self.pipeline.dispatched_index;
+        self.pipeline.needs_maintenance = output.needs_maintenance;
+        if let Some(checkpoint) = output.checkpoint {
+            self.raft.mut_store().set_snapshot_index(checkpoint.index);
+            self.checkpoint = checkpoint;
+        }
+        for (index, outcome) in output.outcomes {
+            self.requests.complete_proposal(context, index, outcome);
+        }
+        for (caller, response) in output.responses {
+            caller.send_response(context, response);
+        }
+        self.channels.record_output(
+            output.batches,
+            &output.progress.trimmed_sequences,
+            context.now_ms(),
+        );
+        self.progress = output.progress;
+        self.metadata = output.metadata;
+        Ok(output.result)
+    }
+
+    /// Returns whether the state machine has applied every entry of this leader's log.
+    pub fn is_fully_applied(&self) -> bool {
+        self.is_established_leader()
+            && self.pipeline.applied_index == self.raft.raft.raft_log.last_index()
+    }
+
+    /// Forgets the entries that the durable checkpoint covers. A leader keeps those that a follower
+    /// lacks, as long as they are within `retention_bytes` of the end of `log`.
+    pub fn truncate_log(&mut self, context: &Context, log: &SharedLog, retention_bytes: u64) {
+        let persisted_index = self.raft.raft.raft_log.persisted;
+        let matched_index = self.get_lowest_matched_index().unwrap_or(u64::MAX);
+        let mut index = self.raft.raft.raft_log.first_index() - 1;
+        let store = self.raft.mut_store();
+        while index < self.checkpoint.index
+            && let Some(entry) = store.get_entry(index + 1)
+        {
+            // Every replica keeps a short tail, for followers that lag after an election.
+            let kept_bytes = if index < matched_index {
+                0
+            } else {
+                retention_bytes
+            };
+            if log.end_position() - entry.position() < kept_bytes.max(context.tuning.segment_bytes)
+            {
+                break;
+            }
+            index += 1;
+        }
+        store.compact_through(index);
+        store.evict_entries(persisted_index, context.tuning.entry_cache_bytes);
+        store.evict_entries(matched_index.min(self.pipeline.applied_index), 0);
+    }
+}

@@ -1,0 +1,356 @@
+//! Carries channel batches between shard leaders, and proposes the entries that drive a shard.
+//!
+//! The state machine makes channels exactly-once; this module only has to deliver each batch at
+//! least once and in order. It uses go-back-N with cumulative acknowledgements. Only applied
+//! batches are sent, and only applied batches are acknowledged.
+
+use std::collections::VecDeque;
+
+use asterism_cluster_api::{EpochState, NodeId};
+use asterism_protocol::Metric;
+use asterism_shard::{ChannelBatch, Command, ShardId};
+use bytes::Bytes;
+
+use super::Replica;
+use super::checkpoint::Phase;
+use crate::context::{Context, Interval};
+use crate::ids::GroupId;
+use crate::log::EntryKind;
+use crate::message::Message;
+use crate::metadata::EpochRecord;
+use crate::tuning::{MIB, TICK_INTERVAL_MS};
+
+const RETRANSMISSION_TIMEOUT_MS: u64 = 1500;
+const MAX_EXCHANGE_BYTES: usize = 2 * MIB as usize;
+/// The flush interval grows by one tick for this many shards, up to the maximum.
+const SHARD_COUNT_PER_FLUSH_TICK: u64 = 12;
+const MAX_FLUSH_TICKS: u64 = 6;
+
+pub(super) struct Channels {
+    /// By destination.
+    outboxes: Vec<Outbox>,
+    /// By source.
+    inboxes: Vec<Inbox>,
+    /// Received batches that are not proposed yet.
+    deliveries: VecDeque<ChannelBatch>,
+    flush_interval: Interval,
+    /// What this leader has proposed in its term.
+    proposed: Proposed,
+    has_pending_messages: bool,
+}
+
+#[derive(Default)]
+struct Proposed {
+    metric_count: u32,
+    phase: Phase,
+    exchange_index: u64,
+    has_unflushed_intake: bool,
+}
+
+#[derive(Default)]
+struct Outbox {
+    /// Untrimmed batches with the time at which each was cut. Every replica keeps them.
+    batches: VecDeque<(ChannelBatch, u64)>,
+    acknowledged_sequence: u64,
+    proposed_trim_sequence: u64,
+    sent_sequence: u64,
+    target: Option<NodeId>,
+    last_progress_ms: u64,
+}
+
+#[derive(Clone, Default)]
+struct Inbox {
+    /// The last sequence that is applied, proposed or queued.
+    accepted_sequence: u64,
+    acknowledged_sequence: u64,
+}
+
+impl Channels {
+    pub fn new(shard_count: u16) -> Self {
+        Self {
+            outboxes: (0..shard_count).map(|_| Outbox::default()).collect(),
+            inboxes: vec![Inbox::default(); usize::from(shard_count)],
+            deliveries: VecDeque::new(),
+            flush_interval: Interval::default(),
+            proposed: Proposed::default(),
+            has_pending_messages: false,
+        }
+    }
+
+    /// Forgets what depends on the leadership, because uncommitted proposals may be lost.
+    pub fn reset(&mut self) {
+        self.inboxes.fill(Inbox::default());
+        self.deliveries.clear();
+        self.proposed = Proposed::default();
+        for outbox in &mut self.outboxes {
+            outbox.target = None;
+            outbox.proposed_trim_sequence = 0;
+        }
+    }
+
+    pub fn record_intake(&mut self) {
+        self.proposed.has_unflushed_intake = true;
+    }
+
+    /// Mirrors the outboxes of the state machine.
+    pub fn record_output(
+        &mut self,
+        batches: Vec<ChannelBatch>,
+        trimmed_sequences: &[u64],
+        now_ms: u64,
+    ) {
+        self.has_pending_messages = true;
+        for batch in batches {
+            self.outboxes[usize::from(batch.destination.0)]
+                .batches
+                .push_back((batch, now_ms));
+        }
+        for (outbox, &trimmed) in self.outboxes.iter_mut().zip(trimmed_sequences) {
+            while outbox
+                .batches
+                .pop_front_if(|(batch, _)| batch.sequence <= trimmed)
+                .is_some()
+            {}
+        }
+    }
+}
+
+impl Outbox {
+    /// Returns the batches to send to `target` now, with at most `window_bytes` unacknowledged.
+    fn poll_batches(
+        &mut self,
+        target: NodeId,
+        window_bytes: usize,
+        now_ms: u64,
+    ) -> Vec<ChannelBatch> {
+        if self.sent_sequence <= self.acknowledged_sequence
+            || self.target != Some(target)
+            || now_ms >= self.last_progress_ms + RETRANSMISSION_TIMEOUT_MS
+        {
+            self.target = Some(target);
+            self.sent_sequence = self.acknowledged_sequence;
+            self.last_progress_ms = now_ms;
+        }
+        let mut unsent = Vec::new();
+        let mut unacknowledged_bytes = 0;
+        for (batch, _) in &self.batches {
+            if unacknowledged_bytes >= window_bytes {
+                break;
+            }
+            if batch.sequence > self.acknowledged_sequence {
+                unacknowledged_bytes += batch.payload.len();
+            }
+            if batch.sequence > self.sent_sequence {
+                self.sent_sequence = batch.sequence;
+                unsent.push(batch.clone());
+            }
+        }
+        unsent
+    }
+}
+
+impl Replica {
+    /// Ensures that the log defines the first `metric_count` metrics before the next proposal.
+    pub(super) fn define_metrics(&mut self, metrics: &[Metric], metric_count: u32) -> Option<()> {
+        let first_index = self
+            .channels
+            .proposed
+            .metric_count
+            .max(self.progress.metric_count);
+        if first_index < metric_count {
+            let metrics = metrics
+                .get(first_index as usize..metric_count as usize)?
+                .to_vec();
+            self.propose_entry(
+                EntryKind::Command,
+                Command::DefineMetrics {
+                    first_index,
+                    metrics,
+                }
+                .encode(),
+            )?;
+            self.channels.proposed.metric_count = metric_count;
+        }
+        Some(())
+    }
+
+    pub fn handle_batch(&mut self, metrics: &[Metric], metric_count: u32, batch: ChannelBatch) {
+        let source = usize::from(batch.source.0);
+        if !self.is_established_leader() || self.define_metrics(metrics, metric_count).is_none() {
+            return;
+        }
+        let Some(inbox) = self.channels.inboxes.get_mut(source) else {
+            return;
+        };
+        inbox.accepted_sequence = inbox
+            .accepted_sequence
+            .max(self.progress.received_sequences[source]);
+        if batch.sequence == inbox.accepted_sequence + 1 {
+            inbox.accepted_sequence = batch.sequence;
+            self.channels.deliveries.push_back(batch);
+        } else {
+            // The sender may have missed an acknowledgement, so repeat it.
+            inbox.acknowledged_sequence = 0;
+        }
+    }
+
+    pub fn handle_batch_acknowledgement(
+        &mut self,
+        destination: ShardId,
+        sequence: u64,
+        now_ms: u64,
+    ) {
+        if let Some(outbox) = self.channels.outboxes.get_mut(usize::from(destination.0))
+            && sequence > outbox.acknowledged_sequence
+        {
+            outbox.acknowledged_sequence = sequence;
+            outbox.last_progress_ms = now_ms;
+            self.channels.has_pending_messages |= outbox
+                .batches
+                .back()
+                .is_some_and(|(batch, _)| batch.sequence > outbox.sent_sequence);
+        }
+    }
+
+    /// Proposes the close and the periodic exchange of a shard that this replica leads.
+    pub fn tick_shard(&mut self, context: &Context, epoch: &EpochRecord) {
+        self.channels.has_pending_messages = true;
+        let is_closing = epoch.state == EpochState::Closing;
+        let close = match self.channels.proposed.phase.max(self.state.phase) {
+            Phase::Open if is_closing => Some((
+                Phase::IntakeClosed,
+                EntryKind::CloseIntake,
+                Command::CloseIntake.encode(),
+            )),
+            Phase::IntakeClosed if epoch.is_incomplete => {
+                Some((Phase::Frozen, EntryKind::Freeze, Bytes::new()))
+            }
+            Phase::Frozen => return,
+            _ => None,
+        };
+        if let Some((phase, kind, entry)) = close
+            && self.propose_entry(kind, entry).is_some()
+        {
+            self.channels.proposed.phase = phase;
+        }
+        let shard_count = self.channels.outboxes.len() as u64;
+        let flush_ticks = shard_count
+            .div_ceil(SHARD_COUNT_PER_FLUSH_TICK)
+            .min(MAX_FLUSH_TICKS);
+        // Half a tick less, so that the jitter of ticks does not skip one.
+        let interval_ms = flush_ticks * TICK_INTERVAL_MS - TICK_INTERVAL_MS / 2;
+        if self
+            .channels
+            .flush_interval
+            .poll_due(context.now_ms(), interval_ms)
+        {
+            // Deliveries have twice the limit of intakes, so the backlog always drains first.
+            while self.get_unapplied_bytes() < 2 * context.tuning.backlog_limit_bytes
+                && self.propose_exchange().is_some()
+                && !self.channels.deliveries.is_empty()
+            {}
+        }
+    }
+
+    fn propose_exchange(&mut self) -> Option<()> {
+        let channels = &self.channels;
+        let mut size_bytes = 0;
+        let fits_entry = |batch: &&ChannelBatch| {
+            let fits = size_bytes < MAX_EXCHANGE_BYTES;
+            size_bytes += batch.payload.len();
+            fits
+        };
+        let deliveries: Vec<_> = channels
+            .deliveries
+            .iter()
+            .take_while(fits_entry)
+            .cloned()
+            .collect();
+        let acknowledgements: Vec<_> = (0..)
+            .zip(&channels.outboxes)
+            .filter(|(_, outbox)| outbox.acknowledged_sequence > outbox.proposed_trim_sequence)
+            .map(|(destination, outbox)| (ShardId(destination), outbox.acknowledged_sequence))
+            .collect();
+        let has_local_work = channels.proposed.has_unflushed_intake
+            || self.progress.needs_exchange
+                && self.pipeline.applied_index >= channels.proposed.exchange_index;
+        if deliveries.is_empty() && acknowledgements.is_empty() && !has_local_work {
+            return None;
+        }
+        let delivery_count = deliveries.len();
+        let entry = Command::Exchange {
+            deliveries,
+            acknowledgements,
+        }
+        .encode();
+        self.channels.proposed.exchange_index = self.propose_entry(EntryKind::Command, entry)?;
+        self.channels.proposed.has_unflushed_intake = false;
+        self.channels.deliveries.drain(..delivery_count);
+        for outbox in &mut self.channels.outboxes {
+            outbox.proposed_trim_sequence = outbox.acknowledged_sequence;
+        }
+        Some(())
+    }
+
+    /// Sends due batches and acknowledgements to the leaders that `find_leader` returns.
+    pub fn poll_channels(
+        &mut self,
+        context: &mut Context,
+        find_leader: impl Fn(GroupId) -> Option<NodeId>,
+    ) {
+        let GroupId::Shard(epoch, shard) = self.group else {
+            return;
+        };
+        if !std::mem::take(&mut self.channels.has_pending_messages) || !self.is_leader() {
+            return;
+        }
+        let Channels {
+            outboxes, inboxes, ..
+        } = &mut self.channels;
+        let window_bytes =
+            (context.tuning.backlog_limit_bytes as usize / 2 / outboxes.len()).max(1);
+        let metric_count = self.progress.metric_count;
+        for (index, (outbox, inbox)) in outboxes.iter_mut().zip(inboxes).enumerate() {
+            let other = ShardId(index as u16);
+            let sequence = self.progress.received_sequences[index];
+            if outbox.batches.is_empty() && sequence == inbox.acknowledged_sequence {
+                continue;
+            }
+            let Some(leader) = find_leader(GroupId::Shard(epoch, other)) else {
+                continue;
+            };
+            for batch in outbox.poll_batches(leader, window_bytes, context.now_ms()) {
+                context.send_message(
+                    leader,
+                    Message::Batch {
+                        epoch,
+                        metric_count,
+                        batch,
+                    },
+                );
+            }
+            if std::mem::replace(&mut inbox.acknowledged_sequence, sequence) < sequence {
+                let message = Message::BatchAcknowledgement {
+                    epoch,
+                    source: other,
+                    destination: shard,
+                    sequence,
+                };
+                context.send_message(leader, message);
+            }
+        }
+    }
+
+    /// Returns the age of the oldest batch that its destination is not known to have applied.
+    pub fn get_channel_lag_ms(&self, now_ms: u64) -> u64 {
+        let oldest = self
+            .channels
+            .outboxes
+            .iter()
+            .filter_map(|outbox| outbox.batches.front());
+        oldest
+            .map(|(_, created_ms)| now_ms - created_ms)
+            .max()
+            .unwrap_or(0)
+    }
+}

@@ -1,0 +1,262 @@
+//! Drives raft-rs: messages and ticks go in; log records, messages and commits come out.
+
+use std::collections::VecDeque;
+
+use asterism_storage::{Result, StorageError};
+use bytes::Bytes;
+use protobuf::Message as _;
+use raft::eraftpb::{self, ConfChange, Entry, MessageType};
+use rand::RngExt;
+
+use super::checkpoint::Phase;
+use super::{ELECTION_TICKS, RaftMessage, Replica, SnapshotState};
+use crate::context::Context;
+use crate::ids::ReplicaId;
+use crate::log::{EntryKind, SharedLog};
+use crate::message::Message;
+
+/// How long a follower listens to its leader before it trusts that it is not behind.
+const CATCH_UP_TICKS: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct ConsensusState {
+    /// Readies in order, each waiting for a log position to be durable.
+    unpersisted: VecDeque<UnpersistedReady>,
+    /// The term in which this replica leads, as of the last poll.
+    leader_term: Option<u64>,
+    election_timeout_ticks: usize,
+    /// The commit index in the first append that arrived.
+    catch_up_index: Option<u64>,
+    ticks_with_leader: u32,
+    is_caught_up: bool,
+}
+
+struct UnpersistedReady {
+    position: u64,
+    number: u64,
+    messages: Vec<eraftpb::Message>,
+}
+
+impl Replica {
+    pub fn handle_raft_message(&mut self, message: RaftMessage) -> Result<()> {
+        let Some(message) = message.into_raft() else {
+            return Ok(());
+        };
+        // A message for an earlier identity of this node must not reach the new one.
+        if !self.is_active || message.to != self.id.0 {
+            return Ok(());
+        }
+        let last_index = self.raft.raft.raft_log.last_index();
+        let is_current = message.term >= self.term();
+        match message.msg_type {
+            // A heartbeat's commit index is at most what this replica has acknowledged.
+            MessageType::MsgHeartbeat if is_current && message.commit > last_index => {
+                let reason = format!("the log ends at {last_index}, expected {}", message.commit);
+                return Err(StorageError::corrupt(&self.directory, reason));
+            }
+            MessageType::MsgSnapshot
+                if message.get_snapshot().get_metadata().index > self.commit_index() =>
+            {
+                if matches!(self.snapshot, SnapshotState::Unneeded) {
+                    self.snapshot = SnapshotState::Needed(ReplicaId(message.from).node());
+                }
+                return Ok(());
+            }
+            // A transfer blocks proposals until the follower has caught up.
+            MessageType::MsgTransferLeader
+                if !self.is_leader() || !self.is_follower_current(ReplicaId(message.from)) =>
+            {
+                return Ok(());
+            }
+            MessageType::MsgAppend => {
+                self.consensus.catch_up_index.get_or_insert(message.commit);
+            }
+            _ => {}
+        }
+        // raft-rs never restores a remaining snapshot, whose configuration is empty; it answers
+        // with its commit index. An error means that the sender is not a member.
+        let _ = self.raft.step(message);
+        Ok(())
+    }
+
+    pub fn tick_consensus(&mut self, context: &mut Context) {
+        if !self.is_active {
+            return;
+        }
+        // raft-rs draws its timeout from the operating system, which no seed would reproduce.
+        let timeout_ticks = &mut self.consensus.election_timeout_ticks;
+        if self.raft.raft.election_elapsed == 0 || *timeout_ticks == 0 {
+            *timeout_ticks = context.rng.random_range(ELECTION_TICKS);
+        }
+        self.raft
+            .raft
+            .set_randomized_election_timeout(*timeout_ticks);
+        self.raft.tick();
+
+        let has_leader =
+            self.leader().is_some() && matches!(self.snapshot, SnapshotState::Unneeded);
+        let state = &mut self.consensus;
+        state.ticks_with_leader = if has_leader {
+            state.ticks_with_leader.saturating_add(1)
+        } else {
+            0
+        };
+        if state.ticks_with_leader >= CATCH_UP_TICKS && self.raft.raft.commit_to_current_term() {
+            let index = *state
+                .catch_up_index
+                .get_or_insert(self.raft.raft.raft_log.committed);
+            state.is_caught_up |=
+                self.raft.raft.promotable() && self.pipeline.applied_index >= index;
+        }
+    }
+
+    /// Returns whether the replica votes, and has applied what was committed when it started.
+    pub fn is_caught_up(&self) -> bool {
+        self.consensus.is_caught_up
+    }
+
+    pub(super) fn is_persisted(&self) -> bool {
+        self.consensus.unpersisted.is_empty() && !self.raft.has_ready()
+    }
+
+    /// Appends an entry and returns its index, unless this replica cannot lead now.
+    pub(super) fn propose_entry(&mut self, kind: EntryKind, data: Bytes) -> Option<u64> {
+        // A follower would forward the proposal, and its caller would never learn the outcome.
+        self.is_established_leader().then_some(())?;
+        self.raft
+            .propose(kind.to_context().to_vec(), data.into())
+            .ok()?;
+        Some(self.raft.raft.raft_log.last_index())
+    }
+
+    /// Returns whether a proposal would be appended now.
+    pub fn can_propose(&self) -> bool {
+        self.is_established_leader() && self.raft.raft.lead_transferee.is_none()
+    }
+
+    /// Returns whether this replica leads, and its per-term state belongs to the current term.
+    pub(super) fn is_established_leader(&self) -> bool {
+        self.is_leader() && self.consensus.leader_term == Some(self.term())
+    }
+
+    /// Processes the output of Raft. Returns whether this replica gained or lost the leadership.
+    pub fn poll_consensus(&mut self, context: &mut Context, log: &mut SharedLog) -> bool {
+        let leader_term = self.is_leader().then(|| self.term());
+        let has_changed = leader_term != self.consensus.leader_term;
+        if has_changed {
+            tracing::debug!(group = %self.group, ?leader_term, "leadership changed");
+            self.consensus.leader_term = leader_term;
+            // Another leader's entries may commit at the indexes of the pending proposals.
+            self.requests.fail_all(context);
+            self.channels.reset();
+        }
+        self.release_persisted(context, log);
+        while self.raft.has_ready() {
+            self.handle_ready(context, log);
+            self.release_persisted(context, log);
+        }
+        if self.is_active && self.raft.store().needs_record(log) {
+            self.append_record(log, &[]);
+        }
+        has_changed
+    }
+
+    fn handle_ready(&mut self, context: &mut Context, log: &mut SharedLog) {
+        let mut ready = self.raft.ready();
+        assert!(
+            ready.snapshot().is_empty(),
+            "snapshots are installed outside raft-rs"
+        );
+        let mut position = 0;
+        if ready.must_sync() || self.is_active && self.raft.store().needs_record(log) {
+            self.append_record(log, ready.entries());
+            position = log.end_position();
+        }
+        // A heartbeat response promises nothing durable, so a slow fsync causes no election.
+        let (heartbeat_responses, messages): (Vec<_>, Vec<_>) = ready
+            .take_persisted_messages()
+            .into_iter()
+            .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+        self.send_raft_messages(context, ready.take_messages());
+        self.send_raft_messages(context, heartbeat_responses);
+        let number = ready.number();
+        self.consensus.unpersisted.push_back(UnpersistedReady {
+            position,
+            number,
+            messages,
+        });
+        for read in ready.take_read_states() {
+            self.requests.confirm_read(&read.request_ctx, read.index);
+        }
+        let committed_entries = ready.take_committed_entries();
+        self.raft.advance_append_async(ready);
+        for entry in committed_entries {
+            self.commit_entry(context, log, &entry);
+            self.raft.advance_apply_to(entry.index);
+        }
+    }
+
+    fn append_record(&mut self, log: &mut SharedLog, entries: &[Entry]) {
+        let state = self.raft.raft.hard_state();
+        self.raft.mut_store().append_entries(log, &state, entries);
+    }
+
+    /// Sends the votes and acknowledgements whose log records are now fsynced.
+    fn release_persisted(&mut self, context: &mut Context, log: &SharedLog) {
+        while let Some(ready) = self
+            .consensus
+            .unpersisted
+            .pop_front_if(|ready| ready.position <= log.durable_position())
+        {
+            self.raft.on_persist_ready(ready.number);
+            self.send_raft_messages(context, ready.messages);
+        }
+    }
+
+    fn send_raft_messages(&mut self, context: &mut Context, messages: Vec<eraftpb::Message>) {
+        for message in messages {
+            let destination = ReplicaId(message.to).node();
+            context.send_message(
+                destination,
+                Message::Raft(self.group, RaftMessage::from_raft(message)),
+            );
+        }
+    }
+
+    fn commit_entry(&mut self, context: &mut Context, log: &mut SharedLog, entry: &Entry) {
+        let kind = EntryKind::from_raft(entry);
+        self.pipeline.record_commit(entry.index, kind);
+        match kind {
+            EntryKind::Empty | EntryKind::Command => return,
+            EntryKind::Intake => {
+                return self
+                    .requests
+                    .complete_intake(context, entry.index, self.state.phase);
+            }
+            EntryKind::CloseIntake => self.state.phase = self.state.phase.max(Phase::IntakeClosed),
+            EntryKind::Freeze => self.state.phase = Phase::Frozen,
+            EntryKind::Membership => {
+                let change = ConfChange::parse_from_bytes(&entry.data)
+                    .expect("raft-rs parsed the change when it was proposed");
+                let configuration = self
+                    .raft
+                    .apply_conf_change(&change)
+                    .expect("a leader proposes one valid change at a time");
+                self.state.voters = configuration.voters.into_iter().map(ReplicaId).collect();
+                self.state.learners = configuration.learners.into_iter().map(ReplicaId).collect();
+                // After a restart, the stored commit index decides which configuration holds.
+                self.append_record(log, &[]);
+            }
+        }
+        self.state_changes
+            .push_back((entry.index, self.state.clone()));
+    }
+
+    /// Makes the leader probe the replicas on `node`, because frames to it were lost.
+    pub fn report_unreachable(&mut self, node: asterism_cluster_api::NodeId) {
+        let members = self.state.voters.iter().chain(&self.state.learners);
+        for member in members.filter(|member| member.node() == node) {
+            self.raft.report_unreachable(member.0);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Moves a group's Raft configuration and leadership toward its placement, one step at a time.
+//!
+//! A new replica joins as a learner. It replaces an earlier voter of its node only after it has
+//! caught up, which also proves that it is that node's current replica.
+
+use asterism_cluster_api::NodeId;
+use raft::eraftpb::{ConfChange, ConfChangeType};
+use raft::{ProgressState, SnapshotStatus};
+
+use super::{ELECTION_TICKS, Replica};
+use crate::context::Context;
+use crate::ids::ReplicaId;
+use crate::message::Message;
+use crate::metadata::{GroupReport, Placement};
+
+const JOIN_INTERVAL_MS: u64 = 500;
+const FIRST_ELECTION_INTERVAL_MS: u64 = 150;
+const LEADERSHIP_REQUEST_INTERVAL_MS: u64 = 3000;
+/// A follower with at most this many entries missing counts as caught up.
+const MAX_LAG_ENTRY_COUNT: u64 = 64;
+
+impl Replica {
+    pub fn handle_join(&mut self, replica: ReplicaId) {
+        self.join_requests.insert(replica.node(), replica);
+    }
+
+    /// `known_leader` is the group's leader by the pings of other nodes. `may_lead` is false
+    /// while this node starts or stops.
+    pub fn tick_follower(
+        &mut self,
+        context: &mut Context,
+        placement: Option<&Placement>,
+        known_leader: Option<NodeId>,
+        may_lead: bool,
+    ) {
+        let now_ms = context.now_ms();
+        self.join_requests.clear();
+        let is_orphaned =
+            self.leader().is_none() || self.raft.raft.election_elapsed > ELECTION_TICKS.start;
+        if let Some(leader) = known_leader
+            && is_orphaned
+            && self.join_interval.poll_due(now_ms, JOIN_INTERVAL_MS)
+        {
+            context.send_message(leader, Message::Join(self.group, self.id));
+        }
+        if placement.and_then(|placement| placement.replicas.first()) != Some(&context.node_id) {
+            return;
+        }
+        if self.term() == 1 && self.raft.raft.promotable() {
+            if self
+                .leadership_interval
+                .poll_due(now_ms, FIRST_ELECTION_INTERVAL_MS)
+            {
+                // A campaign starts with a pre-vote, so a failed one disturbs nobody.
+                let _ = self.raft.campaign();
+            }
+        } else if may_lead
+            && self.is_caught_up()
+            && self.get_unapplied_bytes() < context.tuning.backlog_limit_bytes / 4
+            && self
+                .leadership_interval
+                .poll_due(now_ms, LEADERSHIP_REQUEST_INTERVAL_MS)
+        {
+            self.raft.transfer_leader(self.id.0);
+        }
+    }
+
+    /// `placement` is `None` while this node's metadata is out of date.
+    pub fn tick_leader(&mut self, placement: Option<&Placement>) {
+        // The leader does not track downloads. It repeats its offer until the follower answers.
+        for member in self.state.voters.iter().chain(&self.state.learners) {
+            if self
+                .raft
+                .raft
+                .prs()
+                .get(member.0)
+                .is_some_and(|progress| progress.state == ProgressState::Snapshot)
+            {
+                self.raft.report_snapshot(member.0, SnapshotStatus::Failure);
+            }
+        }
+        let Some(placement) = placement else { return };
+        if self.raft.raft.has_pending_conf() || !self.raft.raft.apply_to_current_term() {
+            return;
+        }
+        match self.plan_membership_change(placement) {
+            Some((ConfChangeType::RemoveNode, replica)) if replica == self.id => {
+                self.resign_leadership()
+            }
+            Some((change_type, replica)) => {
+                tracing::info!(group = %self.group, node = %replica.node(), ?change_type, "changing replicas");
+                let change = ConfChange {
+                    change_type,
+                    node_id: replica.0,
+                    ..ConfChange::default()
+                };
+                // A proposal is dropped during a leadership transfer; the next tick repeats it.
+                let _ = self.raft.propose_conf_change(Vec::new(), change);
+            }
+            None => {}
+        }
+    }
+
+    fn plan_membership_change(
+        &mut self,
+        placement: &Placement,
+    ) -> Option<(ConfChangeType, ReplicaId)> {
+        let (voters, learners) = (&self.state.voters, &self.state.learners);
+        let is_assigned = |replica: &ReplicaId| placement.replicas.contains(&replica.node());
+        self.join_requests.retain(|_, replica| {
+            is_assigned(replica) && !voters.contains(replica) && !learners.contains(replica)
+        });
+        let is_superseded = |replica: &ReplicaId| self.join_requests.contains_key(&replica.node());
+        if let Some(&learner) = learners
+            .iter()
+            .find(|id| !is_assigned(id) || is_superseded(id))
+        {
+            return Some((ConfChangeType::RemoveNode, learner));
+        }
+        if let Some(&replica) = self.join_requests.values().next() {
+            return Some((ConfChangeType::AddLearnerNode, replica));
+        }
+        if let Some(&learner) = learners.iter().find(|&&id| self.is_follower_current(id)) {
+            return Some(
+                match voters.iter().find(|voter| voter.node() == learner.node()) {
+                    Some(&predecessor) => (ConfChangeType::RemoveNode, predecessor),
+                    None => (ConfChangeType::AddNode, learner),
+                },
+            );
+        }
+        let assigned_count = voters.iter().filter(|voter| is_assigned(voter)).count();
+        let retiring = voters.iter().filter(|voter| !is_assigned(voter));
+        let &retiree = retiring.min_by_key(|&&voter| self.is_follower_current(voter))?;
+        // The remaining voters must be able to commit without the one that leaves.
+        let remaining = voters.iter().filter(|&&voter| voter != retiree);
+        let current_count = remaining
+            .filter(|&&voter| self.is_follower_current(voter))
+            .count();
+        (assigned_count == placement.replicas.len()
+            && current_count >= raft::majority(voters.len() - 1))
+        .then_some((ConfChangeType::RemoveNode, retiree))
+    }
+
+    pub(super) fn is_follower_current(&self, replica: ReplicaId) -> bool {
+        replica == self.id
+            || self.raft.raft.prs().get(replica.0).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate
+                    && progress.recent_active
+                    && progress.matched + MAX_LAG_ENTRY_COUNT >= self.commit_index()
+            })
+    }
+
+    /// Transfers the leadership to a voter that is caught up, if there is one.
+    pub fn resign_leadership(&mut self) {
+        let mut others = self.state.voters.iter().filter(|&&voter| voter != self.id);
+        if self.is_leader()
+            && self.raft.raft.lead_transferee.is_none()
+            && let Some(successor) = others.find(|&&voter| self.is_follower_current(voter))
+        {
+            self.raft.transfer_leader(successor.0);
+        }
+    }
+
+    /// Returns the lowest index that a follower has acknowledged, if this replica leads.
+    pub(super) fn get_lowest_matched_index(&self) -> Option<u64> {
+        let members = self.raft.raft.prs().iter().filter(|_| self.is_leader());
+        // A voter whose node has a learner has lost its state, and needs no entry.
+        let is_replaced = |id: u64| {
+            let mut learners = self.state.learners.iter();
+            learners.any(|learner| learner.0 != id && learner.node() == ReplicaId(id).node())
+        };
+        members
+            .filter(|&(&id, _)| !is_replaced(id))
+            .map(|(_, progress)| progress.matched)
+            .min()
+    }
+
+    /// Describes the group, which this replica leads.
+    pub fn describe_group(
+        &self,
+        placement: Option<&Placement>,
+        is_up: impl Fn(NodeId) -> bool,
+    ) -> GroupReport {
+        let raft = &self.raft.raft;
+        let voters = &self.state.voters;
+        let is_rejoining = |node| {
+            self.state
+                .learners
+                .iter()
+                .any(|learner| learner.node() == node)
+        };
+        let is_healthy = |voter: &&ReplicaId| {
+            let progress = raft.prs().get(voter.0);
+            is_up(voter.node())
+                && !is_rejoining(voter.node())
+                && progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
+        };
+        let mut healthy_replicas: Vec<_> = voters
+            .iter()
+            .filter(is_healthy)
+            .map(|voter| voter.node())
+            .collect();
+        healthy_replicas.sort();
+        let is_settled = placement.is_some_and(|placement| {
+            voters.len() == placement.replicas.len()
+                && placement
+                    .replicas
+                    .iter()
+                    .all(|node| healthy_replicas.contains(node))
+                && !raft.has_pending_conf()
+                && raft
+                    .prs()
+                    .iter()
+                    .all(|(_, progress)| progress.committed_index >= raft.pending_conf_index)
+        });
+        GroupReport {
+            term: raft.term,
+            voter_count: voters.len(),
+            healthy_replicas,
+            is_settled,
+        }
+    }
+}

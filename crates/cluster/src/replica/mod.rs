@@ -1,0 +1,238 @@
+//! One member of one Raft group.
+//!
+//! An entry passes two stages. When it *commits*, the node's thread applies its effect on
+//! membership and on the intake phase, and answers the collector. Then a job *applies* it to the
+//! state machine. So a reveal, spill or checkpoint never delays an acknowledgement.
+
+mod apply;
+mod channels;
+mod checkpoint;
+mod consensus;
+mod membership;
+mod raft_message;
+mod requests;
+mod worker;
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+pub(crate) use apply::JobResult;
+use asterism_cluster_api::NodeId;
+use asterism_shard::{ShardIdentity, ShardProgress};
+use asterism_storage::{Result, StorageError};
+pub(crate) use checkpoint::Checkpoint;
+use checkpoint::GroupState;
+use raft::{RawNode, StateRole};
+pub(crate) use raft_message::RaftMessage;
+pub(crate) use worker::write_initial_metadata;
+
+use crate::context::{Context, Interval};
+use crate::ids::{GroupId, ReplicaId};
+use crate::log::{RaftLog, SharedLog};
+use crate::metadata::Metadata;
+
+/// Elections start after 1 to 2 s without a leader.
+const ELECTION_TICKS: std::ops::Range<usize> = 20..40;
+const HEARTBEAT_TICKS: usize = 3;
+/// With the message size, this bounds what a follower's catch-up reads from disk at once.
+const MAX_INFLIGHT_MESSAGE_COUNT: usize = 32;
+const MAX_MESSAGE_BYTES: u64 = 256 << 10;
+
+pub(crate) struct Replica {
+    pub group: GroupId,
+    pub id: ReplicaId,
+    pub directory: PathBuf,
+    raft: RawNode<RaftLog>,
+    /// The state after the last committed entry.
+    state: GroupState,
+    /// The state after the last entry that was passed to the worker.
+    dispatched_state: GroupState,
+    /// The changes between the two, by index.
+    state_changes: VecDeque<(u64, GroupState)>,
+    /// The last durable checkpoint.
+    pub checkpoint: Checkpoint,
+    /// False while the replica cannot persist or apply. It then acts as if its node were down.
+    is_active: bool,
+    is_reopen_requested: bool,
+    consensus: consensus::ConsensusState,
+    pipeline: apply::Pipeline,
+    requests: requests::PendingRequests,
+    channels: channels::Channels,
+    /// Replicas that asked the leader to add them, by node.
+    join_requests: std::collections::BTreeMap<NodeId, ReplicaId>,
+    join_interval: Interval,
+    leadership_interval: Interval,
+    /// The applied progress of a shard.
+    pub progress: ShardProgress,
+    /// The applied state of the metadata group.
+    pub metadata: Option<Arc<Metadata>>,
+    pub snapshot: SnapshotState,
+}
+
+/// The progress of replacing a replica's state by a snapshot.
+pub(crate) enum SnapshotState {
+    Unneeded,
+    /// The leader on this node no longer has the entries that the replica lacks.
+    Needed(NodeId),
+    /// The files are being written to this file set.
+    Downloading(u64),
+    Downloaded(Checkpoint),
+}
+
+impl Replica {
+    /// Creates a replica that continues from `checkpoint`. It becomes active once its first job
+    /// has made the checkpoint's manifest durable and opened the state machine.
+    pub fn new(
+        group: GroupId,
+        id: ReplicaId,
+        directory: PathBuf,
+        identity: Option<ShardIdentity>,
+        checkpoint: Checkpoint,
+        mut log: RaftLog,
+    ) -> Result<Self> {
+        let index = checkpoint.index;
+        if !log.attach_checkpoint(index, checkpoint.term, checkpoint.state.to_configuration()) {
+            let reason = format!("the log does not continue from checkpoint index {index}");
+            return Err(StorageError::corrupt(directory, reason));
+        }
+        let config = raft::Config {
+            election_tick: ELECTION_TICKS.start,
+            max_election_tick: ELECTION_TICKS.end,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            applied: index,
+            max_size_per_msg: MAX_MESSAGE_BYTES,
+            max_inflight_msgs: MAX_INFLIGHT_MESSAGE_COUNT,
+            check_quorum: true,
+            pre_vote: true,
+            // Followers answer no request, so the next append or heartbeat is early enough.
+            skip_bcast_commit: group != GroupId::Metadata,
+            ..raft::Config::new(id.0)
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = RawNode::new(&config, log, &logger)
+            .map_err(|error| StorageError::corrupt(&directory, error.to_string()))?;
+        Ok(Self {
+            group,
+            id,
+            raft,
+            state: checkpoint.state.clone(),
+            dispatched_state: checkpoint.state.clone(),
+            state_changes: VecDeque::new(),
+            is_active: false,
+            is_reopen_requested: false,
+            consensus: consensus::ConsensusState::default(),
+            pipeline: apply::Pipeline::new(identity, index),
+            requests: requests::PendingRequests::default(),
+            channels: channels::Channels::new(identity.map_or(0, |identity| identity.shard_count)),
+            join_requests: Default::default(),
+            join_interval: Interval::default(),
+            leadership_interval: Interval::default(),
+            progress: ShardProgress::default(),
+            metadata: None,
+            snapshot: SnapshotState::Unneeded,
+            directory,
+            checkpoint,
+        })
+    }
+
+    /// Returns whether the replica must be replaced by [`Self::reopen`], and is quiescent.
+    pub fn is_reopen_due(&self, now_ms: u64) -> bool {
+        self.needs_reopen() && self.pipeline.is_quiescent(now_ms) && self.is_persisted()
+    }
+
+    /// Replays the log from the last checkpoint, which writes a finished shard's results again.
+    pub fn request_reopen(&mut self) {
+        self.is_reopen_requested = true;
+    }
+
+    fn needs_reopen(&self) -> bool {
+        self.is_reopen_requested
+            || self.pipeline.has_failed()
+            || matches!(self.snapshot, SnapshotState::Downloaded(_))
+    }
+
+    /// Restarts the replica from a downloaded snapshot, or from its last checkpoint.
+    pub fn reopen(mut self, context: &mut Context) -> Result<Self> {
+        self.stop(context);
+        let checkpoint = match self.snapshot {
+            SnapshotState::Downloaded(checkpoint) => checkpoint,
+            _ => self.checkpoint,
+        };
+        let empty_log = RaftLog::new(context.disk.clone(), self.group, self.id);
+        let log = std::mem::replace(self.raft.mut_store(), empty_log);
+        Self::new(
+            self.group,
+            self.id,
+            self.directory,
+            self.pipeline.identity,
+            checkpoint,
+            log,
+        )
+    }
+
+    /// Fails the pending requests and releases the state machine.
+    pub fn stop(&mut self, context: &mut Context) {
+        self.requests.fail_all(context);
+        self.pipeline.release_worker(self.group, context);
+    }
+
+    /// Activates or suspends the replica. `is_allowed` is false while its disk cannot take writes.
+    pub fn update_activity(&mut self, is_allowed: bool) {
+        let is_active = is_allowed && self.pipeline.is_open() && !self.needs_reopen();
+        if self.is_active && !is_active {
+            let term = self.term();
+            self.raft.raft.become_follower(term, raft::INVALID_ID);
+        }
+        self.is_active = is_active;
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        let leader_id = self.raft.raft.leader_id;
+        (leader_id != raft::INVALID_ID).then(|| ReplicaId(leader_id).node())
+    }
+
+    /// The index through which this replica knows its log to be committed.
+    pub fn commit_index(&self) -> u64 {
+        self.raft.raft.raft_log.committed
+    }
+
+    /// Returns the bytes that the replica has yet to apply, process or deliver.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.get_unapplied_bytes() + self.progress.backlog_bytes
+    }
+
+    fn get_unapplied_bytes(&self) -> u64 {
+        self.raft
+            .store()
+            .get_bytes_after(self.pipeline.applied_index)
+    }
+
+    /// Returns the oldest position of `log` that the replica needs.
+    pub fn get_needed_position(&self, log: &SharedLog) -> u64 {
+        // Until the replica is open, the manifest on disk may be older than `self.checkpoint`.
+        if !self.pipeline.is_open() {
+            return 0;
+        }
+        self.raft
+            .store()
+            .get_needed_position()
+            .unwrap_or(log.end_position())
+    }
+
+    pub fn take_read_error(&self) -> Option<StorageError> {
+        self.raft.store().take_read_error()
+    }
+}

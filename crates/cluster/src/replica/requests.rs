@@ -1,0 +1,169 @@
+//! Requests that wait at a replica: proposals for their commit, reads for their read index.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use asterism_cluster_api::Unavailable;
+use asterism_protocol::Metric;
+use asterism_shard::{Command, ShardQuery};
+use bytes::Bytes;
+
+use super::Replica;
+use super::checkpoint::Phase;
+use crate::context::Context;
+use crate::log::EntryKind;
+use crate::message::{Caller, Response};
+use crate::metadata::Change;
+use crate::stored::encode_value;
+
+const MAX_PENDING_READ_COUNT: usize = 4096;
+
+/// A read of a shard, or with no query of the metadata.
+pub(super) struct Read {
+    pub caller: Caller,
+    pub query: Option<ShardQuery>,
+}
+
+#[derive(Default)]
+pub(super) struct PendingRequests {
+    /// By log index.
+    proposals: BTreeMap<u64, Caller>,
+    next_read_id: u64,
+    /// Reads that wait for a majority to confirm the leadership, by read ID.
+    unconfirmed_reads: BTreeMap<u64, Read>,
+    /// Reads that wait for the state machine to reach an index.
+    confirmed_reads: VecDeque<(u64, Read)>,
+}
+
+impl Replica {
+    /// Proposes reports that use the first `metric_count` of `metrics`.
+    pub fn propose_intake(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        metrics: &[Metric],
+        metric_count: u32,
+        intake: Bytes,
+    ) -> Result<(), Unavailable> {
+        if self.state.phase != Phase::Open {
+            caller.send_response(context, Response::IntakeClosed);
+            return Ok(());
+        }
+        if self.is_overloaded(context) {
+            return Err(Unavailable::Overloaded);
+        }
+        self.define_metrics(metrics, metric_count)
+            .ok_or(Unavailable::NoQuorum)?;
+        let entry = Command::Intake(intake).encode();
+        let index = self
+            .propose_entry(EntryKind::Intake, entry)
+            .ok_or(Unavailable::NoQuorum)?;
+        self.requests.proposals.insert(index, caller);
+        self.channels.record_intake();
+        Ok(())
+    }
+
+    pub fn is_overloaded(&self, context: &Context) -> bool {
+        self.get_backlog_bytes() >= context.tuning.backlog_limit_bytes
+    }
+
+    /// Proposes metadata changes. `caller` is answered when they are applied.
+    pub fn propose_changes(
+        &mut self,
+        caller: Option<Caller>,
+        changes: &[Change],
+    ) -> Result<(), Unavailable> {
+        let entry = encode_value(&changes).into();
+        let index = self
+            .propose_entry(EntryKind::Command, entry)
+            .ok_or(Unavailable::NoQuorum)?;
+        self.requests
+            .proposals
+            .extend(caller.map(|caller| (index, caller)));
+        Ok(())
+    }
+
+    /// Starts a read. All but the key feed, which may lag, go through the leader's read index.
+    pub fn start_read(
+        &mut self,
+        caller: Caller,
+        query: Option<ShardQuery>,
+    ) -> Result<(), Unavailable> {
+        let is_leader = self.is_established_leader() && self.raft.raft.commit_to_current_term();
+        let requests = &mut self.requests;
+        if requests.unconfirmed_reads.len() + requests.confirmed_reads.len()
+            >= MAX_PENDING_READ_COUNT
+        {
+            return Err(Unavailable::Overloaded);
+        }
+        if self.is_active && matches!(query, Some(ShardQuery::KeyFeed { .. })) {
+            requests
+                .confirmed_reads
+                .push_front((0, Read { caller, query }));
+        } else if is_leader {
+            requests.next_read_id += 1;
+            requests
+                .unconfirmed_reads
+                .insert(requests.next_read_id, Read { caller, query });
+            self.raft
+                .read_index(requests.next_read_id.to_le_bytes().to_vec());
+        } else {
+            return Err(Unavailable::NoQuorum);
+        }
+        Ok(())
+    }
+}
+
+impl PendingRequests {
+    /// Answers the intake at `index`. Log order decides whether it precedes the close.
+    pub fn complete_intake(&mut self, context: &mut Context, index: u64, phase: Phase) {
+        let response = if phase == Phase::Open {
+            Response::Committed
+        } else {
+            Response::IntakeClosed
+        };
+        self.complete_proposal(context, index, response);
+    }
+
+    pub fn complete_proposal(&mut self, context: &mut Context, index: u64, response: Response) {
+        if let Some(caller) = self.proposals.remove(&index) {
+            caller.send_response(context, response);
+        }
+    }
+
+    pub fn confirm_read(&mut self, read_id: &[u8], index: u64) {
+        let read_id = read_id.try_into().map(u64::from_le_bytes);
+        let read = read_id
+            .ok()
+            .and_then(|read_id| self.unconfirmed_reads.remove(&read_id));
+        self.confirmed_reads.extend(read.map(|read| (index, read)));
+    }
+
+    pub fn has_read(&self, applied_index: u64) -> bool {
+        self.confirmed_reads
+            .front()
+            .is_some_and(|(index, _)| *index <= applied_index)
+    }
+
+    /// Takes the reads that a state machine at `applied_index` may answer.
+    pub fn take_reads(&mut self, applied_index: u64) -> Vec<Read> {
+        let pop_read = || {
+            self.confirmed_reads
+                .pop_front_if(|(index, _)| *index <= applied_index)
+        };
+        std::iter::from_fn(pop_read).map(|(_, read)| read).collect()
+    }
+
+    pub fn fail_all(&mut self, context: &mut Context) {
+        for caller in std::mem::take(&mut self.proposals).into_values() {
+            caller.send_response(context, Response::Failed(Unavailable::Timeout));
+        }
+        let confirmed_reads = self.take_reads(u64::MAX);
+        for read in std::mem::take(&mut self.unconfirmed_reads)
+            .into_values()
+            .chain(confirmed_reads)
+        {
+            read.caller
+                .send_response(context, Response::Failed(Unavailable::NoQuorum));
+        }
+    }
+}

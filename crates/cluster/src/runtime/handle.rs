@@ -1,0 +1,115 @@
+//! The implementation of [`Cluster`] that other threads use to reach the node's thread.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use asterism_cluster_api::{
+    AdminCommand, AdminError, Cluster, ClusterStatus, ClusterView, IntakeOutcome, ReadError,
+    Unavailable,
+};
+use asterism_protocol::Epoch;
+use asterism_shard::{ShardId, ShardQuery, ShardResponse};
+use bytes::Bytes;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::driver::Input;
+use crate::node::Node;
+
+/// An atomic `Option<Unavailable>`, initially [`Unavailable::NotReady`].
+#[derive(Default)]
+pub(super) struct Backpressure(AtomicUsize);
+
+impl Backpressure {
+    const CAUSES: [Unavailable; 5] = [
+        Unavailable::NotReady,
+        Unavailable::NoQuorum,
+        Unavailable::Overloaded,
+        Unavailable::DiskFull,
+        Unavailable::Timeout,
+    ];
+
+    pub fn store(&self, cause: Option<Unavailable>) {
+        let index = Self::CAUSES.iter().position(|&other| Some(other) == cause);
+        self.0.store(index.unwrap_or(usize::MAX), Ordering::Relaxed);
+    }
+
+    fn load(&self) -> Option<Unavailable> {
+        Self::CAUSES.get(self.0.load(Ordering::Relaxed)).copied()
+    }
+}
+
+pub(super) struct ClusterHandle {
+    inputs: mpsc::UnboundedSender<Input>,
+    view: watch::Receiver<Arc<ClusterView>>,
+    backpressure: Arc<Backpressure>,
+}
+
+impl ClusterHandle {
+    pub fn new(
+        inputs: mpsc::UnboundedSender<Input>,
+        view: watch::Receiver<Arc<ClusterView>>,
+        backpressure: Arc<Backpressure>,
+    ) -> Self {
+        Self {
+            inputs,
+            view,
+            backpressure,
+        }
+    }
+
+    /// Runs `start_request` on the node's thread. Returns `None` if the node stops before it replies.
+    async fn call_node<T: Send + 'static>(
+        &self,
+        start_request: impl FnOnce(&mut Node, Box<dyn FnOnce(T)>) + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        let input =
+            move |node: &mut Node| start_request(node, Box::new(|reply| drop(sender.send(reply))));
+        self.inputs.send(Box::new(input)).ok()?;
+        receiver.await.ok()
+    }
+}
+
+#[async_trait::async_trait]
+impl Cluster for ClusterHandle {
+    fn watch_view(&self) -> watch::Receiver<Arc<ClusterView>> {
+        self.view.clone()
+    }
+
+    fn get_backpressure(&self) -> Option<Unavailable> {
+        self.backpressure.load()
+    }
+
+    async fn submit_intake(&self, epoch: Epoch, metric_count: u32, intake: Bytes) -> IntakeOutcome {
+        let outcome = self
+            .call_node(move |node, reply| node.submit_intake(epoch, metric_count, intake, reply));
+        outcome
+            .await
+            .unwrap_or(IntakeOutcome::Unavailable(Unavailable::Timeout))
+    }
+
+    async fn read_shard(
+        &self,
+        epoch: Epoch,
+        shard: ShardId,
+        query: ShardQuery,
+    ) -> Result<ShardResponse, ReadError> {
+        let result = self.call_node(move |node, reply| node.read_shard(epoch, shard, query, reply));
+        result.await.unwrap_or(Err(ReadError::Unavailable {
+            epoch,
+            shard,
+            cause: Unavailable::NotReady,
+        }))
+    }
+
+    async fn execute_command(&self, command: AdminCommand) -> Result<(), AdminError> {
+        let result = self.call_node(move |node, reply| node.execute_command(command, reply));
+        result.await.unwrap_or(Err(Unavailable::Timeout.into()))
+    }
+
+    async fn fetch_status(&self) -> Result<ClusterStatus, Unavailable> {
+        self.call_node(|node, reply| node.fetch_status(reply))
+            .await
+            .unwrap_or(Err(Unavailable::NotReady))
+    }
+}

@@ -1,0 +1,86 @@
+//! Runs each job queue on a thread that exists only while the queue is in use.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::driver::Input;
+use crate::context::{Job, JobQueue};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct JobThreads {
+    threads: HashMap<JobQueue, JobThread>,
+    completions: UnboundedSender<Input>,
+}
+
+struct JobThread {
+    sender: mpsc::Sender<Job>,
+    unfinished_count: Arc<AtomicUsize>,
+    last_used: Instant,
+}
+
+impl JobThreads {
+    pub fn new(completions: UnboundedSender<Input>) -> Self {
+        Self {
+            threads: HashMap::new(),
+            completions,
+        }
+    }
+
+    pub fn run_job(&mut self, job: Job) {
+        let thread = self
+            .threads
+            .entry(job.queue)
+            .or_insert_with(|| spawn_thread(job.queue, self.completions.clone()));
+        thread.unfinished_count.fetch_add(1, Ordering::Relaxed);
+        thread.last_used = Instant::now();
+        thread
+            .sender
+            .send(job)
+            .expect("a job thread ends early only by a panic, which stops the node");
+    }
+
+    /// Stops only threads without jobs, so two threads never serve one queue at once.
+    pub fn stop_idle_threads(&mut self) {
+        self.threads.retain(|_, thread| {
+            thread.last_used.elapsed() < IDLE_TIMEOUT
+                || thread.unfinished_count.load(Ordering::Acquire) > 0
+        });
+    }
+}
+
+fn spawn_thread(queue: JobQueue, completions: UnboundedSender<Input>) -> JobThread {
+    let (sender, receiver) = mpsc::channel::<Job>();
+    let thread = JobThread {
+        sender,
+        unfinished_count: Arc::default(),
+        last_used: Instant::now(),
+    };
+    let unfinished_count = thread.unfinished_count.clone();
+    let name = match queue {
+        JobQueue::Log(_) => "log",
+        JobQueue::Replica(_) => "replica",
+        _ => "files",
+    };
+    let run_jobs = move || {
+        for job in receiver {
+            let completion = job.run();
+            if completions
+                .send(Box::new(|node| node.handle_completion(completion)))
+                .is_err()
+            {
+                return;
+            }
+            unfinished_count.fetch_sub(1, Ordering::Release);
+        }
+    };
+    std::thread::Builder::new()
+        .name(name.into())
+        .spawn(run_jobs)
+        .expect("the node cannot run without threads");
+    thread
+}

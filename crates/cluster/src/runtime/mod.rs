@@ -1,0 +1,110 @@
+//! Drives a [`Node`] with real threads, sockets, disks and clocks.
+//!
+//! One thread runs the node and its peer connections, so a Raft message never crosses threads.
+//! Each job queue has a thread of its own.
+
+mod driver;
+mod handle;
+mod job_threads;
+mod metrics;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use asterism_cluster_api::{Cluster, ClusterConfig, Genesis, NodeId};
+use asterism_storage::{Disk, OsDisk};
+use asterism_transport::TransportOptions;
+use prometheus_client::registry::Registry;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::node::{Node, NodeError, NodeOptions, initialize_disk};
+use crate::stored::WithPath;
+use crate::tuning::Tuning;
+
+/// Prepares the empty data directory of one of the initial nodes in `genesis`.
+pub fn initialize_data_directory(
+    data_directory: &Path,
+    node_id: NodeId,
+    genesis: &Genesis,
+) -> Result<(), NodeError> {
+    initialize_disk(open_disk(data_directory)?, node_id, genesis)
+}
+
+/// Starts a node, and returns once its logs are read and its peer listener is bound.
+///
+/// After `shutdown` is cancelled, the node transfers its leaderships and stops. Cancel it only
+/// after the collector has drained.
+pub fn start_node(
+    config: ClusterConfig,
+    transport: TransportOptions,
+    data_directory: &Path,
+    registry: &mut Registry,
+    shutdown: CancellationToken,
+) -> Result<RunningNode, NodeError> {
+    let options = NodeOptions {
+        node_id: NodeId(transport.node_id),
+        config,
+        tuning: Tuning::default(),
+        disk: open_disk(data_directory)?,
+        seed: rand::random(),
+    };
+    let gauges = metrics::register_metrics(registry);
+    let (started_sender, started) = std::sync::mpsc::channel();
+    let (stopped_sender, stopped) = oneshot::channel();
+    let run_node = move || {
+        let start_driver = || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            let runtime = builder.enable_all().build().map_err(NodeError::Thread)?;
+            let (driver, handle) = runtime.block_on(driver::Driver::start(
+                Node::open(options)?,
+                transport,
+                gauges,
+            ))?;
+            Ok((runtime, driver, handle))
+        };
+        // A send fails only if the caller no longer waits.
+        match start_driver() {
+            Ok((runtime, driver, handle)) => {
+                let _ = started_sender.send(Ok(handle));
+                runtime.block_on(driver.run_until_stopped(shutdown));
+                drop(runtime);
+                let _ = stopped_sender.send(());
+            }
+            Err(error) => drop(started_sender.send(Err::<_, NodeError>(error))),
+        }
+    };
+    std::thread::Builder::new()
+        .name("node".into())
+        .spawn(run_node)
+        .map_err(NodeError::Thread)?;
+    let handle = started.recv().map_err(|_| NodeError::Stopped)??;
+    Ok(RunningNode {
+        cluster: Arc::new(handle),
+        stopped,
+    })
+}
+
+/// A node that [`start_node`] has started.
+pub struct RunningNode {
+    cluster: Arc<dyn Cluster>,
+    stopped: oneshot::Receiver<()>,
+}
+
+impl RunningNode {
+    /// Returns the interface for the HTTP services.
+    pub fn cluster(&self) -> Arc<dyn Cluster> {
+        self.cluster.clone()
+    }
+
+    /// Waits until the node has shut down or failed.
+    pub async fn wait_until_stopped(self) -> Result<(), NodeError> {
+        self.stopped.await.map_err(|_| NodeError::Stopped)
+    }
+}
+
+fn open_disk(data_directory: &Path) -> Result<Arc<dyn Disk>, NodeError> {
+    Ok(Arc::new(
+        OsDisk::new(data_directory).with_path(data_directory)?,
+    ))
+}

@@ -1,0 +1,40 @@
+//! Internal limits and timeouts.
+
+/// The interval at which the driver calls [`crate::Node::handle_tick`].
+pub const TICK_INTERVAL_MS: u64 = 50;
+
+pub(crate) const MIB: u64 = 1 << 20;
+
+/// Size limits. Production uses the defaults; a simulation shrinks them, so that a short run
+/// reaches checkpoints, log truncation and snapshots.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A log segment is closed at this size.
+    pub segment_bytes: u64,
+    /// A replica writes a checkpoint after applying this much. It bounds the replay at restart.
+    pub checkpoint_interval_bytes: u64,
+    /// A leader keeps this much log for a follower that lags, to avoid sending a snapshot.
+    pub lagging_log_bytes: u64,
+    /// Each replica caches this much of its newest entries.
+    pub entry_cache_bytes: u64,
+    /// A leader refuses reports while it has this much to apply or deliver.
+    pub backlog_limit_bytes: u64,
+    /// The size of one chunk of a snapshot or result file in transfer.
+    pub transfer_chunk_bytes: u64,
+    /// The shortest time between two scrubs of a file.
+    pub scrub_interval_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 32 * MIB,
+            checkpoint_interval_bytes: 64 * MIB,
+            lagging_log_bytes: 2048 * MIB,
+            entry_cache_bytes: 16 * MIB,
+            backlog_limit_bytes: 32 * MIB,
+            transfer_chunk_bytes: 4 * MIB,
+            scrub_interval_ms: 20_000,
+        }
+    }
+}
