@@ -1,0 +1,68 @@
+//! Runs a range of seeds on all cores, or one seed with its log.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use asterism_fault_simulation::{Scenario, Summary, run_scenario};
+use clap::Parser;
+use rayon::prelude::*;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    first_seed: u64,
+    /// The number of seeds. A single seed prints the faults and the nodes' logs.
+    #[arg(default_value_t = 1)]
+    seed_count: u64,
+}
+
+fn main() -> ExitCode {
+    let Arguments {
+        first_seed,
+        seed_count,
+    } = Arguments::parse();
+    if seed_count == 1 {
+        tracing_subscriber::fmt()
+            .with_max_level(tracing::Level::DEBUG)
+            .with_ansi(false)
+            .with_target(false)
+            .without_time()
+            .init();
+        println!("{:?}", Scenario::from_seed(first_seed));
+    } else {
+        std::panic::set_hook(Box::new(|_| {}));
+    }
+    let summaries: Vec<Summary> = (first_seed..first_seed + seed_count)
+        .into_par_iter()
+        .filter_map(run_seed)
+        .collect();
+    let mut totals = BTreeMap::<&str, usize>::new();
+    for summary in &summaries {
+        let counts = [
+            ("acknowledged reports", summary.acknowledged_count),
+            ("checked reads", summary.read_count),
+            ("closed epochs", summary.epoch_count),
+        ];
+        for (name, count) in summary.fault_counts.clone().into_iter().chain(counts) {
+            *totals.entry(name).or_default() += count;
+        }
+    }
+    let failure_count = seed_count - summaries.len() as u64;
+    println!(
+        "{totals:?}\n{} passed, {failure_count} failed",
+        summaries.len()
+    );
+    ExitCode::from(u8::from(failure_count > 0))
+}
+
+fn run_seed(seed: u64) -> Option<Summary> {
+    let result = std::panic::catch_unwind(|| run_scenario(&Scenario::from_seed(seed)));
+    let print_failure = |panic: &Box<dyn std::any::Any + Send>| {
+        let message = panic
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(panic.downcast_ref::<&str>().copied());
+        println!("seed {seed}: {}", message.unwrap_or("panic"));
+    };
+    result.inspect_err(print_failure).ok()
+}

@@ -1,0 +1,32 @@
+//! Runs the production nodes in one thread, with virtual time, network and disks, injects faults
+//! drawn from a seed, and checks promises P1 to P4 against a plaintext model.
+//!
+//! A violation panics with its cause. The same seed gives the same run.
+
+mod clients;
+mod faults;
+mod model;
+mod network;
+mod readers;
+mod scenario;
+mod simulation;
+mod verification;
+mod workload;
+
+pub use scenario::{Profile, Scenario};
+pub use simulation::Summary;
+
+/// Runs `scenario` to its end and checks every promise.
+pub fn run_scenario(scenario: &Scenario) -> Summary {
+    let mut simulation = simulation::Simulation::new(scenario.clone());
+    simulation.run_until("the cluster is ready", 30_000, |simulation| {
+        simulation.are_all_ready()
+    });
+    simulation.start_clients();
+    simulation.start_readers();
+    simulation.start_faults();
+    simulation.run_for(scenario.duration_ms);
+    simulation.stop_faults();
+    simulation.verify_final_state();
+    simulation.summary
+}

@@ -1,0 +1,140 @@
+//! The plaintext model: what was sent, what was answered, and which counts follow from that.
+
+use std::collections::BTreeMap;
+
+use asterism_protocol::{Epoch, Metric};
+use asterism_shard::ShardId;
+
+use crate::workload::{Report, RowKey};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Counts {
+    pub clients: u64,
+    pub reports: u64,
+}
+
+impl Counts {
+    pub fn is_at_least(self, other: Self) -> bool {
+        self.clients >= other.clients && self.reports >= other.reports
+    }
+}
+
+pub(crate) type Rows = BTreeMap<RowKey, Counts>;
+
+pub(crate) struct Model {
+    thresholds: Vec<u64>,
+    pub reports: Vec<TrackedReport>,
+    /// The counts of all reports that were sent at least once, revealed or not.
+    sent_counts: BTreeMap<Epoch, Rows>,
+    /// The highest counts that a finished read of each shard has returned.
+    pub observed_rows: BTreeMap<(Epoch, ShardId), Rows>,
+}
+
+pub(crate) struct TrackedReport {
+    pub report: Report,
+    pub first_attempt_ms: Option<u64>,
+    /// Attempts that were not refused with the guarantee that they saved nothing.
+    pub unrefused_attempt_count: u32,
+    pub acknowledged_ms: Option<u64>,
+}
+
+impl Model {
+    pub fn new(metrics: &[Metric]) -> Self {
+        let thresholds = metrics
+            .iter()
+            .map(|metric| metric.threshold().into())
+            .collect();
+        Self {
+            thresholds,
+            reports: Vec::new(),
+            sent_counts: BTreeMap::new(),
+            observed_rows: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the report's index.
+    pub fn add_report(&mut self, report: Report) -> usize {
+        self.reports.push(TrackedReport {
+            report,
+            first_attempt_ms: None,
+            unrefused_attempt_count: 0,
+            acknowledged_ms: None,
+        });
+        self.reports.len() - 1
+    }
+
+    pub fn record_attempt(&mut self, index: usize, now_ms: u64) {
+        let tracked = &mut self.reports[index];
+        tracked.unrefused_attempt_count += 1;
+        if tracked.first_attempt_ms.is_none() {
+            tracked.first_attempt_ms = Some(now_ms);
+            count_report(
+                self.sent_counts.entry(tracked.report.epoch).or_default(),
+                &tracked.report,
+            );
+        }
+    }
+
+    /// Returns the number of reports that satisfy `is_included`, and the rows that they reveal.
+    pub fn compute_rows(
+        &self,
+        epoch: Epoch,
+        is_included: impl Fn(&TrackedReport) -> bool,
+    ) -> (u64, Rows) {
+        let mut counts = Rows::new();
+        let reports = self
+            .reports
+            .iter()
+            .filter(|tracked| tracked.report.epoch == epoch && is_included(tracked));
+        let report_count = reports
+            .inspect(|tracked| count_report(&mut counts, &tracked.report))
+            .count();
+        let mut rows = Rows::new();
+        // A parent sorts before its children.
+        for ((metric_index, values), count) in counts {
+            let parent = (metric_index, values[..values.len() - 1].to_vec());
+            if count.clients >= self.thresholds[metric_index]
+                && (values.len() == 1 || rows.contains_key(&parent))
+            {
+                rows.insert((metric_index, values), count);
+            }
+        }
+        (report_count as u64, rows)
+    }
+
+    /// Checks rows of a read against the threshold and against what was sent.
+    pub fn check_upper_bound(&self, epoch: Epoch, rows: &Rows) {
+        for (key, count) in rows {
+            assert!(
+                count.clients >= self.thresholds[key.0],
+                "P2: row {key:?} is published with {count:?}"
+            );
+        }
+        assert_at_least(
+            self.sent_counts.get(&epoch).unwrap_or(&Rows::new()),
+            rows,
+            "P1: more was counted than sent",
+        );
+    }
+}
+
+fn count_report(rows: &mut Rows, report: &Report) {
+    for (index, &has_share) in report.has_shares.iter().enumerate() {
+        let count = rows
+            .entry((report.metric_index, report.values[..=index].to_vec()))
+            .or_default();
+        count.clients += u64::from(has_share);
+        count.reports += 1;
+    }
+}
+
+/// Asserts that `upper` has every row of `lower`, with at least its counts.
+pub(crate) fn assert_at_least(upper: &Rows, lower: &Rows, violation: &str) {
+    for (key, &low) in lower {
+        let high = upper.get(key).copied().unwrap_or_default();
+        assert!(
+            high.is_at_least(low),
+            "{violation}: row {key:?} has {high:?} against {low:?}"
+        );
+    }
+}

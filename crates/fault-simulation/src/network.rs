@@ -1,0 +1,59 @@
+//! The virtual network: delay, loss, reordering and directed partitions.
+
+use std::collections::BTreeMap;
+
+use asterism_cluster_api::NodeId;
+use asterism_transport::Lane;
+use bytes::Bytes;
+use rand::RngExt;
+
+use crate::simulation::Simulation;
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// Until when each directed link drops every frame.
+    pub blocked_until_ms: BTreeMap<(NodeId, NodeId), u64>,
+    /// Until when the links of each node lose and reorder frames.
+    pub degraded_until_ms: BTreeMap<NodeId, u64>,
+    /// The arrival time of the last frame of each connection.
+    last_arrival_ms: BTreeMap<(NodeId, NodeId, Lane), u64>,
+}
+
+impl Simulation {
+    pub fn send_frame(&mut self, source: NodeId, destination: NodeId, lane: Lane, frame: Bytes) {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.summary.trace_checksum);
+        hasher.update(&self.now_ms.to_le_bytes());
+        hasher.update(&frame);
+        self.summary.trace_checksum = hasher.finalize();
+
+        let is_active =
+            |until_ms: Option<&u64>| until_ms.is_some_and(|&until_ms| self.now_ms < until_ms);
+        let is_blocked = is_active(self.network.blocked_until_ms.get(&(source, destination)));
+        let is_degraded = [source, destination]
+            .iter()
+            .any(|node| is_active(self.network.degraded_until_ms.get(node)));
+        let Some(receiver) = self
+            .hosts
+            .get(&destination)
+            .and_then(|host| host.process.as_ref())
+        else {
+            return;
+        };
+        if is_blocked || is_degraded && self.rng.random_ratio(1, 10) {
+            return;
+        }
+        let last_arrival_ms = self
+            .network
+            .last_arrival_ms
+            .entry((source, destination, lane))
+            .or_default();
+        *last_arrival_ms = (self.now_ms + self.rng.random_range(1..=5)).max(*last_arrival_ms);
+        let mut delay_ms = *last_arrival_ms - self.now_ms;
+        if is_degraded && self.rng.random_ratio(1, 5) {
+            delay_ms += 1 << self.rng.random_range(0..12);
+        }
+        self.schedule_input(receiver.id, delay_ms, move |node| {
+            node.handle_frame(source, &frame)
+        });
+    }
+}

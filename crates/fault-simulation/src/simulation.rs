@@ -1,0 +1,410 @@
+//! The event queue, and the driver of each simulated node.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use asterism_cluster::{
+    Job, JobQueue, Node, NodeOptions, Output, TICK_INTERVAL_MS, Timestamp, initialize_disk,
+};
+use asterism_cluster_api::{ClusterConfig, ClusterSettings, ClusterView, Genesis, Member, NodeId};
+use asterism_protocol::Epoch;
+use asterism_storage::MemoryDisk;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::faults::Faults;
+use crate::model::Model;
+use crate::network::Network;
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+
+const START_UNIX_MS: u64 = 1_800_000_000_000;
+const RESTART_DELAY_MS: u64 = 500;
+
+pub(crate) type Event = Box<dyn FnOnce(&mut Simulation)>;
+
+/// What happened in a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// A checksum of every frame with its time. Equal runs have equal checksums.
+    pub trace_checksum: u32,
+    /// Acknowledged reports.
+    pub acknowledged_count: usize,
+    /// Checked reads.
+    pub read_count: usize,
+    /// Rows in the final results.
+    pub row_count: usize,
+    /// Closed epochs.
+    pub epoch_count: usize,
+    /// Injected faults by name.
+    pub fault_counts: BTreeMap<&'static str, usize>,
+}
+
+pub(crate) struct Simulation {
+    pub scenario: Scenario,
+    pub rng: StdRng,
+    /// The true Unix time.
+    pub now_ms: u64,
+    /// By due time, then in order of scheduling.
+    events: BTreeMap<(u64, u64), Event>,
+    event_count: u64,
+    /// Events from the nodes' reply callbacks, which cannot borrow the simulation.
+    replies: Rc<RefCell<Vec<Event>>>,
+    pub hosts: BTreeMap<NodeId, Host>,
+    pub network: Network,
+    pub workload: Workload,
+    pub model: Model,
+    pub faults: Faults,
+    pub summary: Summary,
+}
+
+pub(crate) struct Host {
+    pub is_storage: bool,
+    pub disk: MemoryDisk,
+    pub process: Option<Process>,
+    pub clock_offset_ms: i64,
+    pub paused_until_ms: u64,
+    /// The upper bound on the duration of a job.
+    pub job_duration_ms: u64,
+    /// Closed epochs whose directory was seen to be durably absent.
+    pub deleted_epochs: BTreeSet<Epoch>,
+}
+
+pub(crate) struct Process {
+    pub id: ProcessId,
+    pub node: Node,
+    start_ms: u64,
+    /// A queue is present while one of its jobs runs.
+    jobs: BTreeMap<JobQueue, VecDeque<Job>>,
+    pub view: Arc<ClusterView>,
+    pub peers: BTreeSet<NodeId>,
+}
+
+/// One start of one node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ProcessId(pub NodeId, u64);
+
+impl Host {
+    pub const JOB_DURATION_MS: u64 = 4;
+
+    pub fn new(is_storage: bool, rng: &mut StdRng) -> Self {
+        Self {
+            is_storage,
+            disk: MemoryDisk::new(rng.random()),
+            process: None,
+            clock_offset_ms: 0,
+            paused_until_ms: 0,
+            job_duration_ms: Self::JOB_DURATION_MS,
+            deleted_epochs: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.process
+            .as_ref()
+            .is_some_and(|process| process.view.is_ready)
+    }
+}
+
+pub(crate) fn create_member(id: NodeId, is_storage: bool) -> Member {
+    Member {
+        id,
+        peer_address: format!("host-{id}:1"),
+        zone: format!("zone-{}", id.0 % 3),
+        is_storage,
+    }
+}
+
+impl Simulation {
+    pub fn new(scenario: Scenario) -> Self {
+        let mut rng = StdRng::seed_from_u64(!scenario.seed);
+        let workload = Workload::new();
+        let storage_count = scenario.storage_node_count;
+        let genesis = Genesis {
+            settings: ClusterSettings {
+                schedule: scenario.schedule,
+                minimum_threshold: 2,
+                replication_factor: scenario.replication_factor,
+                shard_count: Some(scenario.shard_count),
+            },
+            members: (1..=storage_count + 1)
+                .map(|id| create_member(NodeId(id), id <= storage_count))
+                .collect(),
+            metrics: workload.metrics.clone(),
+        };
+        let mut simulation = Self {
+            hosts: genesis
+                .members
+                .iter()
+                .map(|member| (member.id, Host::new(member.is_storage, &mut rng)))
+                .collect(),
+            now_ms: START_UNIX_MS + rng.random_range(0..100_000),
+            faults: Faults::new(NodeId(rng.random_range(1..=storage_count))),
+            model: Model::new(&workload.metrics),
+            scenario,
+            rng,
+            events: BTreeMap::new(),
+            event_count: 0,
+            replies: Rc::default(),
+            network: Network::default(),
+            workload,
+            summary: Summary::default(),
+        };
+        for member in &genesis.members {
+            let disk = Arc::new(simulation.hosts[&member.id].disk.clone());
+            initialize_disk(disk, member.id, &genesis).expect("the genesis is valid");
+            simulation.start_node(member.id);
+        }
+        simulation
+    }
+
+    pub fn schedule_event(&mut self, delay_ms: u64, event: impl FnOnce(&mut Self) + 'static) {
+        self.event_count += 1;
+        self.events
+            .insert((self.now_ms + delay_ms, self.event_count), Box::new(event));
+    }
+
+    /// Runs `event` once `condition` holds.
+    pub fn schedule_when(
+        &mut self,
+        condition: impl Fn(&Self) -> bool + 'static,
+        event: impl FnOnce(&mut Self) + 'static,
+    ) {
+        if condition(self) {
+            return event(self);
+        }
+        self.schedule_event(100, |simulation| simulation.schedule_when(condition, event));
+    }
+
+    /// Returns a callback for a node that passes its argument to `handler`.
+    pub fn create_reply<T: 'static, F: FnOnce(&mut Self, T) + 'static>(
+        &self,
+        handler: F,
+    ) -> impl FnOnce(T) + use<T, F> {
+        let replies = self.replies.clone();
+        move |value| {
+            replies
+                .borrow_mut()
+                .push(Box::new(|simulation| handler(simulation, value)))
+        }
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        let end_ms = self.now_ms + duration_ms;
+        while let Some(entry) = self
+            .events
+            .first_entry()
+            .filter(|entry| entry.key().0 <= end_ms)
+        {
+            self.now_ms = entry.key().0;
+            entry.remove()(self);
+            while let Some(reply) = self.pop_reply() {
+                reply(self);
+            }
+        }
+        self.now_ms = end_ms;
+    }
+
+    fn pop_reply(&self) -> Option<Event> {
+        self.replies.borrow_mut().pop()
+    }
+
+    pub fn run_until(
+        &mut self,
+        description: &str,
+        timeout_ms: u64,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) {
+        let deadline_ms = self.now_ms + timeout_ms;
+        while !condition(self) {
+            if self.now_ms >= deadline_ms {
+                tracing::error!(status = ?self.fetch_status());
+                panic!("timeout after {timeout_ms} ms, expected that {description}");
+            }
+            self.run_for(500);
+        }
+    }
+
+    pub fn are_all_ready(&self) -> bool {
+        self.hosts.values().all(Host::is_ready)
+    }
+
+    pub fn select_ready_process(&mut self) -> Option<ProcessId> {
+        let hosts = self.hosts.values().filter(|host| host.is_ready());
+        hosts
+            .filter_map(|host| Some(host.process.as_ref()?.id))
+            .choose(&mut self.rng)
+    }
+
+    /// Starts node `id` unless it runs or was removed. Like a service manager, it retries.
+    pub fn start_node(&mut self, id: NodeId) {
+        let seed_peers = self
+            .hosts
+            .keys()
+            .map(|&peer| (peer, create_member(peer, true).peer_address))
+            .collect();
+        let Some(host) = self
+            .hosts
+            .get_mut(&id)
+            .filter(|host| host.process.is_none())
+        else {
+            return;
+        };
+        let memory_budget_mib = self.rng.random_range(0..4);
+        let options = NodeOptions {
+            node_id: id,
+            config: ClusterConfig {
+                seed_peers,
+                memory_budget_mib,
+                disk_reserve_mib: 8,
+                rebuild_delay_s: 8,
+                ..ClusterConfig::default()
+            },
+            tuning: self.scenario.tuning.clone(),
+            disk: Arc::new(host.disk.clone()),
+            seed: self.rng.random(),
+        };
+        let Ok(node) = Node::open(options) else {
+            return self.schedule_event(RESTART_DELAY_MS, move |simulation| {
+                simulation.start_node(id)
+            });
+        };
+        let (id, view) = (
+            ProcessId(id, self.event_count),
+            Arc::new(node.create_view()),
+        );
+        host.process = Some(Process {
+            id,
+            node,
+            start_ms: self.now_ms,
+            jobs: BTreeMap::new(),
+            view,
+            peers: BTreeSet::new(),
+        });
+        self.tick_process(id);
+    }
+
+    fn tick_process(&mut self, id: ProcessId) {
+        self.drive_node(id, Node::handle_tick);
+        self.schedule_for_process(
+            id,
+            TICK_INTERVAL_MS,
+            Box::new(move |simulation| simulation.tick_process(id)),
+        );
+    }
+
+    pub fn get_process_mut(&mut self, id: ProcessId) -> Option<&mut Process> {
+        self.hosts
+            .get_mut(&id.0)?
+            .process
+            .as_mut()
+            .filter(|process| process.id == id)
+    }
+
+    /// Runs `event` after `delay_ms` and any pause of the process, unless the process has ended.
+    pub fn schedule_for_process(&mut self, id: ProcessId, delay_ms: u64, event: Event) {
+        self.schedule_event(delay_ms, move |simulation| {
+            if simulation.get_process_mut(id).is_some() {
+                match simulation.hosts[&id.0]
+                    .paused_until_ms
+                    .saturating_sub(simulation.now_ms)
+                {
+                    0 => event(simulation),
+                    pause_ms => {
+                        let jitter_ms = simulation.rng.random_range(0..3);
+                        simulation.schedule_for_process(id, pause_ms + jitter_ms, event);
+                    }
+                }
+            }
+        });
+    }
+
+    /// Gives the node an input after `delay_ms`.
+    pub fn schedule_input(
+        &mut self,
+        id: ProcessId,
+        delay_ms: u64,
+        input: impl FnOnce(&mut Node) + 'static,
+    ) {
+        self.schedule_for_process(
+            id,
+            delay_ms,
+            Box::new(move |simulation| simulation.drive_node(id, input)),
+        );
+    }
+
+    fn drive_node(&mut self, id: ProcessId, input: impl FnOnce(&mut Node)) {
+        let _span = tracing::info_span!("node", id = id.0.0, time_ms = self.now_ms - START_UNIX_MS)
+            .entered();
+        let now_ms = self.now_ms;
+        let unix_ms = now_ms.saturating_add_signed(self.hosts[&id.0].clock_offset_ms);
+        // The production driver passes several inputs per poll when they arrive together.
+        let should_defer_poll = self.rng.random_ratio(1, 4);
+        let Some(process) = self.get_process_mut(id) else {
+            return;
+        };
+        process.node.set_time(Timestamp {
+            monotonic_ms: now_ms - process.start_ms,
+            unix_ms,
+        });
+        input(&mut process.node);
+        if should_defer_poll {
+            return self.schedule_input(id, 1, skip_input);
+        }
+        for output in process.node.poll_outputs() {
+            self.execute_output(id, output);
+        }
+    }
+
+    fn execute_output(&mut self, id: ProcessId, output: Output) {
+        let Some(process) = self.get_process_mut(id) else {
+            return;
+        };
+        match output {
+            Output::Frame { peer, lane, frame } if process.peers.contains(&peer) => {
+                self.send_frame(id.0, peer, lane, frame)
+            }
+            Output::Frame { .. } => {}
+            Output::Peers(peers) => process.peers = peers.into_keys().collect(),
+            Output::View(view) => {
+                process.view = view.clone();
+                self.check_view(&view);
+            }
+            Output::Job(job) => match process.jobs.get_mut(&job.queue) {
+                Some(waiting) => waiting.push_back(job),
+                None => {
+                    process.jobs.insert(job.queue, VecDeque::new());
+                    self.start_job(id, job);
+                }
+            },
+        }
+    }
+
+    /// A crash can come before the job's effect, or between its effect and its completion.
+    fn start_job(&mut self, id: ProcessId, job: Job) {
+        let limit_ms = self.hosts[&id.0].job_duration_ms / 2;
+        let (start_delay_ms, end_delay_ms) = (
+            self.rng.random_range(0..=limit_ms),
+            self.rng.random_range(1..=limit_ms),
+        );
+        let run_job = move |simulation: &mut Self| {
+            let (queue, completion) = (job.queue, job.run());
+            let complete_job = move |simulation: &mut Self| {
+                simulation.drive_node(id, |node| node.handle_completion(completion));
+                let Some(process) = simulation.get_process_mut(id) else {
+                    return;
+                };
+                match process.jobs.get_mut(&queue).and_then(VecDeque::pop_front) {
+                    Some(next) => simulation.start_job(id, next),
+                    None => drop(process.jobs.remove(&queue)),
+                }
+            };
+            simulation.schedule_for_process(id, end_delay_ms, Box::new(complete_job));
+        };
+        self.schedule_for_process(id, start_delay_ms, Box::new(run_job));
+    }
+}
+
+fn skip_input(_: &mut Node) {}

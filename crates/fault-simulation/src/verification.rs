@@ -1,0 +1,212 @@
+//! The checks on closing and deletion, and on the final state after all faults have ended.
+
+use std::cell::Cell;
+use std::path::Path;
+use std::rc::Rc;
+
+use asterism_cluster_api::{ClusterStatus, ClusterView, EpochState, GroupStatus, ReadError};
+use asterism_protocol::Epoch;
+use asterism_shard::{ShardCounters, ShardId, ShardQuery, ShardResponse};
+use asterism_storage::{Disk, MemoryDisk};
+
+use crate::model::{Rows, assert_at_least};
+use crate::readers::{create_rows_query, decode_rows};
+use crate::simulation::{ProcessId, Simulation};
+
+const RECOVERY_TIMEOUT_MS: u64 = 180_000;
+/// The metadata group's log and checkpoints stay below this size, however many epochs pass.
+const MAX_METADATA_BYTES: u64 = 1 << 20;
+
+fn list_stored_epochs(disk: &MemoryDisk) -> Vec<Epoch> {
+    let names = disk
+        .list_directory(Path::new("epochs"))
+        .expect("listing never fails");
+    names
+        .iter()
+        .map(|name| Epoch(name.parse().expect("the name is an epoch")))
+        .collect()
+}
+
+impl Simulation {
+    /// Checks a view at the moment that its node publishes it.
+    pub fn check_view(&mut self, view: &ClusterView) {
+        let Some(host) = self.hosts.get_mut(&view.node_id) else {
+            return;
+        };
+        let stored_epochs = list_stored_epochs(&host.disk);
+        for (&epoch, record) in &view.epochs {
+            let is_due = self.now_ms >= self.scenario.schedule.close_ms(epoch);
+            assert!(
+                record.state < EpochState::Closing || is_due,
+                "P4: epoch {epoch} closes early"
+            );
+            let is_deleted = record.state == EpochState::Closed && !stored_epochs.contains(&epoch);
+            assert!(
+                is_deleted || !host.deleted_epochs.contains(&epoch),
+                "P4: node {} resurrected epoch {epoch}",
+                view.node_id
+            );
+            host.deleted_epochs.extend(is_deleted.then_some(epoch));
+        }
+    }
+
+    pub fn verify_final_state(&mut self) {
+        let last_epoch = self.scenario.schedule.epoch_at(self.now_ms);
+        self.run_until("every node is ready", RECOVERY_TIMEOUT_MS, |simulation| {
+            simulation.faults.is_idle() && simulation.are_all_ready()
+        });
+        let is_replicated =
+            |group: &GroupStatus| group.healthy_replicas.len() == group.replicas.len();
+        self.run_until(
+            "every epoch is closed, deleted and replicated",
+            RECOVERY_TIMEOUT_MS,
+            |simulation| {
+                simulation.fetch_status().is_some_and(|status| {
+                    let mut ended = status
+                        .epochs
+                        .iter()
+                        .filter(|epoch| epoch.epoch <= last_epoch);
+                    status.current_epoch > last_epoch
+                        && simulation.are_all_ready()
+                        && is_replicated(&status.metadata)
+                        && status
+                            .epochs
+                            .iter()
+                            .flat_map(|epoch| &epoch.shards)
+                            .all(is_replicated)
+                        && ended.all(|epoch| {
+                            epoch.state == EpochState::Closed && epoch.pending_deletions.is_empty()
+                        })
+                })
+            },
+        );
+        self.verify_disks(last_epoch);
+        let first_epoch = self.model.reports[0].report.epoch;
+        let processes: Vec<_> = self
+            .hosts
+            .values()
+            .filter_map(|host| Some(host.process.as_ref()?.id))
+            .collect();
+        for epoch in (first_epoch.0..=last_epoch.0).map(Epoch) {
+            let results: Vec<_> = processes
+                .iter()
+                .map(|&process| self.read_results(process, epoch))
+                .collect();
+            assert!(
+                results.iter().all(|result| *result == results[0]),
+                "nodes disagree on epoch {epoch}"
+            );
+            self.verify_results(epoch, &results[0].0, &results[0].1);
+        }
+    }
+
+    fn verify_disks(&self, last_epoch: Epoch) {
+        for (id, host) in &self.hosts {
+            let stored_epochs = list_stored_epochs(&host.disk);
+            assert!(
+                stored_epochs.iter().all(|&epoch| epoch > last_epoch),
+                "P4: node {id} keeps {stored_epochs:?}"
+            );
+            let paths = host
+                .disk
+                .list_files(Path::new("metadata"))
+                .expect("listing never fails");
+            let sizes = paths
+                .iter()
+                .flat_map(|path| host.disk.open_file(path)?.get_size());
+            assert!(
+                sizes.sum::<u64>() < MAX_METADATA_BYTES,
+                "node {id} leaks metadata files"
+            );
+            self.check_repair_count(*id);
+            let gauges = host
+                .process
+                .as_ref()
+                .expect("every node is ready")
+                .node
+                .collect_gauges();
+            let replica_limit =
+                1 + (stored_epochs.len() + 1) * usize::from(self.scenario.shard_count);
+            assert!(
+                gauges.replica_count <= replica_limit,
+                "node {id} leaks replicas"
+            );
+        }
+    }
+
+    fn verify_results(&mut self, epoch: Epoch, counters: &ShardCounters, rows: &Rows) {
+        let (acknowledged_count, lower) = self
+            .model
+            .compute_rows(epoch, |tracked| tracked.acknowledged_ms.is_some());
+        let (unrefused_count, upper) = self
+            .model
+            .compute_rows(epoch, |tracked| tracked.unrefused_attempt_count > 0);
+        assert_at_least(rows, &lower, "P1: an acknowledged report is not counted");
+        assert_at_least(&upper, rows, "P1: a refused or repeated report is counted");
+        let expected = acknowledged_count..=unrefused_count;
+        assert!(
+            expected.contains(&counters.accepted),
+            "P1: accepted is {}, expected {expected:?}",
+            counters.accepted
+        );
+        assert_eq!(
+            (counters.counted + counters.sealed, counters.invalid),
+            (counters.accepted, 0)
+        );
+        for (_, observed) in self
+            .model
+            .observed_rows
+            .range((epoch, ShardId(0))..=(epoch, ShardId(u16::MAX)))
+        {
+            assert_at_least(
+                rows,
+                observed,
+                "P3: a final count is lower than an earlier read",
+            );
+        }
+        self.summary.acknowledged_count += acknowledged_count as usize;
+        self.summary.row_count += rows.len();
+        self.summary.epoch_count += 1;
+    }
+
+    fn read_results(&mut self, process: ProcessId, epoch: Epoch) -> (ShardCounters, Rows) {
+        let (mut counters, mut rows) = (ShardCounters::default(), Rows::new());
+        for shard in (0..self.scenario.shard_count).map(ShardId) {
+            for query in [ShardQuery::Counters, create_rows_query()] {
+                match self.wait_for_reply(|simulation, reply| {
+                    simulation.read_shard(process, (epoch, shard), query, |_, result| reply(result))
+                }) {
+                    Some(Ok(ShardResponse::Counters(shard_counters))) => counters += shard_counters,
+                    Some(Ok(ShardResponse::Rows(page))) => rows.extend(decode_rows(&page)),
+                    // The cluster was down for the whole epoch, so it has acknowledged nothing.
+                    Some(Err(ReadError::UnknownEpoch(_))) => {}
+                    other => {
+                        panic!("shard {shard} of closed epoch {epoch} is unreadable: {other:?}")
+                    }
+                }
+            }
+        }
+        (counters, rows)
+    }
+
+    pub fn fetch_status(&mut self) -> Option<ClusterStatus> {
+        let process = self.select_ready_process()?;
+        self.wait_for_reply(|simulation, reply| {
+            simulation.schedule_input(process, 0, |node| node.fetch_status(reply))
+        })?
+        .ok()
+    }
+
+    fn wait_for_reply<T: 'static>(
+        &mut self,
+        start_request: impl FnOnce(&mut Self, Box<dyn FnOnce(T)>),
+    ) -> Option<T> {
+        let reply = Rc::new(Cell::new(None));
+        let sender = reply.clone();
+        start_request(self, Box::new(move |value| sender.set(Some(value))));
+        (0..20_000).find_map(|_| {
+            self.run_for(1);
+            reply.take()
+        })
+    }
+}
