@@ -13,6 +13,9 @@ use crate::run::{Cursor, ExtentHeader, Run};
 
 /// Covers a whole bucket unless the bucket holds a very large group.
 const READ_BYTES: usize = 128 << 10;
+/// A larger store is assumed not to fit the page cache, and starts a lookup's reads together. That
+/// is about 4 times faster from the device, and 20% slower from the cache.
+const MAX_CACHED_STORE_BYTES: u64 = 2 << 30;
 const MAX_RESUME_POINT_COUNT: usize = 1024;
 
 #[derive(Default)]
@@ -52,6 +55,12 @@ impl GroupLookup {
         self.invalidate();
         runs.iter()
             .for_each(|run| run.directory.prefetch_group(key));
+        if runs.iter().map(Run::get_live_bytes).sum::<u64>() > MAX_CACHED_STORE_BYTES {
+            let cursors = runs
+                .iter()
+                .filter_map(|run| run.open_bucket(key, READ_BYTES));
+            cursors.for_each(|cursor| cursor.prefetch_buffer());
+        }
         for (run_index, run) in runs.iter().enumerate() {
             if let Some(mut cursor) = run.open_bucket(key, READ_BYTES)
                 && let Some(header) = seek_group(&mut cursor, key)?

@@ -31,7 +31,8 @@ pub(crate) struct Memtable {
     arena: Vec<u8>,
     /// The offset of each bucket's newest record. Buckets are in key order.
     chain_heads: Vec<u32>,
-    record_count: usize,
+    /// Per record, `32-bit key prefix || offset`, which sorts much faster than whole keys.
+    sort_keys: Vec<u64>,
     /// Removed groups that have records in runs.
     tombstones: BTreeSet<Key>,
 }
@@ -73,6 +74,7 @@ impl Memtable {
     pub fn get_memory_bytes(&self) -> usize {
         self.get_used_bytes() + self.arena.capacity() - self.arena.len()
             + size_of_val(&*self.chain_heads)
+            + self.sort_keys.capacity() * size_of::<u64>()
     }
 
     #[inline]
@@ -84,7 +86,7 @@ impl Memtable {
 
     #[inline]
     pub fn insert_record(&mut self, key: Key, has_share: bool, record: &[u8]) {
-        if self.record_count == self.chain_heads.len() {
+        if self.sort_keys.len() == self.chain_heads.len() {
             self.grow_buckets();
         }
         let entry_bytes = HEADER_BYTES + record.len();
@@ -95,6 +97,8 @@ impl Memtable {
         let bucket = self.select_bucket(key);
         let previous_offset =
             std::mem::replace(&mut self.chain_heads[bucket], self.arena.len() as u32);
+        self.sort_keys
+            .push(((key >> 96) as u64) << 32 | self.arena.len() as u64);
         let mut header = [0; HEADER_BYTES];
         header[..PREVIOUS_FIELD].copy_from_slice(&key.to_le_bytes());
         header[PREVIOUS_FIELD..FLAGS_FIELD].copy_from_slice(&previous_offset.to_le_bytes());
@@ -102,7 +106,6 @@ impl Memtable {
         header[SIZE_FIELD..].copy_from_slice(&(record.len() as u16).to_le_bytes());
         self.arena.extend_from_slice(&header);
         self.arena.extend_from_slice(record);
-        self.record_count += 1;
     }
 
     /// Iterates over a group's records from the newest to the oldest.
@@ -143,31 +146,20 @@ impl Memtable {
     }
 
     /// Writes the live records in key order, and the tombstones.
-    pub fn write_run(&self, writer: &mut RunWriter) -> Result<()> {
-        // Sorting `32-bit key prefix || offset` is much faster than sorting whole keys.
-        let mut order = Vec::with_capacity(self.record_count);
-        let entries = successors(self.get_entry(0), |entry| {
-            self.arena
-                .get(entry.offset as usize + 4096)
-                .map(prefetch_cache_line);
-            self.get_entry(entry.get_end_offset())
-        });
-        order.extend(
-            entries
-                .filter(Entry::is_live)
-                .map(|entry| ((entry.key >> 96) as u64) << 32 | u64::from(entry.offset)),
-        );
-        order.sort_unstable();
-
-        let mut upcoming = order.iter().skip(PREFETCH_DISTANCE);
+    pub fn write_run(&mut self, writer: &mut RunWriter) -> Result<()> {
+        self.sort_keys.sort_unstable();
+        let mut upcoming = self.sort_keys.iter().skip(PREFETCH_DISTANCE);
         let mut entries = Vec::new();
-        for items in order.chunk_by(|left, right| left >> 32 == right >> 32) {
+        for items in self
+            .sort_keys
+            .chunk_by(|left, right| left >> 32 == right >> 32)
+        {
             entries.clear();
             for &item in items {
                 if let Some(&upcoming_item) = upcoming.next() {
                     self.prefetch_entry(upcoming_item as u32);
                 }
-                entries.extend(self.get_entry(item as u32));
+                entries.extend(self.get_entry(item as u32).filter(Entry::is_live));
             }
             entries.sort_by_key(|entry| entry.key);
             for group in entries.chunk_by(|left, right| left.key == right.key) {
@@ -184,7 +176,7 @@ impl Memtable {
     pub fn clear(&mut self) {
         self.arena.clear();
         self.chain_heads.fill(NO_OFFSET);
-        self.record_count = 0;
+        self.sort_keys.clear();
         self.tombstones.clear();
     }
 
@@ -220,7 +212,7 @@ impl Memtable {
         self.arena[offset as usize..]
             .iter()
             .step_by(64)
-            .take(6)
+            .take(8)
             .for_each(prefetch_cache_line);
     }
 

@@ -282,7 +282,7 @@ impl SealedStore {
         }
         // Release the allocation after a decrease of the traffic or of the limit.
         if self.memtable.get_memory_bytes()
-            > (4 * used_bytes).min(self.limits.memtable_bytes / 2 * 3)
+            > (16 * used_bytes).min(self.limits.memtable_bytes / 2 * 3)
         {
             self.memtable = Memtable::default();
         }

@@ -202,6 +202,15 @@ impl BlockReader {
         self.visit_range(offset, size_bytes, |chunk| output.extend_from_slice(chunk))
     }
 
+    /// Hints that a logical range will be read soon, so that several device reads can overlap.
+    pub fn prefetch_range(&self, offset: u64, size_bytes: u64) {
+        if self.check_range(offset, size_bytes).is_ok() {
+            let start = offset / PAGE_PAYLOAD_BYTES as u64 * PAGE_BYTES as u64;
+            self.file
+                .prefetch_range(start, self.compute_page_end(offset + size_bytes) - start);
+        }
+    }
+
     /// Reads the whole file and verifies every page and the footer.
     pub fn verify(&self) -> Result<()> {
         self.visit_range(0, self.size_bytes, |_| ())?;
@@ -238,8 +247,7 @@ impl BlockReader {
         mut visit: impl FnMut(&[u8]),
     ) -> Result<()> {
         self.check_range(offset, size_bytes)?;
-        let aligned_end = (offset + size_bytes).next_multiple_of(PAGE_PAYLOAD_BYTES as u64);
-        let physical_end = compute_physical_size(aligned_end.min(self.size_bytes));
+        let physical_end = self.compute_page_end(offset + size_bytes);
         let mut page_index = offset / PAGE_PAYLOAD_BYTES as u64;
         let mut skipped_bytes = (offset % PAGE_PAYLOAD_BYTES as u64) as usize;
         let mut remaining_bytes = size_bytes as usize;
@@ -264,6 +272,15 @@ impl BlockReader {
             }
             Ok(())
         })
+    }
+
+    /// Returns the physical end of the pages that hold the logical bytes before `end_offset`.
+    fn compute_page_end(&self, end_offset: u64) -> u64 {
+        compute_physical_size(
+            end_offset
+                .next_multiple_of(PAGE_PAYLOAD_BYTES as u64)
+                .min(self.size_bytes),
+        )
     }
 
     fn read_physical(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {

@@ -44,6 +44,8 @@ pub trait File: Send + Sync + Debug {
     /// Makes the content and size durable. After a failure, unsynced writes may be lost even if a
     /// later call succeeds.
     fn sync(&self) -> io::Result<()>;
+    /// Hints that a range will be read soon, so that several device reads can overlap.
+    fn prefetch_range(&self, _offset: u64, _size_bytes: u64) {}
 }
 
 /// Returns the directory that contains `path`. The root is its own parent.

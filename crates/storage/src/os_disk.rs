@@ -124,6 +124,20 @@ impl File for OsFile {
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
     }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, offset: u64, size_bytes: u64) {
+        // A length of zero would select the rest of the file.
+        if let Ok(size_bytes) = size_bytes.try_into() {
+            // The read that follows reports any error.
+            _ = rustix::fs::fadvise(
+                &self.0,
+                offset,
+                Some(size_bytes),
+                rustix::fs::Advice::WillNeed,
+            );
+        }
+    }
 }
 
 fn create_durable_directory(absolute_path: &Path) -> io::Result<()> {

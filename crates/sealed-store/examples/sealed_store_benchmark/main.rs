@@ -34,6 +34,9 @@ struct Arguments {
     /// The reports of this shard. The last 2% are reserved for reveals from a cold page cache.
     #[arg(long, default_value_t = 3_500_000)]
     report_count: usize,
+    /// Truncates records, so that more groups fit a small disk.
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u16).range(16..))]
+    max_record_bytes: u16,
     /// The store's memory budget.
     #[arg(long, default_value_t = 340)]
     budget_mib: usize,
@@ -64,7 +67,12 @@ fn main() -> Result<()> {
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let files = FileSet::open(Arc::new(OsDisk::new(&directory)?), PathBuf::new(), &[])?;
     let budget = MemoryBudget::new(arguments.budget_mib << 20);
-    let mut workload = Workload::new(arguments.workload, arguments.report_count, arguments.seed);
+    let mut workload = Workload::new(
+        arguments.workload,
+        arguments.report_count,
+        arguments.max_record_bytes.into(),
+        arguments.seed,
+    );
     let mut benchmark = Benchmark::open(&files, &budget, None)?;
     for interval in 1..=arguments.interval_count {
         let report_limit = arguments.report_count / 50 * 49 * interval / arguments.interval_count;

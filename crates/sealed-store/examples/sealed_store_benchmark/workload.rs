@@ -48,6 +48,7 @@ pub struct Insert {
 
 pub struct Workload {
     shape: Shape,
+    max_record_bytes: usize,
     rng: Xoshiro256PlusPlus,
     report_indexes: std::ops::Range<usize>,
     deep_distributions: [WeightedIndex<f64>; 8],
@@ -58,13 +59,14 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(shape: Shape, report_count: usize, seed: u64) -> Self {
+    pub fn new(shape: Shape, report_count: usize, max_record_bytes: usize, seed: u64) -> Self {
         let create_distribution = |(value_count, exponent): (u32, f64)| {
             WeightedIndex::new((1..=value_count).map(|rank| f64::from(rank).powf(-exponent)))
                 .expect("weights are positive")
         };
         Self {
             shape,
+            max_record_bytes,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             report_indexes: 0..report_count,
             deep_distributions: DEEP_LAYERS.map(create_distribution),
@@ -88,6 +90,9 @@ impl Workload {
                 Shape::Singletons => batch.push(create_insert(self.rng.random(), true, 1)),
                 Shape::SingleGroup => _ = self.add_layer(0, false, 1, &mut batch),
             }
+        }
+        for insert in &mut batch {
+            insert.size_bytes = insert.size_bytes.min(self.max_record_bytes);
         }
         batch
     }

@@ -34,6 +34,14 @@ impl Cursor {
         self.buffer.capacity()
     }
 
+    /// Starts the device read for the first buffer without waiting for it.
+    pub fn prefetch_buffer(&self) {
+        self.file.prefetch_range(
+            self.offset,
+            self.get_remaining_bytes().min(self.read_bytes as u64),
+        );
+    }
+
     /// Decodes an extent header and advances to its payload. Returns `None` at the end.
     #[inline]
     pub fn read_header(&mut self) -> Result<Option<ExtentHeader>> {

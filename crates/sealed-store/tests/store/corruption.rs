@@ -99,7 +99,7 @@ fn mutate_bytes(bytes: &mut Vec<u8>, max_mutation_count: usize, rng: &mut impl R
 /// Reaches every decoder, without comparing answers with the model.
 fn run_all_operations(harness: &mut Harness) -> Result<()> {
     harness.restart_store()?;
-    for (index, &key) in harness.groups.keys().enumerate().take(20) {
+    for (index, &key) in harness.groups.keys().enumerate().take(70) {
         harness.store.insert_layer(key, true, b"record", 1)?;
         harness
             .store

@@ -87,7 +87,7 @@ fn removal_of_colliding_group_keeps_count_exact() -> Result<()> {
 
 #[test]
 fn large_groups_are_paged_alternately_during_compaction() -> Result<()> {
-    let mut harness = Harness::new(3, 2 << 20)?;
+    let mut harness = Harness::new(3, 512 << 10)?;
     let keys = harness.generate_keys(2);
     for index in 0..200_000 {
         harness.insert_record(keys[index % 2], true, 20 + index % 7, u16::MAX)?;
@@ -107,6 +107,26 @@ fn large_groups_are_paged_alternately_during_compaction() -> Result<()> {
     harness.commit_checkpoint()?;
     harness.restart_store()?;
     assert!(harness.insert_record(keys[0], true, 20, u16::MAX)?);
+    Ok(())
+}
+
+#[test]
+fn removals_during_nested_compactions_match_model() -> Result<()> {
+    // Without memory, each insert is a run, so merges reach level 2 and suspend each other.
+    let mut harness = Harness::new(0, 0)?;
+    run_random_operations(&mut harness, 20_000)?;
+    harness.finish_maintenance()?;
+    harness.verify_all_groups()?;
+    while let Some(&key) = harness.groups.keys().next() {
+        harness.remove_group(key)?;
+    }
+    harness.commit_checkpoint()?;
+    harness.finish_maintenance()?;
+    harness.commit_checkpoint()?;
+    assert!(
+        harness.disk.get_used_bytes() < 100_000,
+        "only tombstones may remain"
+    );
     Ok(())
 }
 

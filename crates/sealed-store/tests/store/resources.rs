@@ -40,8 +40,8 @@ fn memory_and_file_count_stay_bounded() -> Result<()> {
 #[test]
 fn space_of_removed_groups_is_reclaimed() -> Result<()> {
     // Removals start before, during and after the merge of the flushed runs.
-    for step_count in [0, 8, 1000] {
-        let mut harness = Harness::new(step_count, 1 << 20)?;
+    for step_count in [0, 30, 1000] {
+        let mut harness = Harness::new(step_count, 256 << 10)?;
         let keys = harness.generate_keys(1000);
         for &key in keys.iter().cycle().take(20_000) {
             harness.insert_record(key, true, 200, 50)?;

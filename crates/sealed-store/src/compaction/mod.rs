@@ -7,22 +7,24 @@
 //!
 //! The inputs serve reads and appear in checkpoints until all outputs are complete.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+mod merger;
+
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use asterism_storage::{FileId, FileSet, Result};
 
-use crate::group_key::{Key, KeyRange, MAX_LEVEL, get_partition};
+use self::merger::ExtentMerger;
+use crate::group_key::{KeyRange, MAX_LEVEL, get_partition};
 use crate::memtable::Memtable;
-use crate::run::{Cursor, ExtentHeader, Run, RunWriter};
+use crate::run::{ExtentHeader, Run, RunWriter};
 use crate::tombstones::Tombstones;
 
-const FAN_IN: usize = 16;
+/// The number of runs at which a key range is merged, by level. New runs are usually in the page
+/// cache, where reading a record back costs less than rewriting it, so level 0 merges late.
+const FAN_IN: [usize; MAX_LEVEL as usize + 1] = [64, 16, 16, 16, 16];
 /// Limits the buffers of a merge that starts late.
-const MAX_FAN_IN: usize = 4 * FAN_IN;
-const READ_BYTES: usize = 64 << 10;
-const COPY_BYTES: u64 = 16 << 10;
+const MAX_FAN_IN: usize = 128;
 
 /// The merge of consecutive runs of one key range.
 pub(crate) struct Compaction {
@@ -59,12 +61,12 @@ impl Compaction {
         }
         if let Some((range, inputs)) = runs_by_range
             .iter()
-            .find(|(_, inputs)| inputs.len() >= FAN_IN)
+            .find(|(range, inputs)| inputs.len() >= FAN_IN[usize::from(range.level)])
         {
             let inputs = &inputs[..inputs.len().min(MAX_FAN_IN)];
             return Some(Self::new(runs, inputs, MAX_LEVEL.min(range.level + 1)));
         }
-        let run = candidates().find(|run| run.descriptor.garbage_bytes > run.get_live_bytes())?;
+        let run = candidates().find(|run| is_mostly_garbage(run))?;
         Some(Self::new(runs, &[run], run.descriptor.range.level))
     }
 
@@ -98,7 +100,7 @@ impl Compaction {
         memtable: &Memtable,
         step_bytes: u64,
     ) -> Result<bool> {
-        let stop_bytes = self.merger.processed_bytes + step_bytes;
+        let stop_bytes = self.merger.processed_bytes() + step_bytes;
         loop {
             if let (Some((partition, tombstones)), Some(writer)) =
                 (&mut self.partition, &mut self.writer)
@@ -136,19 +138,13 @@ impl Compaction {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        let buffers = self
-            .merger
-            .inputs
-            .iter()
-            .map(|input| input.cursor.get_memory_bytes());
         let directories = self
             .outputs
             .iter()
             .map(|run| run.directory.get_memory_bytes());
-        buffers
-            .chain(directories)
-            .chain(self.writer.as_ref().map(RunWriter::get_memory_bytes))
-            .sum()
+        self.merger.get_memory_bytes()
+            + directories.sum::<usize>()
+            + self.writer.as_ref().map_or(0, RunWriter::get_memory_bytes)
     }
 
     /// Replaces the inputs in `runs` with the complete outputs.
@@ -204,103 +200,12 @@ impl Compaction {
     }
 }
 
-/// Concatenates the extents of equal keys, oldest first. It can pause within a large extent.
-struct ExtentMerger {
-    inputs: Vec<Input>,
-    /// The next key and the index of each input that is not in `current_inputs` or exhausted.
-    next_keys: BinaryHeap<Reverse<(Key, usize)>>,
-    /// The inputs whose payload is copied next, in order.
-    current_inputs: VecDeque<usize>,
-    previous_key: Option<Key>,
-    processed_bytes: u64,
-}
-
-struct Input {
-    cursor: Cursor,
-    /// The last header read; `payload_bytes` decreases as the payload is consumed.
-    header: ExtentHeader,
-}
-
-impl ExtentMerger {
-    fn new(runs: &[&Run]) -> Self {
-        let open_input = |run: &&Run| Input {
-            cursor: run.open_extents(READ_BYTES),
-            header: ExtentHeader::default(),
-        };
-        Self {
-            inputs: runs.iter().map(open_input).collect(),
-            next_keys: BinaryHeap::new(),
-            current_inputs: (0..runs.len()).collect(),
-            previous_key: None,
-            processed_bytes: 0,
-        }
-    }
-
-    /// Returns true at the end of `partition`, or false once `processed_bytes` reaches `stop_bytes`.
-    fn merge_partition(
-        &mut self,
-        partition: usize,
-        tombstones: &mut Tombstones,
-        writer: &mut RunWriter,
-        stop_bytes: u64,
-    ) -> Result<bool> {
-        while self.processed_bytes < stop_bytes {
-            if let Some(&index) = self.current_inputs.front() {
-                self.copy_payload(index, writer)?;
-                continue;
-            }
-            match self.next_keys.peek() {
-                Some(&Reverse((key, index))) if get_partition(key) <= partition => {
-                    if get_partition(key) < partition || self.previous_key.replace(key) >= Some(key)
-                    {
-                        return Err(self.inputs[index]
-                            .cursor
-                            .create_error("extent out of key order"));
-                    }
-                    self.begin_group(key, tombstones.contains_next(key), writer)?;
-                }
-                _ => return Ok(true),
-            }
-        }
-        Ok(false)
-    }
-
-    fn begin_group(&mut self, key: Key, is_removed: bool, writer: &mut RunWriter) -> Result<()> {
-        let mut merged = ExtentHeader::default();
-        while let Some(&Reverse((next_key, index))) = self.next_keys.peek()
-            && next_key == key
-        {
-            self.next_keys.pop();
-            self.current_inputs.push_back(index);
-            let Input { cursor, header } = &mut self.inputs[index];
-            merged = merged.concatenate(header);
-            self.processed_bytes += ExtentHeader::MAX_ENCODED_BYTES as u64;
-            if is_removed {
-                self.processed_bytes += header.payload_bytes.min(READ_BYTES as u64);
-                cursor.offset += std::mem::take(&mut header.payload_bytes);
-            }
-        }
-        if is_removed {
-            Ok(())
-        } else {
-            writer.begin_extent(&merged)
-        }
-    }
-
-    /// Copies part of an input's payload, and reads its next header once the payload is consumed.
-    fn copy_payload(&mut self, index: usize, writer: &mut RunWriter) -> Result<()> {
-        let Input { cursor, header } = &mut self.inputs[index];
-        let size_bytes = header.payload_bytes.min(COPY_BYTES);
-        writer.append_payload(cursor.read_exact(size_bytes as usize)?)?;
-        header.payload_bytes -= size_bytes;
-        self.processed_bytes += size_bytes;
-        if header.payload_bytes == 0 {
-            self.current_inputs.pop_front();
-            if let Some(next_header) = cursor.read_header()? {
-                *header = next_header;
-                self.next_keys.push(Reverse((header.key, index)));
-            }
-        }
-        Ok(())
-    }
+fn is_mostly_garbage(run: &Run) -> bool {
+    // Level 0 has a bounded size, and its next merge drops its garbage at no extra cost.
+    let max_garbage_ratio = if run.descriptor.range.level == 0 {
+        3
+    } else {
+        1
+    };
+    run.descriptor.garbage_bytes > max_garbage_ratio * run.get_live_bytes()
 }
