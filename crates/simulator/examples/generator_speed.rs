@@ -10,6 +10,9 @@ use asterism_simulator::{RandomnessMode, SimulationOptions, run_simulation};
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     #[command(flatten)]
