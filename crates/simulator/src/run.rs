@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -30,6 +30,7 @@ const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Progress {
     acknowledged_count: AtomicU64,
     total_count: AtomicU64,
+    is_finished: AtomicBool,
 }
 
 impl Progress {
@@ -41,6 +42,11 @@ impl Progress {
     /// Returns the number of reports that this process will send, or 0 before the run starts.
     pub fn get_total_count(&self) -> u64 {
         self.total_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether every report has been acknowledged or dropped.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished.load(Ordering::Relaxed)
     }
 
     pub(crate) fn add_acknowledged(&self, report_count: u64) {
@@ -153,7 +159,7 @@ pub async fn run_simulation(
         cluster,
         options,
         pipeline.connection_count,
-        progress,
+        progress.clone(),
         tracker,
         shutdown,
     )?;
@@ -162,6 +168,7 @@ pub async fn run_simulation(
             Ok(measure_reveal_lags(&operator, schema, crossings, options.stall_timeout()).await)
         },)?;
 
+    progress.is_finished.store(true, Ordering::Relaxed);
     let mut run = SimulationRun::new(options, generator.list_epochs(), baseline);
     run.summary.evaluation_count = generator
         .randomness_client

@@ -22,7 +22,6 @@ const SCORE_RESOLUTION: f64 = 1e-4;
 /// Extrapolates one sample to one fleet.
 pub struct Planner<'a> {
     sample: &'a Sample,
-    sample_client_count: u64,
     estimator: Estimator,
 }
 
@@ -46,23 +45,14 @@ impl<'a> Planner<'a> {
             (MIN_THRESHOLD..=MAX_THRESHOLD).contains(&threshold),
             "the threshold is {threshold}, expected {MIN_THRESHOLD} to {MAX_THRESHOLD}"
         );
-        let sample_client_count = sample.count_clients() as u64;
+        let sample_client_count = sample.count_clients();
         ensure!(sample_client_count > 0, "the sample has no reports");
         ensure!(
             fleet_size >= sample_client_count,
             "the fleet size is {fleet_size}, expected at least the sample's {sample_client_count} clients"
         );
         let estimator = Estimator::new(sample_client_count, fleet_size, threshold);
-        Ok(Self {
-            sample,
-            sample_client_count,
-            estimator,
-        })
-    }
-
-    /// Returns the number of distinct clients in the sample.
-    pub fn sample_client_count(&self) -> u64 {
-        self.sample_client_count
+        Ok(Self { sample, estimator })
     }
 
     /// Returns an estimate for each depth. `order` lists attribute indexes, outermost first.

@@ -62,8 +62,9 @@ impl Sample {
         self.columns.len()
     }
 
-    pub(super) fn count_clients(&self) -> usize {
-        self.compute_spectrum(&[]).into_keys().sum()
+    /// Returns the number of distinct clients.
+    pub fn count_clients(&self) -> u64 {
+        self.compute_spectrum(&[]).into_keys().sum::<usize>() as u64
     }
 
     /// Groups the reports by the values of `attributes`, in any order.
