@@ -22,6 +22,11 @@ pub const MAX_RECORD_BYTES: usize = u16::MAX as usize;
 
 /// The approximate memory of an exact count, a record header or a tombstone.
 const ENTRY_OVERHEAD_BYTES: usize = 36;
+/// Each read traverses the group's whole chain in the memtable, which makes paging quadratic. A
+/// read that finds this many records flushes them instead.
+const MAX_UNFLUSHED_READ_COUNT: usize = 1 << 15;
+/// A maintenance step starts no further rebuild after it has read this many share counts.
+const REBUILD_STEP_ENTRY_COUNT: usize = 250_000;
 
 /// The sealed layers of one shard replica.
 ///
@@ -130,7 +135,15 @@ impl SealedStore {
         }
         let flushed_count = self.lookup.compute_totals(&self.runs, key)?.record_count;
         let mut records = Vec::with_capacity(64);
-        records.extend(self.memtable.iterate_group(key).map(|entry| entry.record()));
+        let entries = self
+            .memtable
+            .iterate_group(key)
+            .take(MAX_UNFLUSHED_READ_COUNT);
+        records.extend(entries.map(|entry| entry.record()));
+        if records.len() == MAX_UNFLUSHED_READ_COUNT {
+            self.flush_memtable()?;
+            return self.read_group(group, first_record_index, max_bytes, output);
+        }
         let skipped_count = first_record_index.saturating_sub(flushed_count) as usize;
         Ok(!records
             .iter()
@@ -187,13 +200,25 @@ impl SealedStore {
     /// Does one bounded step of spilling, resizing or compaction, and returns whether to call again.
     pub fn run_maintenance(&mut self) -> Result<bool> {
         self.enforce_memory_limits()?;
-        if let Some(partition) = self
+        // Both always run, so that neither starves under a busy caller.
+        Ok(self.run_rebuild_step()? | self.run_compaction_step()?)
+    }
+
+    fn run_rebuild_step(&mut self) -> Result<bool> {
+        let mut entry_count = 0;
+        while let Some(partition) = self
             .share_bounds
             .select_partition_to_rebuild(self.limits.share_bounds_bytes)
         {
-            self.rebuild_share_bounds(partition)?;
-            return Ok(true);
+            if entry_count >= REBUILD_STEP_ENTRY_COUNT {
+                return Ok(true);
+            }
+            entry_count += self.rebuild_share_bounds(partition)?;
         }
+        Ok(false)
+    }
+
+    fn run_compaction_step(&mut self) -> Result<bool> {
         let level_limit = self
             .compactions
             .last()
@@ -234,8 +259,9 @@ impl SealedStore {
         Ok(share_count)
     }
 
+    /// Returns the number of share counts that it read.
     #[cold]
-    fn rebuild_share_bounds(&mut self, partition: usize) -> Result<()> {
+    fn rebuild_share_bounds(&mut self, partition: usize) -> Result<usize> {
         let mut tombstones = Tombstones::new(partition);
         tombstones.add_runs(&self.runs)?;
         tombstones.add_memtable(&self.memtable);
@@ -252,10 +278,11 @@ impl SealedStore {
                 }
             })?;
         }
+        let entry_count = counts.len();
         self.share_bounds
             .rebuild_partition(partition, counts, self.limits.share_bounds_bytes);
         self.invalidate_exact_counts(get_partition_keys(partition));
-        Ok(())
+        Ok(entry_count)
     }
 
     /// Must be called for all keys whose bound may have decreased: an insert updates the exact

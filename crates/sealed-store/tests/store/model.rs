@@ -75,6 +75,7 @@ fn removal_of_colliding_group_keeps_count_exact() -> Result<()> {
         for _ in 0..removed_share_count {
             harness.insert_record(removed, true, 1, 50)?;
         }
+        harness.verify_group(removed, 1000)?;
         for share_count in 1..=50 {
             assert_eq!(harness.insert_record(kept, true, 1, 50)?, share_count == 50);
             if share_count == 10 {
