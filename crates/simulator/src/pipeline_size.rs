@@ -2,10 +2,14 @@
 
 use asterism_protocol::EpochSchedule;
 
-use crate::SimulationOptions;
+use crate::{RandomnessMode, SimulationOptions};
 
-const MAX_CHUNK_SIZE: usize = 1000;
-const QUEUED_CHUNKS_PER_GENERATOR: usize = 4;
+const DEFAULT_CHUNK_SIZE: usize = 1000;
+/// Larger chunks repeat more prefixes, so they seal faster. They are used only where the stream is
+/// fast enough to empty the queue within a short grace period.
+const BULK_CHUNK_SIZE: usize = 16_000;
+const MIN_BULK_BATCH_SIZE: usize = 100;
+const QUEUED_CHUNKS_PER_GENERATOR: usize = 2;
 /// The queued chunks, the one that a generator holds, and at most one that a sender holds.
 const BUFFERED_CHUNKS_PER_GENERATOR: usize = QUEUED_CHUNKS_PER_GENERATOR + 2;
 const MAX_LOOKAHEAD_S: f64 = 1.0;
@@ -38,8 +42,15 @@ impl PipelineSize {
             / options.batch_size;
         let concurrent_request_count = buffered_request_count / BUFFERED_CHUNKS_PER_GENERATOR;
         let generator_count = concurrent_request_count.clamp(1, options.thread_count);
+        let is_bulk = options.randomness == RandomnessMode::KeyedHash
+            && options.batch_size >= MIN_BULK_BATCH_SIZE;
+        let max_chunk_size = if is_bulk {
+            BULK_CHUNK_SIZE
+        } else {
+            DEFAULT_CHUNK_SIZE
+        };
         let requests_per_chunk =
-            (concurrent_request_count / generator_count).min(MAX_CHUNK_SIZE / options.batch_size);
+            (concurrent_request_count / generator_count).min(max_chunk_size / options.batch_size);
 
         // A closed loop keeps every connection busy. An open loop needs most only during a stall.
         let closed_loop_count = (IN_FLIGHT_REPORT_COUNT / options.batch_size).clamp(4, 512);

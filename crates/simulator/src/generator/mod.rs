@@ -8,9 +8,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::Result;
-use asterism_protocol::{
-    ClientSecret, Epoch, Header, LayerSecrets, Share, append_to_batch, seal_report,
-};
+use asterism_protocol::{ClientSecret, Epoch, Header, LayerSecrets, Share, seal_report};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -47,6 +45,8 @@ pub(crate) struct Generator {
 struct PlannedReport {
     measurement: Measurement,
     is_replay: bool,
+    /// Its index in the chunk, in the order of sending.
+    send_index: usize,
 }
 
 impl Generator {
@@ -81,11 +81,10 @@ impl Generator {
                     CommitOutcome::Cancelled => return Ok(()),
                 }
             };
-            let requests = reports
-                .chunks(self.batch_size)
-                .zip(layers.chunks(self.batch_size * self.workload.schema.depth()))
-                .map(|(reports, layers)| self.build_request(segment.epoch, reports, layers));
-            if queue.send(requests.collect()).is_err() {
+            if queue
+                .send(self.build_requests(segment.epoch, &reports, &layers))
+                .is_err()
+            {
                 break;
             }
         }
@@ -113,16 +112,24 @@ impl Generator {
         }
     }
 
+    /// Returns the chunk's reports with equal prefixes adjacent, so that sealing loads each key
+    /// schedule and polynomial into the CPU cache once per chunk.
     fn plan_reports(&self, positions: &Range<u64>, segment: Segment) -> Vec<PlannedReport> {
         let start_index = self.get_start_index(segment);
-        positions
+        let mut reports: Vec<_> = positions
             .clone()
             .filter_map(|position| self.order.get_report(position, segment.start_position))
-            .map(|(report_index, is_replay)| PlannedReport {
+            .enumerate()
+            .map(|(send_index, (report_index, is_replay))| PlannedReport {
                 measurement: self.workload.get_measurement(report_index, start_index),
                 is_replay,
+                send_index,
             })
-            .collect()
+            .collect();
+        reports.sort_by_cached_key(|PlannedReport { measurement, .. }| {
+            measurement.values.to_sort_key(measurement.metric_index)
+        });
+        reports
     }
 
     fn get_randomness(&self, epoch: Epoch, prefixes: &[Prefix]) -> Result<Option<Vec<Randomness>>> {
@@ -136,25 +143,37 @@ impl Generator {
         self.runtime.block_on(outputs).unwrap_or(Ok(None))
     }
 
-    fn build_request(
+    fn build_requests(
         &self,
         epoch: Epoch,
         reports: &[PlannedReport],
         layers: &[Rc<LayerSecrets>],
-    ) -> Request {
+    ) -> Vec<Request> {
         let schema = self.workload.schema;
-        let frame_size_bytes = size_of::<u16>() + schema.metrics[0].report_size_bytes();
-        let mut body = Vec::with_capacity(reports.len() * frame_size_bytes);
-        let (mut sealed_report, mut sampled_prefixes) = (Vec::new(), Vec::new());
+        let report_size_bytes = schema.metrics[0].report_size_bytes();
+        // Every report has the same size, so every frame of a batch has the same length prefix.
+        let mut frame = Vec::new();
+        if self.batch_size > 1 {
+            frame.extend((report_size_bytes as u16).to_be_bytes());
+        }
+        let length_prefix_bytes = frame.len();
+        let create_request = |reports: &[PlannedReport]| Request {
+            body: vec![0; reports.len() * (length_prefix_bytes + report_size_bytes)],
+            report_count: reports.len() as u64,
+            epoch,
+            sampled_prefixes: Vec::new(),
+        };
+        let mut requests: Vec<_> = reports
+            .chunks(self.batch_size)
+            .map(create_request)
+            .collect();
         for (report, layers) in reports.iter().zip(layers.chunks(schema.depth())) {
             let measurement = &report.measurement;
-            if self.batch_size == 1 {
-                self.seal_measurement(epoch, measurement, layers, &mut body);
-            } else {
-                sealed_report.clear();
-                self.seal_measurement(epoch, measurement, layers, &mut sealed_report);
-                append_to_batch(&mut body, &sealed_report);
-            }
+            frame.truncate(length_prefix_bytes);
+            self.seal_measurement(epoch, measurement, layers, &mut frame);
+            let request = &mut requests[report.send_index / self.batch_size];
+            let offset = report.send_index % self.batch_size * frame.len();
+            request.body[offset..][..frame.len()].copy_from_slice(&frame);
             if let Some(sample) = self.prefix_sample
                 && !report.is_replay
             {
@@ -162,15 +181,12 @@ impl Generator {
                     .workload
                     .list_prefixes(measurement)
                     .skip(measurement.repeated_depth);
-                sampled_prefixes.extend(shared.filter(|&prefix| sample.contains(prefix)));
+                request
+                    .sampled_prefixes
+                    .extend(shared.filter(|&prefix| sample.contains(prefix)));
             }
         }
-        Request {
-            body,
-            report_count: reports.len() as u64,
-            epoch,
-            sampled_prefixes,
-        }
+        requests
     }
 
     fn seal_measurement(

@@ -172,11 +172,12 @@ impl Workload {
         let metric_count = self.metric_count();
         let metric_index = ((round + client) % metric_count) as usize;
         let period = (round / metric_count) as usize;
+        let earlier_period_count = (earlier_round_count / metric_count) as usize;
         let mut history = [PackedValues::default(); MAX_PERIOD_COUNT];
         self.fill_history(client, metric_index, &mut history[..=period]);
         let values = history[period];
         let get_prefix = |values, depth| self.schema.get_prefix(metric_index, values, depth);
-        let earlier = &history[period - (earlier_round_count / metric_count) as usize..period];
+        let earlier = &history[period - earlier_period_count..period];
         let is_repeated = |&depth: &usize| {
             earlier
                 .iter()

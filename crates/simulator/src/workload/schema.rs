@@ -63,6 +63,13 @@ pub(super) static DEEP_SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct PackedValues(u64);
 
+impl PackedValues {
+    /// Returns a key in whose order the measurements with any common prefix are adjacent.
+    pub fn to_sort_key(self, metric_index: usize) -> u64 {
+        (self.0 << u8::BITS | metric_index as u64).reverse_bits()
+    }
+}
+
 /// A metric index, a depth and the values down to that depth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Prefix(pub u64);
