@@ -24,6 +24,9 @@ pub struct ClusterFile {
     /// addition to the platform's roots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_certificate: Option<String>,
+    /// The equivalent of `ca_certificate` for the randomness replicas.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub randomness_ca_certificate: Option<String>,
 }
 
 impl ClusterFile {
@@ -52,18 +55,38 @@ impl ClusterFile {
         Ok(file)
     }
 
-    /// Returns a builder for an HTTP client that trusts `ca_certificate` and uses no proxy.
+    /// Returns the base URL of every listener.
+    pub fn iterate_urls(&self) -> impl Iterator<Item = &String> {
+        [
+            &self.randomness_urls,
+            &self.collector_urls,
+            &self.operator_urls,
+        ]
+        .into_iter()
+        .flatten()
+    }
+
+    /// Returns a builder for an HTTP client that trusts both CAs and uses no proxy.
     pub fn create_client_builder(&self) -> Result<reqwest::ClientBuilder> {
         let builder = reqwest::Client::builder()
             .no_proxy()
             .connect_timeout(CONNECT_TIMEOUT);
-        let Some(pem) = &self.ca_certificate else {
+        if self.iterate_urls().all(|url| url.starts_with("http:")) {
+            // Plain HTTP must work on a system without root certificates.
+            return Ok(builder.tls_certs_only([]));
+        }
+        let bundles = self
+            .ca_certificate
+            .iter()
+            .chain(&self.randomness_ca_certificate);
+        let pem = bundles.cloned().collect::<Vec<_>>().join("\n");
+        if pem.is_empty() {
             return Ok(builder);
-        };
+        }
         let certificates = reqwest::Certificate::from_pem_bundle(pem.as_bytes())
             .ok()
             .filter(|certificates| !certificates.is_empty())
-            .context("ca_certificate in cluster.json is not a PEM certificate")?;
+            .context("a CA certificate in cluster.json is not in PEM format")?;
         Ok(builder.tls_certs_merge(certificates))
     }
 }

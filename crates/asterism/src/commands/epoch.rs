@@ -1,0 +1,128 @@
+//! `epoch`: totals, forced close and expiry of results.
+
+use anyhow::{Result, ensure};
+use asterism_cluster_api::EpochState;
+use asterism_protocol::Epoch;
+use asterism_query::documents::{EpochDocument, ExpireRequest};
+use clap::Subcommand;
+use reqwest::Method;
+
+use super::DirectoryArgument;
+use super::selection::EpochSelector;
+use crate::operator_client::OperatorClient;
+use crate::terminal::{format_table, print_line};
+
+#[derive(Subcommand)]
+pub enum Arguments {
+    /// Show the state and the report totals of an epoch.
+    Show {
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+        /// An epoch number, "current" or "last-closed".
+        #[arg(default_value = "current")]
+        epoch: EpochSelector,
+    },
+    /// Close an epoch that has permanently lost a shard, and mark its results as incomplete.
+    ForceClose {
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+        /// The number of an epoch in the state "closing".
+        epoch: u32,
+        /// Confirm that the reports of every unavailable shard are abandoned.
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Delete the results of closed epochs.
+    Expire {
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+        /// The last epoch whose results are deleted.
+        #[arg(long, value_name = "EPOCH")]
+        through: u32,
+        /// Confirm the deletion.
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    match arguments {
+        Arguments::Show { cluster, epoch } => {
+            let client = OperatorClient::load(&cluster.directory)?;
+            print_totals(&client, epoch.resolve_epoch(&client).await?).await
+        }
+        Arguments::ForceClose {
+            cluster,
+            epoch,
+            yes,
+        } => {
+            ensure!(
+                yes,
+                "a forced close permanently abandons the unavailable shards of epoch {epoch}; add --yes to confirm"
+            );
+            let path = format!("/v1/epochs/{epoch}/force-close");
+            OperatorClient::load(&cluster.directory)?
+                .send_request(Method::POST, &path, |request| request)
+                .await?;
+            print_line(format_args!(
+                "Epoch {epoch} closes without its unavailable shards."
+            ))
+        }
+        Arguments::Expire {
+            cluster,
+            through,
+            yes,
+        } => {
+            ensure!(
+                yes,
+                "this permanently deletes the results of every closed epoch through {through}; add --yes to confirm"
+            );
+            let request = ExpireRequest {
+                through_epoch: Epoch(through),
+            };
+            OperatorClient::load(&cluster.directory)?
+                .send_json(Method::POST, "/v1/results/expire", &request)
+                .await?;
+            print_line(format_args!(
+                "The results of the closed epochs through {through} have expired."
+            ))
+        }
+    }
+}
+
+pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {
+    let EpochDocument {
+        summary,
+        reports,
+        row_count,
+        ..
+    } = client.get_json(&format!("/v1/epochs/{epoch}"), &[]).await?;
+    let row = [
+        epoch.to_string(),
+        format_state(summary.state, summary.is_incomplete),
+        reports.accepted.to_string(),
+        reports.counted.to_string(),
+        reports.sealed.to_string(),
+        reports.invalid.to_string(),
+        reports.duplicate.to_string(),
+        row_count.to_string(),
+    ];
+    print_line(format_table(
+        [
+            "epoch",
+            "state",
+            "accepted",
+            "counted",
+            "sealed",
+            "invalid",
+            "duplicate",
+            "rows",
+        ],
+        [row],
+    ))
+}
+
+pub fn format_state(state: EpochState, is_incomplete: bool) -> String {
+    let suffix = if is_incomplete { ", incomplete" } else { "" };
+    format!("{state:?}{suffix}").to_lowercase()
+}

@@ -1,0 +1,125 @@
+//! The command line. Each command has a module with its `Arguments` and a `run_command` function.
+
+mod certificates;
+mod demo;
+mod epoch;
+mod export;
+mod init;
+mod metrics;
+mod node;
+mod query;
+mod randomness;
+mod selection;
+mod settings;
+mod status;
+mod submit;
+mod tokens;
+mod up;
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, CommandFactory, Parser, ValueHint};
+use clap_complete::Shell;
+
+use crate::config::Config;
+use crate::server::run_server;
+
+/// Telemetry that reveals a value only once enough distinct clients have reported it.
+#[derive(Parser)]
+#[command(name = "asterism", version)]
+pub enum Command {
+    /// Run a temporary cluster with simulated clients, and verify its counts.
+    Demo(demo::Arguments),
+    /// Create the configurations, certificates and tokens of a new cluster.
+    Init(init::Arguments),
+    /// Run one node, randomness replica or relay.
+    Serve {
+        /// The process's config.toml.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Shut down when standard input closes, so that a child of `up` never outlives it.
+        #[arg(long, hide = true)]
+        stop_on_stdin_close: bool,
+    },
+    /// Run every process of a cluster directory until interrupted.
+    Up(DirectoryArgument),
+    /// Send the rows of a CSV file as the reports of separate clients.
+    Submit(submit::Arguments),
+    /// List the most common values of an attribute.
+    Query(query::Arguments),
+    /// Write every published row of a metric as JSONL, CSV or Parquet.
+    Export(export::Arguments),
+    /// Show the health of the nodes and epochs.
+    Status(status::Arguments),
+    /// Register and list metrics.
+    #[command(subcommand)]
+    Metrics(metrics::Arguments),
+    /// Add and remove nodes.
+    #[command(subcommand)]
+    Node(node::Arguments),
+    /// Show an epoch's totals, force its close, or expire results.
+    #[command(subcommand)]
+    Epoch(epoch::Arguments),
+    /// Change the replication factor or the shard count.
+    Settings(settings::Arguments),
+    /// Show and rotate the tokens of the operator listeners.
+    #[command(subcommand)]
+    Tokens(tokens::Arguments),
+    /// Rotate certificates and their authority.
+    #[command(subcommand)]
+    Certificates(certificates::Arguments),
+    /// Create and operate a randomness service.
+    #[command(subcommand)]
+    Randomness(randomness::Arguments),
+    /// Print a shell completion script.
+    Completions {
+        /// The shell that loads the script.
+        shell: Shell,
+    },
+}
+
+#[derive(Args)]
+pub struct DirectoryArgument {
+    /// The cluster directory.
+    #[arg(long, short, value_name = "D", env = "ASTERISM_DIRECTORY", value_hint = ValueHint::DirPath)]
+    pub directory: PathBuf,
+}
+
+pub fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Demo(arguments) => block_on(demo::run_command(arguments)),
+        Command::Init(arguments) => init::run_command(arguments),
+        Command::Serve {
+            config,
+            stop_on_stdin_close,
+        } => run_server(Config::load(&config)?, stop_on_stdin_close),
+        Command::Up(arguments) => block_on(up::run_command(&arguments.directory)),
+        Command::Submit(arguments) => block_on(submit::run_command(arguments)),
+        Command::Query(arguments) => block_on(query::run_command(arguments)),
+        Command::Export(arguments) => block_on(export::run_command(arguments)),
+        Command::Status(arguments) => block_on(status::run_command(arguments)),
+        Command::Metrics(arguments) => block_on(metrics::run_command(arguments)),
+        Command::Node(arguments) => block_on(node::run_command(arguments)),
+        Command::Epoch(arguments) => block_on(epoch::run_command(arguments)),
+        Command::Settings(arguments) => block_on(settings::run_command(arguments)),
+        Command::Tokens(arguments) => tokens::run_command(arguments),
+        Command::Certificates(arguments) => certificates::run_command(arguments),
+        Command::Randomness(arguments) => block_on(randomness::run_command(arguments)),
+        Command::Completions { shell } => print_completions(shell),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
+}
+
+fn print_completions(shell: Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "asterism", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
+}

@@ -1,0 +1,218 @@
+//! `node add` and `node remove`: membership changes of a running cluster.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use asterism_cluster_api::{ClusterStatus, Member, NodeId};
+use asterism_simulator::ClusterFile;
+use clap::{Args, Subcommand};
+use reqwest::Method;
+
+use super::DirectoryArgument;
+use crate::operator_client::{OperatorClient, ResponseError};
+use crate::setup::{
+    Endpoint, Host, NodePlan, NodeRole, NodeTemplate, PortAllocator, layout, save_cluster_file,
+};
+use crate::terminal::{create_spinner, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Subcommand)]
+pub enum Arguments {
+    /// Register a new node, and write its directory with the settings of an existing node.
+    Add(AddArguments),
+    /// Move a node's replicas and results to the other nodes, then remove it.
+    Remove {
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+        /// The node, such as 3 or node-3.
+        #[arg(value_parser = parse_node_id)]
+        node: NodeId,
+        /// Return once the removal has begun. `status` shows its progress.
+        #[arg(long)]
+        no_wait: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct AddArguments {
+    #[command(flatten)]
+    cluster: DirectoryArgument,
+    /// The node's machine. Required unless the cluster is on loopback.
+    #[arg(long)]
+    host: Option<Host>,
+    /// The node's failure domain. Required if the other storage nodes have one.
+    #[arg(long)]
+    zone: Option<String>,
+    /// The node's work.
+    #[arg(long, value_enum, default_value = "both")]
+    role: NodeRole,
+    /// Lowest port that the node may use [default: the lowest port of the cluster]
+    #[arg(long, value_name = "P")]
+    base_port: Option<u16>,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    match arguments {
+        Arguments::Add(arguments) => add_node(arguments).await,
+        Arguments::Remove {
+            cluster,
+            node,
+            no_wait,
+        } => remove_node(&cluster.directory, node, no_wait).await,
+    }
+}
+
+async fn add_node(arguments: AddArguments) -> Result<()> {
+    let directory = &arguments.cluster.directory;
+    let mut file = ClusterFile::load(directory)?;
+    let template = NodeTemplate::load(directory)?;
+    let client = OperatorClient::load(directory)?;
+    let status = client.get_status().await?;
+    let members: Vec<_> = status.nodes.into_iter().map(|node| node.member).collect();
+    ensure!(
+        arguments.zone.is_some()
+            || arguments.role == NodeRole::Collector
+            || members
+                .iter()
+                .any(|member| member.is_storage && member.zone.is_empty()),
+        "--zone is required, because the other storage nodes have zones"
+    );
+    let plan = NodePlan {
+        id: status.next_node_id,
+        role: arguments.role,
+        endpoint: allocate_endpoint(&arguments, &file, &members)?,
+        zone: arguments.zone.unwrap_or_default(),
+    };
+    let (id, node_directory) = (plan.id, layout::get_node_directory(directory, plan.id));
+    let node_path = node_directory.display();
+    ensure!(
+        !node_directory.exists(),
+        "{node_path} already exists; delete it if `status` does not list node {id}"
+    );
+    template.write_node(directory, &plan, &members)?;
+    match client.send_json(Method::POST, "/v1/nodes", &plan.to_member()).await {
+        Err(error) if error.is::<ResponseError>() => {
+            fs::remove_dir_all(&node_directory)?;
+            return Err(error);
+        }
+        result => result.with_context(|| format!("node {id} may or may not be registered; if `status` lists it, start it from {node_path}"))?,
+    }
+    plan.add_urls(&mut file);
+    save_cluster_file(directory, &file)?;
+    print_line(format_args!(
+        "Added node {id}. Start it on {} with: asterism serve --config {}",
+        plan.endpoint.host,
+        node_directory.join(layout::CONFIG_FILE).display()
+    ))
+}
+
+fn allocate_endpoint(
+    arguments: &AddArguments,
+    file: &ClusterFile,
+    members: &[Member],
+) -> Result<Endpoint> {
+    let nodes: Vec<_> = members
+        .iter()
+        .filter_map(NodePlan::from_member)
+        .map(|plan| plan.endpoint)
+        .collect();
+    let lowest_port = nodes.iter().map(|endpoint| endpoint.port).min();
+    let base_port = arguments
+        .base_port
+        .or(lowest_port)
+        .context("--base-port is required, because no node's port is known")?;
+    let is_loopback_cluster = nodes.iter().all(Endpoint::is_loopback);
+    let mut ports = PortAllocator::new(base_port, file.ca_certificate.is_some())?;
+    let replicas = file
+        .randomness_urls
+        .iter()
+        .filter_map(|url| Endpoint::parse(url));
+    for endpoint in nodes.into_iter().chain(replicas) {
+        ports.reserve_ports(&endpoint);
+    }
+    loop {
+        let endpoint = ports.allocate_endpoint(arguments.host.as_ref())?;
+        ensure!(
+            endpoint.is_loopback() || !is_loopback_cluster,
+            "--host must be a loopback address, because the other nodes listen only on loopback"
+        );
+        ensure!(
+            !endpoint.is_loopback() || is_loopback_cluster,
+            "--host must name an address that the other nodes can reach"
+        );
+        // A removed node may still be running on its ports.
+        if !endpoint.is_loopback() || endpoint.can_bind_ports() {
+            return Ok(endpoint);
+        }
+    }
+}
+
+async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> {
+    let client = OperatorClient::load(directory)?;
+    let plan = find_member(&client.get_status().await?, id).and_then(NodePlan::from_member);
+    client
+        .send_request(Method::DELETE, &format!("/v1/nodes/{id}"), |request| {
+            request
+        })
+        .await?;
+    if let Some(plan) = plan {
+        let mut file = ClusterFile::load(directory)?;
+        plan.remove_urls(&mut file);
+        save_cluster_file(directory, &file)?;
+    }
+    if no_wait {
+        return print_line(format_args!(
+            "Node {id} is draining. Repeat the command without --no-wait before stopping it."
+        ));
+    }
+    wait_until_removed(&OperatorClient::load(directory)?, id).await?;
+    // Without a configuration, `up` and the rotation commands skip the directory.
+    let config_path = layout::get_node_directory(directory, id).join(layout::CONFIG_FILE);
+    if config_path.exists() {
+        fs::rename(&config_path, config_path.with_added_extension("removed"))?;
+    }
+    print_line(format_args!(
+        "Removed node {id}. Stop its process and delete its directory, which may hold sealed data."
+    ))
+}
+
+async fn wait_until_removed(client: &OperatorClient, id: NodeId) -> Result<()> {
+    let spinner = create_spinner("{pos} replicas and result files remain on the node");
+    loop {
+        let status = client.get_status().await?;
+        if status.metadata.leader.is_some() && find_member(&status, id).is_none() {
+            return Ok(());
+        }
+        let groups = status
+            .epochs
+            .iter()
+            .flat_map(|epoch| &epoch.shards)
+            .chain([&status.metadata]);
+        spinner.set_position(
+            groups
+                .filter(|group| {
+                    group.replicas.contains(&id) || group.healthy_replicas.contains(&id)
+                })
+                .count() as u64,
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn find_member(status: &ClusterStatus, id: NodeId) -> Option<&Member> {
+    status
+        .nodes
+        .iter()
+        .map(|node| &node.member)
+        .find(|member| member.id == id)
+}
+
+fn parse_node_id(text: &str) -> Result<NodeId> {
+    text.trim_start_matches("node-")
+        .parse()
+        .map(NodeId)
+        .context("expected a node number such as 3 or node-3")
+}

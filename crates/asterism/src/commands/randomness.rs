@@ -1,0 +1,130 @@
+//! `randomness`: the commands of the randomness service's operator.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use asterism_protocol::Epoch;
+use asterism_randomness::AdminClient;
+use clap::{Args, Subcommand, value_parser};
+
+use super::DirectoryArgument;
+use crate::config::Config;
+use crate::setup::files::populate_directory;
+use crate::setup::{Host, PortAllocator, ScheduleOptions, create_randomness_service, layout};
+use crate::terminal::print_line;
+
+#[derive(Subcommand)]
+pub enum Arguments {
+    /// Create a randomness service without a cluster, for a separate operator.
+    Init(InitArguments),
+    /// Show the state of every replica.
+    Status(ReplicaArgument),
+    /// Confirm a replica's clock after a long downtime. This destroys the keys of earlier epochs.
+    ConfirmEpoch {
+        #[command(flatten)]
+        replica: ReplicaArgument,
+        /// The current epoch.
+        epoch: u32,
+    },
+    /// Derive the keys of future epochs from a new seed.
+    Reseed {
+        #[command(flatten)]
+        replica: ReplicaArgument,
+        /// The first epoch of the new seed [default: the next epoch]
+        #[arg(long, value_name = "EPOCH")]
+        first_epoch: Option<u32>,
+        /// Reseed although a replica is unreachable. That replica must be stopped.
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct InitArguments {
+    #[command(flatten)]
+    service: DirectoryArgument,
+    /// Replicas on this machine.
+    #[arg(long = "nodes", value_name = "N", default_value_t = 2, conflicts_with = "hosts", value_parser = value_parser!(u16).range(1..=1000))]
+    replica_count: u16,
+    /// One host for each replica, instead of --nodes.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    hosts: Vec<Host>,
+    /// First of at most 100 ports on each host.
+    #[arg(long, value_name = "P", default_value_t = 7500)]
+    base_port: u16,
+    /// Use HTTPS on loopback too. Every other address always has it.
+    #[arg(long)]
+    tls: bool,
+    #[command(flatten)]
+    schedule: ScheduleOptions,
+}
+
+#[derive(Args)]
+pub struct ReplicaArgument {
+    /// The config.toml of a replica on this machine.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl ReplicaArgument {
+    fn create_client(&self) -> Result<AdminClient> {
+        let config = Config::load(&self.config)?.randomness;
+        let config = config
+            .with_context(|| format!("{} has no [randomness] section", self.config.display()))?;
+        Ok(AdminClient::new(&config)?)
+    }
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    match arguments {
+        Arguments::Init(arguments) => create_service(&arguments),
+        Arguments::Status(replica) => print_statuses(&replica.create_client()?).await,
+        Arguments::ConfirmEpoch { replica, epoch } => {
+            print_line(replica.create_client()?.confirm_epoch(Epoch(epoch)).await?)
+        }
+        Arguments::Reseed {
+            replica,
+            first_epoch,
+            force,
+        } => {
+            let epoch = replica
+                .create_client()?
+                .reseed(first_epoch.map(Epoch), force)
+                .await?;
+            print_line(format_args!("The new seed applies from epoch {epoch}."))
+        }
+    }
+}
+
+fn create_service(arguments: &InitArguments) -> Result<()> {
+    let directory = &arguments.service.directory;
+    let endpoints = PortAllocator::new(arguments.base_port, arguments.tls)?
+        .allocate_endpoints(&arguments.hosts, arguments.replica_count)?;
+    populate_directory(directory, |directory| {
+        create_randomness_service(directory, &endpoints, arguments.schedule.to_schedule())
+    })?;
+    print_line(format_args!(
+        "Created a randomness service. {} has no secret;\nthe cluster's operator passes it to `asterism init --randomness-service`.",
+        directory.join(layout::RANDOMNESS_SERVICE_FILE).display()
+    ))
+}
+
+async fn print_statuses(client: &AdminClient) -> Result<()> {
+    let statuses = client.get_statuses().await;
+    for (url, status) in &statuses {
+        match status {
+            Ok(status) => print_line(format_args!("{url}: {status}"))?,
+            Err(error) => print_line(format_args!("{url}: {error}"))?,
+        }
+    }
+    let failure_count = statuses
+        .iter()
+        .filter(|(_, status)| status.is_err())
+        .count();
+    ensure!(
+        failure_count == 0,
+        "{failure_count} of {} replicas did not answer",
+        statuses.len()
+    );
+    Ok(())
+}

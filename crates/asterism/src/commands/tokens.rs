@@ -1,0 +1,97 @@
+//! `tokens`: rotation of the operator listeners' tokens. Nodes reload their token files.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use asterism_simulator::ClusterFile;
+use clap::{Args, Subcommand};
+
+use super::DirectoryArgument;
+use crate::setup::files::{read_file, write_private_file};
+use crate::setup::tokens::{TokenRole, generate_token};
+use crate::setup::{layout, save_cluster_file};
+use crate::terminal::print_line;
+
+#[derive(Subcommand)]
+pub enum Arguments {
+    /// Print the newest token.
+    Show(TokenFiles),
+    /// Add a token and print it. Earlier tokens stay valid until `tokens retire`.
+    Rotate(TokenFiles),
+    /// Revoke every token except the newest.
+    Retire(TokenFiles),
+}
+
+#[derive(Args)]
+pub struct TokenFiles {
+    #[command(flatten)]
+    cluster: DirectoryArgument,
+    /// What the token permits.
+    #[arg(long, value_enum)]
+    role: TokenRole,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    match arguments {
+        Arguments::Show(files) => print_line(files.read_newest_token()?),
+        Arguments::Rotate(files) => {
+            let token = generate_token();
+            files.write_token(&token, true)?;
+            print_line(token)
+        }
+        Arguments::Retire(files) => files.write_token(&files.read_newest_token()?, false),
+    }
+}
+
+impl TokenFiles {
+    fn read_newest_token(&self) -> Result<String> {
+        let path = &self.list_paths()?[0];
+        let text = read_file(path)?;
+        let token = text
+            .lines()
+            .map(str::trim)
+            .rfind(|line| !line.is_empty() && !line.starts_with('#'));
+        Ok(token
+            .with_context(|| format!("{} has no token", path.display()))?
+            .to_owned())
+    }
+
+    fn write_token(&self, token: &str, keep_earlier_tokens: bool) -> Result<()> {
+        for path in self.list_paths()? {
+            let earlier_lines = if keep_earlier_tokens {
+                read_file(&path)?
+            } else {
+                String::new()
+            };
+            write_private_file(
+                &path,
+                format!("{}\n{token}\n", earlier_lines.trim_end()).trim_start(),
+            )?;
+        }
+        if self.role == TokenRole::Admin {
+            let file = ClusterFile {
+                operator_token: token.to_owned(),
+                ..ClusterFile::load(&self.cluster.directory)?
+            };
+            save_cluster_file(&self.cluster.directory, &file)?;
+        }
+        eprintln!(
+            "Updated each node-N/{}. Copy it to nodes on other machines; they need no restart.",
+            self.role.file_name()
+        );
+        Ok(())
+    }
+
+    fn list_paths(&self) -> Result<Vec<PathBuf>> {
+        let directories = layout::list_node_directories(&self.cluster.directory)?;
+        ensure!(
+            !directories.is_empty(),
+            "{} has no node-N directory",
+            self.cluster.directory.display()
+        );
+        Ok(directories
+            .iter()
+            .map(|directory| directory.join(self.role.file_name()))
+            .collect())
+    }
+}

@@ -1,0 +1,73 @@
+//! `up`: runs the processes of a cluster directory on this machine.
+
+use std::path::Path;
+use std::pin::pin;
+
+use anyhow::{Context, Result};
+use asterism_simulator::ClusterFile;
+use futures::FutureExt;
+
+use crate::local_cluster::{LocalCluster, wait_for_listeners};
+use crate::setup::{RandomnessService, layout};
+use crate::signals::wait_for_termination;
+use crate::terminal::{format_list, format_table, print_line};
+
+pub async fn run_command(directory: &Path) -> Result<()> {
+    // A randomness operator's directory has no `cluster.json`.
+    let service_path = directory.join(layout::RANDOMNESS_SERVICE_FILE);
+    let file = if service_path.exists() && !directory.join(ClusterFile::FILE_NAME).exists() {
+        RandomnessService::load(&service_path)?.into_cluster_file()
+    } else {
+        ClusterFile::load(directory)?
+    };
+    let termination = wait_for_termination()?;
+    let mut cluster = LocalCluster::start(directory)?;
+    let result = tokio::select! {
+        biased;
+        () = termination => Ok(()),
+        result = monitor_processes(&mut cluster, &file, directory) => result,
+    };
+    cluster.stop_processes().await;
+    result
+}
+
+/// Reports readiness and exits. A process is not restarted, so that failures can be rehearsed.
+async fn monitor_processes(
+    cluster: &mut LocalCluster,
+    file: &ClusterFile,
+    directory: &Path,
+) -> Result<()> {
+    let rows = cluster.processes().iter().map(|process| {
+        [
+            process.name.clone(),
+            process.process_id.to_string(),
+            process.log_path.display().to_string(),
+        ]
+    });
+    print_line(format_table(["process", "pid", "log"], rows))?;
+    let mut readiness = pin!(wait_for_listeners(file).fuse());
+    loop {
+        tokio::select! {
+            result = &mut readiness => result.and_then(|()| print_urls(file, directory))?,
+            description = cluster.wait_for_exit() => eprintln!("{}", description.context("every process has stopped")?),
+        }
+    }
+}
+
+fn print_urls(file: &ClusterFile, directory: &Path) -> Result<()> {
+    print_line(format_args!(
+        "\nRandomness: {}",
+        format_list(&file.randomness_urls)
+    ))?;
+    if let Some(url) = file.operator_urls.first() {
+        print_line(format_args!(
+            "Collectors: {}",
+            format_list(&file.collector_urls)
+        ))?;
+        print_line(format_args!(
+            "Dashboard:  {url}/ (token: asterism tokens show --role read --directory {})",
+            directory.display()
+        ))?;
+    }
+    print_line("Ready. Press Ctrl-C to stop.")
+}

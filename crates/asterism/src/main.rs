@@ -1,0 +1,43 @@
+//! The `asterism` command: creates, runs and operates a cluster. `docs/commands.md` is its manual.
+
+#![forbid(unsafe_code)]
+
+mod commands;
+mod config;
+mod input;
+mod local_cluster;
+mod operator_client;
+mod server;
+mod setup;
+mod signals;
+mod terminal;
+
+use std::io;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    let command = commands::Command::parse();
+    // Servers and simulated clients both hold far more sockets than the usual soft limit of 1024.
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        eprintln!("warning: cannot raise the open-file limit: {error}");
+    }
+    match commands::run_command(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Returns whether the reader of standard output, such as `head`, has exited.
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    kind == Some(io::ErrorKind::BrokenPipe) && error.chain().count() == 1
+}

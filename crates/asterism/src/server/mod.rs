@@ -1,0 +1,112 @@
+//! One server process: its environment, its services and the order of their shutdown.
+
+mod certificate_expiry;
+mod logging;
+mod node;
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use rlimit::Resource;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::Config;
+use crate::setup::files::create_private_directory;
+use crate::signals::wait_for_termination;
+
+/// A node's collector and replicas have threads of their own.
+const NODE_WORKER_THREAD_COUNT: usize = 2;
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Runs the services of `config` until a termination signal or a fatal error.
+pub fn run_server(config: Config, stop_on_stdin_close: bool) -> Result<()> {
+    logging::initialize_logging(config.log);
+    // A core dump would keep keys and shares on disk after their epoch has closed.
+    Resource::CORE
+        .set(0, 0)
+        .context("cannot disable core dumps")?;
+    let has_state = config.relay.is_none();
+    let lock = has_state
+        .then(|| lock_directory(&config.data_directory))
+        .transpose()?;
+    // Threads may write until the process exits, so only the exit releases the lock.
+    std::mem::forget(lock);
+
+    let shutdown = CancellationToken::new();
+    if stop_on_stdin_close {
+        let guard = shutdown.clone().drop_guard();
+        std::thread::spawn(move || {
+            let _guard = guard;
+            std::io::copy(&mut std::io::stdin(), &mut std::io::sink())
+        });
+    }
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if config.node.is_some() {
+        builder.worker_threads(NODE_WORKER_THREAD_COUNT);
+    }
+    let runtime = builder.enable_all().build()?;
+    let result = runtime.block_on(async {
+        tokio::select! {
+            biased;
+            result = handle_termination(&shutdown) => result,
+            result = run_services(config, shutdown.clone()) => result,
+        }
+    });
+    runtime.shutdown_background();
+    result.inspect(|()| tracing::info!("stopped"))
+}
+
+async fn run_services(mut config: Config, shutdown: CancellationToken) -> Result<()> {
+    let version = env!("CARGO_PKG_VERSION");
+    tracing::info!(version, process_id = std::process::id(), "starting");
+    let mut registry = Registry::with_prefix("asterism");
+    registry.register(
+        "build",
+        "Version of the binary",
+        Info::new([("version", version)]),
+    );
+    if let Some(identity) = config.node.take() {
+        node::run_node(identity, config, registry, shutdown).await?;
+    } else if let Some(randomness) = config.randomness {
+        asterism_randomness::serve(randomness, &config.data_directory, registry, shutdown).await?;
+    } else if let Some(relay) = config.relay {
+        let relay = asterism_relay::start_relay(relay, &mut registry, shutdown)?;
+        tracing::info!(url = relay.url(), "relay is listening");
+        relay.wait_until_stopped().await?;
+    }
+    Ok(())
+}
+
+/// Turns a signal into a shutdown request, and fails if the shutdown exceeds its timeout.
+async fn handle_termination(shutdown: &CancellationToken) -> Result<()> {
+    shutdown.run_until_cancelled(wait_for_termination()?).await;
+    tracing::info!("shutting down");
+    shutdown.cancel();
+    tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+    bail!("the shutdown did not finish within {SHUTDOWN_TIMEOUT:?}")
+}
+
+/// Takes an advisory lock on `directory` itself, which leaves an empty directory empty.
+fn lock_directory(directory: &Path) -> Result<File> {
+    // A killed predecessor keeps its lock until the kernel has released its memory.
+    const ATTEMPT_COUNT: u32 = 40;
+    const RETRY_DELAY: Duration = Duration::from_millis(50);
+    create_private_directory(directory)?;
+    let describe_failure = || format!("cannot lock data_directory {}", directory.display());
+    let file = File::open(directory).with_context(describe_failure)?;
+    for _ in 0..ATTEMPT_COUNT {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(RETRY_DELAY),
+            Err(TryLockError::Error(error)) => return Err(error).with_context(describe_failure),
+        }
+    }
+    bail!(
+        "data_directory {} is in use by another process",
+        directory.display()
+    )
+}

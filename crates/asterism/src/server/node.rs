@@ -1,0 +1,85 @@
+//! A cluster node with its collector and its operator listener.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use asterism_collector::start_collector;
+use asterism_query::OperatorServer;
+use asterism_transport::TransportOptions;
+use prometheus_client::registry::Registry;
+use tokio_util::sync::CancellationToken;
+
+use super::certificate_expiry::CertificateExpiry;
+use crate::config::{Config, NodeConfig};
+
+/// Runs the node until `shutdown` is cancelled or one of its services stops.
+pub async fn run_node(
+    identity: NodeConfig,
+    config: Config,
+    mut registry: Registry,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    registry.register_collector(Box::new(CertificateExpiry::new(&identity, &config)));
+    let transport = TransportOptions {
+        node_id: identity.id.0,
+        listen_address: identity.listen_address,
+        ca_certificate_path: identity.ca_certificate_path,
+        certificate_path: identity.certificate_path,
+        private_key_path: identity.private_key_path,
+    };
+    let node_shutdown = CancellationToken::new();
+    let node = asterism_cluster::start_node(
+        config.cluster.unwrap_or_default(),
+        transport,
+        &config.data_directory,
+        &mut registry,
+        node_shutdown.clone(),
+    )
+    .context("cannot start [node]")?;
+    let collector = (config.collector)
+        .map(|config| start_collector(config, node.cluster(), &mut registry, shutdown.clone()))
+        .transpose()
+        .context("cannot start [collector]")?;
+    let operator = match config.operator {
+        Some(config) => Some(
+            OperatorServer::bind(config, node.cluster(), &mut registry)
+                .await
+                .context("cannot start [operator]")?,
+        ),
+        None => None,
+    };
+    tracing::info!(
+        node_id = identity.id.0,
+        collector_address = collector
+            .as_ref()
+            .map(|collector| collector.local_address().to_string()),
+        operator_address = operator
+            .as_ref()
+            .map(|operator| operator.local_address().to_string()),
+        "node is listening"
+    );
+
+    let run_collector = async {
+        match collector {
+            Some(collector) => collector.wait_until_stopped().await?,
+            None => shutdown.cancelled().await,
+        }
+        anyhow::Ok(())
+    };
+    let run_operator = async {
+        if let Some(operator) = operator {
+            operator.run(Arc::new(registry), shutdown.clone()).await;
+        }
+        Ok(())
+    };
+    let run_listeners = async {
+        // Requests in progress wait for their commits, so the node stops after the listeners.
+        let _guard = node_shutdown.drop_guard();
+        tokio::try_join!(run_collector, run_operator)
+    };
+    let wait_for_node = async {
+        let _guard = shutdown.drop_guard_ref();
+        Ok(node.wait_until_stopped().await?)
+    };
+    tokio::try_join!(run_listeners, wait_for_node).map(drop)
+}

@@ -1,0 +1,125 @@
+//! Creation of a whole cluster directory.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use asterism_cluster::initialize_data_directory;
+use asterism_cluster_api::{ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, NodeId};
+use asterism_simulator::{ClusterFile, get_reference_metrics};
+
+use super::authority::Authority;
+use super::files::{populate_directory, write_json_file};
+use super::tokens::generate_token;
+use super::{
+    ClusterOptions, NodePlan, NodeRole, NodeTemplate, PortAllocator, RandomnessService,
+    create_randomness_service, layout,
+};
+use crate::input::read_metrics;
+
+/// Writes every file of a new cluster to `directory`, or none after an error.
+pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<ClusterFile> {
+    let metrics = match &options.metrics_path {
+        Some(path) => read_metrics(path)?,
+        None => get_reference_metrics(),
+    };
+    let mut ports = PortAllocator::new(options.base_port, options.tls)?;
+    let plans = plan_nodes(options, &mut ports)?;
+    populate_directory(directory, |directory| {
+        let service = match &options.randomness_service_path {
+            Some(path) => RandomnessService::load(path)?,
+            None => {
+                let endpoints =
+                    ports.allocate_endpoints(&options.randomness_hosts, options.replica_count)?;
+                create_randomness_service(directory, &endpoints, options.schedule.to_schedule())?
+            }
+        };
+        let genesis = Genesis {
+            settings: ClusterSettings {
+                schedule: service.epochs,
+                minimum_threshold: options.minimum_threshold,
+                replication_factor: options.replication_factor,
+                shard_count: options.shard_count,
+            },
+            members: plans.iter().map(NodePlan::to_member).collect(),
+            metrics,
+        };
+        let authority = Authority::generate("cluster")?;
+        authority.save(&directory.join(layout::AUTHORITY_FILE))?;
+        let mut cluster = ClusterFile {
+            operator_token: generate_token(),
+            ca_certificate: plans[0]
+                .endpoint
+                .has_tls
+                .then(|| authority.certificate_pem().to_owned()),
+            ..service.into_cluster_file()
+        };
+        let template = NodeTemplate::generate(&cluster, authority, &options.assignments)?;
+        for plan in &plans {
+            let data_directory = template.write_node(directory, plan, &genesis.members)?;
+            initialize_data_directory(&data_directory, plan.id, &genesis)?;
+            plan.add_urls(&mut cluster);
+        }
+        save_cluster_file(directory, &cluster)?;
+        Ok(cluster)
+    })
+}
+
+/// Replaces `cluster.json` in `directory`.
+pub fn save_cluster_file(directory: &Path, cluster: &ClusterFile) -> Result<()> {
+    write_json_file(&directory.join(ClusterFile::FILE_NAME), cluster)
+}
+
+/// Returns the storage nodes followed by the collector-only nodes.
+fn plan_nodes(options: &ClusterOptions, ports: &mut PortAllocator) -> Result<Vec<NodePlan>> {
+    let mut endpoints = ports.allocate_endpoints(&options.hosts, options.node_count)?;
+    let storage_count = endpoints.len();
+    endpoints.extend(ports.allocate_endpoints(&options.collector_hosts, options.collector_count)?);
+    ensure!(
+        storage_count <= MAX_FULL_REPLICA_COUNT || options.replication_factor.is_some(),
+        "{storage_count} storage nodes need --replication-factor 3 or 5"
+    );
+    ensure!(
+        !options.storage_only || endpoints.len() > storage_count,
+        "--storage-only needs --collector-nodes or --collector-hosts"
+    );
+    ensure!(
+        options.zones.len() <= endpoints.len(),
+        "--zones has {} entries, expected at most one for each of the {} nodes",
+        options.zones.len(),
+        endpoints.len()
+    );
+    let loopback_count = endpoints
+        .iter()
+        .filter(|endpoint| endpoint.is_loopback())
+        .count();
+    if loopback_count < endpoints.len() {
+        ensure!(
+            loopback_count == 0,
+            "--hosts mixes loopback and other addresses, so some nodes cannot reach others"
+        );
+        ensure!(
+            !options.randomness_hosts.is_empty() || options.randomness_service_path.is_some(),
+            "--hosts needs --randomness-service or --randomness-hosts"
+        );
+    }
+    let storage_role = if options.storage_only {
+        NodeRole::Storage
+    } else {
+        NodeRole::Both
+    };
+    let mut zones = options.zones.iter().cycle();
+    let plans = endpoints
+        .into_iter()
+        .zip(1..)
+        .map(|(endpoint, number)| NodePlan {
+            id: NodeId(number),
+            role: if usize::from(number) <= storage_count {
+                storage_role
+            } else {
+                NodeRole::Collector
+            },
+            zone: zones.next().map_or("", |zone| zone.trim()).to_owned(),
+            endpoint,
+        });
+    Ok(plans.collect())
+}

@@ -1,0 +1,73 @@
+//! The names in a cluster directory.
+//!
+//! ```text
+//! cluster.json              URLs, CA certificates and the admin token
+//! authority.pem             the cluster's CA with its private key
+//! node-N/                   everything that node N needs on its machine
+//! randomness.json           the public description of the randomness service
+//! randomness-authority.pem  the randomness operator's CA with its private key
+//! randomness-N/             everything that replica N needs on its machine
+//! submit/                   the state of the clients of `submit`
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use asterism_cluster_api::NodeId;
+
+pub const AUTHORITY_FILE: &str = "authority.pem";
+pub const RANDOMNESS_AUTHORITY_FILE: &str = "randomness-authority.pem";
+pub const RANDOMNESS_SERVICE_FILE: &str = "randomness.json";
+pub const SUBMIT_DIRECTORY: &str = "submit";
+
+pub const CONFIG_FILE: &str = "config.toml";
+pub const LOG_FILE: &str = "serve.log";
+/// A certificate and its private key share one file, so that one rename replaces both.
+pub const IDENTITY_FILE: &str = "identity.pem";
+pub const CA_FILE: &str = "ca.pem";
+pub const RANDOMNESS_CA_FILE: &str = "randomness-ca.pem";
+pub const OHTTP_KEY_FILE: &str = "ohttp-key.toml";
+pub const ADMIN_TOKENS_FILE: &str = "admin.tokens";
+pub const READ_TOKENS_FILE: &str = "read.tokens";
+
+const NODE_PREFIX: &str = "node-";
+const REPLICA_PREFIX: &str = "randomness-";
+
+pub fn get_node_directory(directory: &Path, node_id: NodeId) -> PathBuf {
+    directory.join(format!("{NODE_PREFIX}{node_id}"))
+}
+
+pub fn get_replica_directory(directory: &Path, replica_number: usize) -> PathBuf {
+    directory.join(format!("{REPLICA_PREFIX}{replica_number}"))
+}
+
+/// Returns the directories of the nodes that have a configuration, by ascending number.
+pub fn list_node_directories(directory: &Path) -> Result<Vec<PathBuf>> {
+    list_process_directories(directory, NODE_PREFIX)
+}
+
+/// Returns the directories of the randomness replicas that have a configuration.
+pub fn list_replica_directories(directory: &Path) -> Result<Vec<PathBuf>> {
+    list_process_directories(directory, REPLICA_PREFIX)
+}
+
+fn list_process_directories(directory: &Path, prefix: &str) -> Result<Vec<PathBuf>> {
+    let parse_number = |path: &PathBuf| -> Option<u16> {
+        path.file_name()?
+            .to_str()?
+            .strip_prefix(prefix)?
+            .parse()
+            .ok()
+    };
+    let mut paths = directory
+        .read_dir()
+        .and_then(|entries| {
+            entries
+                .map(|entry| Ok(entry?.path()))
+                .collect::<Result<Vec<_>, _>>()
+        })
+        .with_context(|| format!("cannot read the directory {}", directory.display()))?;
+    paths.retain(|path| parse_number(path).is_some() && path.join(CONFIG_FILE).exists());
+    paths.sort_by_key(parse_number);
+    Ok(paths)
+}

@@ -1,0 +1,240 @@
+//! The directory of one node.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use asterism_cluster_api::{ClusterConfig, Member, NodeId};
+use asterism_collector::{CollectorConfig, generate_ohttp_key_file};
+use asterism_http::ListenerConfig;
+use asterism_query::OperatorConfig;
+use asterism_simulator::ClusterFile;
+use asterism_transport::format_node_name;
+use clap::ValueEnum;
+
+use super::authority::{Authority, DEFAULT_VALIDITY};
+use super::files::{create_private_directory, read_file, write_private_file};
+use super::tokens::generate_token;
+use super::{Endpoint, layout};
+use crate::config::{Config, NodeConfig};
+use crate::input::read_toml;
+
+const OPERATOR_PORT_OFFSET: i16 = 1;
+const PEER_PORT_OFFSET: i16 = 2;
+const SHARED_FILES: [&str; 5] = [
+    layout::CA_FILE,
+    layout::RANDOMNESS_CA_FILE,
+    layout::OHTTP_KEY_FILE,
+    layout::ADMIN_TOKENS_FILE,
+    layout::READ_TOKENS_FILE,
+];
+
+/// The work of a node. Every node also has an operator listener.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum NodeRole {
+    /// Accepts reports and holds replicas.
+    Both,
+    /// Accepts reports.
+    Collector,
+    /// Holds replicas.
+    Storage,
+}
+
+/// What distinguishes one node from the others.
+pub struct NodePlan {
+    pub id: NodeId,
+    pub role: NodeRole,
+    pub zone: String,
+    /// The collector's endpoint. The operator and peer ports follow it.
+    pub endpoint: Endpoint,
+}
+
+impl NodePlan {
+    /// The inverse of [`Self::to_member`]. A storage node is assumed to have a collector.
+    pub fn from_member(member: &Member) -> Option<Self> {
+        Some(Self {
+            id: member.id,
+            role: if member.is_storage {
+                NodeRole::Both
+            } else {
+                NodeRole::Collector
+            },
+            zone: member.zone.clone(),
+            endpoint: Endpoint::parse(&member.peer_address)?.with_port_offset(-PEER_PORT_OFFSET),
+        })
+    }
+
+    pub fn to_member(&self) -> Member {
+        Member {
+            id: self.id,
+            peer_address: self
+                .endpoint
+                .with_port_offset(PEER_PORT_OFFSET)
+                .format_address(),
+            zone: self.zone.clone(),
+            is_storage: self.role != NodeRole::Collector,
+        }
+    }
+
+    pub fn add_urls(&self, cluster: &mut ClusterFile) {
+        if self.role != NodeRole::Storage {
+            cluster.collector_urls.push(self.endpoint.format_url());
+        }
+        cluster.operator_urls.push(
+            self.endpoint
+                .with_port_offset(OPERATOR_PORT_OFFSET)
+                .format_url(),
+        );
+    }
+
+    pub fn remove_urls(&self, cluster: &mut ClusterFile) {
+        for (urls, offset) in [
+            (&mut cluster.collector_urls, 0),
+            (&mut cluster.operator_urls, OPERATOR_PORT_OFFSET),
+        ] {
+            let suffix = format!(
+                "://{}",
+                self.endpoint.with_port_offset(offset).format_address()
+            );
+            urls.retain(|url| !url.ends_with(&suffix));
+        }
+    }
+}
+
+/// The settings and files that all nodes of a cluster share.
+pub struct NodeTemplate {
+    config: Config,
+    files: Vec<(&'static str, String)>,
+    authority: Authority,
+}
+
+impl NodeTemplate {
+    /// Returns the default settings with `assignments` applied, and new secrets.
+    pub fn generate(
+        cluster: &ClusterFile,
+        authority: Authority,
+        assignments: &[String],
+    ) -> Result<Self> {
+        let randomness_ca = cluster.randomness_ca_certificate.as_ref();
+        let mut config = Config {
+            cluster: Some(ClusterConfig::default()),
+            collector: Some(CollectorConfig {
+                randomness_urls: cluster.randomness_urls.clone(),
+                randomness_ca_certificate_path: randomness_ca
+                    .map(|_| layout::RANDOMNESS_CA_FILE.into()),
+                ohttp_key_path: Some(layout::OHTTP_KEY_FILE.into()),
+                ..CollectorConfig::default()
+            }),
+            operator: Some(OperatorConfig {
+                read_tokens_path: Some(layout::READ_TOKENS_FILE.into()),
+                ..OperatorConfig::new(ListenerConfig::new(""), layout::ADMIN_TOKENS_FILE.into())
+            }),
+            ..Config::default()
+        };
+        for assignment in assignments {
+            config = config
+                .with_assignment(assignment)
+                .with_context(|| format!("--set {assignment} is invalid"))?;
+        }
+        let mut files = vec![
+            (layout::CA_FILE, authority.certificate_pem().to_owned()),
+            (
+                layout::OHTTP_KEY_FILE,
+                generate_ohttp_key_file().to_string(),
+            ),
+            (
+                layout::ADMIN_TOKENS_FILE,
+                cluster.operator_token.clone() + "\n",
+            ),
+            (layout::READ_TOKENS_FILE, generate_token() + "\n"),
+        ];
+        files.extend(randomness_ca.map(|pem| (layout::RANDOMNESS_CA_FILE, pem.clone())));
+        Ok(Self {
+            config,
+            files,
+            authority,
+        })
+    }
+
+    /// Takes the settings and files of the first node in `directory` that has a collector.
+    pub fn load(directory: &Path) -> Result<Self> {
+        let authority = Authority::load(&directory.join(layout::AUTHORITY_FILE))?;
+        for node_directory in layout::list_node_directories(directory)? {
+            let config: Config = read_toml(&node_directory.join(layout::CONFIG_FILE))?;
+            if config.collector.is_some() {
+                let names = SHARED_FILES
+                    .into_iter()
+                    .filter(|name| node_directory.join(name).exists());
+                let files = names
+                    .map(|name| Ok((name, read_file(&node_directory.join(name))?)))
+                    .collect::<Result<_>>()?;
+                return Ok(Self {
+                    config,
+                    files,
+                    authority,
+                });
+            }
+        }
+        anyhow::bail!(
+            "{} has no node-N/config.toml with a [collector] section to copy",
+            directory.display()
+        )
+    }
+
+    /// Writes `node-N` in `directory`, and returns the path of its data directory.
+    pub fn write_node(
+        &self,
+        directory: &Path,
+        plan: &NodePlan,
+        members: &[Member],
+    ) -> Result<PathBuf> {
+        let node_directory = layout::get_node_directory(directory, plan.id);
+        create_private_directory(&node_directory)?;
+        for (name, contents) in &self.files {
+            write_private_file(&node_directory.join(name), contents)?;
+        }
+        let names = [format_node_name(plan.id.0), plan.endpoint.host.to_string()];
+        self.authority.issue_identity(
+            &node_directory.join(layout::IDENTITY_FILE),
+            &names,
+            DEFAULT_VALIDITY,
+        )?;
+        let config = self.build_config(plan, members);
+        write_private_file(
+            &node_directory.join(layout::CONFIG_FILE),
+            &toml::to_string(&config)?,
+        )?;
+        Ok(node_directory.join(config.data_directory))
+    }
+
+    fn build_config(&self, plan: &NodePlan, members: &[Member]) -> Config {
+        let mut config = self.config.clone();
+        config.data_directory = Config::default().data_directory;
+        config.node = Some(NodeConfig {
+            id: plan.id,
+            listen_address: plan
+                .endpoint
+                .with_port_offset(PEER_PORT_OFFSET)
+                .format_listen_address(),
+            ca_certificate_path: layout::CA_FILE.into(),
+            certificate_path: layout::IDENTITY_FILE.into(),
+            private_key_path: layout::IDENTITY_FILE.into(),
+        });
+        let peers = members
+            .iter()
+            .filter(|member| member.is_storage && member.id != plan.id);
+        config.cluster.get_or_insert_default().seed_peers = peers
+            .map(|member| (member.id, member.peer_address.clone()))
+            .collect();
+        config.collector.take_if(|_| plan.role == NodeRole::Storage);
+        if let Some(collector) = &mut config.collector {
+            collector.listener = plan.endpoint.to_listener_config();
+        }
+        if let Some(operator) = &mut config.operator {
+            operator.listener = plan
+                .endpoint
+                .with_port_offset(OPERATOR_PORT_OFFSET)
+                .to_listener_config();
+        }
+        config
+    }
+}

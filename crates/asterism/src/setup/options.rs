@@ -1,0 +1,137 @@
+//! The parameters of a new cluster. They are also the arguments of `init`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use asterism_protocol::{DEFAULT_THRESHOLD, EpochSchedule, MAX_THRESHOLD, MIN_THRESHOLD};
+use clap::{Args, Parser, value_parser};
+
+use super::Host;
+
+const MAX_PROCESS_COUNT: i64 = 1000;
+
+#[derive(Parser)]
+pub struct ClusterOptions {
+    /// Nodes on this machine. Each is a collector and a storage node.
+    #[arg(long = "nodes", value_name = "N", default_value_t = 3, conflicts_with = "hosts", value_parser = value_parser!(u16).range(1..=MAX_PROCESS_COUNT))]
+    pub node_count: u16,
+    /// Additional collector-only nodes on this machine.
+    #[arg(long = "collector-nodes", value_name = "N", default_value_t = 0, conflicts_with = "hosts", value_parser = value_parser!(u16).range(..=MAX_PROCESS_COUNT))]
+    pub collector_count: u16,
+    /// Randomness replicas on this machine.
+    #[arg(long = "randomness-nodes", value_name = "N", default_value_t = 2, conflicts_with = "randomness_hosts", value_parser = value_parser!(u16).range(1..=MAX_PROCESS_COUNT))]
+    pub replica_count: u16,
+    /// TOML file of [[metric]] tables [default: the metrics of the reference workloads]
+    #[arg(long = "metrics", value_name = "FILE")]
+    pub metrics_path: Option<PathBuf>,
+    /// First of at most 100 ports on each host.
+    #[arg(long, value_name = "P", default_value_t = 7400)]
+    pub base_port: u16,
+    #[command(flatten)]
+    pub schedule: ScheduleOptions,
+    /// Lowest threshold that a metric may have.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_THRESHOLD, value_parser = value_parser!(u16).range(i64::from(MIN_THRESHOLD)..=i64::from(MAX_THRESHOLD)))]
+    pub minimum_threshold: u16,
+    /// Replicas per shard, 3 or 5. Required above 5 storage nodes [default: one on each node]
+    #[arg(long, value_name = "N")]
+    pub replication_factor: Option<u8>,
+    /// Shards per epoch [default: derived from the number of storage nodes]
+    #[arg(long, value_name = "N")]
+    pub shard_count: Option<u16>,
+    /// Run no collector on the storage nodes.
+    #[arg(long)]
+    pub storage_only: bool,
+    /// Use HTTPS on loopback too. Every other address always has it.
+    #[arg(long)]
+    pub tls: bool,
+    /// A TOML assignment for every node's config.toml, such as cluster.memory_budget_mib=512.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub assignments: Vec<String>,
+
+    /// One host for each node, instead of --nodes.
+    #[arg(
+        long,
+        value_name = "HOST,...",
+        value_delimiter = ',',
+        help_heading = "Separate machines"
+    )]
+    pub hosts: Vec<Host>,
+    /// One host for each collector-only node.
+    #[arg(
+        long,
+        value_name = "HOST,...",
+        value_delimiter = ',',
+        requires = "hosts",
+        help_heading = "Separate machines"
+    )]
+    pub collector_hosts: Vec<Host>,
+    /// One host for each randomness replica.
+    #[arg(
+        long,
+        value_name = "HOST,...",
+        value_delimiter = ',',
+        help_heading = "Separate machines"
+    )]
+    pub randomness_hosts: Vec<Host>,
+    /// Failure domains of the nodes, in node order. A shorter list repeats.
+    #[arg(
+        long,
+        value_name = "ZONE,...",
+        value_delimiter = ',',
+        help_heading = "Separate machines"
+    )]
+    pub zones: Vec<String>,
+    /// The randomness.json of a service that another party runs. It also fixes the epochs.
+    #[arg(
+        long = "randomness-service",
+        value_name = "FILE",
+        help_heading = "Separate machines"
+    )]
+    #[arg(conflicts_with_all = ["replica_count", "randomness_hosts", "ScheduleOptions"])]
+    pub randomness_service_path: Option<PathBuf>,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self::parse_from(["init"])
+    }
+}
+
+#[derive(Args)]
+pub struct ScheduleOptions {
+    /// Length of an epoch, such as 90s, 12h or 7d.
+    #[arg(long = "epoch-length", value_name = "DURATION", default_value = "7d", value_parser = parse_seconds::<1>)]
+    pub length_s: u64,
+    /// How long after its end an epoch accepts late reports.
+    #[arg(long = "grace-period", value_name = "DURATION", default_value = "24h", value_parser = parse_seconds::<0>)]
+    pub grace_period_s: u64,
+    /// Unix time in seconds at which epoch 0 starts. The default is a Monday, 00:00 UTC.
+    #[arg(long = "epoch-origin", value_name = "UNIX_TIME", default_value_t = EpochSchedule::default().origin_s)]
+    #[arg(value_parser = value_parser!(u64).range(..=u64::from(u32::MAX)))]
+    pub origin_s: u64,
+}
+
+impl ScheduleOptions {
+    pub fn to_schedule(&self) -> EpochSchedule {
+        EpochSchedule {
+            origin_s: self.origin_s,
+            length_s: self.length_s,
+            grace_period_s: self.grace_period_s,
+        }
+    }
+}
+
+/// Parses a duration with a unit, or a number of seconds.
+fn parse_seconds<const MINIMUM: u64>(text: &str) -> Result<u64> {
+    const MAX_DAY_COUNT: u64 = 3650;
+    let duration = text
+        .parse()
+        .map(std::time::Duration::from_secs)
+        .or_else(|_| humantime::parse_duration(text))?;
+    ensure!(
+        duration.subsec_nanos() == 0
+            && (MINIMUM..=MAX_DAY_COUNT * 86_400).contains(&duration.as_secs()),
+        "expected whole seconds from {MINIMUM}s to {MAX_DAY_COUNT}d"
+    );
+    Ok(duration.as_secs())
+}

@@ -1,0 +1,122 @@
+//! The files of the randomness operator. They share no secret with the cluster's.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use asterism_protocol::EpochSchedule;
+use asterism_randomness::{RandomnessConfig, RateLimitConfig, ReplicaPaths, initialize_replicas};
+use asterism_simulator::ClusterFile;
+use serde::{Deserialize, Serialize};
+
+use super::authority::{Authority, DEFAULT_VALIDITY};
+use super::files::{create_private_directory, read_file, write_json_file, write_private_file};
+use super::{Endpoint, layout};
+use crate::config::Config;
+
+/// `randomness.json`: what a cluster needs to know about a randomness service. It is public.
+#[derive(Serialize, Deserialize)]
+pub struct RandomnessService {
+    pub urls: Vec<String>,
+    pub epochs: EpochSchedule,
+    /// Absent if the replicas use plain HTTP or publicly trusted certificates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca_certificate: Option<String>,
+}
+
+impl RandomnessService {
+    pub fn load(path: &Path) -> Result<Self> {
+        let service: Self = serde_json::from_str(&read_file(path)?).with_context(|| {
+            format!(
+                "{} is not a valid {}",
+                path.display(),
+                layout::RANDOMNESS_SERVICE_FILE
+            )
+        })?;
+        ensure!(
+            !service.urls.is_empty(),
+            "urls in {} is empty",
+            path.display()
+        );
+        Ok(service)
+    }
+
+    /// Returns a cluster file with this service and no nodes.
+    pub fn into_cluster_file(self) -> ClusterFile {
+        ClusterFile {
+            randomness_urls: self.urls,
+            randomness_ca_certificate: self.ca_certificate,
+            ..ClusterFile::default()
+        }
+    }
+}
+
+/// Writes `randomness.json` and one `randomness-N` directory for each of `endpoints`.
+pub fn create_randomness_service(
+    directory: &Path,
+    endpoints: &[Endpoint],
+    epochs: EpochSchedule,
+) -> Result<RandomnessService> {
+    let has_tls = endpoints.iter().any(|endpoint| endpoint.has_tls);
+    let authority = has_tls
+        .then(|| Authority::generate("randomness"))
+        .transpose()?;
+    let mut replicas = Vec::new();
+    for (index, endpoint) in endpoints.iter().enumerate() {
+        let replica_directory = layout::get_replica_directory(directory, index + 1);
+        create_private_directory(&replica_directory)?;
+        if let Some(authority) = &authority {
+            let path = replica_directory.join(layout::IDENTITY_FILE);
+            authority.issue_identity(&path, &[endpoint.host.to_string()], DEFAULT_VALIDITY)?;
+        }
+        let randomness = build_replica_config(endpoints, index, epochs);
+        let secret_path = replica_directory.join(&randomness.secret_path);
+        let config = Config {
+            randomness: Some(randomness),
+            ..Config::default()
+        };
+        write_private_file(
+            &replica_directory.join(layout::CONFIG_FILE),
+            &toml::to_string(&config)?,
+        )?;
+        replicas.push(ReplicaPaths {
+            data_directory: replica_directory.join(config.data_directory),
+            secret_path,
+        });
+    }
+    initialize_replicas(&replicas, &epochs)?;
+    if let Some(authority) = &authority {
+        authority.save(&directory.join(layout::RANDOMNESS_AUTHORITY_FILE))?;
+    }
+    let service = RandomnessService {
+        urls: endpoints.iter().map(Endpoint::format_url).collect(),
+        epochs,
+        ca_certificate: authority.map(|authority| authority.certificate_pem().to_owned()),
+    };
+    write_json_file(&directory.join(layout::RANDOMNESS_SERVICE_FILE), &service)?;
+    Ok(service)
+}
+
+fn build_replica_config(
+    endpoints: &[Endpoint],
+    index: usize,
+    epochs: EpochSchedule,
+) -> RandomnessConfig {
+    // The admin protocol is encrypted under the replica secret, so its listener needs no TLS.
+    let get_admin_endpoint = |endpoint: &Endpoint| Endpoint {
+        has_tls: false,
+        ..endpoint.with_port_offset(1)
+    };
+    let mut admin_endpoints: Vec<_> = endpoints.iter().map(get_admin_endpoint).collect();
+    let admin_listener = admin_endpoints.remove(index).to_listener_config();
+    let mut config = RandomnessConfig::new(
+        endpoints[index].to_listener_config(),
+        admin_listener,
+        epochs,
+    );
+    config.peer_urls = admin_endpoints.iter().map(Endpoint::format_url).collect();
+    if endpoints[index].is_loopback() {
+        // All simulated clients share one address.
+        config.rate_limit = RateLimitConfig::unlimited();
+    }
+    config
+}

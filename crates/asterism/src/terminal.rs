@@ -1,0 +1,100 @@
+//! Tables, progress bars and other terminal output.
+
+use std::fmt::Display;
+use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Writes a line to standard output. Unlike `println!`, it does not panic on a closed pipe.
+pub fn print_line(text: impl Display) -> Result<()> {
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+/// Writes `document` to standard output as indented JSON.
+pub fn print_json(document: &impl Serialize) -> Result<()> {
+    print_line(serde_json::to_string_pretty(document)?)
+}
+
+/// Aligns `rows` below `header`, and escapes control characters in every cell.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header);
+    for row in rows {
+        table.add_row(row.map(|cell| escape_control_characters(&cell)));
+    }
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
+}
+
+/// Escapes the characters with which a reported value could move the cursor or reorder the line.
+pub fn escape_control_characters(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        let is_bidirectional_control =
+            matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if character.is_control() || is_bidirectional_control {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+/// Joins `items` with commas.
+pub fn format_list(items: impl IntoIterator<Item = impl Display>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    items.join(", ")
+}
+
+/// Formats `unix_ms` as an RFC 3339 time in UTC, limited to the year 9999.
+pub fn format_time(unix_ms: u64) -> String {
+    const MAX_UNIX_MS: u64 = 253_402_300_799_000;
+    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_UNIX_MS));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// Returns a bar on standard error that is hidden without a terminal and cleared when dropped.
+pub fn create_progress_bar(total_count: u64, unit: &str) -> ProgressBar {
+    let template = format!("{{bar:32}} {{human_pos}}/{{human_len}} {unit}, {{eta}} remaining");
+    apply_template(ProgressBar::new(total_count), &template)
+}
+
+/// Returns the equivalent of [`create_progress_bar`] for work of unknown size. `template` has the
+/// syntax of `indicatif`.
+pub fn create_spinner(template: &str) -> ProgressBar {
+    apply_template(
+        ProgressBar::new_spinner(),
+        &format!("{{spinner}} {template}"),
+    )
+}
+
+fn apply_template(bar: ProgressBar, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("templates are constants");
+    let bar = bar.with_style(style).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(REDRAW_INTERVAL);
+    bar
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_cells_cannot_control_the_terminal() {
+        let rows = [["\u{1b}[2J\n\u{202e}".to_owned(), "é".to_owned()]];
+        let table = format_table(["value", "note"], rows);
+        assert_eq!(table.lines().last(), Some(r"\u{1b}[2J\n\u{202e}  é"));
+    }
+}
