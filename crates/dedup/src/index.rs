@@ -208,6 +208,7 @@ impl DedupIndex {
         let mut table_bytes = self.sum_table_bytes();
         if table_bytes > MAX_TABLE_BYTES.min(allowance_bytes / 100 * TABLE_ALLOWANCE_PERCENT) {
             self.flush_tables()?;
+            self.tables.clear();
             table_bytes = 0;
         }
         let filter_bytes = self.evict_filters(allowance_bytes - table_bytes);
@@ -242,11 +243,14 @@ impl DedupIndex {
     fn flush_tables(&mut self) -> Result<()> {
         self.flush_index += 1;
         let mut shared_keys = Vec::new();
-        for (slot, table) in std::mem::take(&mut self.tables) {
+        for (slot, mut table) in std::mem::take(&mut self.tables) {
             if table.key_count() >= MIN_SLOT_RUN_KEY_COUNT {
-                self.write_run(PartitionId::Slot(slot), &table.into_sorted_keys())?;
+                let is_oversized = table.is_oversized();
+                table.drain_keys(|keys| self.write_run(PartitionId::Slot(slot), keys))?;
+                // A busy slot reuses its table, which avoids page faults and growth.
+                self.tables.extend((!is_oversized).then_some((slot, table)));
             } else if table.key_count() > 0 {
-                shared_keys.extend(table.into_sorted_keys());
+                table.drain_keys(|keys| shared_keys.extend_from_slice(keys));
                 self.shared_slots.insert(slot);
             }
         }

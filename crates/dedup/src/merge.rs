@@ -24,7 +24,7 @@ impl Merge {
 
     /// Merges a bounded number of keys. Returns whether the inputs are exhausted.
     pub(crate) fn run_step(&mut self) -> Result<bool> {
-        let mut keys = Vec::new();
+        let (mut keys, mut sorted_keys) = (Vec::new(), Vec::new());
         let mut merged_count = 0;
         while merged_count < KEYS_PER_STEP {
             let Some(last_key) = self.fill_buffers()? else {
@@ -34,8 +34,8 @@ impl Merge {
             for input in &mut self.inputs {
                 keys.extend_from_slice(input.consume_through(last_key));
             }
-            keys.sort();
-            self.output.append_keys(&keys)?;
+            sort_uniform_keys(&keys, &mut sorted_keys);
+            self.output.append_keys(&sorted_keys)?;
             merged_count += keys.len();
         }
         Ok(false)
@@ -62,5 +62,36 @@ impl Merge {
                 .min();
         }
         Ok(last_key)
+    }
+}
+
+/// Replaces `output` by the sorted `keys`, in linear time if they are uniform within their range.
+fn sort_uniform_keys(keys: &[Key], output: &mut Vec<Key>) {
+    let (minimum, maximum) = keys.iter().fold((u64::MAX, 0), |(minimum, maximum), key| {
+        (key.high().min(minimum), key.high().max(maximum))
+    });
+    // A counting sort into 2 to 4 buckets per key leaves few inversions for the insertion sort.
+    let range = maximum.saturating_sub(minimum);
+    let shift = u64::BITS - (range / (4 * keys.len() as u64).max(1)).leading_zeros();
+    let select_bucket = |key: &Key| ((key.high() - minimum) >> shift) as usize;
+    let mut offsets = vec![0_u32; (range >> shift) as usize + 1];
+    for key in keys {
+        offsets[select_bucket(key)] += 1;
+    }
+    let mut next_offset = 0;
+    for offset in &mut offsets {
+        next_offset += std::mem::replace(offset, next_offset);
+    }
+    output.resize(keys.len(), Key::MAX);
+    for key in keys {
+        let offset = &mut offsets[select_bucket(key)];
+        output[*offset as usize] = *key;
+        *offset += 1;
+    }
+    for mut index in 1..output.len() {
+        while index > 0 && output[index] < output[index - 1] {
+            output.swap(index, index - 1);
+            index -= 1;
+        }
     }
 }

@@ -32,6 +32,10 @@ impl Table {
         self.cells.capacity() * size_of::<Key>()
     }
 
+    pub(crate) fn is_oversized(&self) -> bool {
+        self.key_count * 100 < self.bucket_count * LOAD_PERCENT_AFTER_GROWTH / 2
+    }
+
     /// Inserts each key whose `is_new` flag is set, and clears the flag if it was present.
     pub(crate) fn insert_batch(&mut self, lookups: &[Lookup], is_new: &mut [bool]) {
         self.reserve_capacity(self.key_count + lookups.len());
@@ -49,11 +53,16 @@ impl Table {
         }
     }
 
-    /// Returns the keys in ascending order, in the table's own allocation.
-    pub(crate) fn into_sorted_keys(mut self) -> Vec<Key> {
+    /// Passes the keys to `consume` in ascending order and empties the table, keeping its capacity.
+    pub(crate) fn drain_keys<T>(&mut self, consume: impl FnOnce(&[Key]) -> T) -> T {
+        let cell_count = self.cells.len();
         remove_empty_cells(&mut self.cells);
         self.cells.extend(self.has_max_key.then_some(Key::MAX));
-        self.cells
+        let result = consume(&self.cells);
+        self.cells.clear();
+        self.cells.resize(cell_count, EMPTY);
+        (self.key_count, self.has_max_key) = (0, false);
+        result
     }
 
     #[inline]
@@ -148,6 +157,7 @@ mod tests {
                 assert_eq!(is_new, [expected]);
             }
         }
-        assert!(table.into_sorted_keys() == keys);
+        assert!(table.drain_keys(|actual| actual == keys));
+        assert!(table.drain_keys(<[Key]>::is_empty));
     }
 }

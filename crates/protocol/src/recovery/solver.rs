@@ -9,7 +9,7 @@ use crate::secret::{derive_key, derive_tag};
 use crate::{LayerCipher, Share, split_record};
 
 // Nominal costs. They stand in for a clock, which would differ between replicas.
-const MULTIPLICATION_NS: u64 = 4;
+const MULTIPLICATION_NS: u64 = 6;
 const KEY_SCHEDULE_NS: u64 = 200;
 const DECRYPTION_NS: u64 = 200;
 const DECRYPTED_BYTES_PER_NS: u64 = 8;
@@ -83,6 +83,7 @@ impl<'a> Solver<'a> {
     }
 
     fn search_without_conflicts(&mut self, entries: &[&WindowEntry]) -> Option<RecoveredGroup> {
+        *self.work_ns += entries.len().pow(2) as u64 * MULTIPLICATION_NS;
         let mut invalid_indices: Option<Vec<usize>> = None;
         search_subsets(
             &collect_shares(entries),
