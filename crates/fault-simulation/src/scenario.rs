@@ -41,7 +41,7 @@ impl Scenario {
     /// Draws a scenario from `seed`.
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let sizes = [(3, None), (3, None), (3, None), (5, None), (6, Some(3))];
+        let sizes = [(3, None), (3, None), (3, None), (5, Some(5)), (6, Some(3))];
         let &(storage_node_count, replication_factor) =
             sizes.choose(rng).expect("sizes is not empty");
         Self {

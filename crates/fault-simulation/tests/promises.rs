@@ -1,4 +1,4 @@
-//! The fixed seeds. `cargo run --release --example run_seeds -- SEED` shows one run in detail.
+//! The fixed seeds. `run_seeds SEED`, an example of this crate, shows one run in detail.
 
 use std::collections::BTreeSet;
 

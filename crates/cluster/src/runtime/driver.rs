@@ -146,7 +146,7 @@ impl Driver {
             match output {
                 // Raft, the channels and the calls each recover from a dropped frame.
                 Output::Frame { peer, lane, frame } => {
-                    drop(self.transport.send_frame(peer.0, lane, frame))
+                    self.transport.send_frame(peer.0, lane, frame);
                 }
                 Output::Job(job) => self.jobs.run_job(job),
                 Output::View(view) => {
