@@ -8,7 +8,7 @@ use std::time::Instant;
 use asterism_shard::ReportIdHasher;
 use aws_lc_rs::aead::{AES_128_GCM, AES_128_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use sha2::{Digest, Sha256};
-use siphasher::sip128::SipHasher13;
+use siphasher::sip128::{SipHasher13, SipHasher24};
 
 const REPORT_SIZES: [usize; 2] = [315, 795];
 const RUN_COUNT: usize = 9;
@@ -16,7 +16,7 @@ const HASH_COUNT: u32 = 200_000;
 
 fn main() {
     let hasher = ReportIdHasher::new(&[1; 32]);
-    measure_hash("ReportIdHasher", |report| hasher.hash_report(report));
+    measure_hash("AEGIS-128L MAC", |report| hasher.hash_report(report));
     for (name, algorithm) in [
         ("GMAC", &AES_128_GCM),
         ("AES-GCM-SIV tag", &AES_128_GCM_SIV),
@@ -31,6 +31,9 @@ fn main() {
             )
         });
     }
+    measure_hash("SipHash-2-4", |report| {
+        SipHasher24::new_with_key(&[1; 16]).hash(report)
+    });
     measure_hash("SipHash-1-3", |report| {
         SipHasher13::new_with_key(&[1; 16]).hash(report)
     });

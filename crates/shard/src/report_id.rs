@@ -1,15 +1,11 @@
-//! The identity of a report: a keyed 96-bit hash of all its bytes.
+//! The identity of a report: its AEGIS-128L MAC, truncated to 96 bits.
 //!
-//! The ID is `AES-128(k2, POLYVAL(k1, zero-padded report || length))`, truncated. A universal hash
-//! followed by a block cipher is a pseudorandom function; AES-GCM-SIV (RFC 8452) computes its tag
-//! this way. It is collision-resistant only against parties without the key, such as clients.
+//! Finding two reports with one ID amounts to forging the truncated MAC. That is infeasible only
+//! without the key, so neither the key nor an ID may reach a client.
 
 use std::fmt;
 
-use aes::Aes128Enc;
-use aes::cipher::{BlockCipherEncrypt, KeyInit};
-use polyval::Polyval;
-use polyval::universal_hash::UniversalHash;
+use aegis::aegis128l::Aegis128LMac;
 
 use crate::identity::derive_subkey;
 
@@ -20,28 +16,23 @@ pub struct ReportId(pub [u8; 12]);
 /// Computes the report IDs of one epoch.
 #[derive(Clone)]
 pub struct ReportIdHasher {
-    universal_hash: Polyval,
-    cipher: Aes128Enc,
+    key: [u8; 16],
 }
 
 impl ReportIdHasher {
-    /// Expands the epoch's `hash_key`.
+    /// Derives the MAC key from the epoch's `hash_key`.
     pub fn new(hash_key: &[u8; 32]) -> Self {
         Self {
-            universal_hash: Polyval::new(&derive_subkey(hash_key, "report ID POLYVAL").into()),
-            cipher: Aes128Enc::new(&derive_subkey(hash_key, "report ID AES").into()),
+            key: derive_subkey(hash_key, "report ID"),
         }
     }
 
     /// Returns the ID of `report`. Call it before any layer is decrypted in place.
     #[inline]
     pub fn hash_report(&self, report: &[u8]) -> ReportId {
-        let mut universal_hash = self.universal_hash.clone();
-        universal_hash.update_padded(report);
-        universal_hash.update(&[(report.len() as u128).to_le_bytes().into()]);
-        let mut block = universal_hash.finalize();
-        self.cipher.encrypt_block(&mut block);
-        ReportId(*block.first_chunk().expect("an AES block has 16 bytes"))
+        let mut mac = Aegis128LMac::<16>::new(&self.key);
+        mac.update(report);
+        ReportId(*mac.finalize().first_chunk().expect("the MAC has 16 bytes"))
     }
 }
 

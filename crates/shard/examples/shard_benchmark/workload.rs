@@ -138,14 +138,15 @@ impl ReportGenerator {
         );
     }
 
-    /// Returns the successive measurements of one client and metric through `day`.
+    /// Returns the daily measurements of one client and metric through `day`.
     fn draw_history(&self, metric_index: usize, series: u64, day: u64) -> Vec<Vec<u64>> {
         let mut rng = SmallRng::seed_from_u64(series);
         let mut history = vec![self.draw_values(metric_index, &mut rng)];
-        for _ in 0..day {
-            if rng.random_bool(0.1) {
-                history.push(self.draw_values(metric_index, &mut rng));
-            }
+        for previous_day in 0..day as usize {
+            history.push(match rng.random_bool(0.1) {
+                true => self.draw_values(metric_index, &mut rng),
+                false => history[previous_day].clone(),
+            });
         }
         history
     }
