@@ -18,11 +18,11 @@ const TIMEOUT_MS = 60_000;
 const METRICS = `
 [[metric]]
 name = "usage"
-attributes = [{ name = "age" }, { name = "locale" }]
+attributes = [{ name = "age", max_bytes = 60 }, { name = "locale" }]
 
 [[metric]]
 name = "labels"
-attributes = [{ name = "label", max_bytes = 60 }]
+attributes = [{ name = "label" }]
 
 [[metric]]
 name = "pages"
