@@ -106,7 +106,8 @@ impl LocalCluster {
 }
 
 impl Process {
-    fn start(directory: &Path) -> Result<Self> {
+    /// Starts the process whose configuration is in `directory`.
+    pub fn start(directory: &Path) -> Result<Self> {
         let name = directory
             .file_name()
             .unwrap_or_default()
@@ -138,7 +139,8 @@ impl Process {
         })
     }
 
-    async fn stop(mut self) {
+    /// Stops the process gracefully, or kills it after the timeout.
+    pub async fn stop(mut self) {
         drop(self.stdin);
         if timeout(STOP_TIMEOUT, self.child.wait()).await.is_err() {
             eprintln!(

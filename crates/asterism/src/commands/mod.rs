@@ -1,5 +1,6 @@
 //! The command line. Each command has a module with its `Arguments` and a `run_command` function.
 
+mod benchmark;
 mod certificates;
 mod demo;
 mod epoch;
@@ -7,10 +8,12 @@ mod export;
 mod init;
 mod metrics;
 mod node;
+mod plan;
 mod query;
 mod randomness;
 mod selection;
 mod settings;
+mod simulate;
 mod status;
 mod submit;
 mod tokens;
@@ -73,6 +76,12 @@ pub enum Command {
     /// Create and operate a randomness service.
     #[command(subcommand)]
     Randomness(randomness::Arguments),
+    /// Send a simulated fleet's reports, and optionally verify every count.
+    Simulate(simulate::Arguments),
+    /// Measure reports per server CPU-second on a temporary cluster.
+    Benchmark(benchmark::Arguments),
+    /// Estimate from a plaintext sample what a fleet would reveal, and the best attribute order.
+    Plan(plan::Arguments),
     /// Print a shell completion script.
     Completions {
         /// The shell that loads the script.
@@ -107,6 +116,9 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Tokens(arguments) => tokens::run_command(arguments),
         Command::Certificates(arguments) => certificates::run_command(arguments),
         Command::Randomness(arguments) => block_on(randomness::run_command(arguments)),
+        Command::Simulate(arguments) => block_on(simulate::run_command(arguments)),
+        Command::Benchmark(arguments) => block_on(benchmark::run_command(arguments)),
+        Command::Plan(arguments) => plan::run_command(arguments),
         Command::Completions { shell } => print_completions(shell),
     }
 }

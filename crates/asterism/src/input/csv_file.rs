@@ -70,6 +70,13 @@ impl CsvFile {
         &self.columns
     }
 
+    /// Returns whether any column matches `name`, ignoring case and punctuation.
+    pub fn has_column(&self, name: &str) -> bool {
+        self.columns
+            .iter()
+            .any(|column| fold_name(column) == fold_name(name))
+    }
+
     /// Returns the index of the one column that matches `name`, ignoring case and punctuation.
     pub fn find_column(&self, name: &str) -> Result<usize> {
         for convert_name in [normalize_name, fold_name] {

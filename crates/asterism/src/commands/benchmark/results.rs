@@ -1,0 +1,120 @@
+//! The results of a benchmark, as JSON and as text.
+
+use std::fmt;
+
+use asterism_simulator::{Summary, Verification};
+use serde::Serialize;
+
+use super::arguments::{Arguments, FaultKind};
+use super::events::CloseTimes;
+use super::servers::{ClusterUsage, sum_cpu_s};
+use crate::terminal::{format_list, format_table};
+
+#[derive(Serialize)]
+pub struct Results<'a> {
+    pub arguments: &'a Arguments,
+    pub simulation: Summary,
+    pub verification: Verification,
+    pub usage: ClusterUsage,
+    pub fault_time_s: Option<f64>,
+    pub close: Option<CloseTimes>,
+    pub idle_core_percentages: Option<Vec<f64>>,
+    pub restart_s: Option<f64>,
+    pub evaluations_per_cpu_s: Option<f64>,
+    pub echo_requests_per_cpu_s: Option<f64>,
+    /// Distinct reports, over the CPU time of all nodes. `None` if the verification failed.
+    pub reports_per_cpu_s: Option<f64>,
+}
+
+impl fmt::Display for Results<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{}", self.simulation)?;
+        if let Some(time_s) = self.fault_time_s {
+            let action = if self.arguments.fault == Some(FaultKind::Freeze) {
+                "frozen"
+            } else {
+                "killed"
+            };
+            writeln!(
+                formatter,
+                "Fault:         node-{} {action} at {time_s:.1} s",
+                self.arguments.fault_node
+            )?;
+        }
+        if let Some(CloseTimes {
+            final_after_s,
+            deleted_after_s,
+        }) = self.close
+        {
+            writeln!(
+                formatter,
+                "Close:         final {final_after_s:.1} s and deleted {deleted_after_s:.1} s after the grace period"
+            )?;
+        }
+        if let Some(restart_s) = self.restart_s {
+            writeln!(
+                formatter,
+                "Restart:       all nodes healthy after {restart_s:.1} s"
+            )?;
+        }
+        if let Some(percentages) = &self.idle_core_percentages {
+            let percentages = format_list(percentages.iter().map(|value| format!("{value:.1}%")));
+            writeln!(formatter, "Idle CPU:      {percentages} of a core")?;
+        }
+        writeln!(
+            formatter,
+            "{}\n\n{}\n",
+            self.verification,
+            self.format_usage()
+        )?;
+        let randomness_cpu_s = sum_cpu_s(&self.usage.randomness_replicas);
+        writeln!(
+            formatter,
+            "{randomness_cpu_s:.2} CPU-seconds of the randomness service are not included"
+        )?;
+        if let Some(rate) = self.evaluations_per_cpu_s {
+            writeln!(
+                formatter,
+                "{rate:.0} evaluations per randomness CPU-second, at 75 per request"
+            )?;
+        }
+        let Some(rate) = self.reports_per_cpu_s else {
+            return formatter.write_str("No result, because the verification failed");
+        };
+        if let Some(echo_rate) = self.echo_requests_per_cpu_s {
+            let percentage = 100.0 * rate / echo_rate;
+            writeln!(
+                formatter,
+                "{echo_rate:.0} requests per CPU-second in a bare hyper echo; the cluster reaches {percentage:.0}% of that"
+            )?;
+        }
+        write!(formatter, "{rate:.0} reports per server CPU-second")
+    }
+}
+
+impl Results<'_> {
+    fn format_usage(&self) -> String {
+        let report_count = self.simulation.options.report_count as f64;
+        let rows = self.usage.nodes.iter().zip(1..).map(|(usage, number)| {
+            [
+                format!("node-{number}"),
+                format!("{:.2} s", usage.cpu_s),
+                format!("{} MiB", usage.peak_rss_bytes >> 20),
+                format!("{:.1} B", usage.peak_rss_bytes as f64 / report_count),
+                format!("{} MiB", usage.disk_bytes >> 20),
+                format!("{:.1} B", usage.disk_bytes as f64 / report_count),
+            ]
+        });
+        format_table(
+            [
+                "node",
+                "CPU",
+                "peak RSS",
+                "per report",
+                "disk",
+                "per report",
+            ],
+            rows,
+        )
+    }
+}

@@ -1,0 +1,182 @@
+//! `plan`: what a fleet would reveal at each depth, estimated from a plaintext sample.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use asterism_protocol::{DEFAULT_THRESHOLD, MAX_ATTRIBUTE_COUNT};
+use asterism_simulator::plan::{Estimate, Planner, Sample};
+use clap::Args;
+use serde::Serialize;
+
+use crate::input::{CsvFile, parse_delimiter};
+use crate::terminal::{create_spinner, format_table, print_json, print_line};
+
+const CLIENT_COLUMN: &str = "client_id";
+/// Bounds memory and time. A tenth of this already gives errors below one percentage point.
+const MAX_ROW_COUNT: usize = 5_000_000;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// CSV file with one column per attribute and one row per report, from randomly chosen clients.
+    /// Without a client_id column, each row is one client.
+    #[arg(value_name = "FILE")]
+    path: PathBuf,
+    /// Number of clients that will report the metric in an epoch [default: those of the file]
+    #[arg(long, value_name = "N")]
+    fleet_size: Option<u64>,
+    /// The attribute columns, outermost first [default: every column except client_id]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    attributes: Vec<String>,
+    /// Distinct clients that reveal a value.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_THRESHOLD)]
+    threshold: u16,
+    /// Field delimiter [default: detected]
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
+    delimiter: Option<u8>,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Plan<'a> {
+    sample_report_count: usize,
+    sample_client_count: u64,
+    fleet_size: u64,
+    threshold: u16,
+    given_order: Vec<Layer<'a>>,
+    suggested_order: Vec<Layer<'a>>,
+}
+
+#[derive(PartialEq, Serialize)]
+struct Layer<'a> {
+    attribute: &'a str,
+    #[serde(flatten)]
+    estimate: Estimate,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let spinner = create_spinner("comparing attribute orders, {elapsed}");
+    let (names, sample) = read_sample(&arguments)?;
+    let sample_client_count = sample.count_clients();
+    let fleet_size = arguments.fleet_size.unwrap_or(sample_client_count);
+    let planner = Planner::new(&sample, fleet_size, arguments.threshold)
+        .with_context(|| format!("cannot plan from {}", arguments.path.display()))?;
+    let list_layers = |order: Vec<usize>| {
+        let layers = order.iter().zip(planner.estimate_order(&order));
+        layers
+            .map(|(&index, estimate)| Layer {
+                attribute: &names[index],
+                estimate,
+            })
+            .collect()
+    };
+    let plan = Plan {
+        sample_report_count: sample.report_count(),
+        sample_client_count,
+        fleet_size,
+        threshold: arguments.threshold,
+        given_order: list_layers((0..names.len()).collect()),
+        suggested_order: list_layers(planner.find_best_order()),
+    };
+    drop(spinner);
+    if arguments.fleet_size.is_none() {
+        eprintln!("Without --fleet-size, the file is taken to be the whole fleet.");
+    }
+    if arguments.json {
+        print_json(&plan)
+    } else {
+        print_plan(&plan)
+    }
+}
+
+/// Returns the attribute names and the reports.
+fn read_sample(arguments: &Arguments) -> Result<(Vec<String>, Sample)> {
+    let required_columns: Vec<_> = arguments.attributes.iter().map(String::as_str).collect();
+    let mut file = CsvFile::open(&arguments.path, &required_columns, arguments.delimiter)?;
+    let client_index = file
+        .has_column(CLIENT_COLUMN)
+        .then(|| file.find_column(CLIENT_COLUMN))
+        .transpose()?;
+    let mut names = arguments.attributes.clone();
+    if names.is_empty() {
+        // An unnamed column is an empty one, or the row index that a data frame was saved with.
+        let columns = file.columns().iter().enumerate();
+        let attributes =
+            columns.filter(|&(index, name)| Some(index) != client_index && !name.is_empty());
+        names = attributes.map(|(_, name)| name.clone()).collect();
+    }
+    ensure!(
+        (1..=MAX_ATTRIBUTE_COUNT).contains(&names.len()),
+        "{} has {} attribute columns, expected 1 to {MAX_ATTRIBUTE_COUNT}; --attributes selects them",
+        arguments.path.display(),
+        names.len()
+    );
+    let indexes = names
+        .iter()
+        .map(|name| file.find_column(name))
+        .collect::<Result<Vec<_>>>()?;
+
+    let mut sample = Sample::new(indexes.len());
+    while let Some(record) = file.read_record()? {
+        let values = indexes.iter().map(|&index| &record[index]);
+        match client_index.map(|index| record[index].trim()) {
+            Some("") => anyhow::bail!("{}: {CLIENT_COLUMN} is empty", file.format_location()),
+            Some(client_id) => sample.add_report(client_id, values),
+            None => sample.add_report(sample.report_count(), values),
+        }
+        ensure!(
+            sample.report_count() <= MAX_ROW_COUNT,
+            "{} has more than {MAX_ROW_COUNT} rows; sample fewer clients",
+            arguments.path.display()
+        );
+    }
+    Ok((names, sample))
+}
+
+fn print_plan(plan: &Plan) -> Result<()> {
+    print_line(format_args!(
+        "Sample: {} reports of {} clients. Fleet: {} clients. Threshold: {}.",
+        plan.sample_report_count, plan.sample_client_count, plan.fleet_size, plan.threshold
+    ))?;
+    print_order("Given order", &plan.given_order)?;
+    if plan.suggested_order == plan.given_order {
+        return print_line("\nNo better order was found.");
+    }
+    print_order("Suggested order", &plan.suggested_order)
+}
+
+fn print_order(title: &str, layers: &[Layer]) -> Result<()> {
+    let mean_depth: f64 = layers
+        .iter()
+        .map(|layer| layer.estimate.revealed_share)
+        .sum();
+    let rows = (1u8..).zip(layers).map(
+        |(
+            depth,
+            Layer {
+                attribute,
+                estimate,
+            },
+        )| {
+            [
+                depth.to_string(),
+                attribute.to_string(),
+                format!("{:5.1}%", 100.0 * estimate.revealed_share),
+                format!(
+                    "{:5.1}% to {:5.1}%",
+                    100.0 * estimate.low,
+                    100.0 * estimate.high
+                ),
+            ]
+        },
+    );
+    print_line(format_args!(
+        "\n{title}: {mean_depth:.2} of {} attributes revealed per report\n{}",
+        layers.len(),
+        format_table(
+            ["depth", "attribute", "reports revealed", "likely range"],
+            rows
+        )
+    ))
+}
