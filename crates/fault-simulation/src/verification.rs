@@ -153,6 +153,7 @@ impl Simulation {
             (counters.counted + counters.sealed, counters.invalid),
             (counters.accepted, 0)
         );
+        assert_eq!(counters.malformed_messages, 0);
         for (_, observed) in self
             .model
             .observed_rows

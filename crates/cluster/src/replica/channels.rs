@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use asterism_cluster_api::{EpochState, NodeId};
 use asterism_protocol::Metric;
-use asterism_shard::{ChannelBatch, Command, ShardId};
+use asterism_shard::{ChannelBatch, Command, ShardId, compute_exchange_interval_ms};
 use bytes::Bytes;
 
 use super::Replica;
@@ -22,9 +22,6 @@ use crate::tuning::{MIB, TICK_INTERVAL_MS};
 
 const RETRANSMISSION_TIMEOUT_MS: u64 = 1500;
 const MAX_EXCHANGE_BYTES: usize = 2 * MIB as usize;
-/// The flush interval grows by one tick for this many shards, up to the maximum.
-const SHARD_COUNT_PER_FLUSH_TICK: u64 = 12;
-const MAX_FLUSH_TICKS: u64 = 6;
 
 pub(super) struct Channels {
     /// By destination.
@@ -233,12 +230,9 @@ impl Replica {
         {
             self.channels.proposed.phase = phase;
         }
-        let shard_count = self.channels.outboxes.len() as u64;
-        let flush_ticks = shard_count
-            .div_ceil(SHARD_COUNT_PER_FLUSH_TICK)
-            .min(MAX_FLUSH_TICKS);
+        let shard_count = self.channels.outboxes.len() as u16;
         // Half a tick less, so that the jitter of ticks does not skip one.
-        let interval_ms = flush_ticks * TICK_INTERVAL_MS - TICK_INTERVAL_MS / 2;
+        let interval_ms = compute_exchange_interval_ms(shard_count) - TICK_INTERVAL_MS / 2;
         if self
             .channels
             .flush_interval
