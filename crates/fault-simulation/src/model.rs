@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use asterism_protocol::{Epoch, Metric};
+use asterism_protocol::Epoch;
 use asterism_shard::ShardId;
 
-use crate::workload::{Report, RowKey};
+use crate::workload::{Report, RowKey, get_threshold};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Counts {
@@ -21,8 +21,8 @@ impl Counts {
 
 pub(crate) type Rows = BTreeMap<RowKey, Counts>;
 
+#[derive(Default)]
 pub(crate) struct Model {
-    thresholds: Vec<u64>,
     pub reports: Vec<TrackedReport>,
     /// The counts of all reports that were sent at least once, revealed or not.
     sent_counts: BTreeMap<Epoch, Rows>,
@@ -39,19 +39,6 @@ pub(crate) struct TrackedReport {
 }
 
 impl Model {
-    pub fn new(metrics: &[Metric]) -> Self {
-        let thresholds = metrics
-            .iter()
-            .map(|metric| metric.threshold().into())
-            .collect();
-        Self {
-            thresholds,
-            reports: Vec::new(),
-            sent_counts: BTreeMap::new(),
-            observed_rows: BTreeMap::new(),
-        }
-    }
-
     /// Returns the report's index.
     pub fn add_report(&mut self, report: Report) -> usize {
         self.reports.push(TrackedReport {
@@ -93,7 +80,7 @@ impl Model {
         // A parent sorts before its children.
         for ((metric_index, values), count) in counts {
             let parent = (metric_index, values[..values.len() - 1].to_vec());
-            if count.clients >= self.thresholds[metric_index]
+            if count.clients >= get_threshold(metric_index)
                 && (values.len() == 1 || rows.contains_key(&parent))
             {
                 rows.insert((metric_index, values), count);
@@ -106,7 +93,7 @@ impl Model {
     pub fn check_upper_bound(&self, epoch: Epoch, rows: &Rows) {
         for (key, count) in rows {
             assert!(
-                count.clients >= self.thresholds[key.0],
+                count.clients >= get_threshold(key.0),
                 "P2: row {key:?} is published with {count:?}"
             );
         }

@@ -142,7 +142,7 @@ impl Simulation {
                 .collect(),
             now_ms: START_UNIX_MS + rng.random_range(0..100_000),
             faults: Faults::new(NodeId(rng.random_range(1..=storage_count))),
-            model: Model::new(&workload.metrics),
+            model: Model::default(),
             scenario,
             rng,
             events: BTreeMap::new(),

@@ -41,6 +41,10 @@ pub(crate) struct Report {
     pub bytes: Vec<u8>,
 }
 
+pub(crate) fn get_threshold(metric_index: usize) -> u64 {
+    METRIC_SHAPES[metric_index].0.into()
+}
+
 impl Workload {
     pub fn new() -> Self {
         let create_metric = |(threshold, depth)| {
