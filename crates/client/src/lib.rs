@@ -28,6 +28,7 @@
 //! # }
 //! ```
 //!
+//! [`ObliviousTransport`] hides the client's address from the collector.
 //! [`BulkSubmitter`] reports for many clients at once, to import a table.
 
 #![forbid(unsafe_code)]
@@ -37,6 +38,7 @@ mod client;
 mod clock;
 mod config;
 mod error;
+mod oblivious;
 mod sealing;
 mod services;
 mod store;
@@ -48,6 +50,7 @@ pub use client::{Client, Progress};
 pub use clock::{Clock, SystemClock};
 pub use config::ClientConfig;
 pub use error::ClientError;
+pub use oblivious::ObliviousTransport;
 pub use store::{FileStore, MemoryStore, StateStore};
 pub use transport::{HttpRequest, HttpResponse, HttpTransport, Service, Transport, TransportError};
 

@@ -88,19 +88,30 @@ impl From<reqwest::Client> for HttpTransport {
 #[async_trait]
 impl Transport for HttpTransport {
     async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, TransportError> {
+        self.send_with_content_type(request, "application/octet-stream")
+            .await
+    }
+}
+
+impl HttpTransport {
+    pub(crate) async fn send_with_content_type(
+        &self,
+        request: HttpRequest,
+        content_type: &'static str,
+    ) -> Result<HttpResponse, TransportError> {
         let builder = match request.body {
             Some(body) => self
                 .0
                 .post(request.url)
-                .header(CONTENT_TYPE, "application/octet-stream")
+                .header(CONTENT_TYPE, content_type)
                 .body(body),
             None => self.0.get(request.url),
         };
         let mut response = builder.send().await.map_err(reqwest::Error::without_url)?;
-        let retry_after_s = response
+        let retry_after = response
             .headers()
             .get(RETRY_AFTER)
-            .and_then(|value| value.to_str().ok()?.parse().ok());
+            .and_then(|value| parse_retry_after(value.as_bytes()));
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await? {
             if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
@@ -110,10 +121,18 @@ impl Transport for HttpTransport {
         }
         Ok(HttpResponse {
             status: response.status().as_u16(),
-            retry_after: retry_after_s.map(Duration::from_secs),
+            retry_after,
             body,
         })
     }
+}
+
+pub(crate) fn parse_retry_after(value: &[u8]) -> Option<Duration> {
+    str::from_utf8(value)
+        .ok()?
+        .parse()
+        .ok()
+        .map(Duration::from_secs)
 }
 
 pub(crate) fn describe_error(error: &dyn std::error::Error) -> String {

@@ -11,13 +11,13 @@ use asterism_cluster_api::Unavailable;
 use asterism_http::{discard_body, read_chunk};
 use bytes::Bytes;
 use hyper::body::Body;
-use tokio::sync::Semaphore;
+use tokio::sync::Mutex;
 
 use crate::rejection::Rejection;
 use crate::{CollectorConfig, Context};
 
-/// Larger bodies go to the compute queue. Smaller ones cost less than the two thread wake-ups.
-const MAX_INLINE_BYTES: usize = 32 << 10;
+/// Larger bodies go to the compute queue. Smaller ones take less than one time slice.
+const MAX_SMALL_BODY_BYTES: usize = 32 << 10;
 /// Roughly 100 ms of opening.
 const COMPUTE_QUEUE_BYTES_PER_THREAD: usize = 24 << 20;
 /// Limits a client that ignores `Retry-After` to 20 refusals per second and connection.
@@ -29,7 +29,6 @@ pub(crate) struct Admission {
     memory_limit_bytes: usize,
     compute_queue: ByteCounter,
     compute_queue_limit_bytes: usize,
-    compute_permits: Arc<Semaphore>,
 }
 
 impl Admission {
@@ -40,14 +39,13 @@ impl Admission {
             memory_limit_bytes: config.request_memory_mib << 20,
             compute_queue: ByteCounter::default(),
             compute_queue_limit_bytes: thread_count * COMPUTE_QUEUE_BYTES_PER_THREAD,
-            compute_permits: Arc::new(Semaphore::new(thread_count)),
         }
     }
 
     /// Checks that a body buffer may grow from `old_bytes` to `new_bytes`.
     fn check_memory(&self, old_bytes: usize, new_bytes: usize) -> Result<(), Rejection> {
         // Large batches leave a quarter of the memory to single reports.
-        let limit_bytes = if new_bytes > MAX_INLINE_BYTES {
+        let limit_bytes = if new_bytes > MAX_SMALL_BODY_BYTES {
             self.memory_limit_bytes / 4 * 3
         } else {
             self.memory_limit_bytes
@@ -92,23 +90,20 @@ impl Context {
         result
     }
 
-    /// Calls `process` with `body`: on another thread, in FIFO order, if it could delay the other
-    /// connections of this thread.
-    pub async fn process_body<T: Send + 'static>(
-        &self,
-        body: AdmittedBody,
-        process: impl FnOnce(AdmittedBody) -> T + Send + 'static,
-    ) -> Result<T, Rejection> {
-        if body.bytes.len() <= MAX_INLINE_BYTES {
-            return Ok(process(body));
+    /// Waits until no earlier batch of this thread is being opened. Otherwise a single report would
+    /// wait for one time slice of each of them.
+    pub async fn acquire_compute_permit(&self, size_bytes: usize) -> Option<impl Send + use<>> {
+        thread_local! {
+            static COMPUTE_LOCK: Arc<Mutex<()>> = Arc::default();
         }
-        let queue_reservation = self.admission.compute_queue.reserve_bytes(body.bytes.len());
-        let permit = self.admission.compute_permits.clone().acquire_owned().await;
-        let task = self.runtime.spawn_blocking(move || {
-            let _guards = (queue_reservation, permit);
-            process(body)
-        });
-        task.await.map_err(|_| Unavailable::NotReady.into())
+        if size_bytes <= MAX_SMALL_BODY_BYTES {
+            return None;
+        }
+        let reservation = self.admission.compute_queue.reserve_bytes(size_bytes);
+        Some((
+            reservation,
+            COMPUTE_LOCK.with(Arc::clone).lock_owned().await,
+        ))
     }
 
     async fn buffer_body(
@@ -125,7 +120,7 @@ impl Context {
         if let Some(cause) = self.cluster.get_backpressure() {
             return Err(cause.into());
         }
-        if expected_bytes > MAX_INLINE_BYTES
+        if expected_bytes > MAX_SMALL_BODY_BYTES
             && admission.compute_queue.get_bytes() >= admission.compute_queue_limit_bytes
         {
             return Err(Rejection::ComputeQueueFull);

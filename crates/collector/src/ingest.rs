@@ -1,20 +1,29 @@
 //! From an admitted request body to the status of each of its reports.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use asterism_protocol::{Epoch, ReportStatus, parse_batch};
+use tokio::task::yield_now;
 
 use crate::Collector;
 use crate::admission::AdmittedBody;
 use crate::catalog::{Catalog, ValidReport};
 use crate::intake_queue::{FULL_INTAKE_BYTES, PendingOutcome};
 use crate::metrics::CollectorMetrics;
-use crate::opening::enqueue_reports;
+use crate::opening::ReportOpener;
 use crate::rejection::Rejection;
 
 /// A waiting key feed blocks new readers of the cache, so a batch releases its lock this often.
 const REPORTS_PER_LOCK: usize = 64;
+/// A batch yields to the other connections of its thread after about 0.5 ms of either kind of work.
+const OPENED_BYTES_PER_TIME_SLICE: usize = 96 << 10;
+const VALIDATIONS_PER_TIME_SLICE: usize = 16 << 10;
+
+thread_local! {
+    static SINGLE_REPORT_OPENER: RefCell<ReportOpener> = RefCell::default();
+}
 
 impl Collector {
     /// Returns once the report in `body` is durable.
@@ -32,18 +41,13 @@ impl Collector {
 
     /// Returns the status of each report in `body`, or the cause if every status would be 503.
     pub async fn ingest_batch(&self, body: AdmittedBody) -> Result<Vec<ReportStatus>, Rejection> {
-        let (context, catalog) = (self.context.clone(), self.catalog.clone());
-        let process = move |body: AdmittedBody| {
-            enqueue_batch(
-                &Arc::clone(&catalog.get_snapshot()),
-                &body.bytes,
-                &context.metrics,
-            )
-        };
+        let permit = self.context.acquire_compute_permit(body.bytes.len()).await;
+        let catalog = Arc::clone(&self.catalog.get_snapshot());
         let PendingBatch {
             mut statuses,
             parts,
-        } = self.context.process_body(body, process).await??;
+        } = enqueue_batch(&catalog, &body.bytes, &self.context.metrics).await?;
+        drop((permit, catalog, body));
         let _reservation = self
             .context
             .admission
@@ -85,30 +89,31 @@ struct PendingBatch {
 
 fn enqueue_report(catalog: &Catalog, bytes: &[u8]) -> Result<PendingOutcome, Rejection> {
     let report = catalog.validate_report(bytes)?;
-    Ok(enqueue_reports(
-        report.epoch,
-        catalog.metric_count(),
-        |opener| {
-            opener.encode_report(&report, &report.epoch.keys.read());
-        },
-    ))
+    Ok(SINGLE_REPORT_OPENER.with_borrow_mut(|opener| {
+        opener.encode_reports(std::slice::from_ref(&report), &report.epoch.keys.read());
+        opener.enqueue_reports(report.epoch, catalog.metric_count())
+    }))
 }
 
-fn enqueue_batch(
+async fn enqueue_batch(
     catalog: &Catalog,
     body: &[u8],
     metrics: &CollectorMetrics,
 ) -> Result<PendingBatch, Rejection> {
     let frames = parse_batch(body)?;
     let mut statuses = vec![ReportStatus::Unavailable; frames.len()];
-    let mut reports_by_epoch = BTreeMap::<Epoch, Vec<(u32, ValidReport<'_>)>>::new();
+    let mut reports_by_epoch = BTreeMap::<Epoch, (Vec<ValidReport<'_>>, Vec<u32>)>::new();
     let mut counts_by_reason = BTreeMap::new();
     for (index, bytes) in frames.enumerate() {
+        if (index + 1) % VALIDATIONS_PER_TIME_SLICE == 0 {
+            yield_now().await;
+        }
         match catalog.validate_report(bytes) {
-            Ok(report) => reports_by_epoch
-                .entry(report.epoch.number)
-                .or_default()
-                .push((index as u32, report)),
+            Ok(report) => {
+                let (reports, indexes) = reports_by_epoch.entry(report.epoch.number).or_default();
+                reports.push(report);
+                indexes.push(index as u32);
+            }
             Err(rejection) => {
                 statuses[index] = rejection.status();
                 *counts_by_reason.entry(rejection.reason()).or_default() += 1;
@@ -119,24 +124,24 @@ fn enqueue_batch(
         metrics.count_rejected_reports(reason, report_count);
     }
 
-    let mut parts = Vec::new();
-    for reports in reports_by_epoch.values() {
-        let epoch = reports[0].1.epoch;
-        let mut chunks = reports.chunks(REPORTS_PER_LOCK);
-        while chunks.len() > 0 {
-            let mut report_indexes = Vec::new();
-            let pending = enqueue_reports(epoch, catalog.metric_count(), |opener| {
-                while opener.size_bytes() < FULL_INTAKE_BYTES
-                    && let Some(chunk) = chunks.next()
-                {
-                    let keys = epoch.keys.read();
-                    for (index, report) in chunk {
-                        opener.encode_report(report, &keys);
-                        report_indexes.push(*index);
-                    }
-                }
-            });
-            parts.push((pending, report_indexes));
+    let (mut opener, mut parts) = (ReportOpener::default(), Vec::new());
+    let mut time_slice_bytes = 0;
+    for (reports, indexes) in reports_by_epoch.values() {
+        let epoch = reports[0].epoch;
+        let mut encoded_range = 0..0;
+        for chunk in reports.chunks(REPORTS_PER_LOCK) {
+            opener.encode_reports(chunk, &epoch.keys.read());
+            encoded_range.end += chunk.len();
+            if encoded_range.end == reports.len() || opener.size_bytes() >= FULL_INTAKE_BYTES {
+                let pending = opener.enqueue_reports(epoch, catalog.metric_count());
+                parts.push((pending, indexes[encoded_range.clone()].to_vec()));
+                encoded_range.start = encoded_range.end;
+            }
+            time_slice_bytes += chunk.iter().map(|report| report.bytes.len()).sum::<usize>();
+            if time_slice_bytes >= OPENED_BYTES_PER_TIME_SLICE {
+                time_slice_bytes = 0;
+                yield_now().await;
+            }
         }
     }
     Ok(PendingBatch { statuses, parts })

@@ -1,18 +1,14 @@
 //! Encodes reports for an intake, opening each layer whose key is cached.
 
-use std::cell::RefCell;
 use std::ops::AddAssign;
 
-use asterism_protocol::{has_share, read_tag, split_report};
+use asterism_protocol::{InvalidLayer, LayerContext, has_share, read_tag, split_report};
 use asterism_shard::IntakeBuilder;
+use smallvec::SmallVec;
 
 use crate::catalog::{OpenEpoch, ValidReport};
 use crate::intake_queue::PendingOutcome;
-use crate::key_cache::KeyCache;
-
-thread_local! {
-    static OPENER: RefCell<ReportOpener> = RefCell::default();
-}
+use crate::key_cache::{CachedKey, KeyCache};
 
 /// Reusable buffers for the reports of one epoch.
 #[derive(Default)]
@@ -22,53 +18,118 @@ pub(crate) struct ReportOpener {
     counts: OpeningCounts,
 }
 
-/// Adds the reports that `encode_reports` passes to the opener to the next intake of `epoch`.
-pub(crate) fn enqueue_reports(
-    epoch: &OpenEpoch,
-    metric_count: u32,
-    encode_reports: impl FnOnce(&mut ReportOpener),
-) -> PendingOutcome {
-    OPENER.with_borrow_mut(|opener| {
-        opener.builder.clear();
-        opener.counts = OpeningCounts::default();
-        encode_reports(opener);
-        epoch
-            .queue
-            .append_reports(opener.builder.as_bytes(), opener.counts, metric_count)
-    })
-}
-
 impl ReportOpener {
     pub fn size_bytes(&self) -> usize {
         self.builder.size_bytes()
     }
 
-    pub fn encode_report(&mut self, report: &ValidReport<'_>, keys: &KeyCache) {
-        self.counts.reports += 1;
-        let id = report.epoch.id_hasher.hash_report(report.bytes);
-        let mut encoder = self.builder.begin_report(id, report.slot);
-        report.bytes.clone_into(&mut self.plaintext);
-        let (mut context, mut layer) =
-            split_report(&mut self.plaintext).expect("the length was validated");
-        for (layer_index, attribute) in report.metric.attributes().iter().enumerate() {
-            let tag = read_tag(layer).expect("the length was validated");
-            let Some(key) =
-                keys.get_key(report.metric_index, layer_index, context.parent_tag(), tag)
-            else {
-                self.counts.misses += 1;
-                return encoder.finish_sealed(report.metric_index, &context, layer);
-            };
-            let has_share = has_share(layer);
-            let Ok(inner_layer) = keys.open_layer(key, &mut context, layer, attribute.max_bytes)
-            else {
-                self.counts.invalid_layers += 1;
-                return encoder.finish_invalid();
-            };
-            self.counts.opened_layers += 1;
-            encoder.push_opened_layer(key.row, has_share, &key.value);
-            layer = inner_layer;
+    /// Moves the encoded reports to the next intake of `epoch`.
+    pub fn enqueue_reports(&mut self, epoch: &OpenEpoch, metric_count: u32) -> PendingOutcome {
+        let counts = std::mem::take(&mut self.counts);
+        let pending = epoch
+            .queue
+            .append_reports(self.builder.as_bytes(), counts, metric_count);
+        self.builder.clear();
+        pending
+    }
+
+    /// Opens `reports` one depth at a time. The lookups of one depth are independent of each
+    /// other, so the processor overlaps their cache misses.
+    pub fn encode_reports(&mut self, reports: &[ValidReport<'_>], keys: &KeyCache) {
+        self.plaintext.clear();
+        for report in reports {
+            self.plaintext.extend_from_slice(report.bytes);
         }
-        encoder.finish_opened();
+        let mut remainder = &mut self.plaintext[..];
+        let mut states = SmallVec::<[OpeningState<'_>; 1]>::with_capacity(reports.len());
+        for report in reports {
+            let copy = remainder.split_off_mut(..report.bytes.len());
+            let (context, layer) = copy
+                .and_then(split_report)
+                .expect("the length was validated");
+            states.push(OpeningState {
+                report,
+                context,
+                layer,
+                key: None,
+                opened_layers: SmallVec::new(),
+                is_invalid: false,
+            });
+        }
+        for layer_index in 0.. {
+            let mut has_key = false;
+            for state in &mut states {
+                state.key = state.find_key(layer_index, keys);
+                has_key |= state.key.is_some();
+            }
+            if !has_key {
+                break;
+            }
+            states.iter_mut().for_each(|state| state.open_layer(keys));
+        }
+        for state in &states {
+            state.write_report(&mut self.builder, &mut self.counts);
+        }
+    }
+}
+
+/// A report whose outer layers are opened.
+struct OpeningState<'a> {
+    report: &'a ValidReport<'a>,
+    /// The key of each opened layer, and whether the layer carries a share.
+    opened_layers: SmallVec<[(&'a CachedKey, bool); 8]>,
+    /// The outermost unopened layer, which is empty if there is none or it is invalid.
+    layer: &'a mut [u8],
+    context: LayerContext,
+    key: Option<&'a CachedKey>,
+    is_invalid: bool,
+}
+
+impl<'a> OpeningState<'a> {
+    fn find_key(&self, layer_index: usize, keys: &'a KeyCache) -> Option<&'a CachedKey> {
+        let tag = read_tag(self.layer).filter(|_| self.opened_layers.len() == layer_index)?;
+        keys.get_key(
+            self.report.metric_index,
+            layer_index,
+            self.context.parent_tag(),
+            tag,
+        )
+    }
+
+    fn open_layer(&mut self, keys: &KeyCache) {
+        let Some(key) = self.key else { return };
+        let layer = std::mem::take(&mut self.layer);
+        let has_share = has_share(layer);
+        let max_bytes = self.report.metric.attributes()[self.opened_layers.len()].max_bytes;
+        match keys.open_layer(key, &mut self.context, layer, max_bytes) {
+            Ok(inner_layer) => {
+                self.opened_layers.push((key, has_share));
+                self.layer = inner_layer;
+            }
+            Err(InvalidLayer) => self.is_invalid = true,
+        }
+    }
+
+    fn write_report(&self, builder: &mut IntakeBuilder, counts: &mut OpeningCounts) {
+        let report = self.report;
+        let mut encoder = builder.begin_report(
+            report.epoch.id_hasher.hash_report(report.bytes),
+            report.slot,
+        );
+        for (key, has_share) in &self.opened_layers {
+            encoder.push_opened_layer(key.row, *has_share, &key.value);
+        }
+        counts.reports += 1;
+        counts.opened_layers += self.opened_layers.len() as u64;
+        if self.is_invalid {
+            counts.invalid_layers += 1;
+            encoder.finish_invalid();
+        } else if self.layer.is_empty() {
+            encoder.finish_opened();
+        } else {
+            counts.misses += 1;
+            encoder.finish_sealed(report.metric_index, &self.context, self.layer);
+        }
     }
 }
 

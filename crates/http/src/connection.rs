@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -100,7 +102,16 @@ impl ConnectionContext {
         let service = service_fn(move |request: hyper::Request<Incoming>| {
             let response =
                 service.call(request.map(|body| RequestBody::new(body, activity.clone())));
-            futures::FutureExt::inspect(response, |_| activity.enter_phase(Phase::Idle))
+            response.map_ok(|mut response| {
+                activity.enter_phase(Phase::Idle);
+                // Without this header hyper would close a connection that the client may reuse.
+                if activity.has_unread_body.load(Relaxed) {
+                    response
+                        .headers_mut()
+                        .insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                response
+            })
         });
         let result = {
             let io = TokioIo::new(MonitoredStream {

@@ -80,6 +80,7 @@ impl KeyCache {
             .get(metric_index as usize)?
             .entries
             .get(&(parent_tag, tag))
+            .inspect(|key| key.load_cache_lines())
     }
 
     /// Opens `layer` in place, as [`LayerCipher::open_layer`] does, and counts the use of `key`.
@@ -233,6 +234,17 @@ impl KeyTable {
 }
 
 impl CachedKey {
+    /// Reads each field, so that the whole entry is in the processor's cache when it is used.
+    #[inline]
+    fn load_cache_lines(&self) {
+        std::hint::black_box((
+            self.row,
+            self.value.len(),
+            self.key.0[0],
+            self.cipher.get().is_some(),
+        ));
+    }
+
     fn get_heap_bytes(&self) -> usize {
         if self.value.spilled() {
             self.value.capacity()
@@ -241,3 +253,6 @@ impl CachedKey {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

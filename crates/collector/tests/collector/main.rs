@@ -1,0 +1,9 @@
+//! Tests of a collector over HTTP, with real shards behind a mock cluster.
+
+mod admission;
+mod fixture;
+mod mock_cluster;
+mod oblivious;
+mod opening;
+mod public_keys;
+mod statuses;

@@ -1,0 +1,108 @@
+//! A cluster without Raft or network, whose view and outcomes the caller controls.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use asterism_cluster_api::{
+    AdminCommand, AdminError, Cluster, ClusterSettings, ClusterStatus, ClusterView, EpochState,
+    EpochView, IntakeOutcome, NodeId, ReadError, Unavailable,
+};
+use asterism_protocol::{Epoch, EpochSchedule, Metric};
+use asterism_shard::{ShardId, ShardQuery, ShardResponse};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+pub const EPOCH: Epoch = Epoch(100);
+pub const HASH_KEY: [u8; 32] = [7; 32];
+
+/// The shards behind a [`MockCluster`].
+pub trait Shards: Send + Sync + 'static {
+    fn commit_intake(
+        &self,
+        epoch: Epoch,
+        metric_count: u32,
+        intake: Bytes,
+    ) -> impl Future<Output = IntakeOutcome> + Send;
+    fn read_shard(&self, epoch: Epoch, shard: ShardId, query: ShardQuery) -> Option<ShardResponse>;
+}
+
+pub struct MockCluster<S> {
+    pub shards: S,
+    pub view: watch::Sender<Arc<ClusterView>>,
+    pub backpressure: RwLock<Option<Unavailable>>,
+}
+
+impl<S> MockCluster<S> {
+    /// [`EPOCH`] is current. The three epochs before it are closed, closing and in grace.
+    pub fn new(shards: S, shard_count: u16, metrics: Vec<Metric>) -> Arc<Self> {
+        use EpochState::{Closed, Closing, Grace, Open};
+        let views = [Closed, Closing, Grace, Open, Open].map(|state| EpochView {
+            state,
+            shard_count,
+            hash_key: HASH_KEY,
+            is_incomplete: false,
+        });
+        let view = ClusterView {
+            node_id: NodeId(1),
+            is_ready: true,
+            settings: ClusterSettings {
+                schedule: EpochSchedule {
+                    origin_s: 5,
+                    length_s: 1,
+                    grace_period_s: 2,
+                },
+                minimum_threshold: 2,
+                replication_factor: None,
+                shard_count: Some(shard_count),
+            },
+            current_epoch: EPOCH,
+            metrics,
+            epochs: BTreeMap::from_iter((EPOCH.0 - 3..).map(Epoch).zip(views)),
+            next_epoch: Epoch(EPOCH.0 + 2),
+        };
+        Arc::new(Self {
+            shards,
+            view: watch::Sender::new(Arc::new(view)),
+            backpressure: RwLock::new(None),
+        })
+    }
+}
+
+#[async_trait::async_trait]
+impl<S: Shards> Cluster for MockCluster<S> {
+    fn watch_view(&self) -> watch::Receiver<Arc<ClusterView>> {
+        self.view.subscribe()
+    }
+
+    fn get_backpressure(&self) -> Option<Unavailable> {
+        *self.backpressure.read()
+    }
+
+    async fn submit_intake(&self, epoch: Epoch, metric_count: u32, intake: Bytes) -> IntakeOutcome {
+        self.shards.commit_intake(epoch, metric_count, intake).await
+    }
+
+    async fn read_shard(
+        &self,
+        epoch: Epoch,
+        shard: ShardId,
+        query: ShardQuery,
+    ) -> Result<ShardResponse, ReadError> {
+        self.shards
+            .read_shard(epoch, shard, query)
+            .ok_or(ReadError::Unavailable {
+                epoch,
+                shard,
+                cause: Unavailable::NoQuorum,
+            })
+    }
+
+    async fn execute_command(&self, _: AdminCommand) -> Result<(), AdminError> {
+        panic!("a collector must not execute commands")
+    }
+
+    async fn fetch_status(&self) -> Result<ClusterStatus, Unavailable> {
+        panic!("a collector must not fetch the status")
+    }
+}
