@@ -1,0 +1,53 @@
+# Evaluating the OPRF directly on curve25519-dalek
+
+## Problem
+
+Each new prefix costs the randomness service a scalar multiplication, far more than a report costs the cluster. The target was
+25,000 evaluations per CPU-second over HTTP, with proof, at 75 per request: 40 µs each. The `voprf` crate took 112 µs.
+
+All figures come from a shared 32-core AMD EPYC VM at load averages of 30 to 60. The same decompression took 4.6 to 8.0 µs from run to
+run, so variants were alternated, and only ratios within one table are meaningful. The programs are the examples `oprf_cost` and
+`randomness_throughput`.
+
+## Components
+
+µs per element at 75 per batch, medians of three runs.
+
+| Operation | AVX2 | AVX-512 IFMA |
+|---|---|---|
+| Decompress | 7.1 | 6.7 |
+| Multiply by the key, constant-time | 38.8 | 22.7 |
+| Compress: separately / batched | 7.5 / 1.1 | 6.8 / 1.0 |
+| Weighted sum for the proof: constant-time / variable-time | 13.1 / 8.1 | 7.8 / 3.6 |
+| Roofline: the sum of the cheaper forms | 55.1 | 34.0 |
+| `evaluate_batch` | 61.2 | 39.0 |
+
+## Changes, each with its own gain
+
+| Change | Gain |
+|---|---|
+| Hash the request's own bytes into the proof. They are canonical once they decode, so nothing is compressed again. | One compression, 6.8 µs |
+| Multiply by half the key, then double and compress the batch with one inversion | 5.8 µs |
+| One variable-time multiscalar multiplication for the proof instead of one multiplication per element. Its weights and points are all public. | 19.1 µs |
+| Compile the AVX-512 backend | Over HTTP, 12,159 / 12,633 / 12,941 became 19,690 / 19,804 / 20,993 per CPU-second |
+| One codegen unit for `curve25519-dalek`. The profile showed its table selection and negation as separate calls. | 19,424 / 19,438 / 21,933 / 22,008 became 22,143 / 22,401 / 23,207 / 25,922 |
+
+The first three gains are differences between component costs, not separate builds. The final median, 22,800, misses the target under this
+load; one run of four passed it. `evaluate_batch` alone then took 26.9 to 39.4 µs.
+
+## Wrong guesses and rejected options
+
+- Run-time selection does not make the AVX-512 backend automatic. The build script includes it only if the target features or a `cfg` ask for
+  it, and that `cfg` fails the build on Arm. No Cargo feature sets it, so a plain `cargo install` gets AVX2.
+- Task switches were about 7% of the server's profile, so evaluating on the executor's threads looked promising. It gave 21,262 / 23,435 /
+  25,627 / 26,390, overlapping the range above. The blocking pool stayed, because its semaphore is what sheds load and keeps `/healthz`
+  and peer polls responsive under overload.
+- A variable-time multiplication by the key was not tried: the key is fixed for a week and anyone can time requests.
+- All elements share one scalar, so eight could run in the lanes of one AVX-512 register, decompression included. That is probably the largest
+  remaining gain. It needs our own field and curve code, which this project does not write.
+
+## Client
+
+The client uses the same batched compression, one scalar inversion per batch, and variable-time verification. A report with three new layers costs
+484 to 545 µs with AVX2 and 321 to 386 µs with AVX-512, of which repeating the values costs 55 to 98 µs. Constellation's client was measured at 0.8 ms without
+a proof on another day, not back to back.
