@@ -19,6 +19,8 @@ use crate::setup::layout;
 use crate::terminal::{create_progress_bar, create_spinner, format_list, print_line};
 
 const CLIENT_ID_COLUMN: &str = "client_id";
+/// A spreadsheet's summary row would otherwise count as a client.
+const SUMMARY_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 /// Bounds the sealed reports that are in memory at once.
 const CHUNK_SIZE_BYTES: usize = 64 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -149,6 +151,12 @@ impl Rows {
 
     fn push_row(&mut self, client_id: &str, values: &[&str], metric: &Metric) -> Result<()> {
         ensure!(!client_id.is_empty(), "{CLIENT_ID_COLUMN} is empty");
+        ensure!(
+            !SUMMARY_LABELS
+                .iter()
+                .any(|label| label.eq_ignore_ascii_case(client_id)),
+            "{CLIENT_ID_COLUMN} is {client_id:?}; delete this summary row, or rename the client"
+        );
         metric.validate_values(values)?;
         self.fields.push_field(client_id);
         self.fields.extend(values);

@@ -1,6 +1,7 @@
 //! `tokens`: rotation of the operator listeners' tokens. Nodes reload their token files.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use asterism_simulator::ClusterFile;
@@ -11,6 +12,9 @@ use crate::setup::files::{read_file, write_private_file};
 use crate::setup::tokens::{TokenRole, generate_token};
 use crate::setup::{layout, save_cluster_file};
 use crate::terminal::print_line;
+
+/// After this delay, every node on this machine uses the changed file.
+const RELOAD_DELAY: Duration = Duration::from_millis(1100);
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -49,8 +53,8 @@ impl TokenFiles {
         let text = read_file(path)?;
         let token = text
             .lines()
-            .map(str::trim)
-            .rfind(|line| !line.is_empty() && !line.starts_with('#'));
+            .filter_map(|line| line.split_whitespace().next())
+            .rfind(|word| !word.starts_with('#'));
         Ok(token
             .with_context(|| format!("{} has no token", path.display()))?
             .to_owned())
@@ -68,6 +72,7 @@ impl TokenFiles {
                 format!("{}\n{token}\n", earlier_lines.trim_end()).trim_start(),
             )?;
         }
+        std::thread::sleep(RELOAD_DELAY);
         if self.role == TokenRole::Admin {
             let file = ClusterFile {
                 operator_token: token.to_owned(),

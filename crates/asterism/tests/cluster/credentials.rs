@@ -1,0 +1,138 @@
+//! TLS, the two-party setup, and the rotation of tokens, certificates and seeds.
+
+use crate::harness::{
+    Fleet, TestCluster, TestDirectory, build_rows, read_unix_ms, wait_until_equal,
+};
+
+#[tokio::test]
+async fn rotated_tokens_stay_valid_until_they_are_retired() {
+    let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1").await;
+    let directory = &cluster.directory;
+    let url = format!("{}/v1/status", cluster.load_file().operator_urls[0]);
+    let wait_for_status = async |token: &str, expected| {
+        wait_until_equal(
+            "status",
+            async || cluster.get_status_code(&url, token.trim()).await,
+            Some(expected),
+        )
+        .await
+    };
+    for role in ["admin", "read"] {
+        let old_token = directory
+            .run_command(&format!("tokens show --role {role}"))
+            .await;
+        let new_token = directory
+            .run_command(&format!("tokens rotate --role {role}"))
+            .await;
+        directory.run_command("status").await;
+        wait_for_status(&new_token, 200).await;
+        wait_for_status(&old_token, 200).await;
+        directory
+            .run_command(&format!("tokens retire --role {role}"))
+            .await;
+        wait_for_status(&old_token, 401).await;
+
+        let mut command = directory.build_command("metrics apply metrics.toml");
+        let output = command
+            .env("ASTERISM_TOKEN", new_token.trim())
+            .output()
+            .await
+            .unwrap();
+        assert_eq!(output.status.success(), role == "admin", "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn two_parties_use_tls_across_a_rotation_of_the_authority() {
+    let mut cluster = TestCluster::new(TestDirectory::new());
+    let (port, origin_s) = (cluster.directory.base_port + 50, read_unix_ms() / 1000);
+    let line = format!(
+        "randomness init --directory partner --tls --base-port {port} --epoch-origin {origin_s}"
+    );
+    cluster.directory.run_command(&line).await;
+    cluster
+        .directory
+        .initialize_cluster("--tls --randomness-service partner/randomness.json")
+        .await;
+    assert!(!cluster.directory.get_path("randomness-1").exists());
+    assert!(
+        cluster
+            .load_file()
+            .iterate_urls()
+            .all(|url| url.starts_with("https://"))
+    );
+    cluster.start_process("partner/randomness-1");
+    cluster.start_process("partner/randomness-2");
+    cluster.start_missing_processes().await;
+    Fleet::new(&cluster).await.report_once("a/b/c", 47).await;
+    let old_client = cluster.create_http_client();
+
+    cluster
+        .directory
+        .run_command("certificates renew --directory partner")
+        .await;
+    for (step, name) in ["add-authority", "renew", "retire-authority"]
+        .into_iter()
+        .zip(TestCluster::NODE_NAMES)
+    {
+        if step == "renew" {
+            cluster
+                .directory
+                .assert_failure("certificates retire-authority", "from an earlier CA")
+                .await;
+        }
+        cluster
+            .directory
+            .run_command(&format!("certificates {step}"))
+            .await;
+        // A restart forces new handshakes with the nodes that keep running.
+        cluster.terminate_process(name).await;
+        cluster.start_missing_processes().await;
+        Fleet::new(&cluster).await.report_once("a/b/c", 1).await;
+    }
+    cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
+    for url in cluster.load_file().operator_urls {
+        assert!(
+            old_client.get(url).send().await.is_err(),
+            "the old CA still verifies a node"
+        );
+    }
+}
+
+#[tokio::test]
+async fn reseed_changes_only_future_keys() {
+    let cluster = TestCluster::start("--nodes 1").await;
+    let get_keys = async || {
+        Vec::from_iter(
+            cluster
+                .get_collector_config()
+                .await
+                .public_keys
+                .into_values(),
+        )
+    };
+    wait_until_equal(
+        "presence of two keys",
+        async || get_keys().await.len() >= 2,
+        true,
+    )
+    .await;
+    let old_keys = get_keys().await;
+    cluster
+        .directory
+        .run_command("randomness reseed --config randomness-1/config.toml")
+        .await;
+    let has_new_key = async || {
+        get_keys()
+            .await
+            .get(1)
+            .is_some_and(|key| *key != old_keys[1])
+    };
+    wait_until_equal("change of the next key", has_new_key, true).await;
+    assert_eq!(get_keys().await[0], old_keys[0]);
+    let status = cluster
+        .directory
+        .run_command("randomness status --config randomness-2/config.toml")
+        .await;
+    assert_eq!(status.matches("seed generation 1").count(), 2, "{status}");
+}

@@ -1,0 +1,11 @@
+//! Tests of the `asterism` binary, with real processes, sockets, disks and clients.
+
+mod closing;
+mod commands;
+mod counting;
+mod crashes;
+mod credentials;
+mod harness;
+mod membership;
+mod processes;
+mod setup;

@@ -1,0 +1,60 @@
+//! `node add`, `node remove` and nodes with one role.
+
+use crate::harness::{Fleet, TestCluster, build_rows};
+
+#[tokio::test]
+async fn sealed_shares_survive_the_replacement_of_every_node() {
+    let mut cluster = TestCluster::start("").await;
+    Fleet::new(&cluster).await.report_once("a/b/c", 47).await;
+    cluster
+        .directory
+        .assert_failure("node remove 1", "add and start its replacement first")
+        .await;
+    for name in TestCluster::NODE_NAMES {
+        cluster.directory.run_command("node add").await;
+        cluster.start_missing_processes().await;
+        cluster
+            .directory
+            .run_command(&format!("node remove {name}"))
+            .await;
+        cluster.kill_processes(&[name]).await;
+        std::fs::remove_dir_all(cluster.directory.get_path(name)).unwrap();
+        Fleet::new(&cluster).await.report_once("a/b/c", 1).await;
+    }
+    assert_eq!(cluster.load_file().operator_urls.len(), 3);
+    cluster
+        .wait_for_field("/v1/status", "/nodes/0/member/id", 4)
+        .await;
+    cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
+}
+
+#[tokio::test]
+async fn collectors_and_storage_run_as_separate_nodes() {
+    let mut cluster = TestCluster::start("--storage-only --collector-nodes 1 --zones a,b,c").await;
+    cluster
+        .directory
+        .assert_failure("node add", "--zone is required")
+        .await;
+    cluster
+        .directory
+        .run_command("node add --role collector")
+        .await;
+    cluster.start_missing_processes().await;
+    assert_eq!(cluster.load_file().collector_urls.len(), 2);
+
+    Fleet::new(&cluster).await.report_once("a/b/c", 50).await;
+    cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
+    assert!(!cluster.directory.get_path("node-5/data/epochs/0").exists());
+
+    cluster
+        .directory
+        .assert_failure("settings --replication-factor 5", "3 storage nodes")
+        .await;
+    cluster
+        .directory
+        .run_command("settings --replication-factor 3 --shard-count 12")
+        .await;
+    cluster
+        .wait_for_field("/v1/status", "/settings/shard_count", 12)
+        .await;
+}

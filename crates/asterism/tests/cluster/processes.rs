@@ -1,0 +1,74 @@
+//! `up`, `demo` and the lifetime of their processes.
+
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::harness::{
+    Fleet, TestCluster, TestDirectory, list_files, send_signal, wait_until_equal,
+};
+
+#[tokio::test]
+async fn up_survives_a_killed_child_and_stops_the_others_on_any_exit() {
+    let cluster = TestCluster::new(TestDirectory::new());
+    cluster.directory.initialize_cluster("").await;
+    for (signal, counted_count) in [("TERM", 50), ("KILL", 100)] {
+        let mut up = cluster
+            .directory
+            .build_command("up")
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+        let mut line = String::new();
+        while !line.starts_with("node-3") {
+            line = lines.next_line().await.unwrap().unwrap();
+        }
+        cluster.wait_until_healthy().await;
+        send_signal(
+            line.split_whitespace().nth(1).unwrap().parse().unwrap(),
+            "KILL",
+        );
+        Fleet::new(&cluster).await.report_once("a/b/c", 50).await;
+        cluster
+            .wait_for_field("/v1/epochs/0", "/reports/counted", counted_count)
+            .await;
+
+        send_signal(up.id().unwrap(), signal);
+        assert_eq!(up.wait().await.unwrap().success(), signal == "TERM");
+        for url in cluster.load_file().iterate_urls() {
+            wait_until_equal(url, async || cluster.get_status_code(url, "").await, None).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn data_directory_admits_one_process() {
+    let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1").await;
+    cluster
+        .directory
+        .assert_failure("up", "data is in use by another process")
+        .await;
+    cluster.directory.run_command("status").await;
+}
+
+#[tokio::test]
+async fn demo_verifies_a_closed_epoch_and_removes_its_files() {
+    let directory = TestDirectory::new();
+    let mut command = directory.build_command("demo --reports 35000 --duration-s 10");
+    let output = command
+        .env("TMPDIR", directory.get_path(""))
+        .output()
+        .await
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    for expected in ["Dashboard: http://127.0.0.1:", "closed", "match the model"] {
+        assert!(text.contains(expected), "{text}");
+    }
+    assert_eq!(
+        list_files(&directory.get_path("")),
+        [directory.get_path("metrics.toml")]
+    );
+}

@@ -1,0 +1,104 @@
+//! The files that `init` writes, and the validation of arguments and configurations.
+
+use std::os::unix::fs::PermissionsExt;
+
+use asterism_simulator::ClusterFile;
+
+use crate::harness::{TestDirectory, list_files};
+
+#[tokio::test]
+async fn separate_machines_get_tls_and_private_files() {
+    let directory = TestDirectory::new();
+    directory.run_command("init --directory out --hosts a.invalid,b.invalid,c.invalid --randomness-hosts r.invalid,s.invalid").await;
+    let file = ClusterFile::load(&directory.get_path("out")).unwrap();
+    assert_eq!(file.collector_urls[1], "https://b.invalid:7400");
+    assert_eq!(file.operator_urls[2], "https://c.invalid:7401");
+    assert_eq!(
+        file.randomness_urls,
+        ["https://r.invalid:7400", "https://s.invalid:7400"]
+    );
+    assert_ne!(
+        file.ca_certificate.unwrap(),
+        file.randomness_ca_certificate.unwrap()
+    );
+    assert!(
+        directory
+            .read_file("out/randomness-1/config.toml")
+            .contains("evaluations_per_s = 10\n")
+    );
+    for path in list_files(&directory.get_path("out")) {
+        assert_eq!(
+            path.metadata().unwrap().permissions().mode() & 0o777,
+            0o600,
+            "{path:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn failed_init_names_the_cause_and_changes_nothing() {
+    let directory = TestDirectory::new();
+    for (options, expected) in [
+        ("--nodes 0", "--nodes"),
+        ("--nodes 6", "need --replication-factor"),
+        ("--replication-factor 4", "expected 3 or 5"),
+        ("--shard-count 0", "shard_count is 0"),
+        ("--epoch-length 0s", "expected whole seconds from 1s"),
+        ("--epoch-origin 1800000000000", "--epoch-origin"),
+        ("--base-port 65500", "--base-port is 65500"),
+        ("--minimum-threshold 51", "minimum_threshold 51"),
+        ("--metrics absent.toml", "cannot read absent.toml"),
+        ("--hosts a.invalid", "--randomness-hosts"),
+        ("--hosts a.invalid,localhost", "mixes loopback"),
+        ("--set cluster.memory=1", "unknown field `memory`"),
+    ] {
+        directory
+            .assert_failure(&format!("init {options}"), expected)
+            .await;
+        assert_eq!(
+            directory.get_path("").read_dir().unwrap().count(),
+            1,
+            "{options}"
+        );
+    }
+    directory.initialize_cluster("").await;
+    let cluster_file = directory.read_file("cluster.json");
+    directory.assert_failure("init", "already exists").await;
+    assert_eq!(directory.read_file("cluster.json"), cluster_file);
+}
+
+#[tokio::test]
+async fn invalid_configuration_names_the_key() {
+    let directory = TestDirectory::new();
+    directory
+        .initialize_cluster("--set collector.flush_interval_ms=7")
+        .await;
+    let config = directory.read_file("node-1/config.toml");
+    for (original, replacement, expected) in [
+        (
+            "disk_reserve_mib = 64",
+            "disk_reserve_mib = '1G'",
+            "cluster.disk_reserve_mib",
+        ),
+        (
+            "disk_reserve_mib",
+            "disk_reserve",
+            "unknown field `disk_reserve`",
+        ),
+        (
+            "flush_interval_ms = 7",
+            "flush_interval_ms = 0",
+            "collector.flush_interval_ms is 0",
+        ),
+        ("\"info\"", "\"verbose\"", "log.level"),
+        ("id = 1\n", "", "missing field `id`"),
+        ("id = 1\n", "id = 2\n", "belongs to node 1"),
+        ("\"ca.pem\"", "\"absent.pem\"", "absent.pem"),
+        ("[log]", "[relay]\n[log]", "separate processes"),
+    ] {
+        directory.write_file("node-1/config.toml", &config.replace(original, replacement));
+        directory
+            .assert_failure("serve --config node-1/config.toml", expected)
+            .await;
+    }
+}
