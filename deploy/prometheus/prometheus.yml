@@ -1,0 +1,22 @@
+# Copy a node's ca.pem into this directory, and create the token file with:
+#   asterism tokens show --role read --directory D > read.token
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  # The operator listeners.
+  - job_name: asterism
+    scheme: https
+    tls_config: { ca_file: ca.pem }
+    authorization: { credentials_file: read.token }
+    static_configs:
+      - targets: [a.example.com:7401, b.example.com:7401, c.example.com:7401]
+
+  # The admin listeners. With two parties, this job belongs to the randomness operator.
+  - job_name: asterism-randomness
+    static_configs:
+      - targets: [r1.example.org:7501, r2.example.org:7501]
