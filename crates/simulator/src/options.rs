@@ -41,7 +41,7 @@ pub struct SimulationOptions {
     /// Additional copies of earlier reports to send, as a fraction of the distinct reports.
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     pub replay_fraction: f64,
-    /// Threads that seal reports. Half as many threads send them.
+    /// Threads that seal reports. Up to as many others send them.
     #[arg(long = "threads", value_name = "N", default_value_t = get_default_thread_count())]
     pub thread_count: usize,
     /// Maximum concurrent requests per collector [default: from the batch size and the rate]

@@ -10,9 +10,13 @@ const DEFAULT_CHUNK_SIZE: usize = 1000;
 const BULK_CHUNK_SIZE: usize = 16_000;
 const MIN_BULK_BATCH_SIZE: usize = 100;
 const QUEUED_CHUNKS_PER_GENERATOR: usize = 2;
-/// The queued chunks, the one that a generator holds, and at most one that a sender holds.
-const BUFFERED_CHUNKS_PER_GENERATOR: usize = QUEUED_CHUNKS_PER_GENERATOR + 2;
-const MAX_LOOKAHEAD_S: f64 = 1.0;
+/// The chunk that a generator is sealing, and at most one that a sender is sending.
+const HELD_CHUNKS_PER_GENERATOR: usize = 2;
+/// An open loop is sealed this far ahead, to cover the OPRF work at the start of an epoch.
+const MAX_LOOKAHEAD_S: f64 = 5.0;
+const MAX_LOOKAHEAD_BYTES: usize = 512 << 20;
+/// With one report per request, sending costs more CPU than sealing.
+const MAX_SINGLE_REPORT_SENDER_COUNT: usize = 8;
 /// Reports in flight per collector in a closed loop, unless that needs too many connections.
 const IN_FLIGHT_REPORT_COUNT: usize = 32_000;
 /// The default limit over all collectors. It is below the usual number of ephemeral ports.
@@ -36,11 +40,13 @@ impl PipelineSize {
     ) -> Self {
         // At a low rate, reports sealed far ahead would still be queued when their epoch closes.
         let lookahead_s = MAX_LOOKAHEAD_S.min(schedule.grace_period_s as f64 / 4.0);
-        let buffered_request_count = options
-            .rate
-            .map_or(usize::MAX, |rate| (rate * lookahead_s) as usize)
-            / options.batch_size;
-        let concurrent_request_count = buffered_request_count / BUFFERED_CHUNKS_PER_GENERATOR;
+        let report_size_bytes = options.workload.get_schema().metrics[0].report_size_bytes();
+        let lookahead_count = options.rate.map(|rate| {
+            ((rate * lookahead_s) as usize).min(MAX_LOOKAHEAD_BYTES / report_size_bytes)
+        });
+        let buffered_request_count = lookahead_count.unwrap_or(usize::MAX) / options.batch_size;
+        let concurrent_request_count =
+            buffered_request_count / (QUEUED_CHUNKS_PER_GENERATOR + HELD_CHUNKS_PER_GENERATOR);
         let generator_count = concurrent_request_count.clamp(1, options.thread_count);
         let is_bulk = options.randomness == RandomnessMode::KeyedHash
             && options.batch_size >= MIN_BULK_BATCH_SIZE;
@@ -51,6 +57,15 @@ impl PipelineSize {
         };
         let requests_per_chunk =
             (concurrent_request_count / generator_count).min(max_chunk_size / options.batch_size);
+        let chunk_size = requests_per_chunk.max(1) * options.batch_size;
+        let queued_chunk_count = lookahead_count.map_or(
+            generator_count * QUEUED_CHUNKS_PER_GENERATOR,
+            |report_count| {
+                (report_count / chunk_size)
+                    .saturating_sub(generator_count * HELD_CHUNKS_PER_GENERATOR)
+                    .max(1)
+            },
+        );
 
         // A closed loop keeps every connection busy. An open loop needs most only during a stall.
         let closed_loop_count = (IN_FLIGHT_REPORT_COUNT / options.batch_size).clamp(4, 512);
@@ -58,13 +73,19 @@ impl PipelineSize {
         let connection_count = options
             .connection_count
             .unwrap_or(default_count.min(MAX_TOTAL_CONNECTION_COUNT.div_ceil(collector_count)));
-        let sender_count = generator_count.div_ceil(2).min(connection_count);
+        let min_sender_count = match options.batch_size {
+            1 => generator_count.min(MAX_SINGLE_REPORT_SENDER_COUNT),
+            _ => 1,
+        };
+        let sender_count = generator_count
+            .div_ceil(2)
+            .max(min_sender_count)
+            .min(connection_count);
         Self {
             generator_count,
             sender_count,
-            chunk_size: requests_per_chunk.max(1) * options.batch_size,
-            queued_chunk_count: buffered_request_count
-                .clamp(1, generator_count * QUEUED_CHUNKS_PER_GENERATOR),
+            chunk_size,
+            queued_chunk_count,
             connection_count: connection_count / sender_count,
         }
     }

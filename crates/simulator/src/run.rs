@@ -293,6 +293,7 @@ fn record_measurements(
         });
     }
     summary.dropped_count = statistics.dropped_count;
+    summary.sealed_late_count = statistics.sealed_late_count;
     summary.duration_s = duration.as_secs_f64();
     summary.reports_per_s = summary.acknowledged_count as f64 / summary.duration_s;
     summary.acknowledgement_latency = statistics.latency.summarize();

@@ -22,6 +22,8 @@ pub struct Summary {
     pub acknowledged_count: u64,
     /// Reports refused with 410 because their epoch had closed.
     pub dropped_count: u64,
+    /// Reports that the simulator sealed after they were due. Their latency includes that delay.
+    pub sealed_late_count: u64,
     /// Elements that the randomness service evaluated.
     pub evaluation_count: u64,
     /// The time from the first request to the last response.
@@ -153,6 +155,13 @@ impl fmt::Display for Summary {
                 formatter,
                 "Send delay:    {} (included in the latency)",
                 self.send_delay
+            )?;
+        }
+        if self.sealed_late_count > 0 {
+            writeln!(
+                formatter,
+                "  The simulator sealed {} reports after they were due; raise --threads.",
+                self.sealed_late_count
             )?;
         }
         write!(formatter, "Reveal lag:    {}", self.reveal_lag)?;

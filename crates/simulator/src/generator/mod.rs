@@ -10,6 +10,7 @@ use std::rc::Rc;
 use anyhow::Result;
 use asterism_protocol::{ClientSecret, Epoch, Header, LayerSecrets, Share, seal_report};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::reveal_lag::PrefixSample;
@@ -19,6 +20,12 @@ use randomness::{Randomness, compute_keyed_hash};
 use secrets::SecretsCache;
 use timeline::{CommitOutcome, Segment};
 pub(crate) use timeline::{Timeline, get_current_epoch};
+
+/// Consecutive requests of the stream.
+pub(crate) struct Chunk {
+    pub requests: Vec<Request>,
+    pub sealed_time: Instant,
+}
 
 /// The body of one HTTP request: a report or a batch.
 pub(crate) struct Request {
@@ -51,7 +58,7 @@ struct PlannedReport {
 
 impl Generator {
     /// Generates chunks on the calling thread until the stream ends or the run is cancelled.
-    pub fn generate_chunks(&self, queue: &flume::Sender<Vec<Request>>) -> Result<()> {
+    pub fn generate_chunks(&self, queue: &flume::Sender<Chunk>) -> Result<()> {
         let mut cache = SecretsCache::new(self.workload.schema);
         while let Some((positions, mut segment)) = self.timeline.claim_chunk() {
             let (reports, layers) = loop {
@@ -81,8 +88,12 @@ impl Generator {
                     CommitOutcome::Cancelled => return Ok(()),
                 }
             };
+            let requests = self.build_requests(segment.epoch, &reports, &layers);
             if queue
-                .send(self.build_requests(segment.epoch, &reports, &layers))
+                .send(Chunk {
+                    requests,
+                    sealed_time: Instant::now(),
+                })
                 .is_err()
             {
                 break;

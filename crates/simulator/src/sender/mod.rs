@@ -21,7 +21,7 @@ use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::generator::Request;
+use crate::generator::{Chunk, Request};
 use crate::replicas::StatusError;
 use crate::reveal_lag::ThresholdTracker;
 use crate::{ClusterFile, Progress, SimulationOptions};
@@ -80,7 +80,7 @@ impl Sender {
     /// Sends chunks on the calling thread until `queue` is closed and every report is settled.
     pub fn send_chunks(
         self: Arc<Self>,
-        queue: &flume::Receiver<Vec<Request>>,
+        queue: &flume::Receiver<Chunk>,
         start_time: Instant,
     ) -> Result<Statistics> {
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -121,13 +121,13 @@ struct SenderThread {
 }
 
 impl SenderThread {
-    async fn dispatch_requests(self: &Rc<Self>, queue: &flume::Receiver<Vec<Request>>) {
+    async fn dispatch_requests(self: &Rc<Self>, queue: &flume::Receiver<Chunk>) {
         // A request keeps its permit during a backoff, which bounds memory in an outage.
         let permit_count = self.shared.connection_count * self.shared.urls.len();
         let permits = Arc::new(Semaphore::new(permit_count));
         while let Ok(chunk) = queue.recv_async().await {
-            for request in chunk {
-                let due_time = self.wait_until_due(&request).await;
+            for request in chunk.requests {
+                let due_time = self.wait_until_due(&request, chunk.sealed_time).await;
                 let permit = permits.clone().acquire_owned().await;
                 let thread = self.clone();
                 spawn_local(async move {
@@ -143,14 +143,16 @@ impl SenderThread {
     }
 
     /// Returns the request's time in the open-loop schedule, or `None` in a closed loop.
-    async fn wait_until_due(&self, request: &Request) -> Option<Instant> {
+    async fn wait_until_due(&self, request: &Request, sealed_time: Instant) -> Option<Instant> {
         let rate = self.shared.options.rate?;
         let earlier_count = self
             .shared
             .scheduled_count
             .fetch_add(request.report_count, Ordering::Relaxed);
         let due_time = self.start_time + Duration::from_secs_f64(earlier_count as f64 / rate);
-        if due_time > Instant::now() {
+        if sealed_time > due_time {
+            self.statistics.borrow_mut().sealed_late_count += request.report_count;
+        } else if due_time > Instant::now() {
             sleep_until(due_time).await;
         }
         Some(due_time)

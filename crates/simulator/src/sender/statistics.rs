@@ -17,6 +17,7 @@ pub(crate) struct CollectorStatistics {
 pub(crate) struct Statistics {
     pub collectors: Vec<CollectorStatistics>,
     pub dropped_count: u64,
+    pub sealed_late_count: u64,
     pub latency: LatencyHistogram,
     pub send_delay: LatencyHistogram,
     pub seconds: Vec<SecondSummary>,
@@ -42,6 +43,7 @@ impl Statistics {
         self.collectors
             .resize_with(other.collectors.len(), CollectorStatistics::default);
         self.dropped_count += other.dropped_count;
+        self.sealed_late_count += other.sealed_late_count;
         self.latency.merge(&other.latency);
         self.send_delay.merge(&other.send_delay);
         for (total, collector) in self.collectors.iter_mut().zip(other.collectors) {

@@ -72,7 +72,7 @@ pub struct Arguments {
     pub rollover_after_s: Option<u64>,
     /// The time from the rollover to the close.
     #[arg(long, value_name = "SECONDS", help_heading = "Events")]
-    #[arg(default_value_t = 5, requires = "rollover_after_s")]
+    #[arg(default_value_t = 10, requires = "rollover_after_s")]
     pub grace_period_s: u16,
 
     /// After the run, measure each node's idle CPU for this time.
