@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use asterism_shard::{LocalReplica, LocalShards, ShardId, ShardIdentity};
 use asterism_storage::{MemoryBudget, OsDisk};
+use bytes::Bytes;
 use clap::Parser;
 use cpu_time::ThreadTime;
 
@@ -23,6 +24,10 @@ use self::workload::{EPOCH, ReportGenerator, Workload};
 const GENERATOR_THREAD_COUNT: usize = 6;
 const INTAKE_REPORT_COUNT: usize = 500;
 const CHECKPOINT_LOG_BYTES: u64 = 64 << 20;
+
+/// The allocator of the `asterism` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Clone, Copy, Parser)]
 struct Options {
@@ -104,14 +109,8 @@ fn run_epoch(shards: &mut LocalShards, options: Options) -> Result<[Duration; 4]
     let mut checkpointed_bytes = vec![0; shards.replicas.len()];
     let [mut intake, mut exchange, mut maintenance, mut checkpoint] = [Duration::ZERO; 4];
     for reports in generate_rounds(options) {
-        for (reports, shard) in reports
-            .chunks(INTAKE_REPORT_COUNT * report_bytes)
-            .zip(&mut intake_shards)
-        {
-            reports
-                .chunks(report_bytes)
-                .for_each(|report| collector.append_report(report));
-            let payload = collector.intake.take_payload();
+        let payloads = encode_intakes(&mut collector, &reports, report_bytes);
+        for (payload, shard) in payloads.into_iter().zip(&mut intake_shards) {
             add_cpu_time(&mut intake, || shards.apply_intake(shard, payload));
         }
         add_cpu_time(&mut exchange, || shards.run_exchange_round());
@@ -132,6 +131,20 @@ fn run_epoch(shards: &mut LocalShards, options: Options) -> Result<[Duration; 4]
             .for_each(LocalReplica::commit_checkpoint)
     });
     Ok([intake, exchange, maintenance, checkpoint])
+}
+
+/// Runs the collector on another thread, so that a profile of the main thread shows only the shards.
+fn encode_intakes(collector: &mut Collector, reports: &[u8], report_bytes: usize) -> Vec<Bytes> {
+    let payloads = reports
+        .chunks(INTAKE_REPORT_COUNT * report_bytes)
+        .map(|reports| {
+            reports
+                .chunks(report_bytes)
+                .for_each(|report| collector.append_report(report));
+            collector.intake.take_payload()
+        });
+    std::thread::scope(|scope| scope.spawn(|| payloads.collect()).join())
+        .expect("the collector panicked")
 }
 
 fn measure_restart(shards: &mut LocalShards) {
