@@ -7,5 +7,7 @@ mod crashes;
 mod credentials;
 mod harness;
 mod membership;
+mod planning;
 mod processes;
 mod setup;
+mod simulation;
