@@ -5,7 +5,7 @@ use std::path::Path;
 use asterism_cluster_api::{AdminCommand, NodeId};
 use asterism_storage::MemoryDisk;
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use crate::scenario::Profile;
 use crate::simulation::{Host, Simulation, create_member};
@@ -49,7 +49,7 @@ pub(crate) struct Faults {
     victim: NodeId,
     has_hidden_damage: bool,
     /// The nodes whose data was damaged on purpose. No other node may discard any.
-    damaged_nodes: Vec<NodeId>,
+    pub damaged_nodes: Vec<NodeId>,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -282,10 +282,29 @@ impl Simulation {
         self.replace_disk(id, disk, duration_ms);
     }
 
-    fn inject_old_disk(&mut self, id: NodeId, age_ms: u64) {
+    /// Restores a copy in the worst position: the nodes that have the later entries are down, and
+    /// the restored node would complete a majority of nodes that lack them.
+    fn inject_old_disk(&mut self, id: NodeId, duration_ms: u64) {
+        // A lagging node learns the log positions from pings, so the copy is older than one.
+        let age_ms = duration_ms.clamp(1000, 6000);
+        let others = self
+            .hosts
+            .iter()
+            .filter(|&(&other, host)| other != id && host.is_storage);
+        let mut current: Vec<_> = others.map(|(&other, _)| other).collect();
+        current.shuffle(&mut self.rng);
+        current.truncate(2 * self.scenario.get_minority_size());
+        for lagging in current.split_off(current.len() / 2) {
+            self.network
+                .lagging_until_ms
+                .insert(lagging, self.now_ms + age_ms);
+        }
         let disk = self.hosts[&id].disk.create_deep_copy();
         self.schedule_step(id, age_ms, move |simulation| {
-            simulation.replace_disk(id, disk, 100)
+            current
+                .into_iter()
+                .for_each(|other| simulation.inject_crash(other, 8000));
+            simulation.replace_disk(id, disk, 100);
         });
     }
 

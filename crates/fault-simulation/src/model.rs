@@ -1,6 +1,6 @@
 //! The plaintext model: what was sent, what was answered, and which counts follow from that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_protocol::Epoch;
 use asterism_shard::ShardId;
@@ -26,6 +26,8 @@ pub(crate) struct Model {
     pub reports: Vec<TrackedReport>,
     /// The counts of all reports that were sent at least once, revealed or not.
     sent_counts: BTreeMap<Epoch, Rows>,
+    /// The epochs that some node has shown as closed.
+    pub closed_epochs: BTreeSet<Epoch>,
     /// The highest counts that a finished read of each shard has returned.
     pub observed_rows: BTreeMap<(Epoch, ShardId), Rows>,
 }

@@ -15,6 +15,8 @@ pub(crate) struct Network {
     pub blocked_until_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// Until when the links of each node lose and reorder frames.
     pub degraded_until_ms: BTreeMap<NodeId, u64>,
+    /// Until when each node receives no log entries, while heartbeats and votes still arrive.
+    pub lagging_until_ms: BTreeMap<NodeId, u64>,
     /// The arrival time of the last frame of each connection.
     last_arrival_ms: BTreeMap<(NodeId, NodeId, Lane), u64>,
 }
@@ -28,7 +30,8 @@ impl Simulation {
 
         let is_active =
             |until_ms: Option<&u64>| until_ms.is_some_and(|&until_ms| self.now_ms < until_ms);
-        let is_blocked = is_active(self.network.blocked_until_ms.get(&(source, destination)));
+        let is_blocked = is_active(self.network.blocked_until_ms.get(&(source, destination)))
+            || lane == Lane::Bulk && is_active(self.network.lagging_until_ms.get(&destination));
         let is_degraded = [source, destination]
             .iter()
             .any(|node| is_active(self.network.degraded_until_ms.get(node)));

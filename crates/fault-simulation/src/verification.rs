@@ -30,6 +30,11 @@ fn list_stored_epochs(disk: &MemoryDisk) -> Vec<Epoch> {
 impl Simulation {
     /// Checks a view at the moment that its node publishes it.
     pub fn check_view(&mut self, view: &ClusterView) {
+        for (&epoch, record) in &view.epochs {
+            if record.state == EpochState::Closed && self.model.closed_epochs.insert(epoch) {
+                self.check_result_copies(epoch);
+            }
+        }
         let Some(host) = self.hosts.get_mut(&view.node_id) else {
             return;
         };
@@ -47,6 +52,26 @@ impl Simulation {
                 view.node_id
             );
             host.deleted_epochs.extend(is_deleted.then_some(epoch));
+        }
+    }
+
+    /// A node that was damaged on purpose may have lost its copy since it reported it.
+    fn check_result_copies(&self, epoch: Epoch) {
+        let directory = Path::new("results").join(epoch.to_string());
+        for shard in 0..self.scenario.shard_count {
+            let prefix = format!("shard-{shard}-");
+            let holders = self.hosts.iter().filter(|(id, host)| {
+                let names = host
+                    .disk
+                    .list_directory(&directory)
+                    .expect("listing never fails");
+                names.iter().any(|name| name.starts_with(&prefix))
+                    || self.faults.damaged_nodes.contains(id)
+            });
+            assert!(
+                holders.count() > self.scenario.get_minority_size(),
+                "epoch {epoch} closed before a majority had the results of shard {shard}"
+            );
         }
     }
 
