@@ -163,6 +163,8 @@ fn large_reveal_spans_exchanges_and_checkpoints_and_delays_the_barrier() {
             partial_step_count += 1;
             assert_eq!(fixture.shards.read_rows(), Rows::new());
         }
+        let progress = fixture.shards.replicas[0].shard.get_progress();
+        assert_eq!(progress.is_final, progress.counters.counted == REPORT_COUNT);
         fixture.shards.replicas[0].commit_checkpoint();
         fixture.shards.replicas[0].reopen_checkpoint();
     }
