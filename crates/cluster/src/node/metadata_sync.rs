@@ -182,9 +182,11 @@ impl Node {
             None => has_waited,
         };
         let groups = metadata.iterate_placements().map(|(group, _)| group);
-        metadata.members.contains_key(&self.node_id())
+        let member = metadata.members.get(&self.node_id());
+        member.is_some()
             && (self.sync.is_ready
                 || self.compute_current_epoch() < metadata.next_epoch
+                    && member.and_then(|record| record.disk_id) == Some(self.state.current.disk_id)
                     && self.count_pending_deletions() == 0
                     && groups
                         .filter(|&group| metadata.is_live(group))
