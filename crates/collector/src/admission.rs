@@ -5,7 +5,7 @@
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use asterism_cluster_api::Unavailable;
 use asterism_http::{discard_body, read_chunk};
@@ -21,7 +21,10 @@ const MAX_SMALL_BODY_BYTES: usize = 32 << 10;
 /// Roughly 100 ms of opening.
 const COMPUTE_QUEUE_BYTES_PER_THREAD: usize = 24 << 20;
 /// Limits a client that ignores `Retry-After` to 20 refusals per second and connection.
-const REFUSAL_DELAY: Duration = Duration::from_millis(50);
+const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(50);
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
+/// Discarding a byte costs about a sixth of opening it, so this takes about a tenth of a core.
+const DISCARDED_BYTES_PER_SECOND_PER_THREAD: usize = 100 << 20;
 const BUFFER_GROWTH_FACTOR: usize = 8;
 
 pub(crate) struct Admission {
@@ -29,6 +32,9 @@ pub(crate) struct Admission {
     memory_limit_bytes: usize,
     compute_queue: ByteCounter,
     compute_queue_limit_bytes: usize,
+    discarded_bytes_per_second: usize,
+    /// When the bodies refused so far would have been discarded at that rate.
+    discard_deadline: parking_lot::Mutex<Instant>,
 }
 
 impl Admission {
@@ -39,7 +45,20 @@ impl Admission {
             memory_limit_bytes: config.request_memory_mib << 20,
             compute_queue: ByteCounter::default(),
             compute_queue_limit_bytes: thread_count * COMPUTE_QUEUE_BYTES_PER_THREAD,
+            discarded_bytes_per_second: thread_count * DISCARDED_BYTES_PER_SECOND_PER_THREAD,
+            discard_deadline: Instant::now().into(),
         }
+    }
+
+    /// Returns how long to delay the refusal of a body of `size_bytes`. A connection sends nothing
+    /// until it has its response, so the delays bound the CPU that refused bodies take.
+    fn schedule_refusal(&self, size_bytes: usize) -> Duration {
+        let duration =
+            Duration::from_secs_f64(size_bytes as f64 / self.discarded_bytes_per_second as f64);
+        let now = Instant::now();
+        let mut deadline = self.discard_deadline.lock();
+        *deadline = (now.max(*deadline) + duration).min(now + MAX_REFUSAL_DELAY);
+        (*deadline - now).max(MIN_REFUSAL_DELAY)
     }
 
     /// Checks that a body buffer may grow from `old_bytes` to `new_bytes`.
@@ -78,14 +97,23 @@ impl Context {
         is_ready: bool,
     ) -> Result<AdmittedBody, Rejection> {
         let mut body = pin!(body);
+        let expected_bytes = body
+            .size_hint()
+            .upper()
+            .unwrap_or(u64::MAX)
+            .min(max_bytes as u64) as usize;
         let result = match is_ready {
-            true => self.buffer_body(body.as_mut(), max_bytes).await,
+            true => {
+                self.buffer_body(body.as_mut(), expected_bytes, max_bytes)
+                    .await
+            }
             false => Err(Unavailable::NotReady.into()),
         };
         if !matches!(result, Ok(_) | Err(Rejection::Body(_))) {
             // Discarding the body costs less than the client's next connection and handshake.
             discard_body(body, max_bytes).await?;
-            Box::pin(tokio::time::sleep(REFUSAL_DELAY)).await;
+            let delay = self.admission.schedule_refusal(expected_bytes);
+            Box::pin(tokio::time::sleep(delay)).await;
         }
         result
     }
@@ -109,14 +137,10 @@ impl Context {
     async fn buffer_body(
         &self,
         mut body: Pin<&mut impl Body<Data = Bytes>>,
+        expected_bytes: usize,
         max_bytes: usize,
     ) -> Result<AdmittedBody, Rejection> {
         let admission = &self.admission;
-        let expected_bytes = body
-            .size_hint()
-            .upper()
-            .unwrap_or(u64::MAX)
-            .min(max_bytes as u64) as usize;
         if let Some(cause) = self.cluster.get_backpressure() {
             return Err(cause.into());
         }
@@ -202,5 +226,22 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.total_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_delay_grows_with_the_refused_bytes_up_to_its_maximum() {
+        let admission = Admission::new(&CollectorConfig::default());
+        let bytes_per_second = admission.discarded_bytes_per_second;
+        assert_eq!(admission.schedule_refusal(315), MIN_REFUSAL_DELAY);
+        assert_eq!(admission.schedule_refusal(bytes_per_second).as_secs(), 1);
+        assert_eq!(
+            admission.schedule_refusal(4 * bytes_per_second),
+            MAX_REFUSAL_DELAY
+        );
     }
 }

@@ -6,7 +6,7 @@
 //! - Connections are packed on as few threads as the load needs, and migrate when it changes.
 //! - A thread that runs out of work sleeps briefly, so that one wake-up serves many requests.
 //!
-//! `journal/collector-threads.md` has the gain of each.
+//! `journal/collector-threads.md` has the measurements.
 
 use std::cell::Cell;
 use std::io;
