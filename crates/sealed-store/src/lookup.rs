@@ -15,7 +15,7 @@ use crate::run::{Cursor, ExtentHeader, Run};
 const READ_BYTES: usize = 128 << 10;
 /// A larger store is assumed not to fit the page cache, and starts a lookup's reads together. That
 /// is about 4 times faster from the device, and 20% slower from the cache.
-const MAX_CACHED_STORE_BYTES: u64 = 2 << 30;
+const MAX_CACHED_STORE_BYTES: u64 = 384 << 20;
 const MAX_RESUME_POINT_COUNT: usize = 1024;
 
 #[derive(Default)]
