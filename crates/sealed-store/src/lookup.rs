@@ -14,7 +14,8 @@ use crate::run::{Cursor, ExtentHeader, Run};
 /// Covers a whole bucket unless the bucket holds a very large group.
 const READ_BYTES: usize = 128 << 10;
 /// A larger store is assumed not to fit the page cache, and starts a lookup's reads together. That
-/// is about 4 times faster from the device, and 20% slower from the cache.
+/// is about 4 times faster from the device, and 20% slower from the cache; see
+/// `journal/sealed-store-layout.md`.
 const MAX_CACHED_STORE_BYTES: u64 = 384 << 20;
 const MAX_RESUME_POINT_COUNT: usize = 1024;
 

@@ -45,7 +45,7 @@ impl RecordBuffer {
     }
 
     /// Appends `record` if it is the first one or the total stays within `max_bytes`.
-    pub fn try_push(&mut self, record: &[u8], max_bytes: usize) -> bool {
+    pub(crate) fn try_push(&mut self, record: &[u8], max_bytes: usize) -> bool {
         let is_accepted = self.is_empty() || self.content.len() + record.len() <= max_bytes;
         if is_accepted {
             self.content.extend_from_slice(record);

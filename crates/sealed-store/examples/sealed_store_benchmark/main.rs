@@ -2,8 +2,6 @@
 //!
 //! `cargo run --release -p asterism-sealed-store --example sealed_store_benchmark -- --help`
 
-#[cfg(feature = "benchmark-chains")]
-mod chain_store;
 mod system;
 mod workload;
 
@@ -12,14 +10,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-#[cfg(not(feature = "benchmark-chains"))]
-use asterism_sealed_store::SealedStore;
-use asterism_sealed_store::{GroupKey, RecordBuffer};
+use asterism_sealed_store::{GroupKey, RecordBuffer, SealedStore};
 use asterism_storage::{FileSet, MemoryBudget, OsDisk};
 use clap::Parser;
 
-#[cfg(feature = "benchmark-chains")]
-use crate::chain_store::SealedStore;
 use crate::system::{Timer, evict_files, get_directory_bytes, read_io_counter};
 use crate::workload::{Insert, Shape, THRESHOLD, Workload, derive_key};
 
