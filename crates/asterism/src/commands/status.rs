@@ -38,10 +38,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         status.metadata.leader.is_some(),
         "the metadata group has no leader, so this is the view of one node"
     );
-    let unavailable_epochs = status
-        .epochs
-        .iter()
-        .filter(|entry| entry.epoch <= status.current_epoch && entry.tolerated_failure_count < 0);
+    let unavailable_epochs = status.epochs.iter().filter(|entry| {
+        entry.epoch <= status.current_epoch
+            && entry.tolerated_failure_count < 0
+            && !is_force_closed(entry)
+    });
     let unavailable_epochs = format_list(unavailable_epochs.map(|entry| entry.epoch));
     ensure!(
         unavailable_epochs.is_empty(),
@@ -105,6 +106,10 @@ fn print_tables(status: &ClusterStatus, include_all: bool) -> Result<()> {
     ))
 }
 
+fn is_force_closed(entry: &EpochStatus) -> bool {
+    entry.state == EpochState::Closed && entry.is_incomplete
+}
+
 fn is_complete(entry: &EpochStatus) -> bool {
     entry.state == EpochState::Closed
         && entry.pending_deletions.is_empty()
@@ -152,6 +157,7 @@ fn format_epoch(status: &ClusterStatus, entry: &EpochStatus) -> [String; 7] {
         format_time(schedule.close_ms(entry.epoch)),
         entry.shards.len().to_string(),
         match entry.tolerated_failure_count {
+            ..0 if is_force_closed(entry) => "shards lost".to_owned(),
             ..0 => "unavailable".to_owned(),
             count => count.to_string(),
         },

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use prometheus_client::metrics::info::Info;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use rlimit::Resource;
 use tokio_util::sync::CancellationToken;
@@ -64,11 +64,8 @@ async fn run_services(mut config: Config, shutdown: CancellationToken) -> Result
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(version, process_id = std::process::id(), "starting");
     let mut registry = Registry::with_prefix("asterism");
-    registry.register(
-        "build",
-        "Version of the binary",
-        Info::new([("version", version)]),
-    );
+    let labeled_registry = registry.sub_registry_with_label(("version".into(), version.into()));
+    labeled_registry.register("build_info", "Version of the binary", ConstGauge::new(1));
     if let Some(identity) = config.node.take() {
         node::run_node(identity, config, registry, shutdown).await?;
     } else if let Some(randomness) = config.randomness {

@@ -43,7 +43,7 @@ async fn counts_are_exact_after_killing_each_node_and_then_all_under_load() {
         wait_for_reports().await;
         is_finished.set(true);
     };
-    let loads = futures::future::join_all(["a", "b", "c"].map(|name| send_load(name)));
+    let loads = futures::future::join_all(["a", "b", "c"].map(send_load));
     let (expected, ()) = tokio::join!(loads, inject_faults);
 
     cluster
