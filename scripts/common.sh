@@ -1,0 +1,11 @@
+# shellcheck shell=bash
+# Functions that scripts/test and scripts/lint share.
+
+# Prints each source directory that contains the manifest $1.
+list_projects() {
+  find . \( -name node_modules -o -name target -o -name '.?*' \) -prune -o -name "$1" -exec dirname {} \; | sort
+}
+
+create_python_environment() {
+  python3 -m venv .venv && .venv/bin/pip install --quiet --disable-pip-version-check -r requirements.txt
+}
