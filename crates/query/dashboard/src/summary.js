@@ -86,7 +86,7 @@ export function updateStatistics({ metric }, { parent, revealed, sealed, coverag
     renderStatistic(
       "Published values",
       formatInteger(value_count),
-      `each from at least ${metric.threshold} clients`,
+      `≥${metric.threshold} clients each`,
     ),
     coverage === null
       ? renderStatistic("Coverage", "–", "needs a published parent row")
@@ -96,7 +96,7 @@ export function updateStatistics({ metric }, { parent, revealed, sealed, coverag
 
 /** @param {EpochDocument} epoch */
 export function updateEpochTotals({ reports }) {
-  const bars = OUTCOMES.map(({ key, className }) =>
+  const bars = OUTCOMES.filter(({ key }) => reports[key] > 0).map(({ key, className }) =>
     renderBar(reports[key] / reports.accepted, className),
   );
   const legend = OUTCOMES.map(({ key, description, color }) =>

@@ -6,7 +6,7 @@ import { formatTime } from "./format.js";
 
 /** @import { ClusterStatus } from "./types.js" */
 
-const RECENT_EPOCH_COUNT = 5;
+const RECENT_EPOCH_COUNT = 7;
 const SEVERITIES = /** @type {const} */ ({
   scheduled: "neutral",
   open: "accent",
@@ -78,6 +78,6 @@ export function updateTimeline({ settings, epochs: allEpochs, current_epoch, clu
   updateContent(
     "timeline",
     createElement("ul", {}, ...rows.reverse()),
-    renderNote("The lighter segment is the grace period. The line is the current time."),
+    renderNote("The translucent segment is the grace period. The line is the current time."),
   );
 }

@@ -18,6 +18,8 @@ use crate::error::QueryError;
 
 const MAX_GROUP_ROW_COUNT: usize = 128 << 10;
 const MAX_GROUP_VALUE_BYTES: usize = 16 << 20;
+/// A column of mostly distinct values falls back to plain encoding after this much hashing.
+const MAX_DICTIONARY_BYTES: usize = 64 << 10;
 
 /// Buffers one row group at a time.
 pub struct ParquetEncoder<W: Write + Send> {
@@ -54,6 +56,7 @@ impl<W: Write + Send> ParquetEncoder<W> {
             .build()?;
         let properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
+            .set_dictionary_page_size_limit(MAX_DICTIONARY_BYTES)
             .build();
         Ok(Self {
             writer: SerializedFileWriter::new(output, schema.into(), properties.into())?,
