@@ -9,8 +9,14 @@ clients with wrong clocks must still report.
 
 **The servers select the epoch.** Erasing the secret when the local clock passes the close looks natural. But a jump forward and back then leads either to a
 second secret or to a silent week. Estimating an offset was considered too: the services publish only an epoch number, which bounds the error to a week. So
-the client takes the epoch on which both services agree, never returns to an earlier one, and uses its clock only for timers and slots. The price is that an offline client
-keeps an old secret until it is online again.
+the client takes the epoch on which both services agree, never returns to an earlier one, and uses its clock for timers and slots.
+
+**Offline, the local clock erases.** At first an offline client kept an old secret until it was online again. That broke the protocol's rule: the secret and the cached randomness
+identify and open the client's past reports, long after the key is destroyed. Now a client erases them when a request for the epoch fails and its clock has passed the close. If
+the clock showed another epoch at the last contact, the deadline is one epoch and grace period after that contact. The epoch stays pinned without a secret, so a wrong clock
+during an outage delays measurements by an epoch and never yields a second share.
+
+**A new schedule takes effect when a collector confirms it.** Clearing the state on opening gave a second secret after a release with a wrong schedule was reverted.
 
 **Every change is saved before it takes effect.** The client copies its state, changes the copy, saves it and only then adopts it. A report costs three
 writes of the whole state. With 25 metrics, a repeated report takes 60 µs of CPU at three layers and 170 µs at eight (shared machine, in-memory store), so an

@@ -165,15 +165,18 @@ impl Client {
                 .stored
                 .lock()
                 .state
-                .needs_current_epoch(self.config.schedule.epoch_at(now_ms))
+                .needs_current_epoch(self.config.schedule.epoch_at(now_ms), now_ms)
             {
                 return Ok(());
             }
-            let (key, _) = self.services.fetch_epoch_key().await?;
-            self.stored
-                .lock()
-                .update_state(|state| state.pin_epoch(key, &self.config, now_ms))??;
-            timers.validate_epoch(key.epoch, now_ms);
+            if let Err(error) = self.pin_current_epoch(timers, now_ms).await {
+                // Without the services, the local clock decides when secrets are erased.
+                let mut stored = self.stored.lock();
+                while let Some(epoch) = stored.state.find_expired_epoch(now_ms) {
+                    stored.update_state(|state| state.erase_secrets(epoch))?;
+                }
+                return Err(error);
+            }
         }
         loop {
             let (key, mut inputs) = {
@@ -200,6 +203,15 @@ impl Client {
                 state.get_cache(key.epoch).insert_outputs(&inputs, &outputs)
             })?;
         }
+    }
+
+    async fn pin_current_epoch(&self, timers: &mut Timers, now_ms: u64) -> Result<()> {
+        let (key, _) = self.services.fetch_epoch_key().await?;
+        self.stored
+            .lock()
+            .update_state(|state| state.pin_epoch(key, &self.config, now_ms))??;
+        timers.validate_epoch(key.epoch, now_ms);
+        Ok(())
     }
 
     fn select_due_metric(&self, timers: &mut Timers, start_ms: u64) -> Option<&Metric> {
@@ -237,7 +249,7 @@ impl Client {
 
         let mut stored = self.stored.lock();
         let Err(error) = result else {
-            stored.update_state(|state| state.remove_report(metric, true))?;
+            stored.update_state(|state| state.remove_report(metric.id(), true))?;
             return Ok(true);
         };
         let has_status = |status: ReportStatus| error.has_status(status as u16);
@@ -252,7 +264,7 @@ impl Client {
             || has_status(ReportStatus::TooLarge)
             || (is_unknown_metric && appears_closed)
         {
-            stored.update_state(|state| state.remove_report(metric, false))?;
+            stored.update_state(|state| state.remove_report(metric.id(), false))?;
         } else {
             return Err(error);
         }

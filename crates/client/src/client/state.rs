@@ -28,6 +28,8 @@ pub(super) struct State {
 #[derive(Clone, Serialize, Deserialize)]
 struct EpochState {
     key: EpochKey,
+    /// The close on the local clock, as estimated when the services last announced this epoch.
+    local_close_ms: u64,
     /// `None` if the client must not report in this epoch.
     secret: Option<SecretBytes>,
     randomness: RandomnessCache,
@@ -36,6 +38,7 @@ struct EpochState {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
+    /// Empty once the entry is sealed.
     values: Zeroizing<Vec<String>>,
     epoch: Option<Epoch>,
     report: Option<SealedReport>,
@@ -51,22 +54,18 @@ impl State {
 
     /// Discards what a new version of the application can no longer send.
     pub fn apply_config(&mut self, config: &ClientConfig) {
-        let numbering_s = (config.schedule.origin_s, config.schedule.length_s);
-        if self
-            .numbering_s
-            .replace(numbering_s)
-            .is_some_and(|previous| previous != numbering_s)
-        {
-            self.epochs.clear();
-            self.queues.clear();
-        }
-        self.queues.retain(|id, queue| {
-            let metric = config.metrics.iter().find(|metric| metric.id() == *id);
-            queue.retain(|entry| {
-                metric.is_some_and(|metric| metric.validate_values(&entry.values).is_ok())
+        for id in Vec::from_iter(self.queues.keys().copied()) {
+            let metric = config.metrics.iter().find(|metric| metric.id() == id);
+            if metric.is_none() {
+                self.remove_report(id, false);
+            }
+            self.queues.entry(id).or_default().retain(|entry| {
+                metric.is_some_and(|metric| {
+                    entry.report.is_some() || metric.validate_values(&entry.values).is_ok()
+                })
             });
-            !queue.is_empty()
-        });
+        }
+        self.erase_unused_state();
     }
 
     pub fn count_pending(&self) -> usize {
@@ -83,26 +82,31 @@ impl State {
     }
 
     /// Whether a measurement, or secrets that are due for erasure, depend on the current epoch.
-    pub fn needs_current_epoch(&self, local_epoch: Epoch) -> bool {
+    pub fn needs_current_epoch(&self, local_epoch: Epoch, now_ms: u64) -> bool {
         let is_outdated = |(&epoch, state): (&Epoch, &EpochState)| {
-            epoch != local_epoch && state.randomness.len() > 0
+            (epoch != local_epoch || state.local_close_ms <= now_ms) && state.randomness.len() > 0
         };
         !self.queues.is_empty() || self.epochs.iter().any(is_outdated)
     }
 
     /// Pins the current epoch, and retires the epochs that have closed.
     pub fn pin_epoch(&mut self, key: EpochKey, config: &ClientConfig, now_ms: u64) -> Result<()> {
+        self.adopt_numbering(&config.schedule);
+        let local_close_ms = estimate_local_close_ms(&config.schedule, key.epoch, now_ms);
         let pinned = self.epochs.values().next_back();
         if pinned.map_or(Ok(true), |state| state.key.check_successor(key))? {
             let secret = (!std::mem::take(&mut self.has_lost_secret))
                 .then(|| Zeroizing::new(rand::random()));
             let state = EpochState {
                 key,
+                local_close_ms,
                 secret,
                 randomness: RandomnessCache::default(),
                 shares: ShareSet::default(),
             };
             self.epochs.insert(key.epoch, state);
+        } else if let Some(state) = self.epochs.get_mut(&key.epoch) {
+            state.local_close_ms = local_close_ms;
         }
         let ended_epochs: Vec<_> = self
             .epochs
@@ -116,11 +120,19 @@ impl State {
             } else if close_ms <= now_ms && !config.hold_until_key_destroyed {
                 // The local clock may be wrong, so it only moves measurements and never drops one.
                 // A held measurement stays, or a clock that is ahead would postpone it forever.
-                self.unassign_measurements(epoch);
+                self.erase_secrets(epoch);
             }
         }
         self.erase_unused_state();
         Ok(())
+    }
+
+    /// Returns an epoch that still has a secret although the local clock has passed its close.
+    pub fn find_expired_epoch(&self, now_ms: u64) -> Option<Epoch> {
+        let mut epochs = self.epochs.iter();
+        epochs.find_map(|(&epoch, state)| {
+            (state.secret.is_some() && state.local_close_ms <= now_ms).then_some(epoch)
+        })
     }
 
     pub fn has_ended(&self, epoch: Epoch) -> bool {
@@ -211,14 +223,15 @@ impl State {
                 .seal_report(&header, &layers, state.secret.as_ref()?),
         );
         entry.epoch = Some(epoch);
+        entry.values = Zeroizing::default();
         self.get_sealed_report(metric)
     }
 
-    /// Removes the sealed report of `metric`.
-    pub fn remove_report(&mut self, metric: &Metric, is_acknowledged: bool) {
+    /// Removes the first entry of a metric, which is its sealed report if it has one.
+    pub fn remove_report(&mut self, metric_id: MetricId, is_acknowledged: bool) {
         let entry = self
             .queues
-            .get_mut(&metric.id())
+            .get_mut(&metric_id)
             .and_then(VecDeque::pop_front);
         if let Some(Entry {
             epoch: Some(epoch),
@@ -235,17 +248,18 @@ impl State {
 
     /// Drops the sealed reports of `epoch`, erases its secrets, and never seals in it again.
     pub fn close_epoch(&mut self, epoch: Epoch) {
-        self.unassign_measurements(epoch);
+        self.erase_secrets(epoch);
         for queue in self.queues.values_mut() {
             queue.retain(|entry| entry.epoch != Some(epoch));
-        }
-        if let Some(state) = self.epochs.get_mut(&epoch) {
-            (state.secret, state.randomness, state.shares) = Default::default();
         }
         self.erase_unused_state();
     }
 
-    fn unassign_measurements(&mut self, epoch: Epoch) {
+    /// Moves the unsealed measurements of `epoch` to a later one. It stays pinned, and gets no new secret.
+    pub fn erase_secrets(&mut self, epoch: Epoch) {
+        if let Some(state) = self.epochs.get_mut(&epoch) {
+            (state.secret, state.randomness, state.shares) = Default::default();
+        }
         for entry in self
             .queues
             .values_mut()
@@ -253,6 +267,16 @@ impl State {
             .filter(|entry| entry.report.is_none())
         {
             entry.epoch.take_if(|assigned| *assigned == epoch);
+        }
+    }
+
+    /// Runs only once a collector confirms `schedule`, so a misconfigured release erases nothing.
+    fn adopt_numbering(&mut self, schedule: &EpochSchedule) {
+        let numbering_s = (schedule.origin_s, schedule.length_s);
+        if self.numbering_s.replace(numbering_s) != Some(numbering_s) {
+            while let Some((epoch, _)) = self.epochs.pop_first() {
+                self.close_epoch(epoch);
+            }
         }
     }
 
@@ -268,4 +292,12 @@ impl State {
             .collect();
         self.epochs.retain(|epoch, _| used_epochs.contains(epoch));
     }
+}
+
+/// A clock that disagrees with the announced `epoch` is wrong, so the epoch may have just started.
+fn estimate_local_close_ms(schedule: &EpochSchedule, epoch: Epoch, now_ms: u64) -> u64 {
+    if schedule.epoch_at(now_ms) == epoch {
+        return schedule.close_ms(epoch);
+    }
+    now_ms.saturating_add(schedule.close_ms(epoch) - schedule.start_ms(epoch))
 }

@@ -140,3 +140,26 @@ async fn idle_client_erases_everything_of_an_ended_epoch() {
             .all(|old| new_state.windows(16).all(|new| old != new))
     );
 }
+
+#[tokio::test]
+async fn offline_client_erases_its_secrets_at_the_close_and_never_renews_them() {
+    let (mock, store) = (Mock::new(), MemoryStore::default());
+    let read_size_bytes = || store.clone().load_state().unwrap().unwrap().len();
+    let client = mock.open_client(create_config(), store.clone());
+    mock.deliver_values(&client, VALUES).await;
+    let original_size_bytes = read_size_bytes();
+    mock.lock().unreachable_pattern = Some("invalid");
+    // The secret, and for each of two layers a cache key, an OPRF output and a share ID.
+    for (error_ms, erased_bytes) in [
+        (7 * DAY_MS - 5000, 0),
+        (7 * DAY_MS, 32 + 2 * (32 + 64 + 16)),
+    ] {
+        mock.lock().client_clock_error_ms = error_ms;
+        client.process_pending().await;
+        assert_eq!(read_size_bytes(), original_size_bytes - erased_bytes);
+    }
+    mock.lock().client_clock_error_ms = 0;
+    mock.lock().unreachable_pattern = None;
+    mock.deliver_values(&client, VALUES).await;
+    assert_eq!(mock.list_epochs(), [100, 101]);
+}

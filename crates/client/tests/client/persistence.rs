@@ -132,3 +132,26 @@ async fn mutated_state_is_refused_only_for_its_version() {
         }
     }
 }
+
+#[tokio::test]
+async fn reverted_release_keeps_the_secret_and_resends_dropped_shares() {
+    let (mock, store, mut config) = (Mock::new(), MemoryStore::default(), create_config());
+    mock.lock().report_statuses = [204, 503].into();
+    let client = mock.open_client(config.clone(), store.clone());
+    client.record("m0", &["8-30d", "de"]).unwrap();
+    client.record("m0", &VALUES).unwrap();
+    client.process_pending().await;
+
+    config.metrics.remove(0);
+    config.schedule.origin_s += 1;
+    let client = mock.open_client(config, store.clone());
+    client.record("m1", &VALUES).unwrap();
+    assert!(matches!(
+        client.process_pending().await.last_error,
+        Some(ClientError::Config(_))
+    ));
+
+    mock.deliver_values(&mock.open_client(create_config(), store), VALUES)
+        .await;
+    assert_eq!(mock.extract_share_flags(VALUES), [[false, true]]);
+}
