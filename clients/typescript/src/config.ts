@@ -1,0 +1,102 @@
+/** What an application ships with its client. */
+
+import { ClientError, rejectUnknownKeys, validateInteger } from "./errors.js";
+import { DEFAULT_THRESHOLD, Metric, type MetricDefinition } from "./protocol/metric.js";
+import { Schedule, type ScheduleDefinition } from "./protocol/schedule.js";
+import type { StateStore } from "./stores/store.js";
+import { FetchTransport, validateUrl, type Transport } from "./transport.js";
+
+/** Metrics and schedule never come from a server, which could lower a threshold or mark a client. */
+export interface ClientOptions {
+  /** Base URLs of the collectors. A failure selects the next one. */
+  collectorUrls: readonly string[];
+  /** Base URLs of the randomness replicas. A failure selects the next one. */
+  randomnessUrls: readonly string[];
+  metrics: readonly MetricDefinition[];
+  /** `IndexedDbStore` in a browser, `FileStore` in Node. One store is one client. */
+  store: StateStore;
+  schedule?: ScheduleDefinition;
+  /** Default: `FetchTransport`. `ObliviousTransport` hides the client's address. */
+  transport?: Transport;
+  /** A metric with a lower threshold is refused. Default: 50. */
+  minimumThreshold?: number;
+  /** Bound of each report's random delay, capped at `gracePeriodS / 8`. Default: 10 minutes. */
+  maxSendDelayMs?: number;
+  /**
+   * Sends only in the grace period, when the randomness service can no longer confirm a guess. Off
+   * by default: results come up to an epoch later, and lack clients that are offline in that period.
+   * Enable it for sensitive values from a small set. See `journal/client-state-and-time.md`.
+   */
+  holdUntilKeyDestroyed?: boolean;
+  /** Limit on undelivered measurements. Default: 4096. */
+  maxPendingCount?: number;
+  /** Receives each delivery failure, whether the step is retried or the report is dropped. */
+  onError?: (error: ClientError) => void;
+  /** The clock, which may be wrong or jump. Default: `Date.now`. */
+  readUnixMs?: () => number;
+}
+
+export type Config = Required<Omit<ClientOptions, "metrics" | "schedule" | "minimumThreshold">> & {
+  metrics: Metric[];
+  schedule: Schedule;
+};
+
+export function resolveConfig(options: ClientOptions): Config {
+  const {
+    collectorUrls,
+    randomnessUrls,
+    metrics,
+    store,
+    schedule,
+    transport = new FetchTransport(),
+    minimumThreshold = DEFAULT_THRESHOLD,
+    maxSendDelayMs = 600_000,
+    holdUntilKeyDestroyed = false,
+    maxPendingCount = 4096,
+    onError = () => undefined,
+    readUnixMs = () => Date.now(),
+    ...unknown
+  } = options;
+  rejectUnknownKeys("options", unknown);
+  for (const [key, value] of Object.entries<unknown>({ collectorUrls, randomnessUrls, metrics })) {
+    if (!Array.isArray(value) || value.length === 0)
+      throw new ClientError("config", `${key} must be a non-empty array`);
+  }
+  if (!(store as unknown))
+    throw new ClientError("config", "store is missing, expected an IndexedDbStore or a FileStore");
+  if (holdUntilKeyDestroyed && schedule?.gracePeriodS === 0) {
+    throw new ClientError("config", "holdUntilKeyDestroyed needs a gracePeriodS above 0");
+  }
+  return {
+    collectorUrls: collectorUrls.map((url) => validateUrl("collectorUrls", url)),
+    randomnessUrls: randomnessUrls.map((url) => validateUrl("randomnessUrls", url)),
+    metrics: resolveMetrics(metrics, validateInteger("minimumThreshold", minimumThreshold, 0)),
+    schedule: new Schedule(schedule),
+    maxSendDelayMs: validateInteger("maxSendDelayMs", maxSendDelayMs, 0),
+    maxPendingCount: validateInteger("maxPendingCount", maxPendingCount, 1),
+    store,
+    transport,
+    holdUntilKeyDestroyed,
+    onError,
+    readUnixMs,
+  };
+}
+
+function resolveMetrics(
+  definitions: readonly MetricDefinition[],
+  minimumThreshold: number,
+): Metric[] {
+  const metrics = definitions.map((definition) => new Metric(definition));
+  const names = new Set<string>();
+  for (const { name, threshold } of metrics) {
+    if (threshold < minimumThreshold) {
+      throw new ClientError(
+        "config",
+        `threshold of metric ${name} is ${threshold}, below minimumThreshold ${minimumThreshold}`,
+      );
+    }
+    if (names.has(name)) throw new ClientError("config", `metric ${name} is defined twice`);
+    names.add(name);
+  }
+  return metrics;
+}

@@ -1,0 +1,73 @@
+/** The cause of a {@link ClientError}. */
+export type ErrorCode =
+  | "config"
+  | "unknown_metric"
+  | "value"
+  | "queue_full"
+  | "store"
+  | "transport"
+  | "status"
+  | "epoch_disagreement"
+  | "key_disagreement"
+  | "pin_violation"
+  | "oprf";
+
+/** A failure of the client. Its message never contains a measured value or a secret. */
+export class ClientError extends Error {
+  override readonly name = "ClientError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** A response with an unexpected HTTP status. */
+export class StatusError extends ClientError {
+  constructor(
+    message: string,
+    readonly status: number,
+    readonly retryAfterMs: number,
+  ) {
+    super("status", message);
+  }
+}
+
+/** Returns `error` if it is a {@link ClientError}, and otherwise wraps its message and cause. */
+export function convertError(code: ErrorCode, context: string, error: unknown): ClientError {
+  if (error instanceof ClientError) return error;
+  const cause =
+    error instanceof Error && error.cause instanceof Error ? `: ${error.cause.message}` : "";
+  return new ClientError(
+    code,
+    `${context}: ${error instanceof Error ? error.message : String(error)}${cause}`,
+  );
+}
+
+export function hasStatus(error: unknown, ...statuses: number[]): boolean {
+  return error instanceof StatusError && statuses.includes(error.status);
+}
+
+export function validateInteger(
+  name: string,
+  value: number,
+  minimum: number,
+  maximum = 2 ** 32 - 1,
+): number {
+  if (!Number.isInteger(value) || value < minimum || value > maximum) {
+    throw new ClientError(
+      "config",
+      `${name} is ${value}, expected an integer from ${minimum} to ${maximum}`,
+    );
+  }
+  return value;
+}
+
+/** A misspelled setting would otherwise select its default unnoticed. */
+export function rejectUnknownKeys(context: string, remainder: object): void {
+  const keys = Object.keys(remainder);
+  if (keys.length > 0)
+    throw new ClientError("config", `${context} has unknown keys: ${keys.join(", ")}`);
+}

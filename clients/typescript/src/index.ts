@@ -1,0 +1,12 @@
+/** The Asterism client. `asterism-client/node` adds `FileStore`. */
+
+export { Client } from "./client.js";
+export type { ClientOptions } from "./config.js";
+export { ClientError, StatusError, type ErrorCode } from "./errors.js";
+export { ObliviousTransport } from "./oblivious.js";
+export type { AttributeDefinition, MetricDefinition } from "./protocol/metric.js";
+export type { ScheduleDefinition } from "./protocol/schedule.js";
+export type { Progress } from "./sender.js";
+export { IndexedDbStore } from "./stores/indexed-db.js";
+export type { StateStore } from "./stores/store.js";
+export { FetchTransport, type Service, type Transport } from "./transport.js";

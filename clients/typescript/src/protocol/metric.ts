@@ -1,0 +1,111 @@
+/** Metric definitions, their limits and their digests. */
+
+import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { ClientError, rejectUnknownKeys, validateInteger } from "../errors.js";
+import { encodeInteger, encodeText, hashParts } from "./encoding.js";
+
+export const DEFAULT_THRESHOLD = 50;
+const DEFAULT_MAX_BYTES = 30;
+const HEADER_SIZE_BYTES = 27;
+const LAYER_OVERHEAD_BYTES = 66;
+
+/** A metric. It must equal the cluster's `[[metric]]` table of the same name. */
+export interface MetricDefinition {
+  name: string;
+  /** Distinct clients that reveal a value. Default: 50. */
+  threshold?: number;
+  /** One per layer, outermost first. */
+  attributes: readonly AttributeDefinition[];
+}
+
+/** One layer of a metric. */
+export interface AttributeDefinition {
+  name: string;
+  /** Limit on a value's length in UTF-8. Default: 30. */
+  maxBytes?: number;
+}
+
+/** A validated {@link MetricDefinition}. */
+export class Metric {
+  readonly name: string;
+  readonly threshold: number;
+  readonly attributes: Required<AttributeDefinition>[];
+  readonly digest: Uint8Array;
+  /** Hexadecimal. */
+  readonly id: string;
+
+  constructor({ name, threshold = DEFAULT_THRESHOLD, attributes, ...unknown }: MetricDefinition) {
+    this.name = validateName(name);
+    rejectUnknownKeys(`metric ${name}`, unknown);
+    this.threshold = validateInteger(`threshold of metric ${name}`, threshold, 2, 1024);
+    validateInteger(`attribute count of metric ${name}`, attributes.length, 1, 16);
+    this.attributes = attributes.map(resolveAttribute);
+    const sizeBytes = this.attributes.reduce(
+      (sum, { maxBytes }) => sum + LAYER_OVERHEAD_BYTES + maxBytes,
+      HEADER_SIZE_BYTES,
+    );
+    validateInteger(`report length of metric ${name}`, sizeBytes, 0, 32768);
+    this.digest = hashParts(
+      utf8ToBytes("asterism-v1 metric"),
+      encodeText(name),
+      encodeInteger(threshold, 2),
+      encodeInteger(attributes.length, 1),
+      ...this.attributes.flatMap(({ name, maxBytes }) => [
+        encodeText(name),
+        encodeInteger(maxBytes, 2),
+      ]),
+    );
+    this.id = bytesToHex(this.digest.subarray(0, 8));
+  }
+
+  validateValues(values: unknown): void {
+    if (!Array.isArray(values) || values.length !== this.attributes.length) {
+      throw new ClientError(
+        "value",
+        `metric ${this.name} expects an array of ${this.attributes.length} values`,
+      );
+    }
+    for (const [index, { name, maxBytes }] of this.attributes.entries()) {
+      const value: unknown = values[index];
+      // TextEncoder would replace an unpaired surrogate, and so report another value.
+      if (typeof value !== "string" || /\p{Surrogate}/u.test(value)) {
+        throw new ClientError("value", `value of attribute ${name} is not a well-formed string`);
+      }
+      const sizeBytes = utf8ToBytes(value).length;
+      if (sizeBytes > maxBytes) {
+        throw new ClientError(
+          "value",
+          `value of attribute ${name} has ${sizeBytes} bytes, above maxBytes ${maxBytes}`,
+        );
+      }
+    }
+  }
+
+  buildContext(epoch: number): Uint8Array {
+    return concatBytes(this.digest, encodeInteger(epoch, 4));
+  }
+
+  /** Returns the OPRF input of each prefix of `values`, shortest first. */
+  buildOprfInputs(epoch: number, values: readonly string[]): Uint8Array[] {
+    let input = this.buildContext(epoch);
+    return values.map((value) => (input = concatBytes(input, encodeText(value))));
+  }
+}
+
+function resolveAttribute({
+  name,
+  maxBytes = DEFAULT_MAX_BYTES,
+  ...unknown
+}: AttributeDefinition): Required<AttributeDefinition> {
+  rejectUnknownKeys(`attribute ${name}`, unknown);
+  return {
+    name: validateName(name),
+    maxBytes: validateInteger(`maxBytes of attribute ${name}`, maxBytes, 1, 4096),
+  };
+}
+
+function validateName(name: unknown): string {
+  const pattern = /^[a-z][a-z0-9_.]{0,63}$/;
+  if (typeof name === "string" && pattern.test(name)) return name;
+  throw new ClientError("config", `name ${JSON.stringify(name)} does not match ${pattern.source}`);
+}

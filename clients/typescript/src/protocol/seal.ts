@@ -1,0 +1,101 @@
+/** From verified randomness to the bytes of a report, as docs/protocol.md specifies them. */
+
+import { gcm } from "@noble/ciphers/aes.js";
+import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { hmac } from "@noble/hashes/hmac.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { shake128 } from "@noble/hashes/sha3.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { encodeInteger, encodeText, hashParts } from "./encoding.js";
+import type { Metric } from "./metric.js";
+
+const PROTOCOL_VERSION = 1;
+const MODULUS = 2n ** 128n - 159n;
+/** The size of field elements, keys, tags and share digests. */
+const BLOCK_BYTES = 16;
+
+export interface SealingInput {
+  metric: Metric;
+  epoch: number;
+  slot: number;
+  nonce: Uint8Array;
+  values: readonly string[];
+  /** The OPRF output of each prefix of `values`. */
+  randomness: Uint8Array[];
+  clientSecret: Uint8Array;
+  /** Hexadecimal tags whose share is in an earlier report. */
+  sharedTags: readonly string[];
+}
+
+/** Returns the report, and the tags for which it carries a share. */
+export function sealReport(input: SealingInput): { bytes: Uint8Array; newTags: string[] } {
+  const { metric, epoch, slot, nonce } = input;
+  const header = concatBytes(
+    encodeInteger(PROTOCOL_VERSION, 1),
+    hexToBytes(metric.id),
+    encodeInteger(epoch, 4),
+    encodeInteger(slot, 2),
+    nonce,
+  );
+  const newTags: string[] = [];
+  let parentTag: Uint8Array = new Uint8Array(BLOCK_BYTES);
+  let shareDigest: Uint8Array = new Uint8Array(BLOCK_BYTES);
+
+  const layers = metric.attributes.map(({ maxBytes }, index) => {
+    const seed = concatBytes(utf8ToBytes("asterism-v1 polynomial"), input.randomness[index]);
+    const stream = shake128(seed, { dkLen: BLOCK_BYTES * metric.threshold });
+    const secret = encodeInteger(readBlock(stream, 0) % MODULUS, BLOCK_BYTES);
+    const value = encodeText(input.values[index]);
+    const key = hashToBlock(utf8ToBytes("asterism-v1 key"), secret);
+    const tag = hashToBlock(
+      utf8ToBytes("asterism-v1 tag"),
+      metric.buildContext(epoch),
+      parentTag,
+      secret,
+      value,
+    );
+    let share: Uint8Array = new Uint8Array(2 * BLOCK_BYTES);
+    if (!input.sharedTags.includes(bytesToHex(tag))) {
+      newTags.push(bytesToHex(tag));
+      share = computeShare(stream, input.clientSecret, tag);
+    }
+    shareDigest = hashToBlock(shareDigest, share);
+    const cipher = gcm(key, nonce, concatBytes(header, parentTag, tag, shareDigest));
+    parentTag = tag;
+    return {
+      tag,
+      share,
+      cipher,
+      paddedValue: concatBytes(value, new Uint8Array(2 + maxBytes - value.length)),
+    };
+  });
+
+  const body = layers.reduceRight<Uint8Array>(
+    (innerLayer, { tag, share, cipher, paddedValue }) =>
+      concatBytes(tag, share, cipher.encrypt(concatBytes(paddedValue, innerLayer))),
+    new Uint8Array(),
+  );
+  return { bytes: concatBytes(header, body), newTags };
+}
+
+function computeShare(
+  coefficients: Uint8Array,
+  clientSecret: Uint8Array,
+  tag: Uint8Array,
+): Uint8Array {
+  const digest = hmac(sha256, clientSecret, concatBytes(utf8ToBytes("asterism-v1 x"), tag));
+  const x = 1n + (readBlock(digest, 0) % (MODULUS - 1n));
+  let y = 0n;
+  for (let offset = coefficients.length - BLOCK_BYTES; offset >= 0; offset -= BLOCK_BYTES) {
+    y = (y * x + readBlock(coefficients, offset)) % MODULUS;
+  }
+  return concatBytes(encodeInteger(x, BLOCK_BYTES), encodeInteger(y, BLOCK_BYTES));
+}
+
+function readBlock(bytes: Uint8Array, offset: number): bigint {
+  return bytesToNumberBE(bytes.subarray(offset, offset + BLOCK_BYTES));
+}
+
+function hashToBlock(...parts: Uint8Array[]): Uint8Array {
+  return hashParts(...parts).subarray(0, BLOCK_BYTES);
+}

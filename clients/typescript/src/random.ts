@@ -1,0 +1,8 @@
+import { createView, randomBytes } from "@noble/hashes/utils.js";
+
+/** Returns an integer from 0 to `maximum`. Delays from `Math.random` would predict each other. */
+export function drawInteger(maximum: number): number {
+  return Math.floor(
+    (createView(randomBytes(4)).getUint32(0) / 2 ** 32) * (Math.floor(maximum) + 1),
+  );
+}

@@ -1,0 +1,115 @@
+/**
+ * The store for Node, which has no file locks. An update is a compare-and-swap instead: it reads
+ * `state.N` and hard-links its result as `state.N+1`, which fails if another process was first.
+ *
+ * Old generations are removed, so a paused writer could find its target name free again. To prevent
+ * that, a writer creates its temporary file before it reads, and a successful writer removes all
+ * temporary files before any generation.
+ */
+
+import { randomUUID } from "node:crypto";
+import { link, mkdir, open, readdir, readFile, rm } from "node:fs/promises";
+import { dirname, join, resolve } from "node:path";
+import type { StateStore } from "./store.js";
+
+const TEMPORARY_PREFIX = "state.temporary-";
+const MAX_ATTEMPT_COUNT = 1000;
+
+/** A file of mode 0600 on a local file system with hard links. Processes can share it. */
+export class FileStore implements StateStore {
+  private readonly directory: string;
+  private previousOperation: Promise<unknown> = Promise.resolve();
+
+  /** @param directory The profile's directory. It is created if needed. */
+  constructor(directory: string) {
+    this.directory = resolve(directory);
+  }
+
+  async readState(): Promise<string | undefined> {
+    return (await this.runOperation(() => this.readLatestGeneration())).state;
+  }
+
+  async updateState(transform: (state: string | undefined) => string): Promise<void> {
+    await this.runOperation(async () => {
+      const generation = await this.commitGeneration(transform);
+      await syncDirectory(this.directory);
+      if (generation !== undefined) await this.removeObsoleteFiles(generation);
+    });
+  }
+
+  /** Serializes this instance's operations, and repeats one that conflicts with another process. */
+  private runOperation<T>(operation: () => Promise<T>): Promise<T> {
+    const result = this.previousOperation.then(async () => {
+      await createDirectory(this.directory);
+      for (let attemptCount = 1; ; attemptCount++) {
+        try {
+          return await operation();
+        } catch (error) {
+          const isConflict = ["ENOENT", "EEXIST"].includes((error as { code?: string }).code ?? "");
+          if (!isConflict || attemptCount === MAX_ATTEMPT_COUNT) throw error;
+        }
+      }
+    });
+    this.previousOperation = result.catch(() => undefined);
+    return result;
+  }
+
+  /** Returns the new generation, or `undefined` if the state is unchanged. */
+  private async commitGeneration(
+    transform: (state: string | undefined) => string,
+  ): Promise<number | undefined> {
+    const temporaryPath = join(this.directory, TEMPORARY_PREFIX + randomUUID());
+    const file = await open(temporaryPath, "wx", 0o600);
+    try {
+      const { generation, state: previous } = await this.readLatestGeneration();
+      const state = transform(previous);
+      if (state === previous) return undefined;
+      await file.writeFile(state);
+      await file.sync();
+      await link(temporaryPath, join(this.directory, `state.${generation + 1}`));
+      return generation + 1;
+    } finally {
+      await file.close();
+      await rm(temporaryPath, { force: true });
+    }
+  }
+
+  private async readLatestGeneration(): Promise<{ generation: number; state?: string }> {
+    const names = await readdir(this.directory);
+    const generation = Math.max(0, ...names.map((name) => parseGeneration(name) ?? 0));
+    if (generation === 0) return { generation };
+    return {
+      generation,
+      state: await readFile(join(this.directory, `state.${generation}`), "utf8"),
+    };
+  }
+
+  private async removeObsoleteFiles(generation: number): Promise<void> {
+    const names = await readdir(this.directory);
+    const temporaryNames = names.filter((name) => name.startsWith(TEMPORARY_PREFIX));
+    const oldNames = names.filter((name) => (parseGeneration(name) ?? Infinity) < generation);
+    for (const name of [...temporaryNames, ...oldNames]) {
+      await rm(join(this.directory, name), { force: true });
+    }
+  }
+}
+
+function parseGeneration(name: string): number | undefined {
+  const match = /^state\.(\d+)$/.exec(name);
+  return match ? Number(match[1]) : undefined;
+}
+
+async function createDirectory(directory: string): Promise<void> {
+  const outermostPath = await mkdir(directory, { recursive: true, mode: 0o700 });
+  if (outermostPath === undefined) return;
+  for (let path = directory; path.length >= outermostPath.length; path = dirname(path)) {
+    await syncDirectory(dirname(path));
+  }
+}
+
+async function syncDirectory(path: string): Promise<void> {
+  // Windows refuses to flush a directory handle.
+  if (process.platform === "win32") return;
+  const directory = await open(path);
+  await directory.sync().finally(() => directory.close());
+}

@@ -1,0 +1,60 @@
+import type { StateStore } from "./store.js";
+
+const DATABASE_VERSION = 1;
+const OBJECT_STORE_NAME = "client";
+const STATE_KEY = "state";
+
+/** The store for pages, workers and extensions. Any number of tabs can share it. */
+export class IndexedDbStore implements StateStore {
+  readonly lockName: string;
+
+  /** @param databaseName Use one name for each cluster to which the origin reports. */
+  constructor(private readonly databaseName = "asterism") {
+    this.lockName = `asterism-sender:${databaseName}`;
+  }
+
+  readState(): Promise<string | undefined> {
+    return this.runTransaction();
+  }
+
+  async updateState(transform: (state: string | undefined) => string): Promise<void> {
+    await this.runTransaction(transform);
+  }
+
+  /** Opens a connection each time, because browsers close those of suspended pages. */
+  private async runTransaction(
+    transform?: (state: string | undefined) => string,
+  ): Promise<string | undefined> {
+    const opening = indexedDB.open(this.databaseName, DATABASE_VERSION);
+    opening.onupgradeneeded = () => opening.result.createObjectStore(OBJECT_STORE_NAME);
+    const database = await waitForRequest(opening);
+    try {
+      // With the default durability, a power loss could undo a secret whose share was already sent.
+      const transaction = database.transaction(
+        OBJECT_STORE_NAME,
+        transform ? "readwrite" : "readonly",
+        { durability: "strict" },
+      );
+      const objectStore = transaction.objectStore(OBJECT_STORE_NAME);
+      const stored = await waitForRequest<unknown>(objectStore.get(STATE_KEY));
+      const previous = stored === undefined || typeof stored === "string" ? stored : "";
+      const state = transform ? transform(previous) : previous;
+      if (state !== previous) objectStore.put(state, STATE_KEY);
+      await new Promise((resolve, reject) => {
+        transaction.oncomplete = resolve;
+        transaction.onabort = () =>
+          reject(transaction.error ?? new Error("IndexedDB transaction was aborted"));
+      });
+      return state;
+    } finally {
+      database.close();
+    }
+  }
+}
+
+function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error ?? new Error("IndexedDB request failed"));
+  });
+}

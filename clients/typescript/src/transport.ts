@@ -1,0 +1,51 @@
+/** The client's access to the network. */
+
+import { ClientError } from "./errors.js";
+
+const REQUEST_TIMEOUT_MS = 30_000;
+export const MAX_RESPONSE_BYTES = 16 << 20;
+
+/** Sends requests. It must enforce a timeout, and add nothing that links two requests. */
+export interface Transport {
+  /** Resolves for any status. A relay's own failure must reject, because 400 and 410 drop a report. */
+  sendRequest(request: Request, service: Service): Promise<Response>;
+}
+
+/** A collector must not learn the client's address. The randomness service limits its rate by it. */
+export type Service = "collector" | "randomness";
+
+/** Direct requests, without cookies, referrer, cache or redirects. */
+export class FetchTransport implements Transport {
+  sendRequest(request: Request): Promise<Response> {
+    // A shared connection links reports. Node honors this header, and browsers ignore it.
+    request.headers.set("connection", "close");
+    return fetch(request, {
+      credentials: "omit",
+      referrerPolicy: "no-referrer",
+      cache: "no-store",
+      redirect: "error",
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+  }
+}
+
+export async function readBody(response: Response): Promise<Uint8Array<ArrayBuffer>> {
+  let sizeBytes = 0;
+  const limiter = new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, controller) {
+      sizeBytes += chunk.length;
+      if (sizeBytes > MAX_RESPONSE_BYTES)
+        throw new Error(`response is larger than ${MAX_RESPONSE_BYTES} bytes`);
+      controller.enqueue(chunk);
+    },
+  });
+  return new Uint8Array(await new Response(response.body?.pipeThrough(limiter)).arrayBuffer());
+}
+
+export function validateUrl(name: string, url: string): string {
+  if (/^https?:\/\//i.test(url) && URL.canParse(url)) return url;
+  throw new ClientError(
+    "config",
+    `${name} has ${JSON.stringify(url)}, expected an absolute http or https URL`,
+  );
+}

@@ -1,0 +1,156 @@
+/** Shares, randomness, delays and retries within one epoch. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { retryAssertion } from "./harness/cluster.js";
+import { DAY_MS, generateMutations, METRICS, Mock } from "./harness/mock.js";
+
+test("a share is sent once per tag, and randomness is fetched once per prefix", async () => {
+  const mock = new Mock();
+  for (const value of ["es", "es", "de", "es"]) {
+    await mock.deliverValue(value);
+    mock.trueMs += DAY_MS;
+  }
+  assert.deepEqual(mock.listShareFlags(), [true, false, true, false]);
+  assert.deepEqual(mock.evaluationSizes, [1, 1]);
+  const slots = mock.reports.map((report) => report.readUInt16BE(13));
+  assert.deepEqual(slots, [24, 48, 72, 96]);
+});
+
+test("prefixes are batched up to 128", async () => {
+  const mock = new Mock();
+  const client = await mock.openClient();
+  for (let index = 0; index < 129; index++) await client.record("m0", [`${index}`]);
+  assert.equal((await client.processPending()).acknowledgedCount, 129);
+  assert.deepEqual(mock.evaluationSizes, [128, 1]);
+});
+
+test("retries have identical bytes, back off and block the next report", async () => {
+  const mock = new Mock();
+  mock.reportStatuses = [503, 0, 425, 422, 500, 200];
+  await (await mock.openClient()).record("m0", ["es"]);
+  await mock.deliverValue("es");
+  const { attempts } = mock;
+  assert.equal(
+    attempts.findIndex(({ report }) => !report.equals(attempts[0].report)),
+    7,
+  );
+  assert.ok(attempts[1].timeMs - attempts[0].timeMs >= 20_000);
+  assert.ok(Math.abs(attempts[6].timeMs - attempts[5].timeMs - 24_000) <= 8000);
+  assert.deepEqual(mock.listShareFlags(), [true, false]);
+});
+
+test("a dropped report releases only its own shares", async () => {
+  const mock = new Mock();
+  mock.reportStatuses = [400, 204, 413, 204];
+  for (let index = 0; index < 4; index++) await mock.deliverValue("es");
+  assert.deepEqual(mock.listShareFlags(), [true, false]);
+});
+
+test("reports are spread in time, also after a suspension", async () => {
+  for (const suspensionMs of [0, DAY_MS]) {
+    const mock = new Mock();
+    const client = await mock.openClient({ maxSendDelayMs: undefined });
+    for (const { name } of METRICS) await client.record(name, ["es"]);
+    await client.processPending();
+    const startMs = (mock.trueMs += suspensionMs);
+    await mock.drainClient(client);
+    assert.ok(new Set(mock.attempts.map(({ timeMs }) => timeMs)).size >= 20);
+    assert.ok(mock.trueMs <= startMs + 600_000);
+  }
+});
+
+test("unverifiable randomness is never used", async () => {
+  const cases = { oprf: [1, 0, 0], key_disagreement: [1, 1, 0], pin_violation: [1, 1, 1] };
+  for (const [expectedCode, keySeeds] of Object.entries(cases)) {
+    const mock = new Mock();
+    await mock.deliverValue("de");
+    mock.keySeeds = keySeeds;
+    const client = await mock.openClient();
+    await client.record("m0", ["es"]);
+    assert.equal((await client.processPending()).lastError?.code, expectedCode);
+    assert.equal(mock.attempts.length, 1);
+    mock.keySeeds = [0, 0, 0];
+    mock.evaluationStatuses = [425, 429, 503];
+    await mock.drainClient(client);
+    assert.deepEqual(mock.listShareFlags(), [true, true]);
+  }
+});
+
+test("every mutation of a service's document is an error, and pins nothing", async () => {
+  const mock = new Mock();
+  await (await mock.openClient()).record("m0", ["es"]);
+  const originalState = mock.state;
+  for (const path of ["/v1/keys", "/v1/config"]) {
+    const response = await mock.sendRequest(new Request(`http://service.invalid${path}`));
+    for (const body of [
+      ...generateMutations(Buffer.from(await response.text())),
+      "null",
+      "[]",
+      new Uint8Array(17 << 20),
+    ]) {
+      const sendRequest = async (request: Request) =>
+        request.url.endsWith(path) ? new Response(body) : mock.sendRequest(request);
+      const client = await mock.openClient({ transport: { sendRequest } });
+      assert.ok((await client.processPending()).lastError);
+      assert.equal(mock.state, originalState);
+    }
+  }
+});
+
+test("delivery survives one failed server of each service", async () => {
+  const mock = new Mock();
+  const client = await mock.openClient();
+  for (const pattern of ["-1.", "-2."]) {
+    mock.unreachablePattern = pattern;
+    await mock.deliverValue(pattern, client);
+  }
+  assert.deepEqual(mock.listEpochs(), [100, 100]);
+});
+
+test("run delivers later measurements and stops when aborted", async () => {
+  const mock = new Mock();
+  const client = await mock.openClient();
+  const controller = new AbortController();
+  const loop = client.run(controller.signal);
+  for (const value of ["es", "de"]) {
+    await client.record("m0", [value]);
+    await retryAssertion(async () => assert.equal(await client.countPending(), 0));
+  }
+  controller.abort();
+  await loop;
+  assert.equal(mock.reports.length, 2);
+  await assert.rejects(client.flush(controller.signal), { name: "AbortError" });
+});
+
+test("invalid measurements and a full queue are refused", async () => {
+  const client = await new Mock().openClient({ maxPendingCount: 1 });
+  await assert.rejects(client.record("absent", ["es"]), { code: "unknown_metric" });
+  for (const values of [[], ["a", "b"], ["\ud800"], [3], "a", new Array(1)]) {
+    await assert.rejects(client.record("m0", values as string[]), { code: "value" });
+  }
+  await assert.rejects(client.record("m0", ["ññ🌻a"]), {
+    message: "value of attribute locale has 9 bytes, above maxBytes 8",
+  });
+  await client.record("m0", ["ññ🌻"]);
+  await assert.rejects(client.record("m0", ["es"]), { code: "queue_full" });
+});
+
+test("invalid options are refused with their cause", async () => {
+  const metrics = [{ ...METRICS[0], threshold: 49 }];
+  const cases: [object, RegExp][] = [
+    [{ metrics }, /49, below minimumThreshold 50/],
+    [{ metrics: [METRICS[0], METRICS[0]] }, /defined twice/],
+    [{ metrics: [{ name: "m", attributes: [{ name: "a", max_bytes: 8 }] }] }, /max_bytes/],
+    [{ metrics: [{ ...METRICS[0], name: "M" }] }, /does not match/],
+    [{ collectorUrls: ["collector.invalid"] }, /collectorUrls/],
+    [{ randomnessUrls: [] }, /randomnessUrls/],
+    [{ store: undefined }, /store is missing/],
+    [{ holdUntilKeyDestroyd: true }, /unknown keys/],
+    [{ holdUntilKeyDestroyed: true, schedule: { gracePeriodS: 0 } }, /gracePeriodS/],
+  ];
+  for (const [options, message] of cases) {
+    await assert.rejects(new Mock().openClient(options), { code: "config", message });
+  }
+  await new Mock().openClient({ metrics, minimumThreshold: 49 });
+});

@@ -1,0 +1,153 @@
+/** Both services, a store and a clock in memory. The cryptography is real. */
+
+import assert from "node:assert/strict";
+import { ristretto255_oprf } from "@noble/curves/ed25519.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { Client, type ClientOptions, type StateStore, type Transport } from "../../src/index.js";
+import { Schedule } from "../../src/protocol/schedule.js";
+
+export const DAY_MS = 86_400_000;
+export const SCHEDULE = new Schedule();
+export const METRICS = Array.from({ length: 25 }, (_, index) => ({
+  name: `m${index}`,
+  attributes: [{ name: "locale", maxBytes: 8 }],
+}));
+const { voprf } = ristretto255_oprf;
+const keyPairs = new Map<string, ReturnType<typeof voprf.deriveKeyPair>>();
+
+export class Mock implements Transport, StateStore {
+  trueMs = SCHEDULE.getStartMs(100) + DAY_MS;
+  clockErrorMs = 0;
+  state?: string;
+  remainingWriteCount = Infinity;
+  /** Seeds of the key that evaluates, the key in `/v1/keys` and the key in `/v1/config`. */
+  keySeeds = [0, 0, 0];
+  /** Statuses for the next reports. 0 saves the report and loses the response. */
+  reportStatuses: number[] = [];
+  evaluationStatuses: number[] = [];
+  /** Requests whose URL contains this fail. */
+  unreachablePattern?: string;
+  readonly evaluationSizes: number[] = [];
+  readonly attempts: { timeMs: number; report: Buffer }[] = [];
+  /** The distinct saved reports. */
+  readonly reports: Buffer[] = [];
+
+  openClient(overrides: Partial<ClientOptions> = {}): Promise<Client> {
+    return Client.open({
+      collectorUrls: ["http://collector-1.invalid", "http://collector-2.invalid/"],
+      randomnessUrls: ["http://randomness-1.invalid", "http://randomness-2.invalid/"],
+      metrics: METRICS,
+      store: this,
+      transport: this,
+      maxSendDelayMs: 0,
+      readUnixMs: () => this.trueMs + this.clockErrorMs,
+      ...overrides,
+    });
+  }
+
+  /** Runs `client` in virtual time until nothing is pending. */
+  async drainClient(client: Client): Promise<void> {
+    for (let passCount = 0; passCount < 2000; passCount++) {
+      const { nextDelayMs } = await client.processPending();
+      if ((await client.countPending()) === 0) return;
+      this.trueMs += nextDelayMs;
+    }
+    assert.fail("measurements are still pending");
+  }
+
+  /** Without `client`, opens a new one, like a reloaded page. */
+  async deliverValue(value: string, client?: Client): Promise<void> {
+    client ??= await this.openClient();
+    await client.record("m0", [value]);
+    await this.drainClient(client);
+  }
+
+  listEpochs(): number[] {
+    return this.reports.map((report) => report.readUInt32BE(9));
+  }
+
+  listShares(): Buffer[] {
+    return this.reports.map((report) => report.subarray(43, 75));
+  }
+
+  listShareFlags(): boolean[] {
+    return this.listShares().map((share) => share.some(Boolean));
+  }
+
+  readState(): Promise<string | undefined> {
+    return Promise.resolve(this.state);
+  }
+
+  updateState(transform: (state: string | undefined) => string): Promise<void> {
+    const state = transform(this.state);
+    if (state !== this.state && this.remainingWriteCount-- <= 0) throw new Error("disk is full");
+    this.state = state;
+    return Promise.resolve();
+  }
+
+  async sendRequest(request: Request): Promise<Response> {
+    if (this.unreachablePattern && request.url.includes(this.unreachablePattern))
+      throw new Error("connection refused");
+    const body = Buffer.from(await request.arrayBuffer());
+    const epoch = SCHEDULE.getEpoch(this.trueMs);
+    const keys = this.keySeeds.map((seed) => deriveKeyPair(`${seed} ${epoch}`));
+    const buildDocument = (index: number) => ({
+      current_epoch: epoch,
+      public_keys: { [epoch]: bytesToHex(keys[index].publicKey) },
+    });
+    switch (new URL(request.url).pathname) {
+      case "/v1/keys":
+        return Response.json(buildDocument(1));
+      case "/v1/config":
+        return Response.json({
+          ...buildDocument(2),
+          epoch_origin: SCHEDULE.originS,
+          epoch_length_s: SCHEDULE.lengthS,
+        });
+      case "/v1/reports":
+        return this.receiveReport(body);
+      case `/v1/epochs/${epoch}/evaluate`: {
+        const blinded = Array.from({ length: body.length / 32 }, (_, index) =>
+          body.subarray(32 * index, 32 * index + 32),
+        );
+        this.evaluationSizes.push(blinded.length);
+        const { evaluated, proof } = voprf.blindEvaluateBatch(
+          keys[0].secretKey,
+          keys[0].publicKey,
+          blinded,
+        );
+        return new Response(Buffer.concat([...evaluated, proof]), {
+          status: this.evaluationStatuses.shift(),
+        });
+      }
+      default:
+        return new Response(null, { status: 410 });
+    }
+  }
+
+  private receiveReport(report: Buffer): Response {
+    const isClosed = SCHEDULE.getCloseMs(report.readUInt32BE(9)) <= this.trueMs;
+    const status = this.reportStatuses.shift() ?? (isClosed ? 410 : 204);
+    this.attempts.push({ timeMs: this.trueMs, report });
+    if ([0, 204].includes(status) && !this.reports.some((saved) => saved.equals(report)))
+      this.reports.push(report);
+    if (status === 0) throw new Error("connection reset");
+    return new Response(null, { status, headers: status === 503 ? { "retry-after": "20" } : {} });
+  }
+}
+
+/** Yields every truncation of `bytes`, and a copy with one flipped bit for each index. */
+export function* generateMutations(bytes: Buffer): Generator<Buffer<ArrayBuffer>> {
+  for (let index = 0; index < bytes.length; index++) {
+    const copy = Buffer.from(bytes);
+    copy[index] ^= 1 << (index % 8);
+    yield copy;
+    yield copy.subarray(0, index);
+  }
+}
+
+function deriveKeyPair(info: string) {
+  const keyPair = keyPairs.get(info) ?? voprf.deriveKeyPair(new Uint8Array(32), Buffer.from(info));
+  keyPairs.set(info, keyPair);
+  return keyPair;
+}

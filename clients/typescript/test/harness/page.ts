@@ -1,0 +1,23 @@
+/** The application that the browser tests load. Its settings are JSON in the URL's fragment. */
+
+import { Client, IndexedDbStore, ObliviousTransport, type ClientOptions } from "../../src/index.js";
+
+export type PageSettings = Omit<ClientOptions, "store"> & {
+  relay?: { url: string; keys: number[] };
+};
+
+declare global {
+  var clientPromise: Promise<Client>;
+  var errorCodes: string[];
+}
+
+const { relay, ...options } = JSON.parse(
+  decodeURIComponent(location.hash.slice(1)),
+) as PageSettings;
+globalThis.errorCodes = [];
+globalThis.clientPromise = Client.open({
+  ...options,
+  store: new IndexedDbStore(),
+  transport: relay && new ObliviousTransport(relay.url, Uint8Array.from(relay.keys)),
+  onError: (error) => errorCodes.push(error.code),
+});

@@ -1,0 +1,105 @@
+/** Crashes, rollbacks, damage and concurrent use of the client's state. */
+
+import assert from "node:assert/strict";
+import { readdir, stat } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+import { hash } from "node:crypto";
+import { FileStore } from "../src/stores/file.js";
+import { generateMutations, METRICS, Mock } from "./harness/mock.js";
+import { createTemporaryDirectory, PACKAGE_DIRECTORY, runCommand } from "./harness/processes.js";
+
+test("a crash at any write neither loses nor repeats a report", async () => {
+  for (let writeCount = 0; writeCount <= 7; writeCount++) {
+    const mock = new Mock();
+    const client = await mock.openClient();
+    await client.record("m0", ["es"]);
+    await client.record("m0", ["es"]);
+    mock.remainingWriteCount = writeCount;
+    assert.equal(
+      (await client.processPending()).lastError?.code,
+      writeCount < 7 ? "store" : undefined,
+    );
+    mock.remainingWriteCount = Infinity;
+    await mock.drainClient(await mock.openClient());
+    assert.deepEqual(mock.listShareFlags(), [true, false]);
+  }
+});
+
+test("a restored backup repeats the same share", async () => {
+  const mock = new Mock();
+  await mock.deliverValue("de");
+  for (const state of [mock.state, mock.state, undefined]) {
+    mock.state = state;
+    await mock.deliverValue("es");
+  }
+  const [, original, restored, unrelated] = mock.listShares();
+  assert.deepEqual(restored, original);
+  assert.notDeepEqual(unrelated, original);
+});
+
+test("any damage suspends reporting until the next epoch", async () => {
+  const mock = new Mock();
+  await mock.deliverValue("es");
+  const recoveredStates = new Set();
+  for (const mutation of generateMutations(Buffer.from(mock.state ?? ""))) {
+    mock.state = mutation.toString();
+    await mock.openClient();
+    recoveredStates.add(mock.state);
+  }
+  assert.equal(recoveredStates.size, 1);
+  await mock.deliverValue("es");
+  assert.deepEqual(mock.listEpochs(), [100, 101]);
+});
+
+test("a state of a later version is refused and kept", async () => {
+  const state = `2:${hash("sha256", "2:{}")}:{}`;
+  const mock = Object.assign(new Mock(), { state });
+  await assert.rejects(mock.openClient(), { code: "store", message: /version is 2/ });
+  assert.equal(mock.state, state);
+});
+
+test("a reverted release keeps the secret and resends dropped shares", async () => {
+  const mock = Object.assign(new Mock(), { reportStatuses: [0] });
+  const client = await mock.openClient();
+  await client.record("m0", ["es"]);
+  await client.record("m1", ["es"]);
+  await client.processPending();
+  const release = await mock.openClient({ metrics: METRICS.slice(1), schedule: { originS: 1 } });
+  assert.equal(await client.countPending(), 0);
+  await release.record("m1", ["es"]);
+  assert.equal((await release.processPending()).lastError?.code, "config");
+  await mock.deliverValue("es");
+  assert.deepEqual(mock.listShareFlags(), [true, true, true, false]);
+  assert.deepEqual(mock.listShares()[2], mock.listShares()[0]);
+});
+
+test("concurrent clients of one store produce one report per measurement and one share", async () => {
+  const mock = new Mock();
+  const directory = createTemporaryDirectory();
+  const deliverValues = async () => {
+    const client = await mock.openClient({ store: new FileStore(directory) });
+    for (let index = 0; index < 3; index++) await client.record("m0", ["es"]);
+    await client.processPending();
+  };
+  await Promise.all([0, 1, 2, 3].map(deliverValues));
+  assert.equal(mock.reports.length, 12);
+  assert.equal(mock.listShareFlags().lastIndexOf(true), 0);
+});
+
+test("FileStore loses no update among processes, and keeps one private file", async () => {
+  const directory = join(createTemporaryDirectory(), "nested/profile");
+  const script = `
+    import { FileStore } from "./src/stores/file.ts";
+    const store = new FileStore(process.argv[1]);
+    for (let index = 0; index < 100; index++) {
+      await store.updateState((state) => String(Number(state ?? 0) + 1));
+    }`;
+  const args = ["--import=tsx", "--input-type=module", "--eval", script, directory];
+  await Promise.all(
+    [0, 1, 2, 3].map(() => runCommand(PACKAGE_DIRECTORY, process.execPath, ...args)),
+  );
+  assert.equal(await new FileStore(directory).readState(), "400");
+  assert.deepEqual(await readdir(directory), ["state.400"]);
+  assert.equal((await stat(join(directory, "state.400"))).mode & 0o777, 0o600);
+});

@@ -1,0 +1,75 @@
+/** The vectors that the Rust crates also test against. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ristretto255_oprf } from "@noble/curves/ed25519.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import rfcVectors from "../../../crates/oprf/tests/rfc9497-vectors.json" with { type: "json" };
+import vectors from "../../../crates/protocol/tests/data/protocol-vectors.json" with { type: "json" };
+import { Metric } from "../src/protocol/metric.js";
+import { blindInput, finalizeBatch } from "../src/protocol/oprf.js";
+import { sealReport } from "../src/protocol/seal.js";
+import { generateMutations } from "./harness/mock.js";
+
+test("three consecutive reports match the protocol vectors", () => {
+  const attributes = vectors.metric.attributes.map(({ name, max_bytes }) => ({
+    name,
+    maxBytes: max_bytes,
+  }));
+  const metric = new Metric({ ...vectors.metric, attributes });
+  assert.equal(bytesToHex(metric.digest), vectors.metric_digest);
+  const sharedTags: string[] = [];
+  for (const { values, slot, nonce, layers, report } of vectors.reports) {
+    const inputs = metric.buildOprfInputs(vectors.epoch, values);
+    assert.deepEqual(
+      inputs.map(bytesToHex),
+      layers.map((layer) => layer.oprf_input),
+    );
+    const { bytes, newTags } = sealReport({
+      metric,
+      epoch: vectors.epoch,
+      slot,
+      nonce: hexToBytes(nonce),
+      values,
+      randomness: evaluateInputs(inputs, vectors.oprf_private_key, vectors.oprf_public_key),
+      clientSecret: hexToBytes(vectors.client_secret),
+      sharedTags,
+    });
+    assert.equal(bytesToHex(bytes), report);
+    sharedTags.push(...newTags);
+  }
+});
+
+test("outputs match RFC 9497, and every mutation of its responses is refused", () => {
+  const decodeList = (text: string) => text.split(",").map(hexToBytes);
+  const publicKey = hexToBytes(rfcVectors.pkSm);
+  for (const vector of rfcVectors.vectors) {
+    const [inputs, blinds, blinded, outputs] = [
+      vector.Input,
+      vector.Blind,
+      vector.BlindedElement,
+      vector.Output,
+    ].map(decodeList);
+    const batch = inputs.map((input, index) => ({
+      input,
+      blind: blinds[index],
+      blinded: blinded[index],
+    }));
+    const response = Buffer.concat(decodeList(`${vector.EvaluationElement},${vector.Proof}`));
+    assert.deepEqual(finalizeBatch(batch, publicKey, response), outputs);
+    assert.deepEqual(evaluateInputs(inputs, rfcVectors.skSm, rfcVectors.pkSm), outputs);
+    for (const mutation of generateMutations(response)) {
+      assert.throws(() => finalizeBatch(batch, publicKey, mutation), { code: "oprf" });
+    }
+  }
+});
+
+function evaluateInputs(inputs: Uint8Array[], privateKey: string, publicKey: string): Uint8Array[] {
+  const batch = inputs.map(blindInput);
+  const { evaluated, proof } = ristretto255_oprf.voprf.blindEvaluateBatch(
+    hexToBytes(privateKey),
+    hexToBytes(publicKey),
+    batch.map(({ blinded }) => blinded),
+  );
+  return finalizeBatch(batch, hexToBytes(publicKey), concatBytes(...evaluated, proof));
+}

@@ -1,0 +1,36 @@
+# One client across tabs and processes
+
+## Problem
+
+The Rust client locks its directory and keeps its state in memory. A browser profile runs the application in several tabs, and any of them can close at any
+point. Two tabs that each create a secret count twice toward the threshold, and two that each seal one measurement count it twice.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One tab owns the state, and the others send it their measurements | Not built. `record` would depend on another tab's liveness, and need its own acknowledgements. |
+| Every transition is one IndexedDB transaction | Chosen for correctness. Tabs may send the same sealed bytes, which count once. A test runs four tabs with no lock and gets exact counts. |
+| A Web Lock around sending | Added on top. Without it a report leaves after the shortest of the tabs' delays. It is held only while measurements are pending. |
+
+An IndexedDB transaction commits when its task awaits anything else, so sealing inside one must be synchronous. That is why AES-GCM comes from `@noble/ciphers` and not WebCrypto.
+
+Node has no `flock`. Lock-file packages treat a lock as stale after a timeout, so a paused process could still write after it has lost the lock. `FileStore` uses a
+compare-and-swap on hard links instead, with no timeout. Four processes with 100 increments each end at 400.
+
+## Batch size
+
+`@noble/curves` verifies a batch without yielding. CPU milliseconds in Node 20, three runs each, on a shared machine at a load average near 80:
+
+| Prefixes | Blinding | Verifying and finalizing |
+|---|---|---|
+| 3 | 7, 7, 8 | 21, 27, 25 |
+| 128 | 315, 323, 351 | 463, 504, 265 |
+| 1024 | 1919, 2539, 1883 | 2605, 3636, 2789 |
+
+The protocol's limit of 1024 would block a page for seconds. The client stops at 128, which still fits 25 metrics of three layers in one request.
+
+## Oblivious HTTP libraries
+
+The client uses `ohttp-ts` on `hpke`, which worked against the gateway unchanged and adds 16 kB after gzip. `ohttp-js` 0.1.5 also interoperates, but throws while it builds
+a `Response` with status 204, the status of every accepted report. It serves only as a second peer in the tests, which read that status from its decrypted bytes.
