@@ -52,7 +52,7 @@ impl Admission {
 
     /// Returns how long to delay the refusal of a body of `size_bytes`. A connection sends nothing
     /// until it has its response, so the delays bound the CPU that refused bodies take.
-    fn schedule_refusal(&self, size_bytes: usize) -> Duration {
+    pub fn schedule_refusal(&self, size_bytes: usize) -> Duration {
         let duration =
             Duration::from_secs_f64(size_bytes as f64 / self.discarded_bytes_per_second as f64);
         let now = Instant::now();
@@ -102,12 +102,12 @@ impl Context {
             .upper()
             .unwrap_or(u64::MAX)
             .min(max_bytes as u64) as usize;
-        let result = match is_ready {
-            true => {
+        let result = match self.check_admission(expected_bytes, is_ready) {
+            Ok(()) => {
                 self.buffer_body(body.as_mut(), expected_bytes, max_bytes)
                     .await
             }
-            false => Err(Unavailable::NotReady.into()),
+            Err(rejection) => Err(rejection),
         };
         if !matches!(result, Ok(_) | Err(Rejection::Body(_))) {
             // Discarding the body costs less than the client's next connection and handshake.
@@ -134,12 +134,11 @@ impl Context {
         ))
     }
 
-    async fn buffer_body(
-        &self,
-        mut body: Pin<&mut impl Body<Data = Bytes>>,
-        expected_bytes: usize,
-        max_bytes: usize,
-    ) -> Result<AdmittedBody, Rejection> {
+    /// Checks that the node and the cluster can take a body of `expected_bytes` now.
+    pub fn check_admission(&self, expected_bytes: usize, is_ready: bool) -> Result<(), Rejection> {
+        if !is_ready {
+            return Err(Unavailable::NotReady.into());
+        }
         let admission = &self.admission;
         if let Some(cause) = self.cluster.get_backpressure() {
             return Err(cause.into());
@@ -149,8 +148,16 @@ impl Context {
         {
             return Err(Rejection::ComputeQueueFull);
         }
-        admission.check_memory(0, expected_bytes)?;
+        admission.check_memory(0, expected_bytes)
+    }
 
+    async fn buffer_body(
+        &self,
+        mut body: Pin<&mut impl Body<Data = Bytes>>,
+        expected_bytes: usize,
+        max_bytes: usize,
+    ) -> Result<AdmittedBody, Rejection> {
+        let admission = &self.admission;
         // Memory is reserved as bytes arrive, so a declared length alone holds none.
         let mut reservation = admission.memory.reserve_bytes(0);
         let mut buffer = Vec::new();

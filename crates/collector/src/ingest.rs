@@ -28,14 +28,51 @@ thread_local! {
 impl Collector {
     /// Returns once the report in `body` is durable.
     pub async fn ingest_report(&self, body: AdmittedBody) -> Result<(), Rejection> {
-        let pending = enqueue_report(&self.catalog.get_snapshot(), &body.bytes);
+        let catalog = self.catalog.get_snapshot();
+        let report = catalog.validate_report(&body.bytes);
+        let pending = report.map(|report| enqueue_single_reports(&catalog, &[report]));
         // The connection reuses its read buffer only if no slice of it is alive.
-        drop(body);
+        drop((catalog, body));
+        self.wait_for_outcome(pending, 1).await
+    }
+
+    /// Enqueues the report in each of `bodies`. Returns the indexes of `bodies` by outcome.
+    pub fn enqueue_bodies(
+        &self,
+        bodies: &[&[u8]],
+    ) -> Vec<(Result<PendingOutcome, Rejection>, Vec<usize>)> {
+        let catalog = self.catalog.get_snapshot();
+        let mut reports_by_epoch = BTreeMap::new();
+        let mut parts = Vec::new();
+        for (index, body) in bodies.iter().enumerate() {
+            match catalog.validate_report(body) {
+                Ok(report) => {
+                    let count = bodies.len() - index;
+                    let (reports, indexes) = reports_by_epoch
+                        .entry(report.epoch.number)
+                        .or_insert_with(|| (Vec::with_capacity(count), Vec::with_capacity(count)));
+                    reports.push(report);
+                    indexes.push(index);
+                }
+                Err(rejection) => parts.push((Err(rejection), vec![index])),
+            }
+        }
+        for (reports, indexes) in reports_by_epoch.into_values() {
+            parts.push((Ok(enqueue_single_reports(&catalog, &reports)), indexes));
+        }
+        parts
+    }
+
+    /// Returns once `report_count` reports are durable, or counts their rejection.
+    pub async fn wait_for_outcome(
+        &self,
+        pending: Result<PendingOutcome, Rejection>,
+        report_count: usize,
+    ) -> Result<(), Rejection> {
         let result = async { pending?.wait_for_commit().await }.await;
+        let metrics = &self.context.metrics;
         result.inspect_err(|rejection| {
-            self.context
-                .metrics
-                .count_rejected_reports(rejection.reason(), 1)
+            metrics.count_rejected_reports(rejection.reason(), report_count)
         })
     }
 
@@ -55,13 +92,10 @@ impl Collector {
             .reserve_bytes(size_of_val(&*statuses));
         let mut unavailable_cause = None;
         for (pending, report_indexes) in parts {
-            let result = pending.wait_for_commit().await;
-            if let Err(rejection) = result {
-                self.context
-                    .metrics
-                    .count_rejected_reports(rejection.reason(), report_indexes.len());
-                unavailable_cause = Some(rejection);
-            }
+            let result = self
+                .wait_for_outcome(Ok(pending), report_indexes.len())
+                .await;
+            unavailable_cause = result.err().or(unavailable_cause);
             let status = result.map_or_else(Rejection::status, |()| ReportStatus::Accepted);
             for index in report_indexes {
                 statuses[index as usize] = status;
@@ -87,12 +121,13 @@ struct PendingBatch {
     parts: Vec<(PendingOutcome, Vec<u32>)>,
 }
 
-fn enqueue_report(catalog: &Catalog, bytes: &[u8]) -> Result<PendingOutcome, Rejection> {
-    let report = catalog.validate_report(bytes)?;
-    Ok(SINGLE_REPORT_OPENER.with_borrow_mut(|opener| {
-        opener.encode_reports(std::slice::from_ref(&report), &report.epoch.keys.read());
-        opener.enqueue_reports(report.epoch, catalog.metric_count())
-    }))
+/// `reports` is not empty, belongs to one epoch, and takes at most one time slice.
+fn enqueue_single_reports(catalog: &Catalog, reports: &[ValidReport<'_>]) -> PendingOutcome {
+    let epoch = reports[0].epoch;
+    SINGLE_REPORT_OPENER.with_borrow_mut(|opener| {
+        opener.encode_reports(reports, &epoch.keys.read());
+        opener.enqueue_reports(epoch, catalog.metric_count())
+    })
 }
 
 async fn enqueue_batch(

@@ -2,8 +2,8 @@
 //!
 //! A report passes through these modules in order:
 //!
-//! 1. `workers` serves its connection, and `routes` dispatches the request, through the
-//!    `gateway` if it uses Oblivious HTTP.
+//! 1. `dispatch` gives its connection to one of the `workers`, and `routes` selects the handler,
+//!    through the `gateway` if the request uses Oblivious HTTP.
 //! 2. `admission` refuses it early if the node or the cluster is overloaded.
 //! 3. `catalog` validates its header against the metrics and epochs.
 //! 4. `opening` hashes it and opens each layer whose key `key_feed` has put in the `key_cache`.
@@ -15,6 +15,7 @@
 mod admission;
 mod catalog;
 mod config;
+mod dispatch;
 mod echo;
 mod gateway;
 mod gateway_keys;
@@ -29,14 +30,12 @@ mod rejection;
 mod routes;
 mod workers;
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use asterism_cluster_api::Cluster;
 use asterism_http::upstream::UpstreamError;
-use asterism_http::{Connection, Listener, ListenerError, ServerLimits, service_fn};
-use futures::FutureExt;
+use asterism_http::{Listener, ListenerError, ServerLimits};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
@@ -45,6 +44,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::admission::Admission;
 use crate::catalog::SharedCatalog;
 pub use crate::config::CollectorConfig;
+use crate::dispatch::Dispatcher;
 pub use crate::echo::serve_echo;
 use crate::gateway::Gateway;
 pub use crate::gateway_keys::generate_ohttp_key_file;
@@ -82,7 +82,7 @@ pub fn start_collector(
         config,
     });
     let mirror = PublicKeyMirror::new(context.clone())?;
-    let mut workers =
+    let pool =
         WorkerPool::start(context.config.get_thread_count()).map_err(CollectorError::Thread)?;
     let catalog = Arc::new(SharedCatalog::new(context.clone(), mirror.watch_keys()));
     let background_tasks = [
@@ -95,12 +95,12 @@ pub fn start_collector(
         catalog,
         gateway,
     });
+    let dispatcher = Dispatcher::start(collector, pool.workers.clone(), limits, &shutdown)
+        .map_err(CollectorError::Thread)?;
     let (local_address, url) = (listener.local_address(), listener.url());
     let task = tokio::spawn(async move {
-        let _background_tasks = background_tasks;
-        let dispatch = move |connection| {
-            workers.spawn_task(serve_connection(collector.clone(), connection).boxed())
-        };
+        let _guards = (pool, background_tasks);
+        let dispatch = move |connection| dispatcher.dispatch_connection(connection);
         listener.accept_connections(dispatch, shutdown).await
     });
     Ok(RunningCollector {
@@ -188,11 +188,4 @@ struct Collector {
     context: Arc<Context>,
     catalog: Arc<SharedCatalog>,
     gateway: Option<Gateway>,
-}
-
-async fn serve_connection(collector: Arc<Collector>, connection: Connection) {
-    let collector = &*collector;
-    let service =
-        service_fn(move |request| collector.handle_request(request).map(Ok::<_, Infallible>));
-    connection.serve(service).await;
 }

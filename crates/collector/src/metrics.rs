@@ -101,10 +101,10 @@ impl CollectorMetrics {
             .inc_by(report_count as u64);
     }
 
-    pub fn count_rejected_request(&self, reason: &'static str) {
+    pub fn count_rejected_requests(&self, reason: &'static str, request_count: usize) {
         self.rejected_requests
             .get_or_create(&[("reason", reason)])
-            .inc();
+            .inc_by(request_count as u64);
     }
 }
 

@@ -1,14 +1,17 @@
 //! The HTTP interface, which `docs/collector-api.md` describes.
 
+use std::sync::Arc;
+
 use asterism_cluster_api::Unavailable;
 use asterism_http::{
-    Method, OCTET_STREAM, Problem, Request, Response, StatusCode, build_empty_response,
-    build_response, cors, ohttp,
+    Method, OCTET_STREAM, Problem, Request, Response, SharedResponse, StatusCode,
+    build_empty_response, build_response, cors, ohttp,
 };
 use asterism_protocol::{
     MAX_BATCH_SIZE_BYTES, MAX_REPORT_SIZE_BYTES, ReportStatus, encode_statuses,
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use hyper::body::Body;
 use hyper::header::{self, HeaderValue};
 
@@ -16,6 +19,8 @@ use crate::Collector;
 use crate::admission::AdmittedBody;
 use crate::gateway::Gateway;
 use crate::rejection::{RETRY_AFTER_S, Rejection};
+
+pub(crate) const REPORT_PATH: &str = "/v1/reports";
 
 #[derive(Clone, Copy)]
 pub(crate) enum Route {
@@ -33,9 +38,9 @@ impl Route {
         let is_read = matches!(*method, Method::GET | Method::HEAD);
         match path {
             _ if method == Method::OPTIONS => Self::Preflight,
-            "/v1/reports" if method == Method::POST => Self::Report,
+            REPORT_PATH if method == Method::POST => Self::Report,
             "/v1/reports/batch" if method == Method::POST => Self::Batch,
-            "/v1/reports" | "/v1/reports/batch" => Self::WrongMethod {
+            REPORT_PATH | "/v1/reports/batch" => Self::WrongMethod {
                 allowed_methods: "POST",
             },
             "/v1/config" if is_read => Self::Config,
@@ -103,6 +108,27 @@ impl Collector {
         }
     }
 
+    /// Serves [`Route::Report`] for requests that the fast path has read together.
+    pub fn serve_reports(self: &Arc<Self>, bodies: &[&[u8]]) -> Vec<SharedResponse> {
+        let sizes = bodies.iter().map(|body| body.len());
+        let max_size_bytes = sizes.clone().max().unwrap_or(0);
+        let is_ready = self.check_ready().is_ok();
+        if let Err(rejection) = self.context.check_admission(max_size_bytes, is_ready) {
+            let delay = self.context.admission.schedule_refusal(sizes.sum());
+            let result = move |_| tokio::time::sleep(delay).map(move |()| Err(rejection));
+            return vec![self.share_response((0..bodies.len()).collect(), result)];
+        }
+        let parts = self.enqueue_bodies(bodies).into_iter();
+        parts
+            .map(|(pending, indexes)| {
+                let report_count = indexes.len();
+                self.share_response(indexes, move |collector| async move {
+                    collector.wait_for_outcome(pending, report_count).await
+                })
+            })
+            .collect()
+    }
+
     pub fn finish_request(&self, result: Result<Response, Rejection>) -> Response {
         result.unwrap_or_else(|rejection| {
             self.reject_request(rejection.reason(), &rejection.to_problem())
@@ -110,7 +136,7 @@ impl Collector {
     }
 
     pub fn reject_request(&self, reason: &'static str, problem: &Problem) -> Response {
-        self.context.metrics.count_rejected_request(reason);
+        self.context.metrics.count_rejected_requests(reason, 1);
         problem.to_response()
     }
 
@@ -121,6 +147,30 @@ impl Collector {
     ) -> impl Future<Output = Result<AdmittedBody, Rejection>> {
         self.context
             .admit_body(body, max_bytes, self.check_ready().is_ok())
+    }
+
+    fn share_response<F: Future<Output = Result<(), Rejection>> + Send + 'static>(
+        self: &Arc<Self>,
+        request_indexes: Vec<usize>,
+        wait_for_result: impl FnOnce(Arc<Self>) -> F,
+    ) -> SharedResponse {
+        let (collector, request_count) = (self.clone(), request_indexes.len());
+        let response = wait_for_result(self.clone()).map(move |result| {
+            let mut response = match result {
+                Ok(()) => build_empty_response(StatusCode::NO_CONTENT),
+                Err(rejection) => {
+                    let metrics = &collector.context.metrics;
+                    metrics.count_rejected_requests(rejection.reason(), request_count);
+                    rejection.to_problem().to_response()
+                }
+            };
+            cors::allow_any_origin(response.headers_mut());
+            response
+        });
+        SharedResponse {
+            request_indexes,
+            response: response.boxed(),
+        }
     }
 
     fn select_target(&self, request: &Request) -> Target<'_> {

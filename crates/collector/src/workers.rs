@@ -31,13 +31,12 @@ const SHRINK_INTERVAL_COUNT: u32 = 20;
 
 /// Dropping the pool stops its threads and their tasks.
 pub(crate) struct WorkerPool {
-    workers: Arc<Workers>,
-    task_count: usize,
+    pub workers: Arc<Workers>,
     _stop_guard: DropGuard,
 }
 
-struct Workers {
-    runtimes: Vec<Handle>,
+pub(crate) struct Workers {
+    pub runtimes: Vec<Handle>,
     /// Task `n` belongs on runtime `n % active_count`.
     active_count: AtomicUsize,
 }
@@ -56,19 +55,13 @@ impl WorkerPool {
         tokio::spawn(stop.run_until_cancelled_owned(workers.clone().follow_load()));
         Ok(Self {
             workers,
-            task_count: 0,
             _stop_guard: stop_guard,
         })
-    }
-
-    pub fn spawn_task(&mut self, task: BoxFuture<'static, ()>) {
-        self.task_count = self.task_count.wrapping_add(1);
-        self.workers.assign_task(self.task_count, task);
     }
 }
 
 impl Workers {
-    fn assign_task(self: &Arc<Self>, task_number: usize, mut task: BoxFuture<'static, ()>) {
+    pub fn assign_task(self: &Arc<Self>, task_number: usize, mut task: BoxFuture<'static, ()>) {
         let workers = self.clone();
         let index = self.select_runtime(task_number);
         self.runtimes[index].spawn(async move {
@@ -84,7 +77,7 @@ impl Workers {
         });
     }
 
-    fn select_runtime(&self, task_number: usize) -> usize {
+    pub fn select_runtime(&self, task_number: usize) -> usize {
         task_number % self.active_count.load(Relaxed)
     }
 

@@ -50,11 +50,7 @@ impl Activity {
             (limits.body_timeout, "body_timeout"),
             (limits.handler_timeout, "handler_timeout"),
         ];
-        let (shortest_timeout, _) = timeouts_by_phase
-            .iter()
-            .min()
-            .expect("the array is not empty");
-        let interval = *shortest_timeout / 4;
+        let interval = limits.get_shortest_timeout() / 4;
         let mut stalled_duration = Duration::ZERO;
         loop {
             let progress_count = self.progress_count.load(Relaxed);

@@ -57,6 +57,15 @@ pub struct ServerLimits {
     pub tls_reload_interval: Duration,
 }
 
+impl ServerLimits {
+    pub(crate) fn get_shortest_timeout(&self) -> Duration {
+        let request_timeout = self.header_timeout.min(self.body_timeout);
+        request_timeout
+            .min(self.handler_timeout)
+            .min(self.idle_timeout)
+    }
+}
+
 impl Default for ServerLimits {
     fn default() -> Self {
         Self {

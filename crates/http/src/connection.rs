@@ -12,7 +12,7 @@ use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -30,15 +30,56 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// An accepted connection that is not yet registered with a runtime, so any runtime can serve it.
 pub struct Connection {
     pub(crate) stream: std::net::TcpStream,
-    pub(crate) peer_address: SocketAddr,
-    pub(crate) tls_acceptor: Option<TlsAcceptor>,
-    pub(crate) context: ConnectionContext,
+    /// The start of the next request, if it was already read from `stream`.
+    pub(crate) unread_input: Box<[u8]>,
+    sequence_number: u32,
+    supports_fast_path: bool,
+    /// Boxed, so that the fields that the fast path uses for each request fit in a cache line.
+    details: Box<ConnectionDetails>,
+}
+
+struct ConnectionDetails {
+    peer_address: SocketAddr,
+    tls_acceptor: Option<TlsAcceptor>,
+    /// The end of the previous response.
+    unwritten_output: Box<[u8]>,
+    context: ConnectionContext,
 }
 
 impl Connection {
+    pub(crate) fn new(
+        (stream, peer_address): (std::net::TcpStream, SocketAddr),
+        sequence_number: u32,
+        tls_acceptor: Option<TlsAcceptor>,
+        context: ConnectionContext,
+    ) -> Self {
+        Self {
+            stream,
+            unread_input: Box::default(),
+            sequence_number,
+            supports_fast_path: tls_acceptor.is_none(),
+            details: Box::new(ConnectionDetails {
+                peer_address,
+                tls_acceptor,
+                unwritten_output: Box::default(),
+                context,
+            }),
+        }
+    }
+
     /// The client's address. It must not be stored or logged.
     pub fn peer_address(&self) -> SocketAddr {
-        self.peer_address
+        self.details.peer_address
+    }
+
+    /// The number of connections that the listener accepted earlier, modulo 2^32.
+    pub fn sequence_number(&self) -> u32 {
+        self.sequence_number
+    }
+
+    /// Whether a [`FastPath`](crate::FastPath) can serve this connection.
+    pub fn supports_fast_path(&self) -> bool {
+        self.supports_fast_path
     }
 
     /// Serves requests until the client closes, a timeout expires or the listener shuts down.
@@ -49,11 +90,23 @@ impl Connection {
         S: Service<Request, Response = hyper::Response<B>, Error: Into<BoxError>>,
         B: Body<Error: Into<BoxError>> + 'static,
     {
-        let context = self.context;
-        let Ok(stream) = MigratingSocket::new(self.stream) else {
+        let ConnectionDetails {
+            tls_acceptor,
+            unwritten_output,
+            context,
+            ..
+        } = *self.details;
+        let Ok(mut stream) = MigratingSocket::new(self.stream, self.unread_input.into()) else {
             return context.metrics.count_dropped_connection("socket_error");
         };
-        let Some(acceptor) = self.tls_acceptor else {
+        if !unwritten_output.is_empty()
+            && let Err(reason) = context
+                .finish_response(&mut stream, &unwritten_output)
+                .await
+        {
+            return context.metrics.count_dropped_connection(reason);
+        }
+        let Some(acceptor) = tls_acceptor else {
             return context.serve_stream(stream, service).await;
         };
         // Boxing keeps the TLS state out of the tasks of plain connections.
@@ -66,6 +119,18 @@ impl Connection {
             }
         })
         .await;
+    }
+
+    pub(crate) fn leave_fast_path(&mut self, unwritten_output: &[u8]) {
+        self.supports_fast_path = false;
+        self.details.unwritten_output = unwritten_output.into();
+    }
+
+    pub(crate) fn drop_with_reason(self, reason: &'static str) {
+        self.details
+            .context
+            .metrics
+            .count_dropped_connection(reason);
     }
 }
 
@@ -90,6 +155,24 @@ impl ConnectionContext {
             metrics,
             shutdown: shutdown.child_token(),
             _permit: permit,
+        }
+    }
+
+    /// Writes the end of a response. An error is the reason to drop the connection.
+    async fn finish_response(
+        &self,
+        stream: &mut MigratingSocket,
+        output: &[u8],
+    ) -> Result<(), &'static str> {
+        let drain = async {
+            self.shutdown.cancelled().await;
+            tokio::time::sleep(self.limits.drain_period).await;
+        };
+        tokio::select! {
+            result = timeout(self.limits.idle_timeout, stream.write_all(output)) => {
+                result.map_err(|_| "idle_timeout")?.map_err(|_| "socket_error")
+            }
+            () = drain => Err("shutdown"),
         }
     }
 

@@ -103,9 +103,10 @@ impl Listener {
             }
         })?;
         let permits = Arc::new(Semaphore::new(self.limits.max_connections as usize));
+        let mut sequence_number = 0;
         while let Some(result) = shutdown.run_until_cancelled(socket.accept()).await {
             let result = result.and_then(|(stream, address)| Ok((stream.into_std()?, address)));
-            let (stream, peer_address) = match result {
+            let accepted = match result {
                 Ok(accepted) => accepted,
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
                 Err(error) => {
@@ -118,20 +119,18 @@ impl Listener {
                 self.metrics.count_dropped_connection("connection_limit");
                 continue;
             };
-            dispatch_connection(Connection {
-                stream,
-                peer_address,
-                tls_acceptor: self
-                    .tls
-                    .as_mut()
-                    .map(|tls| tls.get_acceptor(self.limits.tls_reload_interval)),
-                context: ConnectionContext::new(
-                    self.limits,
-                    self.metrics.clone(),
-                    &shutdown,
-                    permit,
-                ),
-            });
+            let tls_acceptor = self
+                .tls
+                .as_mut()
+                .map(|tls| tls.get_acceptor(self.limits.tls_reload_interval));
+            let context =
+                ConnectionContext::new(self.limits, self.metrics.clone(), &shutdown, permit);
+            let connection = Connection::new(accepted, sequence_number, tls_acceptor, context);
+            sequence_number = sequence_number.wrapping_add(1);
+            match connection.stream.set_nodelay(true) {
+                Ok(()) => dispatch_connection(connection),
+                Err(_) => connection.drop_with_reason("socket_error"),
+            }
         }
         drop(socket);
         // Each connection returns its permit within `drain_period`.

@@ -1,5 +1,7 @@
 //! Tests of a listener over loopback sockets.
 
+mod fast_path;
+
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -46,6 +48,12 @@ impl Server {
             };
             Ok::<_, Infallible>(response.map(BodyExt::boxed))
         });
+        let (server, listener) = Self::bind(tls, limits);
+        tokio::spawn(listener.serve(move |_| service, Default::default()));
+        server
+    }
+
+    fn bind(tls: Option<TlsFiles>, limits: ServerLimits) -> (Self, Listener) {
         let listener = Listener::bind(&ListenerConfig {
             address: "127.0.0.1:0".into(),
             tls,
@@ -57,8 +65,19 @@ impl Server {
             registry: Registry::default(),
         };
         listener.register_metrics(&mut server.registry);
-        tokio::spawn(listener.serve(move |_| service, Default::default()));
-        server
+        (server, listener)
+    }
+
+    async fn expect_timeout(&self, request: &str, is_trickling: bool, expected_reason: &str) {
+        let mut stream = self.send_text(request).await;
+        let client = tokio::spawn(async move {
+            while !is_trickling || stream.write_all(b"a").await.is_ok() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        });
+        self.wait_for_metric(expected_reason).await;
+        self.wait_for_metric("http_open_connections 0").await;
+        client.abort();
     }
 
     async fn send_text(&self, text: &str) -> TcpStream {
@@ -184,15 +203,9 @@ async fn each_phase_has_its_own_timeout() {
         ),
     ] {
         let server = Server::start(None, limits);
-        let mut stream = server.send_text(request).await;
-        let client = tokio::spawn(async move {
-            while !is_trickling || stream.write_all(b"a").await.is_ok() {
-                sleep(Duration::from_millis(10)).await;
-            }
-        });
-        server.wait_for_metric(expected_reason).await;
-        server.wait_for_metric("http_open_connections 0").await;
-        client.abort();
+        server
+            .expect_timeout(request, is_trickling, expected_reason)
+            .await;
     }
 }
 

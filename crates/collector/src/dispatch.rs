@@ -1,0 +1,91 @@
+//! Gives each connection to the fast path of a worker thread, or to a task that runs hyper.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use asterism_http::{
+    Connection, FastPath, FastPathHandler, ServerLimits, SharedResponse, service_fn,
+};
+use futures::FutureExt;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio_util::sync::CancellationToken;
+
+use crate::Collector;
+use crate::routes::REPORT_PATH;
+use crate::workers::Workers;
+
+pub(crate) struct Dispatcher {
+    collector: Arc<Collector>,
+    workers: Arc<Workers>,
+    /// One queue per thread. The listener's connection limit bounds them.
+    fast_paths: Vec<UnboundedSender<Connection>>,
+}
+
+impl Dispatcher {
+    pub fn start(
+        collector: Arc<Collector>,
+        workers: Arc<Workers>,
+        limits: ServerLimits,
+        shutdown: &CancellationToken,
+    ) -> io::Result<Arc<Self>> {
+        let (fast_paths, queues): (_, Vec<_>) =
+            workers.runtimes.iter().map(|_| unbounded_channel()).unzip();
+        let dispatcher = Arc::new(Self {
+            collector,
+            workers,
+            fast_paths,
+        });
+        for (thread_index, queue) in queues.into_iter().enumerate() {
+            let _runtime_guard = dispatcher.workers.runtimes[thread_index].enter();
+            let handler = ReportHandler {
+                dispatcher: dispatcher.clone(),
+                thread_index,
+            };
+            tokio::spawn(
+                FastPath::new(handler, limits)?.serve_connections(queue, shutdown.clone()),
+            );
+        }
+        Ok(dispatcher)
+    }
+
+    pub fn dispatch_connection(&self, connection: Connection) {
+        let number = connection.sequence_number() as usize;
+        if connection.supports_fast_path() {
+            // This fails only during shutdown, and then closes the idle connection.
+            let _ = self.fast_paths[self.workers.select_runtime(number)].send(connection);
+        } else {
+            let task = serve_connection(self.collector.clone(), connection);
+            self.workers.assign_task(number, task.boxed());
+        }
+    }
+}
+
+async fn serve_connection(collector: Arc<Collector>, connection: Connection) {
+    let collector = &*collector;
+    let service =
+        service_fn(move |request| collector.handle_request(request).map(Ok::<_, Infallible>));
+    connection.serve(service).await;
+}
+
+struct ReportHandler {
+    dispatcher: Arc<Dispatcher>,
+    thread_index: usize,
+}
+
+impl FastPathHandler for ReportHandler {
+    const PATH: &str = REPORT_PATH;
+
+    fn handle_bodies(&mut self, bodies: &[&[u8]]) -> Vec<SharedResponse> {
+        self.dispatcher.collector.serve_reports(bodies)
+    }
+
+    fn should_migrate(&self, connection: &Connection) -> bool {
+        let number = connection.sequence_number() as usize;
+        self.dispatcher.workers.select_runtime(number) != self.thread_index
+    }
+
+    fn take_connection(&self, connection: Connection) {
+        self.dispatcher.dispatch_connection(connection);
+    }
+}

@@ -1,0 +1,157 @@
+//! One task that serves small `POST` requests for one path on many plain connections.
+//!
+//! With thousands of connections that each wait milliseconds for a response, most of the time of
+//! a task per connection goes to cache misses on its state (`journal/http-fast-path.md`). Here a
+//! connection is one cache line in an array, all connections share one read buffer, and requests
+//! that arrive together are handled together.
+//!
+//! A connection that needs anything else is released with its unread input, for hyper to serve:
+//! another request, another framing, pipelining, a slow upload or a full send buffer.
+
+mod table;
+mod wire;
+
+use std::io;
+use std::pin::pin;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Connection, Response, ServerLimits};
+use table::ConnectionTable;
+use wire::MAX_REQUEST_BYTES;
+
+/// The task yields after reading this many connections, which takes about 0.5 ms.
+const MAX_READS_PER_ROUND: usize = 64;
+
+/// The application's side of a [`FastPath`].
+pub trait FastPathHandler {
+    /// The path whose `POST` requests this handler answers.
+    const PATH: &str;
+
+    /// Starts to handle requests, whose bodies are below 8 KiB. Each index of `bodies` must be in
+    /// exactly one element of the result.
+    fn handle_bodies(&mut self, bodies: &[&[u8]]) -> Vec<SharedResponse>;
+
+    /// Returns whether a connection that has just been answered should move to another thread.
+    fn should_migrate(&self, connection: &Connection) -> bool;
+
+    /// Takes a connection that migrates or no longer [supports](Connection::supports_fast_path)
+    /// the fast path.
+    fn take_connection(&self, connection: Connection);
+}
+
+/// One future response for several requests.
+pub struct SharedResponse {
+    /// The indexes of their bodies.
+    pub request_indexes: Vec<usize>,
+    /// The response to each of them.
+    pub response: BoxFuture<'static, Response>,
+}
+
+/// The fast path of one thread.
+pub struct FastPath<H> {
+    poll: AsyncFd<mio::Poll>,
+    table: ConnectionTable<H>,
+    limits: ServerLimits,
+    read_buffer: Vec<u8>,
+}
+
+impl<H: FastPathHandler> FastPath<H> {
+    /// Registers with the current runtime. `limits` are those of the connections' listener.
+    pub fn new(handler: H, limits: ServerLimits) -> io::Result<Self> {
+        let poll = mio::Poll::new()?;
+        let table = ConnectionTable::new(handler, poll.registry().try_clone()?);
+        // SAFETY: A `Poll` owns one descriptor until it is dropped, and it is never replaced here.
+        let poll = unsafe { AsyncFd::register_with_interest(poll, Interest::READABLE) }?;
+        Ok(Self {
+            poll,
+            table,
+            limits,
+            read_buffer: vec![0; MAX_READS_PER_ROUND * MAX_REQUEST_BYTES],
+        })
+    }
+
+    /// Serves `connections` until `shutdown` is cancelled and the requests in progress have drained.
+    pub async fn serve_connections(
+        mut self,
+        mut connections: UnboundedReceiver<Connection>,
+        shutdown: CancellationToken,
+    ) {
+        let mut events = mio::Events::with_capacity(MAX_READS_PER_ROUND);
+        let mut responses = FuturesUnordered::new();
+        let mut timer = interval(self.limits.get_shortest_timeout() / 16);
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut cancelled = pin!(shutdown.cancelled());
+        loop {
+            tokio::select! {
+                biased;
+                Some((keys, response)) = responses.next() => {
+                    self.table.finish_requests(keys, response, true);
+                }
+                () = &mut cancelled => break,
+                Some(connection) = connections.recv() => self.table.insert_connection(connection),
+                _ = timer.tick(), if !self.table.is_empty() => {
+                    self.table.check_timeouts(timer.period(), self.limits.idle_timeout);
+                }
+                () = async {}, if self.table.has_readable_connection() => {
+                    responses.extend(self.read_requests());
+                }
+                Ok(mut guard) = self.poll.readable_mut() => {
+                    // The only possible error is an interruption, after which the loop polls again.
+                    if guard.get_inner_mut().poll(&mut events, Some(Default::default())).is_err() {
+                        continue;
+                    }
+                    events.iter().for_each(|event| self.table.handle_event(event));
+                    if events.iter().count() < MAX_READS_PER_ROUND {
+                        guard.clear_ready();
+                    } else {
+                        tokio::task::yield_now().await;
+                    }
+                }
+            }
+        }
+        drop(connections);
+        self.table.stop_reading();
+        let drain = async {
+            while let Some((keys, response)) = responses.next().await {
+                self.table.finish_requests(keys, response, false);
+            }
+        };
+        if timeout(self.limits.drain_period, drain).await.is_err() {
+            self.table.drop_connections("shutdown");
+        }
+    }
+
+    /// Returns futures of the connections' keys and their response, or `None` after a timeout.
+    fn read_requests(
+        &mut self,
+    ) -> impl Iterator<Item = impl Future<Output = (Vec<usize>, Option<Response>)> + use<H>> {
+        let mut keys = [0; MAX_READS_PER_ROUND];
+        let mut bodies = [&[][..]; MAX_READS_PER_ROUND];
+        let mut request_count = 0;
+        let mut free_space = &mut self.read_buffer[..];
+        for _ in 0..MAX_READS_PER_ROUND {
+            if let Some(request) = self.table.read_request(&mut free_space) {
+                (keys[request_count], bodies[request_count]) = request;
+                request_count += 1;
+            }
+        }
+        let handler_timeout = self.limits.handler_timeout;
+        let responses = match request_count {
+            0 => Vec::new(),
+            _ => self.table.handler.handle_bodies(&bodies[..request_count]),
+        };
+        responses.into_iter().map(move |shared| {
+            let indexes = shared.request_indexes.into_iter();
+            let keys = indexes.map(|index| keys[index]).collect();
+            async move { (keys, timeout(handler_timeout, shared.response).await.ok()) }
+        })
+    }
+}
