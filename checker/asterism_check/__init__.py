@@ -1,0 +1,1 @@
+"""Black-box check of the promises of Asterism, written from its documentation."""

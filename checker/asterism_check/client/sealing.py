@@ -1,0 +1,114 @@
+"""Metrics, layers and reports. Layers are plain data, so a test can alter one before encryption."""
+
+import hashlib
+import hmac
+import os
+from dataclasses import dataclass, field, replace
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from .voprf import prefix_length
+
+PRIME = 2**128 - 159
+NO_SHARE = bytes(32)
+HEADER_SIZE = 27
+
+Values = tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Metric:
+    name: str
+    attributes: tuple[tuple[str, int], ...]
+    threshold: int = 50
+
+    def compute_digest(self) -> bytes:
+        encoding = prefix_length(self.name.encode()) + self.threshold.to_bytes(2)
+        encoding += bytes([len(self.attributes)])
+        for name, max_bytes in self.attributes:
+            encoding += prefix_length(name.encode()) + max_bytes.to_bytes(2)
+        return hashlib.sha256(b"asterism-v1 metric" + encoding).digest()
+
+    def encode_input(self, epoch: int, prefix: Values = ()) -> bytes:
+        """Returns the OPRF input of `prefix`. That of the empty prefix is the protocol's `context`."""
+        return self.compute_digest() + epoch.to_bytes(4) + prefix_length(*map(encode_value, prefix))
+
+    def format_toml(self) -> str:
+        attributes = ", ".join(f'{{ name = "{name}", max_bytes = {size} }}' for name, size in self.attributes)
+        return (
+            f'[[metric]]\nname = "{self.name}"\nthreshold = {self.threshold}\nattributes = [{attributes}]\n'
+        )
+
+
+@dataclass(frozen=True)
+class Layer:
+    tag: bytes
+    key: bytes
+    coefficients: tuple[int, ...]
+    padded_value: bytes
+    share: bytes = NO_SHARE
+
+
+@dataclass
+class ClientState:
+    """The state of one client in one epoch. It is not persisted, so it suits simulated clients only."""
+
+    secret: bytes = field(default_factory=lambda: os.urandom(32))
+    shared_tags: set[bytes] = field(default_factory=set)
+
+    def attach_share(self, layer: Layer) -> Layer:
+        """Returns `layer` with this client's share, unless an earlier report carried it."""
+        if layer.tag in self.shared_tags:
+            return layer
+        self.shared_tags.add(layer.tag)
+        mac = hmac.digest(self.secret, b"asterism-v1 x" + layer.tag, "sha256")
+        x = int.from_bytes(mac[:16]) % (PRIME - 1) + 1
+        y = 0
+        for coefficient in reversed(layer.coefficients):
+            y = (y * x + coefficient) % PRIME
+        return replace(layer, share=x.to_bytes(16) + y.to_bytes(16))
+
+    def attach_shares(self, layers: list[Layer]) -> list[Layer]:
+        return [self.attach_share(layer) for layer in layers]
+
+
+def derive_layers(metric: Metric, epoch: int, values: Values, randomness: list[bytes]) -> list[Layer]:
+    """Returns the layers of a measurement without shares, outermost first."""
+    layers = []
+    tag = bytes(16)
+    context = metric.encode_input(epoch)
+    for (name, max_bytes), text, output in zip(metric.attributes, values, randomness, strict=True):
+        value = encode_value(text)
+        if len(value) > max_bytes:
+            raise ValueError(f"value of {name} has {len(value)} bytes, max_bytes is {max_bytes}")
+        stream = hashlib.shake_128(b"asterism-v1 polynomial" + output).digest(16 * metric.threshold)
+        coefficients = tuple(int.from_bytes(stream[i : i + 16]) % PRIME for i in range(0, len(stream), 16))
+        secret = coefficients[0].to_bytes(16)
+        tag = hash_truncated(b"asterism-v1 tag" + context + tag + secret + prefix_length(value))
+        key = hash_truncated(b"asterism-v1 key" + secret)
+        layers.append(Layer(tag, key, coefficients, prefix_length(value).ljust(2 + max_bytes, b"\0")))
+    return layers
+
+
+def seal_report(metric: Metric, epoch: int, slot: int, nonce: bytes, layers: list[Layer]) -> bytes:
+    header = b"\x01" + metric.compute_digest()[:8] + epoch.to_bytes(4) + slot.to_bytes(2) + nonce
+    parent_tag = digest = bytes(16)
+    associated_data = []
+    for layer in layers:
+        digest = hash_truncated(digest + layer.share)
+        associated_data.append(header + parent_tag + layer.tag + digest)
+        parent_tag = layer.tag
+    sealed = b""
+    for layer in reversed(layers):
+        ciphertext = AESGCM(layer.key).encrypt(nonce, layer.padded_value + sealed, associated_data.pop())
+        sealed = layer.tag + layer.share + ciphertext
+    return header + sealed
+
+
+def encode_value(text: str) -> bytes:
+    """Surrogate escapes become raw bytes, which lets a test report a value that is not UTF-8."""
+    return text.encode(errors="surrogateescape")
+
+
+def hash_truncated(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()[:16]

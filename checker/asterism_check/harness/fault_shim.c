@@ -1,0 +1,66 @@
+/* LD_PRELOAD library that injects disk faults and redirects peer connections. It reads these files in
+ * $CHECK_CONTROL_DIRECTORY on every call:
+ *   fail-fsync    fsync fails with EIO and discards the file's unsynced tail, as Linux may
+ *   fsync-delay   milliseconds that each fsync takes in addition
+ *   port-N        the proxy port that replaces the destination port N
+ * It stores the fsynced size of each file in an extended attribute, for simulated power loss.
+ */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <netinet/in.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+static const char SYNCED_SIZE[] = "user.synced_size";
+
+/* Returns the number in a control file, or 0 if there is none. */
+static int read_control(const char *name) {
+    char path[PATH_MAX];
+    int value = 0;
+    snprintf(path, sizeof path, "%s/%s", getenv("CHECK_CONTROL_DIRECTORY"), name);
+    FILE *file = fopen(path, "re");
+    if (file) {
+        if (fscanf(file, "%d", &value) != 1) value = 0;
+        fclose(file);
+    }
+    return value;
+}
+
+static int sync_file(long system_call, int descriptor) {
+    struct stat metadata;
+    if (fstat(descriptor, &metadata)) return -1;
+    int64_t size = metadata.st_size;
+    usleep(1000 * read_control("fsync-delay"));
+    if (read_control("fail-fsync")) {
+        int64_t synced_size = 0;
+        fgetxattr(descriptor, SYNCED_SIZE, &synced_size, sizeof synced_size);
+        if (S_ISREG(metadata.st_mode) && size > synced_size)
+            fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, synced_size, size - synced_size);
+        errno = EIO;
+        return -1;
+    }
+    if (syscall(system_call, descriptor)) return -1;
+    if (S_ISREG(metadata.st_mode)) fsetxattr(descriptor, SYNCED_SIZE, &size, sizeof size, 0);
+    return 0;
+}
+
+int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }
+
+int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }
+
+int connect(int descriptor, __CONST_SOCKADDR_ARG argument, socklen_t length) {
+    if (argument.__sockaddr__->sa_family != AF_INET)
+        return syscall(SYS_connect, descriptor, argument.__sockaddr__, length);
+    struct sockaddr_in address = *argument.__sockaddr_in__;
+    char name[16];
+    snprintf(name, sizeof name, "port-%d", ntohs(address.sin_port));
+    int proxy_port = read_control(name);
+    if (proxy_port) address.sin_port = htons(proxy_port);
+    return syscall(SYS_connect, descriptor, &address, sizeof address);
+}

@@ -1,0 +1,64 @@
+"""TCP proxies between nodes. A blocked direction stalls silently, as with dropped packets."""
+
+import socket
+import threading
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from itertools import product
+
+
+class Network:
+    def __init__(self) -> None:
+        self._blocked_links: set[tuple[int, int]] = set()
+        self._listeners: list[socket.socket] = []
+
+    def block_links(self, source_ids: Iterable[int], target_ids: Iterable[int]) -> None:
+        self._blocked_links |= set(product(source_ids, target_ids))
+
+    def partition_nodes(self, left_ids: list[int], right_ids: list[int]) -> None:
+        self.block_links(left_ids, right_ids)
+        self.block_links(right_ids, left_ids)
+
+    def heal_links(self) -> None:
+        self._blocked_links = set()
+
+    def start_proxy(self, source_id: int, target_id: int, target_port: int) -> int:
+        """Returns the port through which node `source_id` reaches node `target_id`."""
+        listener = socket.create_server(("127.0.0.1", 0))
+        self._listeners.append(listener)
+
+        def relay_connection(source: socket.socket) -> None:
+            with source, suppress(OSError), socket.create_connection(("127.0.0.1", target_port)) as target:
+                reverse = threading.Thread(
+                    target=self._copy_stream, args=(target, source, (target_id, source_id))
+                )
+                reverse.start()
+                self._copy_stream(source, target, (source_id, target_id))
+                reverse.join()
+
+        def accept_connections() -> None:
+            with listener, suppress(OSError):
+                while True:
+                    threading.Thread(target=relay_connection, args=(listener.accept()[0],)).start()
+
+        threading.Thread(target=accept_connections, daemon=True).start()
+        return int(listener.getsockname()[1])
+
+    def stop_proxies(self) -> None:
+        self.heal_links()
+        for listener in self._listeners:
+            listener.shutdown(socket.SHUT_RDWR)
+
+    def _copy_stream(self, source: socket.socket, target: socket.socket, link: tuple[int, int]) -> None:
+        with suppress(OSError):
+            target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while True:
+                data = source.recv(1 << 16)
+                while link in self._blocked_links:
+                    time.sleep(0.05)
+                if not data:
+                    break
+                target.sendall(data)
+        with suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)

@@ -1,0 +1,1 @@
+"""Records what clients and readers observe, and checks that history."""

@@ -1,0 +1,168 @@
+"""The close of an epoch, and the deletion of its sealed data."""
+
+import os
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from asterism_check.client.sealing import ClientState, Metric, seal_report
+from asterism_check.harness.leaks import find_files, sample_sealed_shares
+from asterism_check.polling import sleep_until, wait_until
+from asterism_check.record.history import Background
+from asterism_check.record.recording_client import generate_value, generate_values
+
+DEEPEST_METRIC = Metric("check.deepest", tuple((f"attribute_{index}", 16) for index in range(16)))
+
+
+@pytest.mark.short
+def test_node_that_missed_the_close_deletes_before_it_serves(create_scenario):
+    scenario = create_scenario("--epoch-length 30s --grace-period 5s")
+    scenario.cluster.enable_proxies()
+    cluster = scenario.start_with_load()
+    report = scenario.client.seal_singleton(0)
+    assert scenario.client.deliver_reports([report]) == 1
+    patterns = [report[27:43], report[43:59], report[59:75], report[-16:]]  # Tag, x, y and ciphertext.
+    wait_until(
+        lambda: all(any("node-3" in path for path in find_files(cluster, [each])) for each in patterns),
+        "the byte search finds the report on node 3",
+    )
+    cluster.kill_nodes(3)
+    scenario.wait_for_close(0)
+    status = wait_until(cluster.fetch_status, "a node serves its status")
+    assert [3 in epoch["pending_deletions"] for epoch in status["epochs"] if epoch["epoch"] == 0] == [True]
+
+    cluster.network.partition_nodes([3], [1, 2])
+    cluster.start_nodes(3)
+    time.sleep(5)
+    assert cluster.endpoints.send_request(f"{cluster.nodes[3].get_url('operator')}/healthz").status != 200
+    patterns += sample_sealed_shares(scenario.client.load_model(), 0)
+    cluster.network.heal_links()
+    cluster.wait_until_ready(3)
+    assert [path for path in find_files(cluster, patterns) if "node-3" in path] == []
+    scenario.wait_for_deletion(0)
+    assert find_files(cluster, patterns) == []
+    scenario.check_promises()
+
+
+def test_power_loss_at_each_step_of_the_close(create_scenario):
+    scenario = create_scenario("--epoch-length 12s --grace-period 1s")
+    cluster = scenario.start_with_load()
+    for node in cluster.nodes.values():
+        node.set_control("fsync-delay", 25)  # Makes each step long enough to interrupt.
+
+    def has_reached_step():
+        if step == "results":
+            return any(node.list_files(f"results/{epoch}/*") for node in cluster.nodes.values())
+        if step == "closed":
+            totals = scenario.client.read_totals(cluster.nodes[1].get_url("operator"), epoch)
+            return totals and totals.state == "closed"
+        return time.time() > scenario.schedule.get_close_time(epoch) + step
+
+    for kills_all_nodes in (False, True):
+        for step in (0.0, 0.4, 1.0, "results", "closed"):
+            epoch = scenario.schedule.get_current_epoch()
+            leader_id = wait_until(cluster.fetch_status, "a node serves its status")["metadata"]["leader"]
+            wait_until(has_reached_step, f"the close of epoch {epoch} reaches step {step}")
+            node_ids = (1, 2, 3) if kills_all_nodes else (leader_id or 1,)
+            cluster.simulate_power_loss(*node_ids)
+            time.sleep(2)
+            cluster.start_nodes(*node_ids)
+            cluster.wait_until_ready()
+    scenario.wait_for_deletion(epoch)
+    for earlier_epoch in range(1, epoch):
+        scenario.wait_for_close(earlier_epoch)
+    model = scenario.client.load_model()
+    assert find_files(cluster, [x for each in range(epoch) for x in sample_sealed_shares(model, each)]) == []
+    scenario.check_promises()
+
+
+def test_fiftieth_share_at_the_close(create_scenario):
+    """A 50th share with 204 reveals its rows in the final result, and one with 410 reveals none."""
+    scenario = create_scenario("--epoch-length 25s --grace-period 5s")
+    cluster, client = scenario.start_with_load(), scenario.client
+    cluster.register_metric(DEEPEST_METRIC)
+
+    def seal_groups(epoch):
+        """Seals 50 clients of three groups: innermost, outermost, and a cascade of 16 reveals."""
+        inner_values = generate_values(("común", "común"))
+        values = (generate_value(),) * 16
+        layers = client.randomness.fetch_layers(DEEPEST_METRIC, epoch, values)
+        cohorts = [
+            client.seal_cohort(epoch, inner_values, 50),
+            client.seal_cohort(epoch, generate_values(), 50),
+            [
+                seal_report(DEEPEST_METRIC, epoch, 0, os.urandom(12), ClientState().attach_shares(layers))
+                for _ in range(50)
+            ],
+        ]
+        return values, cohorts
+
+    # The slow disks of the second round cause hedged attempts that straddle the close.
+    for fsync_delays_ms in ((20, 20, 20), (30, 150, 300)):
+        epoch = scenario.schedule.get_current_epoch() + 1
+        sleep_until(scenario.schedule.get_end_time(epoch - 1))
+        groups = dict(seal_groups(epoch) for _ in range(50))
+        first_reports = [
+            report for cohorts in groups.values() for cohort in cohorts for report in cohort[:49]
+        ]
+        for batch in (first_reports[::2], first_reports[1::2]):  # One batch would exceed 4 MiB.
+            assert client.deliver_reports(batch) == len(batch)
+        for node, delay_ms in zip(cluster.nodes.values(), fsync_delays_ms, strict=True):
+            node.set_control("fsync-delay", delay_ms)
+        responses = {}
+        with ThreadPoolExecutor(4 * len(groups)) as senders:
+            for index, (values, cohorts) in enumerate(groups.items()):
+                last_reports = [cohort[49] for cohort in cohorts]
+                sleep_until(scenario.schedule.get_close_time(epoch) - 0.3 + 0.03 * index)
+                urls = cluster.list_urls("collector")
+                responses[values] = senders.submit(client.post_reports, random.choice(urls), last_reports)
+                for url in urls:
+                    senders.submit(client.post_reports, url, [client.seal_singleton(epoch)])
+        for node in cluster.nodes.values():
+            node.set_control("fsync-delay", 0)
+        scenario.wait_for_close(epoch)
+        counts = client.read_export(cluster.nodes[1].get_url("operator"), epoch, DEEPEST_METRIC).get_counts()
+        statuses = {values: response.result()[-1] for values, response in responses.items()}
+        assert 204 in statuses.values()
+        for values, status in statuses.items():
+            client.recorder.record_event(Background(49 + (status != 410), 49 + (status == 204)))
+            rows = {counts.get(values[:depth]) for depth in range(1, 17)}
+            assert rows in {204: [{(50, 50)}], 410: [{None}]}.get(status, [{(50, 50)}, {None}]), status
+    scenario.check_promises()
+
+
+def test_close_waits_for_a_majority_of_result_files(create_scenario):
+    scenario = create_scenario("--epoch-length 20s --grace-period 2s")
+    cluster = scenario.start_with_load()
+    obstacles = [cluster.nodes[node_id].data_directory / "results/0" for node_id in (2, 3)]
+    for path in obstacles:  # A regular file at the directory's path fails every write of a result.
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    sleep_until(scenario.schedule.get_close_time(0) + 12)
+    status = wait_until(cluster.fetch_status, "a node serves its status")
+    assert [epoch["state"] for epoch in status["epochs"] if epoch["epoch"] == 0] == ["closing"]
+    for path in obstacles:
+        path.unlink()
+    scenario.wait_for_deletion(0)
+    scenario.check_promises()
+
+
+@pytest.mark.long
+def test_300_epochs_leak_no_resources(create_scenario):
+    scenario = create_scenario("--epoch-length 2s --grace-period 1s")
+    scenario.start_servers()
+    scenario.start_recorders()
+    samples = []
+    for epoch in (50, 300):
+        scenario.wait_for_deletion(epoch)
+        readings = []
+        for _ in range(20):
+            readings += [node.measure_resources() for node in scenario.cluster.nodes.values()]
+            time.sleep(0.3)
+        samples.append({name: sum(each[name] for each in readings) // len(readings) for name in readings[0]})
+    scenario.measurements["resources"] = samples
+    scenario.check_promises()
+    for name, initial in samples[0].items():
+        assert samples[1][name] <= 1.5 * initial + 8, samples

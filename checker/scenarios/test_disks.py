@@ -1,0 +1,183 @@
+"""Lost, stale, damaged, failing and full disks."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from asterism_check.polling import wait_until
+
+LOG_SEGMENTS = "epochs/*/*/log/0*"
+
+
+def flip_bits(node, pattern):
+    paths = [path for path in node.list_files(pattern) if path.stat().st_size]
+    assert paths, f"no file matches {pattern}"
+    for path in paths:
+        node.flip_bit(path)
+
+
+def restore_old_copy(node):
+    node.erase_disk()
+    (node.directory / "old-data").rename(node.data_directory)
+
+
+def truncate_log(node):
+    path = node.list_files(LOG_SEGMENTS)[-1]
+    os.truncate(path, path.stat().st_size // 2)
+
+
+DAMAGE = {
+    "empty": lambda node: node.erase_disk(),
+    "old_copy": restore_old_copy,
+    "truncated_log": truncate_log,
+    "missing_log": lambda node: shutil.rmtree(node.list_files(LOG_SEGMENTS)[-1].parent),
+    "missing_epoch": lambda node: shutil.rmtree(node.data_directory / "epochs"),
+    "log_bit": lambda node: flip_bits(node, LOG_SEGMENTS),
+    "manifest_bit": lambda node: flip_bits(node, "manifest"),
+    "node_state_bit": lambda node: flip_bits(node, "node-state"),
+    "bit_in_every_file": lambda node: flip_bits(node, "*"),
+}
+
+
+@pytest.mark.parametrize(
+    "damage", [pytest.param(name, marks=[pytest.mark.short] if name == "old_copy" else []) for name in DAMAGE]
+)
+def test_damaged_disk(create_scenario, damage):
+    """Only nodes 1 and 2 have the latest reports. Node 2 loses them and must not form a quorum with 3.
+
+    Node 3 has seen node 2 beyond its old copy, which is the documented condition for detecting a rollback.
+    """
+    scenario = create_scenario()
+    cluster = scenario.start_with_load()
+    node = cluster.nodes[2]
+    cluster.kill_nodes(2)
+    shutil.copytree(
+        node.data_directory, node.directory / "old-data", ignore=shutil.ignore_patterns("reserve")
+    )
+    cluster.start_nodes(2)
+    cluster.wait_until_replicated()
+    scenario.wait_for_reveal()
+    time.sleep(3)
+
+    cluster.kill_nodes(3)
+    scenario.wait_for_reveal()
+    cluster.kill_nodes(1, 2)
+    DAMAGE[damage](node)
+    cluster.start_nodes(3)
+    url = f"{cluster.nodes[3].get_url('operator')}/healthz"
+    wait_until(lambda: cluster.endpoints.send_request(url).status == 503, "node 3 listens")
+    cluster.start_nodes(2)
+    time.sleep(10)
+
+    cluster.start_nodes(1)
+    cluster.wait_until_replicated()
+    cluster.kill_nodes(1)
+    scenario.wait_for_reveal()
+    cluster.start_nodes(1)
+    scenario.check_promises()
+
+
+def test_torn_log_tail_on_every_node(create_scenario):
+    scenario = create_scenario()
+    cluster = scenario.start_with_load()
+    for tail in (os.urandom(3), bytes(4096), os.urandom(5000)):
+        cluster.simulate_power_loss(1, 2, 3)
+        for node in cluster.nodes.values():
+            for pattern in (LOG_SEGMENTS, "metadata/*/log/0*"):
+                with node.list_files(pattern)[-1].open("ab") as segment:
+                    segment.write(tail)
+        cluster.start_nodes(1, 2, 3)
+        scenario.wait_for_reveal()
+    scenario.check_promises()
+
+
+def test_failed_fsync(create_scenario):
+    scenario = create_scenario()
+    cluster = scenario.start_with_load()
+    cluster.nodes[1].set_control("fail-fsync", 1)
+    scenario.wait_for_reveal(2, 3)
+    assert cluster.sum_series("asterism_disk_errors_total", 1) > 0
+    for node_id in (2, 3):
+        cluster.nodes[node_id].set_control("fail-fsync", 1)
+        url = cluster.nodes[3].get_url("collector")
+        assert scenario.client.post_reports(url, [scenario.client.seal_singleton(0)], 60) == [503]
+    for node in cluster.nodes.values():
+        node.set_control("fail-fsync", 0)
+    scenario.wait_for_reveal()
+    # A node that repeated only the fsync, and not the write, now finds a hole in its log.
+    cluster.simulate_power_loss(1, 2, 3)
+    cluster.start_nodes(1, 2, 3)
+    scenario.check_promises()
+
+
+def test_damaged_results_are_repaired(create_scenario):
+    scenario = create_scenario("--epoch-length 20s --grace-period 2s")
+    cluster = scenario.start_with_load()
+    scenario.wait_for_deletion(0)
+    scenario.stop_load()
+
+    def read_results(node_id):
+        return {
+            path.name: data for path, data in cluster.nodes[node_id].read_files() if path.match("results/0/*")
+        }
+
+    wait_until(lambda: read_results(1) == read_results(2) == read_results(3), "all nodes have the results")
+    expected = read_results(3)
+    assert len(expected) == 6
+    flip_bits(cluster.nodes[1], "results/0/*")
+    shutil.rmtree(cluster.nodes[2].data_directory / "results/0")
+
+    def is_repaired():
+        for url in cluster.list_urls("operator"):
+            scenario.client.read_export(url, 0)
+        return read_results(1) == read_results(2) == expected
+
+    wait_until(is_repaired, "nodes 1 and 2 have repaired their results")
+    cluster.kill_nodes(3)
+    scenario.check_promises()
+
+
+def test_full_disk(create_scenario):
+    """Each node has a 512 MiB tmpfs in a private user and mount namespace."""
+    scenario = create_scenario("--epoch-length 50s --grace-period 2s --set cluster.disk_reserve_mib=64")
+    script = 'mv "$0" "$0.initial" && mkdir "$0" && mount -t tmpfs -o size=512m tmpfs "$0" '
+    script += '&& cp -r "$0.initial/." "$0" && exec "$@"'
+    for node in scenario.cluster.nodes.values():
+        node.command[:0] = [
+            "unshare",
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            script,
+            str(node.data_directory),
+        ]
+    cluster = scenario.start_with_load()
+    for node in cluster.nodes.values():
+        node.data_directory = Path(f"/proc/{node.process.pid}/root{node.data_directory}")
+
+    def fill_disk(node_id):
+        directory = cluster.nodes[node_id].data_directory
+        assert shutil.disk_usage(directory).total == 512 << 20
+        with (directory / "filler").open("wb", buffering=0) as file, pytest.raises(OSError, match="No space"):
+            while True:
+                file.write(bytes(1 << 20))
+
+    fill_disk(1)
+    time.sleep(3)
+    scenario.wait_for_reveal(2, 3)
+    fill_disk(2)
+    fill_disk(3)
+    time.sleep(3)
+    epoch = scenario.schedule.get_current_epoch()
+    for url in cluster.list_urls("collector"):
+        report = scenario.client.seal_singleton(scenario.schedule.get_current_epoch())
+        assert scenario.client.post_reports(url, [report], 60) == [503]
+    scenario.wait_for_close(epoch)
+    for node in cluster.nodes.values():
+        (node.data_directory / "filler").unlink()
+    scenario.wait_for_deletion(epoch)
+    scenario.check_promises()

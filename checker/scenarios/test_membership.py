@@ -1,0 +1,118 @@
+"""Membership changes, rebuilds, rolling restarts and the forced close."""
+
+import json
+import signal
+import time
+
+from asterism_check.polling import sleep_until, wait_until
+from asterism_check.record.promises import check_no_overcount, check_threshold
+from asterism_check.record.recording_client import METRIC
+
+
+def test_replace_every_node(create_scenario):
+    scenario = create_scenario("--epoch-length 20s --grace-period 5s")
+    cluster = scenario.start_with_load()
+    scenario.wait_for_close(0)
+    for old_id in (1, 2, 3):
+        new_id = cluster.add_node("both")
+        scenario.wait_for_reveal(new_id)
+        if old_id == 3:  # The load generators know only the original nodes.
+            scenario.stop_load()
+        cluster.run_command("node", "remove", str(old_id))
+        cluster.nodes[old_id].kill_process()
+        cluster.nodes[old_id].erase_disk()
+        scenario.wait_for_reveal()
+    cluster.wait_until_replicated()
+    cluster.kill_nodes(4)
+    scenario.check_promises()
+
+
+def test_collector_only_nodes(create_scenario):
+    scenario = create_scenario("--storage-only --collector-nodes 2 --epoch-length 30s --grace-period 3s")
+    cluster = scenario.start_with_load()
+    for collector_id, storage_id in ((4, 1), (5, 2)):
+        cluster.kill_nodes(collector_id, storage_id)
+        scenario.wait_for_reveal()
+        cluster.nodes[collector_id].erase_disk()
+        cluster.start_nodes(collector_id, storage_id)
+        cluster.wait_until_ready()
+    scenario.wait_for_reveal(cluster.add_node("collector"))
+    scenario.wait_for_deletion(0)
+    scenario.check_promises()
+
+
+def test_automatic_rebuild_on_six_nodes(create_scenario):
+    """Two nodes that share a shard are lost for good, one after the other, and then its third stops."""
+    scenario = create_scenario(
+        "--nodes 6 --replication-factor 3 --epoch-length 30s --grace-period 3s "
+        "--set cluster.rebuild_delay_s=5"
+    )
+    cluster = scenario.start_with_load()
+    scenario.wait_for_deletion(0)
+    status = wait_until(cluster.fetch_status, "a node serves its status")
+    *lost_ids, last_id = status["epochs"][0]["shards"][0]["replicas"]
+
+    def is_rebuilt():
+        status = cluster.fetch_status()
+        return status and all(
+            sum(cluster.nodes[node_id].process is not None for node_id in shard["healthy_replicas"]) >= 3
+            for epoch in status["epochs"]
+            for shard in epoch["shards"]
+        )
+
+    for node_id in lost_ids:
+        cluster.kill_nodes(node_id)
+        cluster.nodes[node_id].erase_disk()
+        scenario.wait_for_reveal()
+        wait_until(is_rebuilt, f"the replicas and results of node {node_id} are rebuilt")
+    cluster.kill_nodes(last_id)
+    scenario.check_promises()
+
+
+def test_rolling_restart_refuses_nothing_on_other_nodes(create_scenario):
+    scenario = create_scenario()
+    cluster = scenario.start_with_load()
+    cluster.wait_until_replicated()
+    restarts = []
+    for node in [*cluster.nodes.values()] * 2:
+        start_time = time.time()
+        node.kill_process(signal.SIGTERM)
+        time.sleep(2)
+        node.start_process()
+        cluster.wait_until_replicated()
+        scenario.wait_for_reveal()
+        restarts.append((node.get_url("collector"), start_time, time.time()))
+    scenario.check_promises()
+    submissions = scenario.client.load_model().submissions
+    for url, start_time, end_time in restarts:
+        others = [each for each in submissions if each.url != url and start_time < each.start_time < end_time]
+        assert others
+        assert [each for each in others if 503 in each.statuses.values()] == []
+
+
+def test_forced_close_marks_results_incomplete(create_scenario):
+    scenario = create_scenario("--nodes 6 --replication-factor 3 --epoch-length 25s --grace-period 2s")
+    cluster = scenario.start_with_load()
+    status = wait_until(cluster.fetch_status, "a node serves its status")
+    lost_ids = status["epochs"][0]["shards"][0]["replicas"][:2]
+    cluster.kill_nodes(*lost_ids)
+    sleep_until(scenario.schedule.get_close_time(0) + 5)
+    urls = cluster.list_urls("operator")
+    assert scenario.client.read_export(urls[0], 0) is None, "a partial export must be an error"
+    cluster.run_command("epoch", "force-close", "0", "--yes")
+    scenario.wait_for_close(0)
+    for url in urls:
+        assert json.loads(cluster.endpoints.query_operator(f"{url}/v1/epochs/0").body)["is_incomplete"]
+        assert (
+            cluster.endpoints.query_operator(f"{url}/v1/epochs/0/metrics/{METRIC.name}/export").status == 409
+        )
+        assert scenario.client.read_export(url, 0, query="?allow_incomplete=true") is not None
+    survivors = [node for node in cluster.nodes.values() if node.process]
+    wait_until(
+        lambda: not any((node.data_directory / "epochs/0").exists() for node in survivors),
+        "epoch 0 is deleted",
+    )
+    scenario.stop_load()
+    model = scenario.client.load_model()
+    assert [*check_no_overcount(model), *check_threshold(model)] == []
+    cluster.check_no_crash()

@@ -1,0 +1,96 @@
+"""Crashes, pauses and power loss."""
+
+import random
+import signal
+import time
+
+import pytest
+
+
+@pytest.mark.short
+def test_kill_each_node_then_all(create_scenario):
+    scenario = create_scenario()
+    cluster = scenario.start_with_load()
+    for node_id in cluster.nodes:
+        cluster.kill_nodes(node_id)
+        scenario.wait_for_reveal()
+        cluster.start_nodes(node_id)
+        cluster.wait_until_ready()
+    cluster.simulate_power_loss(1, 2, 3)
+    cluster.start_nodes(1, 2, 3)
+    scenario.check_promises()
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_pause_and_kill_minorities(create_scenario, node_count):
+    scenario = create_scenario(f"--nodes {node_count}")
+    cluster = scenario.start_with_load()
+    for first_index in range(node_count):
+        minority = [(first_index + offset) % node_count + 1 for offset in range(node_count // 2)]
+        for node_id in minority:
+            cluster.nodes[node_id].send_signal(signal.SIGSTOP)
+        scenario.wait_for_reveal(*(set(cluster.nodes) - set(minority)))
+        for node_id in minority:
+            cluster.nodes[node_id].send_signal(signal.SIGCONT)
+        scenario.wait_for_reveal()
+        minority = random.sample(list(cluster.nodes), node_count // 2)
+        cluster.kill_nodes(*minority)
+        scenario.wait_for_reveal()
+        cluster.start_nodes(*minority)
+        cluster.wait_until_ready()
+    scenario.check_promises()
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_majority_loss_and_return(create_scenario, node_count):
+    scenario = create_scenario(f"--nodes {node_count}")
+    cluster = scenario.start_with_load()
+    for _ in range(2):
+        majority = random.sample(list(cluster.nodes), node_count // 2 + 1)
+        cluster.simulate_power_loss(*majority)
+        for url in cluster.list_urls("collector"):
+            assert scenario.client.post_reports(url, [scenario.client.seal_singleton(0)], 60) == [503]
+        cluster.start_nodes(majority[0])
+        scenario.wait_for_reveal()
+        cluster.start_nodes(*majority[1:])
+        cluster.wait_until_ready()
+    scenario.check_promises()
+
+
+def test_repeated_power_loss_with_slow_fsync(create_scenario):
+    scenario = create_scenario()
+    cluster = scenario.start_with_load()
+    for _ in range(6):
+        for node in cluster.nodes.values():
+            node.set_control("fsync-delay", random.choice((0, 20, 60)))
+        time.sleep(random.uniform(1, 3))
+        cluster.simulate_power_loss(1, 2, 3)
+        cluster.start_nodes(1, 2, 3)
+        time.sleep(random.uniform(0, 1.5))  # The second loss interrupts the recovery.
+        cluster.simulate_power_loss(1, 2, 3)
+        *majority, last_id = random.sample([1, 2, 3], 3)
+        cluster.start_nodes(*majority)
+        scenario.wait_for_reveal()
+        cluster.start_nodes(last_id)
+    scenario.check_promises()
+
+
+@pytest.mark.long
+def test_crashes_across_checkpoints(create_scenario):
+    """Large reports and a small memory budget force checkpoints, spills, log truncation and snapshots."""
+    scenario = create_scenario("--shard-count 2 --set cluster.memory_budget_mib=64")
+    cluster = scenario.start_with_load("--workload deep --rate 25000 --reports 125000")
+    for node_id in (1, 2, 3):
+        cluster.kill_nodes(node_id)
+        time.sleep(10)
+        if node_id == 3:
+            for path in cluster.nodes[3].list_files("shard-*/files/*/*"):
+                if path.stat().st_size:
+                    cluster.nodes[3].flip_bit(path)
+        cluster.start_nodes(node_id)
+        cluster.wait_until_replicated()
+        scenario.wait_for_reveal()
+        cluster.simulate_power_loss(1, 2, 3)
+        cluster.start_nodes(1, 2, 3)
+        cluster.wait_until_replicated()
+    scenario.check_promises()
