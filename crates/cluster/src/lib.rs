@@ -13,6 +13,8 @@
 //! | `runtime` | Threads, sockets, clocks and metrics |
 
 mod context;
+#[cfg(test)]
+mod decoder_tests;
 mod ids;
 mod layout;
 mod log;
