@@ -26,7 +26,7 @@ These were compared by analysis; only the last was built.
 - A row exists from the moment its key is recovered, and reads omit it until its count of clients reaches the threshold.
 - A reveal and its flush happen in the `Exchange` that delivers the share. So 8 layers take 10 exchanges, which limits the
   interval to 250 ms.
-- The close always runs 17 barrier rounds, the protocol's depth limit plus one. A count derived from the defined
+- The close always runs 18 barrier rounds, the protocol's depth limit plus two. A count derived from the defined
   metrics could differ between shards.
 
 ## Evidence
@@ -35,7 +35,8 @@ The tests count exchanges, not time.
 
 - While one tag receives a million invalid shares, 10,000 per exchange, each of 100 other groups appears in the exchange
   that delivers its 50th share. The flooded group has fewer than 20 failed attempts, and 400 later clients reveal it.
-- With 200 shards, a 50th report reveals all 8 layers within 10 exchanges.
+- With 200 shards, a 50th report reveals all 8 layers within 11 exchanges (10 before
+  [verdicts](sealed-layer-routing.md)).
 - A group of 300,000 layers is counted exactly over several exchanges, with a restart from a checkpoint after each.
 
 ## Limit

@@ -1,9 +1,9 @@
 //! Exactly-once FIFO channels to and from every other shard, and the barrier rounds that they carry.
 //!
-//! A shard's round `r` follows all its messages of stage `r`. Stage 1 is the reports, and stage
-//! `d + 1` the layers at depth `d`; count deltas belong to stage 2. Processing a message only emits
-//! messages of later stages. So a shard that has round `r` from every shard and has no work left will
-//! send no further message of stage `r + 1`.
+//! A shard's round `r` follows all its messages of stage `r`. Stage 1 is the reports, stage 2 the
+//! verdicts and count deltas, and stage `d + 2` the layers at depth `d`. Processing a message only
+//! emits messages of later stages. So a shard that has round `r` from every shard and has no work left
+//! will send no further message of stage `r + 1`.
 
 use std::collections::VecDeque;
 
@@ -18,7 +18,7 @@ const BATCH_CUT_BYTES: usize = 896 << 10;
 /// The allocation that one section keeps between batches, summed over all channels.
 const RETAINED_BYTES: usize = 2 << 20;
 /// Shards may know different metrics, so the count follows the protocol's depth limit.
-const LAST_BARRIER_ROUND: u8 = MAX_ATTRIBUTE_COUNT as u8 + 1;
+const LAST_BARRIER_ROUND: u8 = MAX_ATTRIBUTE_COUNT as u8 + 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Channels {

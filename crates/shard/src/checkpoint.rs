@@ -41,7 +41,10 @@ pub(crate) fn read_root(
     let mut root: CheckpointRoot<ShardState> = postcard::from_bytes(&content).map_err(|error| {
         StorageError::corrupt(&path, format!("undecodable checkpoint: {error}"))
     })?;
-    if root.epoch != identity.epoch || !root.state.channels.matches_identity(identity) {
+    if root.epoch != identity.epoch
+        || !root.state.channels.matches_identity(identity)
+        || root.state.withheld_layers.len() != usize::from(identity.shard_count)
+    {
         return Err(StorageError::corrupt(
             path,
             format!("the checkpoint is not of {identity:?}"),

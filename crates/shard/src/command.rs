@@ -129,7 +129,7 @@ impl Command {
 
 /// Returns the interval between a busy shard's `Exchange` commands, which are its only clock.
 ///
-/// It grows with `shard_count` to keep batches large. The upper limit keeps the 10 hops of a reveal
+/// It grows with `shard_count` to keep batches large. The upper limit keeps the 11 hops of a reveal
 /// through 8 layers below 3 seconds.
 pub fn compute_exchange_interval_ms(shard_count: u16) -> u64 {
     (2 * u64::from(shard_count)).clamp(50, 250)

@@ -13,7 +13,7 @@ pub struct ShardProgress {
     pub received_sequences: Vec<u64>,
     /// By destination shard, the sequence of the last acknowledged batch.
     pub trimmed_sequences: Vec<u64>,
-    /// The size of unacknowledged output, plus an estimate for deferred reveals.
+    /// The size of unacknowledged output and withheld layers, plus an estimate for deferred reveals.
     pub backlog_bytes: u64,
     /// Whether an `Exchange` without deliveries would make progress.
     pub needs_exchange: bool,

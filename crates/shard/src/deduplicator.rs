@@ -3,13 +3,13 @@
 use asterism_dedup::DedupIndex;
 use asterism_storage::Result;
 
-use crate::RowNumber;
 use crate::channels::Channels;
 use crate::codec::Reader;
 use crate::intake::{IntakeReport, ReportEnding};
 use crate::message::{Counts, RowCounts};
 use crate::routing::Router;
 use crate::shard::ShardState;
+use crate::{RowNumber, ShardId};
 
 pub(crate) struct Deduplicator {
     pub index: DedupIndex,
@@ -28,19 +28,22 @@ impl Deduplicator {
         }
     }
 
-    /// Sends each report of `payload` to the shard of its ID, unless the intake is closed.
+    /// Sends each report of `payload` to the shard of its ID and withholds its unopened layer,
+    /// unless the intake is closed.
     pub fn route_reports(&self, payload: &[u8], state: &mut ShardState) {
         let mut reader = Reader(payload);
-        let reports = reader.read_entries(IntakeReport::read);
+        let reports = reader.read_entries(IntakeReport::read_with_layer);
         if state.is_intake_closed {
             state.counters.late_reports += reports.count() as u64;
             return;
         }
-        for report in reports {
-            let output = state
-                .channels
-                .get_output(self.router.select_shard(&report.id()));
+        for (report, layer) in reports {
+            let destination = self.router.select_shard(&report.id());
+            let output = state.channels.get_output(destination);
             output.reports.extend_from_slice(report.as_bytes());
+            if let Some(message) = layer {
+                state.withheld_layers[usize::from(destination.0)].push_layer(&message);
+            }
         }
         state.counters.malformed_messages += u64::from(!reader.is_empty());
     }
@@ -49,11 +52,11 @@ impl Deduplicator {
     /// many shards each has only a few reports.
     pub fn deduplicate_reports<'a>(
         &mut self,
-        sections: impl Iterator<Item = &'a [u8]> + Clone,
+        sections: impl Iterator<Item = (ShardId, &'a [u8])> + Clone,
         state: &mut ShardState,
     ) -> Result<()> {
         self.entries.clear();
-        for mut reader in sections.clone().map(Reader) {
+        for mut reader in sections.clone().map(|(_, section)| Reader(section)) {
             let reports = reader.read_entries(IntakeReport::read);
             self.entries
                 .extend(reports.map(|report| (report.slot(), report.id())));
@@ -66,8 +69,16 @@ impl Deduplicator {
         self.index.insert_batch(&self.entries, &mut self.is_new)?;
 
         let mut is_new = self.is_new.iter();
-        for mut reader in sections.map(Reader) {
+        for (source, section) in sections {
+            let mut reader = Reader(section);
             for (report, &is_new) in reader.read_entries(IntakeReport::read).zip(&mut is_new) {
+                if report.is_sealed() {
+                    state
+                        .channels
+                        .get_output(source)
+                        .verdicts
+                        .push(is_new.into());
+                }
                 if !is_new {
                     state.counters.duplicate += 1;
                 } else if self.accept_report(report, state).is_none() {
@@ -78,6 +89,21 @@ impl Deduplicator {
         Ok(())
     }
 
+    /// Forwards or discards one layer that was withheld from `source` for each of its `verdicts`.
+    pub fn release_layers(&self, source: ShardId, verdicts: &[u8], state: &mut ShardState) {
+        let layers = &mut state.withheld_layers[usize::from(source.0)];
+        for &verdict in verdicts {
+            let result = layers.pop_layer(|message| {
+                if verdict != 0 {
+                    let destination = self.router.select_group_shard(&message.group);
+                    let output = state.channels.get_output(destination);
+                    output.layers.extend_from_slice(message.encoded);
+                }
+            });
+            state.counters.malformed_messages += u64::from(result.is_none());
+        }
+    }
+
     /// Sends the combined increments to the shards of their rows.
     pub fn flush_combiner(&self, state: &mut ShardState) {
         for entry in state.combiner.drain_entries() {
@@ -85,7 +111,7 @@ impl Deduplicator {
         }
     }
 
-    /// Counts the opened layers of `report` and forwards the rest. Returns `None` if it is malformed.
+    /// Counts the opened layers of `report`. Returns `None` if it is malformed.
     #[inline]
     fn accept_report(&self, report: IntakeReport<'_>, state: &mut ShardState) -> Option<()> {
         let ending = report.visit_layers(|row, has_share| {
@@ -100,12 +126,11 @@ impl Deduplicator {
         state.counters.accepted += 1;
         state.counters.counted += u64::from(is_first_layer_opened);
         match ending {
-            ReportEnding::Opened => {}
+            ReportEnding::Opened | ReportEnding::Sealed => {}
             ReportEnding::Invalid => {
                 state.counters.invalid_layers += 1;
                 state.counters.invalid += u64::from(!is_first_layer_opened);
             }
-            ReportEnding::Sealed(message) => state.send_layer(&self.router, &message),
         }
         Some(())
     }

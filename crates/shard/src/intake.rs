@@ -1,24 +1,24 @@
 //! The compact form in which a collector passes reports to the shards.
 //!
 //! ```text
-//! intake = report*
-//! report = u16le(size) || ID || u8(min(slot, 191)) || u8(ending << 5 | opened layer count)
-//!          || varint(row << 1 | has_share) per opened layer || layer message, if sealed
+//! intake = (report || layer message, if its ending is sealed)*
+//! report = u8(size) || ID || u8(min(slot, 191)) || u8(ending << 5 | opened layer count)
+//!          || varint(row << 1 | has_share) per opened layer
 //! ```
 
 use asterism_protocol::{LayerContext, MAX_ATTRIBUTE_COUNT, Slot};
 use bytes::Bytes;
 
 use crate::codec::{Reader, write_varint};
-use crate::message::LayerMessage;
+use crate::layer_message::{LayerMessage, UnopenedLayer};
 use crate::{ReportId, RowNumber, row_key};
 
 /// Later slots share one partition of the deduplication index.
 const MAX_SLOT: u8 = 191;
-const ID_OFFSET: usize = 2;
-const SLOT_OFFSET: usize = 14;
-const FLAGS_OFFSET: usize = 15;
-const REPORT_HEADER_BYTES: usize = 16;
+const ID_OFFSET: usize = 1;
+const SLOT_OFFSET: usize = 13;
+const FLAGS_OFFSET: usize = 14;
+const REPORT_HEADER_BYTES: usize = 15;
 const ENDING_SHIFT: u32 = 5;
 const ENDING_OPENED: u8 = 0;
 const ENDING_INVALID: u8 = 1;
@@ -107,36 +107,36 @@ impl ReportEncoder<'_> {
 
     /// Ends a report whose layers were all opened.
     #[inline]
-    pub fn finish_opened(self) {
+    pub fn finish_opened(mut self) {
         self.finish(ENDING_OPENED);
     }
 
     /// Ends a report whose next layer is invalid under its group's revealed key.
     #[inline]
-    pub fn finish_invalid(self) {
+    pub fn finish_invalid(mut self) {
         self.finish(ENDING_INVALID);
     }
 
     /// Ends a report with the unopened `layer`, whose key the collector does not have.
     #[inline]
-    pub fn finish_sealed(self, metric_index: u32, context: &LayerContext, layer: &[u8]) {
+    pub fn finish_sealed(mut self, metric_index: u32, context: &LayerContext, layer: &[u8]) {
+        self.finish(ENDING_SEALED);
         let IntakeBuilder { encoded, prefix } = &mut *self.builder;
-        LayerMessage {
+        UnopenedLayer {
             metric_index,
             layer_index: self.opened_count,
             prefix,
-            context: &context.0,
+            context,
             layer,
         }
-        .write(encoded);
-        self.finish(ENDING_SEALED);
+        .write_message(encoded);
+        self.committed_bytes = encoded.len();
     }
 
     #[inline]
-    fn finish(mut self, ending: u8) {
+    fn finish(&mut self, ending: u8) {
         let report = &mut self.builder.encoded[self.committed_bytes..];
-        let size_bytes = u16::try_from(report.len()).expect("a valid report has at most 32 KiB");
-        report[..ID_OFFSET].copy_from_slice(&size_bytes.to_le_bytes());
+        report[0] = u8::try_from(report.len()).expect("the layer count is limited");
         report[FLAGS_OFFSET] = ending << ENDING_SHIFT | self.opened_count;
         self.committed_bytes += report.len();
     }
@@ -154,18 +154,33 @@ impl Drop for ReportEncoder<'_> {
 pub(crate) struct IntakeReport<'a>(&'a [u8]);
 
 /// What follows the opened layers of a report.
-pub(crate) enum ReportEnding<'a> {
+pub(crate) enum ReportEnding {
     Opened,
     Invalid,
-    Sealed(LayerMessage<'a>),
+    Sealed,
 }
 
 impl<'a> IntakeReport<'a> {
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
-        let size_bytes = u16::from_le_bytes(*reader.0.first_chunk()?);
+        let size_bytes = *reader.0.first()?;
         let encoded = reader.read_bytes(size_bytes.into())?;
         (encoded.len() >= REPORT_HEADER_BYTES).then_some(Self(encoded))
+    }
+
+    /// Reads one entry of an intake. In a channel, no layer follows a report.
+    #[inline]
+    pub fn read_with_layer(reader: &mut Reader<'a>) -> Option<(Self, Option<LayerMessage<'a>>)> {
+        let report = Self::read(reader)?;
+        if !report.is_sealed() {
+            return Some((report, None));
+        }
+        Some((report, Some(LayerMessage::read(reader)?)))
+    }
+
+    #[inline]
+    pub fn is_sealed(&self) -> bool {
+        self.0[FLAGS_OFFSET] >> ENDING_SHIFT == ENDING_SEALED
     }
 
     #[inline]
@@ -192,7 +207,7 @@ impl<'a> IntakeReport<'a> {
 
     /// Calls `visit(row, has_share)` for each opened layer. Returns `None` if the report is malformed.
     #[inline]
-    pub fn visit_layers(&self, mut visit: impl FnMut(RowNumber, bool)) -> Option<ReportEnding<'a>> {
+    pub fn visit_layers(&self, mut visit: impl FnMut(RowNumber, bool)) -> Option<ReportEnding> {
         let mut reader = Reader(&self.0[REPORT_HEADER_BYTES..]);
         for _ in 0..self.opened_count() {
             let layer: u64 = reader.read_varint()?;
@@ -201,7 +216,7 @@ impl<'a> IntakeReport<'a> {
         match self.0[FLAGS_OFFSET] >> ENDING_SHIFT {
             ENDING_OPENED => Some(ReportEnding::Opened),
             ENDING_INVALID => Some(ReportEnding::Invalid),
-            ENDING_SEALED => LayerMessage::read(&mut reader).map(ReportEnding::Sealed),
+            ENDING_SEALED => Some(ReportEnding::Sealed),
             _ => None,
         }
     }

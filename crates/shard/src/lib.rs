@@ -1,10 +1,10 @@
 //! The deterministic state machine of one shard of one epoch.
 //!
-//! A report passes three stages, usually on three shards that are connected by exactly-once channels:
+//! A report passes three stages, on up to three shards that are connected by exactly-once channels:
 //!
-//! 1. *Intake*, on any shard, forwards it to the shard of its ID.
-//! 2. *Deduplication* drops repeated IDs, counts the layers that the collector opened, and forwards
-//!    the first unopened layer to the shard of its group.
+//! 1. *Intake*, on any shard, forwards it to the shard of its ID, but withholds its unopened layer.
+//! 2. *Deduplication* drops repeated IDs, counts the layers that the collector opened, and returns a
+//!    verdict. For a first copy, the intake shard then sends the layer to the shard of its group.
 //! 3. *Tally* stores the layer until its group is revealed, counts it, and forwards the layer inside.
 //!
 //! Every batch, row, counter and result byte is a function of the applied [`Command`]s alone. None
@@ -19,7 +19,9 @@ mod counters;
 mod deduplicator;
 mod identity;
 mod intake;
+mod intake_split;
 mod key_feed_page;
+mod layer_message;
 mod message;
 mod query;
 mod report_id;
@@ -32,11 +34,13 @@ mod shard;
 mod tally;
 #[cfg(feature = "testing")]
 mod testing;
+mod withheld_layers;
 
 pub use command::{ChannelBatch, Command, CommandError, compute_exchange_interval_ms};
 pub use counters::{ShardCounters, ShardProgress};
 pub use identity::{RowNumber, ShardId, ShardIdentity};
 pub use intake::{IntakeBuilder, ReportEncoder};
+pub use intake_split::split_intake;
 pub use key_feed_page::{KeyFeedPage, KeyFeedPageBuilder, RevealedKey};
 pub use query::{ShardQuery, ShardResponse};
 pub use report_id::{ReportId, ReportIdHasher};

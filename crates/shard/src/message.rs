@@ -1,19 +1,18 @@
 //! The messages between shards.
 //!
 //! ```text
-//! payload = u8(version) || u8(barrier round) || prefixed(report*) || prefixed(layer*) || prefixed(delta*)
-//! layer   = varint(metric index) || u8(layer index) || prefixed(prefix) || context || prefixed(layer)
+//! payload = u8(version) || u8(barrier round) || prefixed(report*) || prefixed(verdict*)
+//!           || prefixed(layer message*) || prefixed(delta*)
+//! verdict = u8(1 for the first copy of a report with a withheld layer, 0 for a duplicate)
 //! delta   = varint(row index) || varint(clients) || varint(reports)
 //! ```
 
 use std::ops::AddAssign;
 
-use asterism_protocol::{LAYER_CONTEXT_SIZE_BYTES, LAYER_OVERHEAD_BYTES, LayerContext, read_tag};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Reader, write_prefixed, write_varint};
-use crate::routing::GroupId;
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_FRAMING_BYTES: usize = 32;
@@ -22,6 +21,7 @@ const MAX_FRAMING_BYTES: usize = 32;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Sections<T> {
     pub reports: T,
+    pub verdicts: T,
     pub layers: T,
     pub deltas: T,
 }
@@ -29,12 +29,13 @@ pub(crate) struct Sections<T> {
 impl Sections<Vec<u8>> {
     #[inline]
     pub fn size_bytes(&self) -> usize {
-        self.reports.len() + self.layers.len() + self.deltas.len()
+        self.reports.len() + self.verdicts.len() + self.layers.len() + self.deltas.len()
     }
 
     pub fn as_slices(&self) -> Sections<&[u8]> {
         Sections {
             reports: &self.reports,
+            verdicts: &self.verdicts,
             layers: &self.layers,
             deltas: &self.deltas,
         }
@@ -42,7 +43,12 @@ impl Sections<Vec<u8>> {
 
     /// Removes all messages, and keeps at most `retained_bytes` of each section's allocation.
     pub fn clear(&mut self, retained_bytes: usize) {
-        for section in [&mut self.reports, &mut self.layers, &mut self.deltas] {
+        for section in [
+            &mut self.reports,
+            &mut self.verdicts,
+            &mut self.layers,
+            &mut self.deltas,
+        ] {
             section.clear();
             section.shrink_to(retained_bytes);
         }
@@ -51,7 +57,7 @@ impl Sections<Vec<u8>> {
     pub fn encode_payload(&self, barrier_round: u8) -> Bytes {
         let mut payload = Vec::with_capacity(MAX_FRAMING_BYTES + self.size_bytes());
         payload.extend([FORMAT_VERSION, barrier_round]);
-        for section in [&self.reports, &self.layers, &self.deltas] {
+        for section in [&self.reports, &self.verdicts, &self.layers, &self.deltas] {
             write_prefixed(&mut payload, section);
         }
         payload.into()
@@ -64,55 +70,11 @@ pub(crate) fn decode_payload(payload: &[u8]) -> Option<(u8, Sections<&[u8]>)> {
     let barrier_round = reader.read_u8()?;
     let sections = Sections {
         reports: reader.read_prefixed()?,
+        verdicts: reader.read_prefixed()?,
         layers: reader.read_prefixed()?,
         deltas: reader.read_prefixed()?,
     };
     Some((barrier_round, sections))
-}
-
-/// An unopened layer on the way to the shard of its group.
-#[derive(Clone, Copy)]
-pub(crate) struct LayerMessage<'a> {
-    pub metric_index: u32,
-    pub layer_index: u8,
-    /// The values of the enclosing layers, encoded as in a row key.
-    pub prefix: &'a [u8],
-    pub context: &'a [u8; LAYER_CONTEXT_SIZE_BYTES],
-    pub layer: &'a [u8],
-}
-
-impl<'a> LayerMessage<'a> {
-    #[inline]
-    pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
-        Some(Self {
-            metric_index: reader.read_varint()?,
-            layer_index: reader.read_u8()?,
-            prefix: reader.read_prefixed()?,
-            context: reader.read_array()?,
-            layer: reader
-                .read_prefixed()
-                .filter(|layer| layer.len() >= LAYER_OVERHEAD_BYTES)?,
-        })
-    }
-
-    #[inline]
-    pub fn write(&self, output: &mut Vec<u8>) {
-        write_varint(output, self.metric_index.into());
-        output.push(self.layer_index);
-        write_prefixed(output, self.prefix);
-        output.extend_from_slice(self.context);
-        write_prefixed(output, self.layer);
-    }
-
-    #[inline]
-    pub fn get_group(&self) -> GroupId {
-        GroupId {
-            metric_index: self.metric_index,
-            layer_index: self.layer_index,
-            parent_tag: LayerContext(*self.context).parent_tag(),
-            tag: read_tag(self.layer).expect("a layer is longer than its tag"),
-        }
-    }
 }
 
 /// The number of valid layers of a group, and of those with a share.

@@ -53,6 +53,11 @@ impl Router {
         ShardId(((u64::from(fraction) * self.shard_count) >> 32) as u16)
     }
 
+    #[inline]
+    pub fn select_group_shard(&self, group: &GroupId) -> ShardId {
+        self.select_shard(&self.hash_group(group).0)
+    }
+
     /// Returns the number of the local row at `row_index`.
     pub fn build_row_number(&self, row_index: usize) -> RowNumber {
         RowNumber(row_index as u64 * self.shard_count + u64::from(self.local_shard.0))

@@ -13,14 +13,15 @@ use crate::channels::{Channels, DeliveryError};
 use crate::checkpoint::{CheckpointRoot, read_root, write_root};
 use crate::combiner::Combiner;
 use crate::deduplicator::Deduplicator;
-use crate::message::{LayerMessage, Sections};
+use crate::message::Sections;
 use crate::result_file::ResultWriter;
 use crate::routing::Router;
 use crate::rows::RowTable;
 use crate::tally::{RevealSchedule, Tally};
+use crate::withheld_layers::WithheldLayers;
 use crate::{
-    ChannelBatch, Command, CommandError, ShardCounters, ShardIdentity, ShardProgress, ShardQuery,
-    ShardResponse, compute_exchange_interval_ms,
+    ChannelBatch, Command, CommandError, ShardCounters, ShardId, ShardIdentity, ShardProgress,
+    ShardQuery, ShardResponse, compute_exchange_interval_ms,
 };
 
 /// An `Intake` processes the reports that this shard owns itself once they reach this size.
@@ -47,6 +48,8 @@ pub(crate) struct ShardState {
     pub metrics: Vec<Metric>,
     pub counters: ShardCounters,
     pub channels: Channels,
+    /// By the shard that deduplicates their reports.
+    pub withheld_layers: Vec<WithheldLayers>,
     pub combiner: Combiner,
     pub reveals: RevealSchedule,
     pub is_intake_closed: bool,
@@ -147,12 +150,19 @@ impl Shard {
         let state = &self.state;
         let pending_bytes = state.channels.get_pending_bytes();
         let reveal_bytes = state.reveals.runnable_count() * REVEAL_BACKLOG_BYTES;
+        let withheld_bytes: usize = state
+            .withheld_layers
+            .iter()
+            .map(WithheldLayers::get_size_bytes)
+            .sum();
         ShardProgress {
             metric_count: state.metrics.len() as u32,
             received_sequences: state.channels.get_received_sequences(),
             trimmed_sequences: state.channels.get_trimmed_sequences(),
-            backlog_bytes: (pending_bytes + state.channels.get_outbox_bytes() + reveal_bytes)
-                as u64,
+            backlog_bytes: (pending_bytes
+                + state.channels.get_outbox_bytes()
+                + withheld_bytes
+                + reveal_bytes) as u64,
             needs_exchange: pending_bytes > 0
                 || !state.combiner.is_empty()
                 || state.reveals.has_tasks()
@@ -240,7 +250,7 @@ impl Shard {
         let mut inputs = Vec::with_capacity(deliveries.len());
         for batch in deliveries {
             match self.state.channels.accept_batch(batch) {
-                Ok(sections) => inputs.push(sections),
+                Ok(sections) => inputs.push((batch.source, sections)),
                 Err(DeliveryError::OutOfSequence) => self.state.counters.discarded_batches += 1,
                 Err(DeliveryError::Malformed) => self.state.counters.malformed_messages += 1,
             }
@@ -285,21 +295,30 @@ impl Shard {
         let mut messages = std::mem::take(&mut self.local_messages);
         self.state.channels.take_local_messages(&mut messages);
         while messages.size_bytes() > 0 {
-            self.process_messages(&[messages.as_slices()])?;
+            self.process_messages(&[(self.identity.shard, messages.as_slices())])?;
             self.state.channels.take_local_messages(&mut messages);
         }
         self.local_messages = messages;
         Ok(())
     }
 
-    fn process_messages(&mut self, inputs: &[Sections<&[u8]>]) -> Result<()> {
+    /// Each of `inputs` is a source and its messages.
+    fn process_messages(&mut self, inputs: &[(ShardId, Sections<&[u8]>)]) -> Result<()> {
         let state = &mut self.state;
-        self.deduplicator
-            .deduplicate_reports(inputs.iter().map(|input| input.reports), state)?;
+        self.deduplicator.deduplicate_reports(
+            inputs
+                .iter()
+                .map(|(source, input)| (*source, input.reports)),
+            state,
+        )?;
+        for (source, input) in inputs {
+            self.deduplicator
+                .release_layers(*source, input.verdicts, state);
+        }
         self.tally
-            .process_layers(inputs.iter().map(|input| input.layers), state)?;
+            .process_layers(inputs.iter().map(|(_, input)| input.layers), state)?;
         self.tally
-            .apply_deltas(inputs.iter().map(|input| input.deltas), state)
+            .apply_deltas(inputs.iter().map(|(_, input)| input.deltas), state)
     }
 }
 
@@ -318,18 +337,14 @@ impl ShardState {
             metrics: Vec::new(),
             counters: ShardCounters::default(),
             channels: Channels::new(identity),
+            withheld_layers: (0..identity.shard_count)
+                .map(|_| WithheldLayers::default())
+                .collect(),
             combiner: Combiner::default(),
             reveals: RevealSchedule::default(),
             is_intake_closed: false,
             is_final: false,
         }
-    }
-
-    /// Sends `message` to the shard of its group.
-    #[inline]
-    pub fn send_layer(&mut self, router: &Router, message: &LayerMessage<'_>) {
-        let destination = router.select_shard(&router.hash_group(&message.get_group()).0);
-        message.write(&mut self.channels.get_output(destination).layers);
     }
 
     /// Returns whether only this shard's own work separates it from its next barrier round.

@@ -4,18 +4,18 @@
 //! reads it back from the store. No layer is stored after its group's row exists.
 
 mod opener;
-mod record;
 mod reveal;
 mod schedule;
 
-use asterism_protocol::{Epoch, Metric, has_share};
+use asterism_protocol::Epoch;
 use asterism_sealed_store::{GroupKey, RecordBuffer, SealedStore};
 use asterism_storage::Result;
 
 use self::opener::LayerOpener;
 pub(crate) use self::schedule::RevealSchedule;
 use crate::codec::Reader;
-use crate::message::{LayerMessage, RowCounts};
+use crate::layer_message::{LayerMessage, RecordUnpacker};
+use crate::message::RowCounts;
 use crate::routing::Router;
 use crate::rows::RowTable;
 use crate::shard::ShardState;
@@ -58,7 +58,7 @@ impl Tally {
             let mut keys = [GroupKey([0; 16]); PREFETCH_BATCH_COUNT];
             let keys = &mut keys[..messages.len()];
             for (message, key) in messages.iter().zip(&mut *keys) {
-                *key = self.router.hash_group(&message.get_group());
+                *key = self.router.hash_group(&message.group);
                 self.store.prefetch_group(*key);
             }
             self.rows.prefetch_groups(keys);
@@ -101,29 +101,30 @@ impl Tally {
         key: GroupKey,
         state: &mut ShardState,
     ) -> Result<()> {
-        let metric = state.metrics.get(message.metric_index as usize);
-        let Some(threshold) = metric
-            .filter(|metric| matches_metric(message, metric))
-            .map(Metric::threshold)
-        else {
+        let layer_index = usize::from(message.group.layer_index);
+        let metric = state.metrics.get(message.group.metric_index as usize);
+        let share = metric
+            .filter(|metric| layer_index < metric.attributes().len())
+            .and_then(|metric| message.read_share(metric.layer_size_bytes(layer_index)));
+        let Some((metric, share)) = metric.zip(share) else {
             state.counters.malformed_messages += 1;
             return Ok(());
         };
-        if let Some(row_index) = self.rows.find_row(key, &message.get_group()) {
-            self.record.clear();
-            self.record.extend_from_slice(message.context);
-            self.record.extend_from_slice(message.layer);
+        let threshold = metric.threshold();
+        if let Some(row_index) = self.rows.find_row(key, &message.group) {
+            RecordUnpacker::new(&self.describe_group(&message.group, &state.metrics))
+                .unpack_record(message.packed, &mut self.record)
+                .expect("read_share has checked the size");
             self.opener
                 .count_record(&mut self.record, row_index, &mut self.rows, state);
             return Ok(());
         }
-        record::pack_record(message, &mut self.record);
         state.counters.sealed_layers += 1;
-        state.counters.sealed += u64::from(message.layer_index == 0);
+        state.counters.sealed += u64::from(layer_index == 0);
         state.reveals.credit_stored_layer();
         match self
             .store
-            .insert_layer(key, has_share(message.layer), &self.record, threshold)?
+            .insert_layer(key, share.is_present(), message.packed, threshold)?
         {
             Some(share_count) => {
                 self.request_reveal(key, message, share_count == threshold.into(), state)
@@ -131,12 +132,6 @@ impl Tally {
             None => Ok(()),
         }
     }
-}
-
-fn matches_metric(message: &LayerMessage<'_>, metric: &Metric) -> bool {
-    let layer_index = usize::from(message.layer_index);
-    layer_index < metric.attributes().len()
-        && message.layer.len() == metric.layer_size_bytes(layer_index)
 }
 
 /// Passes the messages of all `sections` to `process_batch`, at most [`PREFETCH_BATCH_COUNT`] at a

@@ -2,7 +2,8 @@
 
 use asterism_protocol::{LayerCipher, LayerKey, has_share, split_record};
 
-use crate::message::{Counts, LayerMessage};
+use crate::layer_message::UnopenedLayer;
+use crate::message::Counts;
 use crate::routing::Router;
 use crate::rows::RowTable;
 use crate::shard::ShardState;
@@ -50,14 +51,15 @@ impl LayerOpener {
             return;
         };
         if !inner_layer.is_empty() {
-            let message = LayerMessage {
+            let inner = UnopenedLayer {
                 metric_index: row.group.metric_index,
                 layer_index: row.group.layer_index + 1,
                 prefix: row.encoded_values,
-                context: &context.0,
+                context: &context,
                 layer: inner_layer,
             };
-            state.send_layer(&self.router, &message);
+            let destination = self.router.select_group_shard(&inner.get_group());
+            inner.write_message(&mut state.channels.get_output(destination).layers);
         }
         state.counters.counted += u64::from(is_first_layer);
         rows.add_counts(row_index, counts);

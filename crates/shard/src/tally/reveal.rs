@@ -5,9 +5,8 @@ use asterism_sealed_store::GroupKey;
 use asterism_storage::{Result, StorageError};
 
 use super::Tally;
-use super::record::RecordUnpacker;
 use super::schedule::{RevealPhase, RevealTask};
-use crate::message::LayerMessage;
+use crate::layer_message::{LayerMessage, RecordUnpacker};
 use crate::routing::GroupId;
 use crate::shard::ShardState;
 
@@ -185,7 +184,11 @@ impl Tally {
         Ok(None)
     }
 
-    fn describe_group<'a>(&self, group: &GroupId, metrics: &'a [Metric]) -> GroupDescriptor<'a> {
+    pub(super) fn describe_group<'a>(
+        &self,
+        group: &GroupId,
+        metrics: &'a [Metric],
+    ) -> GroupDescriptor<'a> {
         GroupDescriptor {
             metric: &metrics[group.metric_index as usize],
             epoch: self.epoch,

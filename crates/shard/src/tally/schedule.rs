@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use asterism_protocol::{Metric, RecoveryAttempt, RecoveryRetry};
 use serde::{Deserialize, Serialize};
 
-use crate::message::LayerMessage;
+use crate::layer_message::LayerMessage;
 use crate::routing::GroupId;
 use crate::rows::RowTable;
 
@@ -134,7 +134,7 @@ impl RevealSchedule {
         let backoff = self.backoffs.get(&key).copied().unwrap_or_default();
         let task = RevealTask {
             key,
-            group: message.get_group(),
+            group: message.group,
             prefix: message.prefix.to_vec(),
             phase: RevealPhase::Recovering(RecoveryAttempt::new(backoff.first_record_index)),
         };

@@ -127,20 +127,21 @@ fn intake_after_the_close_is_ignored() {
 }
 
 #[test]
-fn reveal_through_8_layers_takes_at_most_10_exchanges() {
+fn reveal_through_8_layers_takes_at_most_11_exchanges() {
     let values = ["value"; 8];
     let mut fixture = Fixture::new(200, values.len());
     fixture.submit_clients(0..49, &values);
     fixture.shards.run_until_idle();
     fixture.submit_clients(49..50, &values);
-    for _ in 0..10 {
+    // Intake, deduplication, verdict, and one exchange per layer.
+    for _ in 0..11 {
         fixture.shards.run_exchange_round();
     }
     assert_eq!(
         fixture.shards.read_rows(),
         build_path_rows(&values, [(50, 50); 8])
     );
-    assert!(10 * compute_exchange_interval_ms(u16::MAX) < 3000);
+    assert!(11 * compute_exchange_interval_ms(u16::MAX) < 3000);
 }
 
 #[test]
@@ -186,7 +187,7 @@ fn large_intake_is_cut_into_batches_of_at_most_1_mib() {
     for _ in 0..20_000 {
         fixture.append_layers(0, &layers);
     }
-    let command = Command::Intake(fixture.collector.intake.take_payload());
+    let command = Command::Intake(fixture.collector.intake.as_bytes().repeat(15).into());
     let batches = fixture.shards.replicas[0].apply_command(command.encode());
     assert!(batches.len() >= 2);
     assert!(
