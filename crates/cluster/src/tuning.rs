@@ -19,6 +19,9 @@ pub struct Tuning {
     pub entry_cache_bytes: u64,
     /// A leader refuses reports while it has this much to apply or deliver.
     pub backlog_limit_bytes: u64,
+    /// An intake is split among the shards if it has this much for each. A smaller part saves less
+    /// than its own log entry costs.
+    pub intake_part_bytes: u64,
     /// The size of one chunk of a snapshot or result file in transfer.
     pub transfer_chunk_bytes: u64,
     /// The shortest time between two scrubs of a file.
@@ -33,6 +36,7 @@ impl Default for Tuning {
             lagging_log_bytes: 2048 * MIB,
             entry_cache_bytes: 16 * MIB,
             backlog_limit_bytes: 32 * MIB,
+            intake_part_bytes: 16 << 10,
             transfer_chunk_bytes: 4 * MIB,
             scrub_interval_ms: 20_000,
         }

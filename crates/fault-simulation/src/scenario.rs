@@ -67,6 +67,7 @@ impl Scenario {
                 entry_cache_bytes: 1 << rng.random_range(10..20),
                 backlog_limit_bytes: 1 << rng.random_range(17..24),
                 transfer_chunk_bytes: 1 << rng.random_range(12..16),
+                intake_part_bytes: [0, 256, 16 << 10][(seed % 3) as usize],
                 scrub_interval_ms: 5000,
             },
         }

@@ -10,14 +10,16 @@ use crate::intake::IntakeReport;
 use crate::routing::Router;
 use crate::{ShardId, ShardIdentity};
 
-/// Below this mean size of a part, its own log entry costs more than the part saves.
-const MIN_PART_BYTES: usize = 16 << 10;
-
-/// Returns the non-empty parts of `intake`, each with the shard that should log it, or `None` if
-/// `intake` is small or malformed. `identity` is that of any shard of the epoch.
-pub fn split_intake(intake: &[u8], identity: &ShardIdentity) -> Option<Vec<(ShardId, Bytes)>> {
+/// Returns the non-empty parts of `intake`, each with the shard that should log it. Returns `None`
+/// if `intake` is malformed or has at most `min_part_bytes` per shard. `identity` is that of any
+/// shard of the epoch.
+pub fn split_intake(
+    intake: &[u8],
+    identity: &ShardIdentity,
+    min_part_bytes: usize,
+) -> Option<Vec<(ShardId, Bytes)>> {
     let shard_count = usize::from(identity.shard_count);
-    if shard_count < 2 || intake.len() < shard_count * MIN_PART_BYTES {
+    if shard_count < 2 || intake.len() <= shard_count * min_part_bytes {
         return None;
     }
     let router = Router::new(identity);

@@ -1,13 +1,16 @@
 //! Routes a collector's reports to any shard that commits them soon.
 //!
 //! A slow attempt is hedged on a shard of another node; the dedup stage removes the duplicate.
+//! A large intake is split, and each part first tries the shard that owns its reports.
 //! The outcome is `Closed` only if no attempt can have saved anything.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use asterism_cluster_api::{EpochState, IntakeOutcome, NodeId, Unavailable};
 use asterism_protocol::Epoch;
-use asterism_shard::ShardId;
+use asterism_shard::{ShardId, ShardIdentity, split_intake};
 use bytes::Bytes;
 
 use super::Node;
@@ -19,6 +22,8 @@ const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 2;
 /// While the slow node still commits other intakes, one intake in this many may be hedged.
 const HEDGE_COST: u32 = 20;
 const MAX_HEDGE_CREDIT: u32 = 10 * HEDGE_COST;
+/// How long the parts of split intakes avoid a stalled node.
+const STALLED_NODE_BACKOFF_MS: u64 = 1000;
 /// The wait before an intake that an overloaded shard refused is sent over the network.
 const OVERLOAD_RETRY_DELAY_MS: u64 = 200;
 /// No attempt starts after this time.
@@ -34,6 +39,8 @@ pub(super) struct Intakes {
     hedge_credit: u32,
     /// When each node last committed an intake of this node.
     last_commit_ms: BTreeMap<NodeId, u64>,
+    /// When an attempt on each node was last hedged, unless the node has committed one since.
+    last_stall_ms: BTreeMap<NodeId, u64>,
     pub backpressure: Option<Unavailable>,
 }
 
@@ -41,6 +48,8 @@ struct Task {
     epoch: Epoch,
     metric_count: u32,
     intake: Bytes,
+    /// The shard of the first attempt, if it is available.
+    preferred_shard: Option<ShardId>,
     reply: Box<dyn FnOnce(IntakeOutcome)>,
     start_ms: u64,
     last_attempt_ms: u64,
@@ -73,22 +82,52 @@ impl Node {
         if epoch > self.sync.current_epoch {
             return reply(IntakeOutcome::NotStarted);
         }
-        let task = Task {
-            epoch,
-            metric_count,
-            intake,
-            reply: Box::new(reply),
-            start_ms: self.now_ms(),
-            last_attempt_ms: self.now_ms(),
-            attempt_count: 0,
-            targets: Vec::new(),
-            last_failure: Unavailable::NoQuorum,
-            is_outcome_unknown: false,
-            is_epoch_closed: false,
-        };
-        self.intakes.hedge_credit = MAX_HEDGE_CREDIT.min(self.intakes.hedge_credit + 1);
-        let task_id = self.calls.allocate_id();
-        self.advance_intake(task_id, task);
+        let parts = self.divide_intake(epoch, intake);
+        let replies = split_reply(parts.len(), reply);
+        for ((preferred_shard, intake), reply) in parts.into_iter().zip(replies) {
+            let task = Task {
+                epoch,
+                metric_count,
+                intake,
+                preferred_shard,
+                reply: Box::new(reply),
+                start_ms: self.now_ms(),
+                last_attempt_ms: self.now_ms(),
+                attempt_count: 0,
+                targets: Vec::new(),
+                last_failure: Unavailable::NoQuorum,
+                is_outcome_unknown: false,
+                is_epoch_closed: false,
+            };
+            self.intakes.hedge_credit = MAX_HEDGE_CREDIT.min(self.intakes.hedge_credit + 1);
+            let task_id = self.calls.allocate_id();
+            self.advance_intake(task_id, task);
+        }
+    }
+
+    /// Returns the parts of `intake` with their preferred shards.
+    fn divide_intake(&self, epoch: Epoch, intake: Bytes) -> Vec<(Option<ShardId>, Bytes)> {
+        let parts = self.metadata.as_ref().and_then(|metadata| {
+            let record = metadata.epochs.get(&epoch)?;
+            let identity = ShardIdentity {
+                epoch,
+                shard: ShardId(0),
+                shard_count: record.shards.len() as u16,
+                hash_key: record.hash_key,
+            };
+            split_intake(
+                &intake,
+                &identity,
+                self.context.tuning.intake_part_bytes as usize,
+            )
+        });
+        match parts {
+            Some(parts) => parts
+                .into_iter()
+                .map(|(shard, part)| (Some(shard), part))
+                .collect(),
+            None => vec![(None, intake)],
+        }
     }
 
     pub(super) fn tick_intakes(&mut self) {
@@ -124,9 +163,12 @@ impl Node {
         }
         if !is_over
             && (task.targets.is_empty() || self.is_hedge_due(&task))
-            && let Some((group, target)) = self.select_shard(&mut task)
+            && let Some((group, target)) = self
+                .take_preferred_shard(&mut task)
+                .or_else(|| self.select_shard(&mut task))
         {
-            if !task.targets.is_empty() {
+            if let Some(&slow_node) = task.targets.first() {
+                self.intakes.last_stall_ms.insert(slow_node, now_ms);
                 self.intakes.hedge_credit = self.intakes.hedge_credit.saturating_sub(HEDGE_COST);
                 self.counters.hedge_count += 1;
             }
@@ -165,6 +207,16 @@ impl Node {
         task.targets.len() < MAX_CONCURRENT_ATTEMPT_COUNT
             && is_overdue(task.last_attempt_ms)
             && (self.intakes.hedge_credit >= HEDGE_COST || task.targets.iter().all(is_stalled))
+    }
+
+    /// Returns the preferred shard of `task` once, unless its leader is unknown or slow.
+    fn take_preferred_shard(&self, task: &mut Task) -> Option<(GroupId, NodeId)> {
+        let group = GroupId::Shard(task.epoch, task.preferred_shard.take()?);
+        let leader = self.find_leader(group)?;
+        let stall_ms = self.intakes.last_stall_ms.get(&leader);
+        stall_ms
+            .is_none_or(|&time_ms| self.now_ms() >= time_ms + STALLED_NODE_BACKOFF_MS)
+            .then_some((group, leader))
     }
 
     /// Selects a shard in rotation, preferably one that this node leads.
@@ -208,6 +260,7 @@ impl Node {
 
     fn finish_attempt(&mut self, task_id: u64, target: NodeId, response: Response) {
         if matches!(response, Response::Committed) {
+            self.intakes.last_stall_ms.remove(&target);
             self.intakes
                 .last_commit_ms
                 .insert(target, self.context.now_ms());
@@ -228,6 +281,55 @@ impl Node {
             self.advance_intake(task_id, task);
         } else {
             self.intakes.tasks.insert(task_id, task);
+        }
+    }
+}
+
+/// Returns one callback per part. The last to be called passes their common outcome to `reply`.
+/// Different outcomes give an unknown one, because some reports may be saved.
+fn split_reply(
+    part_count: usize,
+    reply: impl FnOnce(IntakeOutcome),
+) -> impl Iterator<Item = impl FnOnce(IntakeOutcome)> {
+    let shared = Rc::new((RefCell::new(Vec::new()), reply));
+    std::iter::repeat_n(shared, part_count).map(move |shared| {
+        move |outcome| {
+            shared.0.borrow_mut().push(outcome);
+            if let Some((outcomes, reply)) = Rc::into_inner(shared) {
+                reply(if outcomes.into_inner() == vec![outcome; part_count] {
+                    outcome
+                } else {
+                    IntakeOutcome::Unavailable(Unavailable::Timeout)
+                });
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn split_intake_has_a_definite_outcome_only_if_all_parts_agree() {
+        use IntakeOutcome::{Accepted, Closed};
+        let unknown = IntakeOutcome::Unavailable(Unavailable::Timeout);
+        let overloaded = IntakeOutcome::Unavailable(Unavailable::Overloaded);
+        for (outcomes, expected) in [
+            ([Accepted, Accepted], Accepted),
+            ([Closed, Closed], Closed),
+            ([Accepted, Closed], unknown),
+            ([overloaded, Accepted], unknown),
+        ] {
+            let actual = Cell::new(None);
+            let replies = split_reply(2, |outcome| actual.set(Some(outcome)));
+            for (reply, outcome) in replies.zip(outcomes) {
+                assert_eq!(actual.get(), None);
+                reply(outcome);
+            }
+            assert_eq!(actual.get(), Some(expected));
         }
     }
 }

@@ -1,10 +1,11 @@
 //! Thresholds, deduplication and the close, with conforming clients.
 
 use asterism_protocol::{MAX_ATTRIBUTE_COUNT, Share};
-use asterism_shard::{Command, compute_exchange_interval_ms};
+use asterism_shard::{Command, ShardId, ShardIdentity, compute_exchange_interval_ms, split_intake};
 
+use crate::collector::HASH_KEY;
 use crate::fixture::{Fixture, Rows, VALUES, build_path_rows};
-use crate::sealing::build_layers;
+use crate::sealing::{EPOCH, build_layers};
 
 #[test]
 fn groups_of_50_and_51_clients_are_published_at_each_depth_and_49_are_not() {
@@ -196,6 +197,39 @@ fn large_intake_is_cut_into_batches_of_at_most_1_mib() {
             .zip(1..)
             .all(|(batch, sequence)| batch.sequence == sequence && batch.payload.len() <= 1 << 20)
     );
+}
+
+#[test]
+fn split_intake_keeps_every_report_and_logs_each_sealed_layer_once() {
+    let identity = ShardIdentity {
+        epoch: EPOCH,
+        shard: ShardId(0),
+        shard_count: 4,
+        hash_key: HASH_KEY,
+    };
+    let mut fixture = Fixture::new(identity.shard_count, 8);
+    for client in 0..200 {
+        let layers = build_layers(&fixture.metrics[0], client, &vec![client.to_string(); 8]);
+        fixture.append_layers(0, &layers);
+    }
+    let intake = fixture.collector.intake.take_payload();
+    assert!(split_intake(&intake, &identity, intake.len().div_ceil(4)).is_none());
+    assert!(split_intake(&intake[..intake.len() - 1], &identity, 0).is_none());
+    for (shard, part) in split_intake(&intake, &identity, intake.len() / 4 - 1).unwrap() {
+        fixture.shards.apply_intake(shard, part);
+    }
+    fixture.shards.run_until_idle();
+    let log_bytes: u64 = fixture
+        .shards
+        .replicas
+        .iter()
+        .map(|replica| replica.log_bytes)
+        .sum();
+    assert!(log_bytes < intake.len() as u64 * 11 / 10);
+
+    fixture.shards.apply_intake(ShardId(1), intake);
+    let counters = fixture.close_epoch();
+    assert_eq!((counters.sealed, counters.duplicate), (200, 200));
 }
 
 #[test]
