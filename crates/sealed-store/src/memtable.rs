@@ -84,15 +84,20 @@ impl Memtable {
             .map(prefetch_cache_line);
     }
 
+    /// `limit_bytes` is the size at which the caller flushes.
     #[inline]
-    pub fn insert_record(&mut self, key: Key, has_share: bool, record: &[u8]) {
+    pub fn insert_record(&mut self, key: Key, has_share: bool, record: &[u8], limit_bytes: usize) {
         if self.sort_keys.len() == self.chain_heads.len() {
             self.grow_buckets();
         }
         let entry_bytes = HEADER_BYTES + record.len();
         if self.arena.len() + entry_bytes > self.arena.capacity() {
-            // Doubling would overshoot the memory limit by up to 100%.
-            self.arena.reserve_exact(entry_bytes + self.arena.len() / 4);
+            // Each step copies the arena to new pages, so only those near the limit are small.
+            let size_bytes = self.arena.len();
+            let growth_bytes = limit_bytes
+                .saturating_sub(size_bytes)
+                .clamp(size_bytes / 4, 7 * size_bytes);
+            self.arena.reserve_exact(entry_bytes + growth_bytes);
         }
         let bucket = self.select_bucket(key);
         let previous_offset =

@@ -106,7 +106,9 @@ impl SealedStore {
         if has_share && self.share_bounds.requires_rebuild(get_partition(key)) {
             self.rebuild_share_bounds(get_partition(key))?;
         }
-        self.memtable.insert_record(key, has_share, record);
+        let limit_bytes = self.limits.memtable_bytes + self.limits.check_interval_bytes;
+        self.memtable
+            .insert_record(key, has_share, record, limit_bytes);
         if !has_share || self.share_bounds.add_share(key) < threshold {
             return Ok(None);
         }
