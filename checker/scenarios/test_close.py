@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from asterism_check.client.sealing import ClientState, Metric, seal_report
+from asterism_check.client.sealing import ClientState, Metric, derive_layers, seal_report
 from asterism_check.harness.leaks import find_files, sample_sealed_shares
 from asterism_check.polling import sleep_until, wait_until
 from asterism_check.record.history import Background
@@ -78,32 +78,33 @@ def test_power_loss_at_each_step_of_the_close(create_scenario):
     scenario.check_promises()
 
 
+def seal_cascade(epoch):
+    """Returns the values and the 50 reports of a group whose last share causes 16 successive reveals."""
+    values = (generate_value(),) * 16
+    layers = derive_layers(DEEPEST_METRIC, epoch, values, [os.urandom(64) for _ in values])
+    shared_layers = [ClientState().attach_shares(layers) for _ in range(50)]
+    return values, [seal_report(DEEPEST_METRIC, epoch, 0, os.urandom(12), each) for each in shared_layers]
+
+
 def test_fiftieth_share_at_the_close(create_scenario):
     """A 50th share with 204 reveals its rows in the final result, and one with 410 reveals none."""
+    cascades = {epoch: [seal_cascade(epoch) for _ in range(50)] for epoch in (1, 3)}
+    other_values = set()
     scenario = create_scenario("--epoch-length 25s --grace-period 5s")
     cluster, client = scenario.start_with_load(), scenario.client
     cluster.register_metric(DEEPEST_METRIC)
 
-    def seal_groups(epoch):
-        """Seals 50 clients of three groups: innermost, outermost, and a cascade of 16 reveals."""
-        inner_values = generate_values(("común", "común"))
-        values = (generate_value(),) * 16
-        layers = client.randomness.fetch_layers(DEEPEST_METRIC, epoch, values)
-        cohorts = [
-            client.seal_cohort(epoch, inner_values, 50),
-            client.seal_cohort(epoch, generate_values(), 50),
-            [
-                seal_report(DEEPEST_METRIC, epoch, 0, os.urandom(12), ClientState().attach_shares(layers))
-                for _ in range(50)
-            ],
-        ]
-        return values, cohorts
-
     # The slow disks of the second round cause hedged attempts that straddle the close.
-    for fsync_delays_ms in ((20, 20, 20), (30, 150, 300)):
-        epoch = scenario.schedule.get_current_epoch() + 1
+    for epoch, fsync_delays_ms in ((1, (20, 20, 20)), (3, (30, 150, 300))):
         sleep_until(scenario.schedule.get_end_time(epoch - 1))
-        groups = dict(seal_groups(epoch) for _ in range(50))
+        groups = {
+            values: [
+                client.seal_cohort(epoch, generate_values(("común", "común")), 50),  # Sealed innermost.
+                client.seal_cohort(epoch, generate_values(), 50),  # Sealed outermost.
+                reports,
+            ]
+            for values, reports in cascades[epoch]
+        }
         first_reports = [
             report for cohorts in groups.values() for cohort in cohorts for report in cohort[:49]
         ]
@@ -130,7 +131,8 @@ def test_fiftieth_share_at_the_close(create_scenario):
             client.recorder.record_event(Background(49 + (status != 410), 49 + (status == 204)))
             rows = {counts.get(values[:depth]) for depth in range(1, 17)}
             assert rows in {204: [{(50, 50)}], 410: [{None}]}.get(status, [{(50, 50)}, {None}]), status
-    scenario.check_promises()
+        other_values |= {prefix[0] for prefix in counts}
+    scenario.check_promises(other_values)
 
 
 def test_close_waits_for_a_majority_of_result_files(create_scenario):

@@ -15,6 +15,7 @@ def test_replace_every_node(create_scenario):
     scenario.wait_for_close(0)
     for old_id in (1, 2, 3):
         new_id = cluster.add_node("both")
+        scenario.client.endpoints.collector_urls = cluster.list_urls("collector")
         scenario.wait_for_reveal(new_id)
         if old_id == 3:  # The load generators know only the original nodes.
             scenario.stop_load()

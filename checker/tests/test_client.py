@@ -9,6 +9,8 @@ import rbcl
 from asterism_check.client import voprf
 from asterism_check.client.sealing import ClientState, Metric, derive_layers, seal_report
 
+pytestmark = pytest.mark.short
+
 VECTORS = json.loads(
     (Path(__file__).parents[2] / "crates/protocol/tests/data/protocol-vectors.json").read_text()
 )

@@ -9,6 +9,8 @@ from asterism_check.record.history import Export, Sealed, Submission, Totals
 from asterism_check.record.model import Model
 from asterism_check.record.promises import CHECKS, find_violations
 
+pytestmark = pytest.mark.short
+
 SCHEDULE = Schedule(origin_s=0, length_s=900, grace_period_s=100)
 
 

@@ -19,6 +19,8 @@ REQUEST_INTERVAL_S = 0.04
 READ_INTERVAL_S = 0.2
 # Reports are drawn at random from a pool of this size, so a group's shares span several seconds of faults.
 POOL_SIZE = 400
+# With these errors the simulator exits before its first report, because it started during an outage.
+SIMULATOR_STARTUP_ERRORS = ("no collector returned its configuration", "cannot read the counters")
 
 
 def run_writer(client: RecordingClient, is_stopped: Callable[[], bool]) -> None:
@@ -86,7 +88,13 @@ def run_readers(client: RecordingClient, is_stopped: Callable[[], bool]) -> None
 def run_background(client: RecordingClient, is_stopped: Callable[[], bool], command: list[str]) -> None:
     """Repeats an `asterism simulate` command, which picks a new seed each time."""
     while not is_stopped():
-        summary = json.loads(subprocess.check_output([*command, "--json"]))["simulation"]
+        result = subprocess.run([*command, "--json"], capture_output=True, text=True)
+        if any(message in result.stderr for message in SIMULATOR_STARTUP_ERRORS):
+            time.sleep(1)
+            continue
+        if result.returncode != 0:
+            raise RuntimeError(f"{command} failed: {result.stderr[-1000:]}")
+        summary = json.loads(result.stdout)["simulation"]
         print(json.dumps(summary), flush=True)
         attempted_count = int(command[command.index("--reports") + 1])
         client.recorder.record_event(Background(attempted_count, attempted_count - summary["dropped_count"]))
