@@ -92,7 +92,14 @@ fn create_epoch(
         .iterate_storage_nodes()
         .filter_map(|record| Some((record.member.id, record.disk_id?)))
         .collect();
-    let is_lost = |node: &NodeId| observations.lost_nodes.contains(node);
+    // A node that only restarts keeps its share, unless enough are down to take a shard's majority.
+    // At the first start of a cluster, most nodes have yet to report.
+    let is_down = |node: &NodeId| metadata.time_ms > 0 && !observations.nodes.contains_key(node);
+    let avoids_down_nodes =
+        initial_disks.keys().filter(|node| is_down(node)).count() > replica_count / 2;
+    let is_lost = |node: &NodeId| {
+        observations.lost_nodes.contains(node) || avoids_down_nodes && is_down(node)
+    };
     let needs_lost_nodes =
         initial_disks.keys().filter(|node| !is_lost(node)).count() < replica_count;
     let mut planner = Planner::new(metadata, |node| needs_lost_nodes || !is_lost(&node));

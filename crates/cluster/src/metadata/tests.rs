@@ -120,6 +120,30 @@ fn lost_node_is_replaced_but_keeps_its_data_until_the_group_settles() {
 }
 
 #[test]
+fn new_epoch_avoids_nodes_that_could_take_a_majority() {
+    let metadata = run_controller(create_metadata(7, Some(3)).unwrap(), &observe_time(100));
+    let mut observations = observe_time(199);
+    let observe_node = |id| {
+        (
+            NodeId(id),
+            NodeObservation {
+                disk_id: DiskId::INITIAL,
+                unix_ms: 0,
+                report: None,
+            },
+        )
+    };
+    observations.nodes.extend((3..=7).map(observe_node));
+    let shards = &run_controller(metadata, &observations).epochs[&Epoch(2)].shards;
+    assert!(
+        shards
+            .iter()
+            .flat_map(|shard| &shard.initial_voters)
+            .all(|node| node.0 >= 3)
+    );
+}
+
+#[test]
 fn invalid_commands_name_their_cause() {
     let apply_metric = |threshold| {
         let attribute = Attribute {
