@@ -27,7 +27,8 @@ each queue a thread; the simulation runs the same closures in seeded order.
 - Its snapshots are a field of a message. Here the message carries only an index. The follower downloads
   the files and then restarts its `RawNode` from them, which is the same code as a process restart. A
   download therefore survives a change of leader.
-- It panics on a storage error. `RaftLog` reports "temporarily unavailable" and keeps the real error.
+- It reads old entries synchronously and panics on a storage error. `RaftLog` answers "temporarily
+  unavailable", and a job reads them.
 - Its messages are protobuf 2, which has an open advisory for unbounded recursion. Frames use a mirror
   struct in postcard instead; only membership entries that a leader wrote are parsed as protobuf.
 

@@ -5,6 +5,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// The alignment that [`File::enable_direct_io`] requires.
+pub const DIRECT_IO_ALIGNMENT_BYTES: usize = 4096;
+
 /// A directory tree. Every path is relative to its root; the empty path is the root.
 ///
 /// The creation, renaming or removal of a file is durable only after [`Disk::sync_directory`].
@@ -44,6 +47,10 @@ pub trait File: Send + Sync + Debug {
     /// Makes the content and size durable. After a failure, unsynced writes may be lost even if a
     /// later call succeeds.
     fn sync(&self) -> io::Result<()>;
+
+    /// Makes this handle bypass the page cache, where the file system supports that. Afterwards the
+    /// address, size and offset of each write must be multiples of [`DIRECT_IO_ALIGNMENT_BYTES`].
+    fn enable_direct_io(&self) {}
     /// Hints that a range will be read soon, so that several device reads can overlap.
     fn prefetch_range(&self, _offset: u64, _size_bytes: u64) {}
 }

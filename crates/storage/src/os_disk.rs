@@ -126,6 +126,12 @@ impl File for OsFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn enable_direct_io(&self) {
+        // A file system without direct I/O refuses the flag, and the handle stays buffered.
+        _ = rustix::fs::fcntl_setfl(&self.0, rustix::fs::OFlags::DIRECT);
+    }
+
+    #[cfg(target_os = "linux")]
     fn prefetch_range(&self, offset: u64, size_bytes: u64) {
         // A length of zero would select the rest of the file.
         if let Ok(size_bytes) = size_bytes.try_into() {

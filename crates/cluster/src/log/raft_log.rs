@@ -1,7 +1,7 @@
 //! One replica's index into the shared log, and its implementation of raft-rs's `Storage`.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
 use std::sync::Arc;
 
@@ -16,6 +16,9 @@ use crate::ids::{GroupId, ReplicaId};
 
 /// What an entry counts for beyond its payload, so that tiny entries also lead to a checkpoint.
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
+
+/// One range for each follower that may lag at once.
+const MAX_FETCHED_RANGE_COUNT: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct StoredEntry {
@@ -68,7 +71,6 @@ impl StoredEntry {
 }
 
 pub(crate) struct RaftLog {
-    disk: Arc<dyn Disk>,
     group: GroupId,
     replica: ReplicaId,
     state: VoteState,
@@ -84,14 +86,15 @@ pub(crate) struct RaftLog {
     is_reset_pending: bool,
     /// The segment with the newest record, which holds the vote.
     last_record_segment: Option<u64>,
-    /// raft-rs panics on a storage error, so it is kept here for the replica.
-    read_error: RefCell<Option<StorageError>>,
+    /// Payloads that were read for followers that catch up, by position.
+    fetched: VecDeque<BTreeMap<u64, Bytes>>,
+    /// The first index that replication waits for, and the token that resumes it.
+    fetch_request: RefCell<Option<(u64, GetEntriesContext)>>,
 }
 
 impl RaftLog {
-    pub fn new(disk: Arc<dyn Disk>, group: GroupId, replica: ReplicaId) -> Self {
+    pub fn new(group: GroupId, replica: ReplicaId) -> Self {
         Self {
-            disk,
             group,
             replica,
             state: VoteState::default(),
@@ -103,7 +106,8 @@ impl RaftLog {
             snapshot_index: 0,
             is_reset_pending: false,
             last_record_segment: None,
-            read_error: RefCell::new(None),
+            fetched: VecDeque::new(),
+            fetch_request: RefCell::new(None),
         }
     }
 
@@ -276,8 +280,17 @@ impl RaftLog {
         self.first_cached_index = index;
     }
 
-    pub fn take_read_error(&self) -> Option<StorageError> {
-        self.read_error.take()
+    pub fn take_fetch_request(&self) -> Option<(u64, GetEntriesContext)> {
+        self.fetch_request.take()
+    }
+
+    pub fn add_fetched(&mut self, payloads: BTreeMap<u64, Bytes>) {
+        self.fetched.push_front(payloads);
+        self.fetched.truncate(MAX_FETCHED_RANGE_COUNT);
+    }
+
+    pub fn clear_fetched(&mut self) {
+        self.fetched.clear();
     }
 }
 
@@ -297,8 +310,8 @@ impl raft::Storage for RaftLog {
         Ok(RaftState::new(state, self.initial_configuration.clone()))
     }
 
-    /// Reads payloads from disk only for replication. The other callers need just the kinds and
-    /// the membership changes, which stay cached; the state machine's job reads its own payloads.
+    /// Never reads the disk. Replication waits for a fetch of the payloads that are not in memory.
+    /// The other callers need only the kinds and the membership changes, which stay cached.
     fn entries(
         &self,
         low: u64,
@@ -310,26 +323,37 @@ impl raft::Storage for RaftLog {
             return Err(raft::StorageError::Compacted.into());
         }
         let convert_entry = |(entry, index): (&StoredEntry, u64)| {
-            let data = if context.can_async() {
-                entry.read_data(&*self.disk).map_err(|error| {
-                    self.read_error.replace(Some(error));
-                    raft::StorageError::LogTemporarilyUnavailable
-                })?
-            } else {
-                entry.cached_data.clone().unwrap_or_default()
+            let find_fetched = || {
+                self.fetched
+                    .iter()
+                    .find_map(|range| range.get(&entry.position))
             };
-            Ok(LogEntry {
-                term: entry.header.term,
-                kind: entry.kind(),
-                data,
-            }
-            .into_raft(index))
+            let data = entry.cached_data.as_ref().or_else(find_fetched).cloned();
+            let data = if context.can_async() {
+                data?
+            } else {
+                data.unwrap_or_default()
+            };
+            Some(
+                LogEntry {
+                    term: entry.header.term,
+                    kind: entry.kind(),
+                    data,
+                }
+                .into_raft(index),
+            )
         };
         let max_bytes = max_size.into().unwrap_or(u64::MAX);
-        self.iterate_entries(low..high, max_bytes)
+        let entries: Vec<_> = self
+            .iterate_entries(low..high, max_bytes)
             .zip(low..)
-            .map(convert_entry)
-            .collect()
+            .map_while(convert_entry)
+            .collect();
+        if entries.is_empty() && context.can_async() {
+            self.fetch_request.replace(Some((low, context)));
+            return Err(raft::StorageError::LogTemporarilyUnavailable.into());
+        }
+        Ok(entries)
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

@@ -2,7 +2,8 @@
 //!
 //! A segment is [`SEGMENT_HEADER`] followed by records. A record is
 //! `u32le(header size) || u32le(CRC-32 of header) || header || entry payloads`. It holds all that a
-//! replica persists in one step, so a torn write never separates entries from their term.
+//! replica persists in one step, so a torn write never separates entries from their term. Each
+//! write is padded to whole blocks, so it never touches a block that is already durable.
 
 use std::path::{Path, PathBuf};
 
@@ -15,6 +16,16 @@ use crate::stored::encode_value;
 
 /// The magic number, then the format version.
 pub(super) const SEGMENT_HEADER: &[u8; 8] = b"ASLG\x01\0\0\0";
+
+pub(super) const BLOCK_BYTES: usize = asterism_storage::DIRECT_IO_ALIGNMENT_BYTES;
+
+/// Not zero, which is what the unwritten part of a torn write reads as.
+static PADDING: [u8; BLOCK_BYTES] = [0xff; BLOCK_BYTES];
+
+/// Returns the padding from `position` to the next block boundary.
+pub(super) fn get_padding(position: u64) -> &'static [u8] {
+    &PADDING[..(position.next_multiple_of(BLOCK_BYTES as u64) - position) as usize]
+}
 
 /// Holds the position of the last fsync, which tells damage from a torn write.
 pub(super) const SYNC_MARKER_FILE: &str = "synced";

@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 use super::record::{
     EntryKind, RecordHeader, SEGMENT_HEADER, SYNC_MARKER_FILE, Segment, decode_sync_marker,
+    get_padding,
 };
 use super::{RaftLog, SharedLog};
 use crate::ids::{GroupId, ReplicaId};
@@ -22,7 +23,7 @@ pub(crate) type RecoveredLogs = BTreeMap<(GroupId, ReplicaId), RaftLog>;
 /// Opens the log in `directory`, and adds the entries of its replicas to `replicas`. Everything
 /// that it finds is durable when it returns.
 pub(crate) fn recover_log(
-    disk: &Arc<dyn Disk>,
+    disk: &dyn Disk,
     directory: PathBuf,
     segment_bytes: u64,
     replicas: &mut RecoveredLogs,
@@ -40,19 +41,20 @@ pub(crate) fn recover_log(
             let reason = format!("the valid records before it end at position {end_position}");
             return Err(StorageError::corrupt(&segment.path, reason));
         }
-        read_file(&**disk, &segment.path, &mut content).with_path(&segment.path)?;
-        end_position += index_segment(disk, segment, &content, replicas) as u64;
+        read_file(disk, &segment.path, &mut content).with_path(&segment.path)?;
+        end_position += index_segment(segment, &content, replicas) as u64;
     }
-    let synced_position = read_sync_marker(&**disk, &directory).unwrap_or(0);
+    let synced_position = read_sync_marker(disk, &directory).unwrap_or(0);
     if end_position < synced_position {
         let reason = format!("valid records end at {end_position}, expected {synced_position}");
         return Err(StorageError::corrupt(directory, reason));
     }
     if let Some(last) = segments.pop_back() {
         let size_bytes = end_position - last.start_position;
-        truncate_segment(&**disk, &last.path, size_bytes).with_path(&last.path)?;
+        truncate_segment(disk, &last.path, size_bytes).with_path(&last.path)?;
         disk.sync_directory(&directory).with_path(&directory)?;
         segments.extend((size_bytes > 0).then_some(last));
+        end_position += get_padding(end_position).len() as u64;
     }
     Ok(SharedLog::from_segments(
         directory,
@@ -63,16 +65,23 @@ pub(crate) fn recover_log(
 }
 
 /// Indexes the valid records at the start of `content`, and returns their size.
-fn index_segment(
-    disk: &Arc<dyn Disk>,
-    segment: &Arc<Segment>,
-    content: &[u8],
-    replicas: &mut RecoveredLogs,
-) -> usize {
+fn index_segment(segment: &Arc<Segment>, content: &[u8], replicas: &mut RecoveredLogs) -> usize {
     if !content.starts_with(SEGMENT_HEADER) {
         return 0;
     }
-    let mut offset = SEGMENT_HEADER.len();
+    let skip_padding = |offset: usize| {
+        let padding = get_padding(offset as u64);
+        // A short padding may also be the start of a record's size.
+        let rest = &content[offset..];
+        let is_padding = rest.starts_with(padding)
+            && (padding.is_empty() || RecordHeader::decode_record(rest).is_none());
+        if is_padding {
+            offset + padding.len()
+        } else {
+            offset
+        }
+    };
+    let mut offset = skip_padding(SEGMENT_HEADER.len());
     while let Some((record, range)) = RecordHeader::decode_record(&content[offset..]) {
         let mut rest = &content[offset + range.start..];
         let payloads = record.entries.iter().map(|entry| {
@@ -82,9 +91,9 @@ fn index_segment(
         let position = segment.start_position + (offset + range.start) as u64;
         replicas
             .entry((record.group, record.replica))
-            .or_insert_with(|| RaftLog::new(disk.clone(), record.group, record.replica))
+            .or_insert_with(|| RaftLog::new(record.group, record.replica))
             .index_record(&record, segment, position, payloads);
-        offset += range.end;
+        offset = skip_padding(offset + range.end);
     }
     offset
 }
@@ -111,6 +120,7 @@ fn truncate_segment(disk: &dyn Disk, path: &Path, size_bytes: u64) -> std::io::R
     }
     let file = disk.open_file(path)?;
     file.set_size(size_bytes)?;
+    file.write_at(size_bytes, get_padding(size_bytes))?;
     // After a crash without power loss, valid records may exist in the page cache only.
     file.sync()
 }

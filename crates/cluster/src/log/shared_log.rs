@@ -7,7 +7,7 @@ use std::sync::Arc;
 use asterism_storage::{Disk, Result};
 use bytes::Bytes;
 
-use super::record::{SEGMENT_HEADER, Segment};
+use super::record::{SEGMENT_HEADER, Segment, get_padding};
 use super::writer::{Extent, LogWriter};
 use crate::context::Interval;
 
@@ -101,6 +101,7 @@ impl SharedLog {
                 last.clone()
             }
             _ => {
+                self.append_padding();
                 let segment = Arc::new(Segment::new(&self.directory, self.end_position));
                 self.segments.push_back(segment.clone());
                 self.append_chunk(&segment, Bytes::from_static(SEGMENT_HEADER));
@@ -111,6 +112,18 @@ impl SharedLog {
         let payload_position = self.end_position;
         payloads.for_each(|payload| self.append_chunk(&segment, payload));
         (segment, payload_position)
+    }
+
+    fn append_padding(&mut self) {
+        let padding = get_padding(self.end_position);
+        if let Some(segment) = self
+            .segments
+            .back()
+            .filter(|_| !padding.is_empty())
+            .cloned()
+        {
+            self.append_chunk(&segment, Bytes::from_static(padding));
+        }
     }
 
     fn append_chunk(&mut self, segment: &Arc<Segment>, chunk: Bytes) {
@@ -147,6 +160,7 @@ impl SharedLog {
         {
             return None;
         }
+        self.append_padding();
         let should_sync_marker = self.marked_position < self.end_position
             && self
                 .marker_interval

@@ -1,5 +1,4 @@
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use asterism_storage::{Disk, MemoryDisk, Result};
 use raft::Storage;
@@ -20,17 +19,11 @@ struct TestLog {
 
 impl TestLog {
     fn open(disk: &MemoryDisk) -> Result<Self> {
-        let handle: Arc<dyn Disk> = Arc::new(disk.clone());
         let mut replicas = RecoveredLogs::new();
-        let shared = recover_log(
-            &handle,
-            PathBuf::from(DIRECTORY),
-            SEGMENT_BYTES,
-            &mut replicas,
-        )?;
+        let shared = recover_log(disk, PathBuf::from(DIRECTORY), SEGMENT_BYTES, &mut replicas)?;
         let entries = replicas
             .remove(&KEY)
-            .unwrap_or_else(|| RaftLog::new(handle, KEY.0, KEY.1));
+            .unwrap_or_else(|| RaftLog::new(KEY.0, KEY.1));
         Ok(Self {
             disk: disk.clone(),
             shared,

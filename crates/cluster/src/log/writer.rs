@@ -6,11 +6,11 @@ use std::sync::Arc;
 use asterism_storage::{Disk, File, Result};
 use bytes::Bytes;
 
-use super::record::{SYNC_MARKER_FILE, Segment, encode_sync_marker};
+use super::record::{BLOCK_BYTES, SYNC_MARKER_FILE, Segment, encode_sync_marker};
 use crate::stored::WithPath;
 
-/// Smaller chunks are copied together, because the copy costs less than a system call.
-const DIRECT_WRITE_BYTES: usize = 64 << 10;
+/// The largest single write.
+const BUFFER_BYTES: usize = 1 << 20;
 
 /// Consecutive bytes of one segment.
 pub(super) struct Extent {
@@ -45,9 +45,13 @@ impl LogWriter {
         let offset = extent.start_position - segment.start_position;
         let file = match self.current.take() {
             Some((start_position, file)) if start_position == segment.start_position => file,
-            _ => self
-                .open_segment(disk, segment, offset)
-                .with_path(&segment.path)?,
+            _ => {
+                let file = self
+                    .open_segment(disk, segment, offset)
+                    .with_path(&segment.path)?;
+                file.enable_direct_io();
+                file
+            }
         };
         self.write_chunks(&*file, offset, &extent.chunks)
             .with_path(&segment.path)?;
@@ -96,20 +100,26 @@ impl LogWriter {
         mut offset: u64,
         chunks: &[Bytes],
     ) -> std::io::Result<()> {
-        let is_small = |chunk: &Bytes| chunk.len() < DIRECT_WRITE_BYTES;
-        for run in chunks.chunk_by(|left, right| is_small(left) && is_small(right)) {
-            let data = if let [chunk] = run {
-                &chunk[..]
-            } else {
-                self.buffer.clear();
-                run.iter()
-                    .for_each(|chunk| self.buffer.extend_from_slice(chunk));
-                &self.buffer
-            };
-            file.write_at(offset, data)?;
-            offset += data.len() as u64;
+        let capacity = chunks
+            .iter()
+            .map(Bytes::len)
+            .sum::<usize>()
+            .min(BUFFER_BYTES);
+        self.buffer
+            .resize(self.buffer.len().max(capacity + BLOCK_BYTES), 0);
+        let start = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        let buffer = &mut self.buffer[start..start + capacity];
+        let mut filled = 0;
+        for mut chunk in chunks.iter().map(|chunk| &chunk[..]) {
+            while !chunk.is_empty() {
+                if filled == capacity {
+                    file.write_at(offset, buffer)?;
+                    (offset, filled) = (offset + capacity as u64, 0);
+                }
+                filled += std::io::Read::read(&mut chunk, &mut buffer[filled..])?;
+            }
         }
-        Ok(())
+        file.write_at(offset, &buffer[..filled])
     }
 
     fn write_marker(&mut self, disk: &dyn Disk, position: u64) -> std::io::Result<()> {

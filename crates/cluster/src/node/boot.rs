@@ -196,7 +196,7 @@ impl Node {
             let directory = layout::get_log_directory(log_id, state.disk_id);
             let segment_bytes = self.get_segment_bytes(log_id);
             let log = recover_log(
-                &self.context.disk,
+                &*self.context.disk,
                 directory,
                 segment_bytes,
                 &mut self.recovered_logs,

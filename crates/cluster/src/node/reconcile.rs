@@ -177,7 +177,7 @@ impl Node {
         let checkpoint = Checkpoint::read_manifest(&**disk, &directory)?
             .unwrap_or_else(|| Checkpoint::new_initial(&record.initial_voters));
         let log = self.recovered_logs.remove(&(group, record.id));
-        let log = log.unwrap_or_else(|| RaftLog::new(disk.clone(), group, record.id));
+        let log = log.unwrap_or_else(|| RaftLog::new(group, record.id));
         Replica::new(group, record.id, directory, identity, checkpoint, log)
     }
 

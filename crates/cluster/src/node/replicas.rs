@@ -5,7 +5,7 @@ use asterism_storage::Disk;
 use super::Node;
 use crate::context::JobQueue;
 use crate::ids::{GroupId, LogId, ReplicaId};
-use crate::replica::{JobResult, SnapshotState};
+use crate::replica::{FetchedEntries, JobResult, SnapshotState};
 
 const LOG_INVARIANT: &str = "a log outlives its replicas";
 
@@ -21,6 +21,7 @@ impl Node {
             replica.update_activity(log.is_writable(now_ms) && !is_paused);
             has_leadership_changed |= replica.poll_consensus(&mut self.context, log);
             replica.poll_worker(&mut self.context, log, has_disk_space);
+            replica.poll_fetch(&mut self.context);
             replica.poll_channels(&mut self.context, |group| {
                 self.peers.find_leader(group, now_ms)
             });
@@ -83,6 +84,17 @@ impl Node {
                     .for_each(|result| self.add_result(result));
             }
             Err(error) => self.handle_replica_error(group, id, &error),
+        }
+    }
+
+    pub(crate) fn finish_fetch(&mut self, group: GroupId, id: ReplicaId, fetched: FetchedEntries) {
+        if let Some(replica) = self
+            .replicas
+            .get_mut(&group)
+            .filter(|replica| replica.id == id)
+            && let Err(error) = replica.finish_fetch(fetched)
+        {
+            self.handle_replica_error(group, id, &error);
         }
     }
 
@@ -158,10 +170,7 @@ impl Node {
         let Some(replica) = self.replicas.get(&group) else {
             return;
         };
-        let id = replica.id;
-        if let Some(error) = replica.take_read_error() {
-            self.handle_replica_error(group, id, &error);
-        } else if replica.is_reopen_due(self.now_ms())
+        if replica.is_reopen_due(self.now_ms())
             && let Some(replica) = self.replicas.remove(&group)
         {
             match replica.reopen(&mut self.context) {

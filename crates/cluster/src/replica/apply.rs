@@ -18,7 +18,7 @@ const REOPEN_DELAY_MS: u64 = 1000;
 /// log alive.
 const MAX_SHARED_LOG_INTERVAL_COUNT: u64 = 8;
 /// The metadata is small, and a restart replays each change by copying it.
-const METADATA_CHECKPOINT_INTERVAL_BYTES: u64 = 128 << 10;
+const METADATA_CHECKPOINT_INTERVAL_BYTES: u64 = 32 << 10;
 
 pub(super) struct Pipeline {
     pub identity: Option<ShardIdentity>,
@@ -263,6 +263,9 @@ impl Replica {
             index += 1;
         }
         store.compact_through(index);
+        if matched_index >= self.pipeline.applied_index {
+            store.clear_fetched();
+        }
         store.evict_entries(persisted_index, context.tuning.entry_cache_bytes);
         store.evict_entries(matched_index.min(self.pipeline.applied_index), 0);
     }

@@ -8,6 +8,7 @@ mod apply;
 mod channels;
 mod checkpoint;
 mod consensus;
+mod fetch;
 mod membership;
 mod raft_message;
 mod requests;
@@ -23,6 +24,7 @@ use asterism_shard::{ShardIdentity, ShardProgress};
 use asterism_storage::{Result, StorageError};
 pub(crate) use checkpoint::Checkpoint;
 use checkpoint::GroupState;
+pub(crate) use fetch::FetchedEntries;
 use raft::{RawNode, StateRole};
 pub(crate) use raft_message::RaftMessage;
 pub(crate) use worker::write_initial_metadata;
@@ -55,6 +57,7 @@ pub(crate) struct Replica {
     /// False while the replica cannot persist or apply. It then acts as if its node were down.
     is_active: bool,
     is_reopen_requested: bool,
+    is_fetching: bool,
     consensus: consensus::ConsensusState,
     pipeline: apply::Pipeline,
     requests: requests::PendingRequests,
@@ -121,6 +124,7 @@ impl Replica {
             state_changes: VecDeque::new(),
             is_active: false,
             is_reopen_requested: false,
+            is_fetching: false,
             consensus: consensus::ConsensusState::default(),
             pipeline: apply::Pipeline::new(identity, index),
             requests: requests::PendingRequests::default(),
@@ -159,7 +163,7 @@ impl Replica {
             SnapshotState::Downloaded(checkpoint) => checkpoint,
             _ => self.checkpoint,
         };
-        let empty_log = RaftLog::new(context.disk.clone(), self.group, self.id);
+        let empty_log = RaftLog::new(self.group, self.id);
         let log = std::mem::replace(self.raft.mut_store(), empty_log);
         Self::new(
             self.group,
@@ -230,9 +234,5 @@ impl Replica {
             .store()
             .get_needed_position()
             .unwrap_or(log.end_position())
-    }
-
-    pub fn take_read_error(&self) -> Option<StorageError> {
-        self.raft.store().take_read_error()
     }
 }
