@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{DiskId, GroupId, LogId, ReplicaId};
 use crate::metadata::{Metadata, NodeReport, ResultId, Tombstone};
 use crate::replica::{Checkpoint, RaftMessage};
+use crate::stored::encode_value;
 
 const WIRE_VERSION: u8 = 1;
 
@@ -38,19 +39,48 @@ pub(crate) enum FrameError {
 }
 
 impl Frame {
-    pub fn encode(&self) -> Bytes {
-        let content = (WIRE_VERSION, self);
-        let encoded = postcard::experimental::serialized_size(&content)
-            .and_then(|size_bytes| postcard::to_io(&content, Vec::with_capacity(size_bytes)));
-        encoded
-            .expect("every sequence in a frame has a known length")
-            .into()
+    /// Returns the parts of `version || frame || payload sizes || payloads`. The payloads of entries
+    /// and batches follow the encoded frame, so that neither end copies them.
+    pub fn encode(mut self) -> Vec<Bytes> {
+        let mut parts = vec![Bytes::new()];
+        self.visit_payloads(|payload| parts.push(std::mem::take(payload)));
+        let sizes: Vec<_> = parts[1..].iter().map(Bytes::len).collect();
+        parts[0] = encode_value(&(WIRE_VERSION, &self, sizes)).into();
+        parts
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, FrameError> {
-        match bytes.split_first() {
-            Some((&WIRE_VERSION, content)) => Ok(postcard::from_bytes(content)?),
-            _ => Err(FrameError::Version(bytes.first().copied())),
+    pub fn decode(bytes: &Bytes) -> Result<Self, FrameError> {
+        let Some((&WIRE_VERSION, content)) = bytes.split_first() else {
+            return Err(FrameError::Version(bytes.first().copied()));
+        };
+        let ((mut frame, sizes), mut rest) =
+            postcard::take_from_bytes::<(Self, Vec<usize>)>(content)?;
+        let mut payloads = sizes.into_iter().map(|size| rest.split_off(..size));
+        let mut is_complete = true;
+        frame.visit_payloads(|payload| match payloads.next().flatten() {
+            Some(slice) => *payload = bytes.slice_ref(slice),
+            None => is_complete = false,
+        });
+        is_complete
+            .then_some(frame)
+            .ok_or(postcard::Error::DeserializeUnexpectedEnd.into())
+    }
+
+    fn visit_payloads(&mut self, mut visit: impl FnMut(&mut Bytes)) {
+        for message in &mut self.messages {
+            match message {
+                Message::Raft(_, message) => message.iterate_payloads().for_each(&mut visit),
+                Message::Batch { batch, .. } => visit(&mut batch.payload),
+                Message::Relay { frame: payload, .. }
+                | Message::Request(
+                    _,
+                    Request::Intake {
+                        intake: payload, ..
+                    },
+                )
+                | Message::Response(_, Response::Chunk(payload)) => visit(payload),
+                _ => {}
+            }
         }
     }
 }

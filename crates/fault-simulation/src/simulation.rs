@@ -364,7 +364,7 @@ impl Simulation {
         };
         match output {
             Output::Frame { peer, lane, frame } if process.peers.contains(&peer) => {
-                self.send_frame(id.0, peer, lane, frame)
+                self.send_frame(id.0, peer, lane, frame.concat().into())
             }
             Output::Frame { .. } => {}
             Output::Peers(peers) => process.peers = peers.into_keys().collect(),

@@ -149,8 +149,9 @@ impl Transport {
         }
     }
 
-    /// Queues a non-empty `frame`. Returns false if `peer` is unknown or its queue is full.
-    pub fn send_frame(&self, peer: u16, lane: Lane, frame: Bytes) -> bool {
+    /// Queues the parts of a non-empty `frame`. Returns false if `peer` is unknown or its queue is
+    /// full.
+    pub fn send_frame(&self, peer: u16, lane: Lane, frame: Vec<Bytes>) -> bool {
         let mut peers = self.peers.lock();
         let Some(Peer { address, links }) = peers.get_mut(&peer) else {
             return false;

@@ -21,7 +21,7 @@ const WRITE_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_CHUNK_BYTES: usize = 256 << 10;
 
 /// A frame with its share of the queue's capacity.
-type QueuedFrame = (Bytes, OwnedSemaphorePermit);
+type QueuedFrame = (Vec<Bytes>, OwnedSemaphorePermit);
 
 pub(crate) struct Link {
     queue: mpsc::UnboundedSender<QueuedFrame>,
@@ -68,8 +68,9 @@ impl Link {
         }
     }
 
-    pub fn queue_frame(&self, frame: Bytes) -> bool {
-        let size_bytes = u32::try_from(frame.len()).unwrap_or(u32::MAX);
+    pub fn queue_frame(&self, frame: Vec<Bytes>) -> bool {
+        let size_bytes =
+            u32::try_from(frame.iter().map(Bytes::len).sum::<usize>()).unwrap_or(u32::MAX);
         let permit = self.capacity.clone().try_acquire_many_owned(size_bytes);
         permit.is_ok_and(|permit| self.queue.send((frame, permit)).is_ok())
     }
@@ -100,11 +101,14 @@ async fn write_frames(
     let mut next = Some(first_frame);
     loop {
         // An empty frame is the keepalive.
-        let (frame, _permit) = next.unzip();
+        let (frame, permit) = next.unzip();
         let frame = frame.unwrap_or_default();
-        limit_duration(writer.write_u32(frame.len() as u32)).await?;
-        for chunk in frame.chunks(WRITE_CHUNK_BYTES) {
-            limit_duration(writer.write_all(chunk)).await?;
+        let size_bytes = permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+        limit_duration(writer.write_u32(size_bytes as u32)).await?;
+        for part in &frame {
+            for chunk in part.chunks(WRITE_CHUNK_BYTES) {
+                limit_duration(writer.write_all(chunk)).await?;
+            }
         }
         if frames.is_empty() {
             limit_duration(writer.flush()).await?;

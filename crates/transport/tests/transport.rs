@@ -65,20 +65,20 @@ async fn frames_arrive_in_order_until_the_peer_stops() {
         start_transport(create_options(directory.path(), 1, &authority, &authority)).await;
     let (receiver, mut events) =
         start_transport(create_options(directory.path(), 2, &authority, &authority)).await;
-    assert!(!sender.send_frame(2, Lane::Bulk, Bytes::from_static(b"unknown peer")));
+    assert!(!sender.send_frame(2, Lane::Bulk, vec!["unknown peer".into()]));
     sender.set_peers([(2, receiver.local_address().to_string())].into());
-    assert!(!sender.send_frame(2, Lane::Bulk, vec![0; MAX_QUEUED_BYTES + 1].into()));
+    assert!(!sender.send_frame(2, Lane::Bulk, vec![vec![0; MAX_QUEUED_BYTES + 1].into()]));
 
     let frames = [1, 70_000, 3, 5 << 20, 2].map(|size| {
         (0..size)
             .map(|index| (index % 251) as u8)
             .collect::<Bytes>()
     });
-    assert!(
-        frames
-            .iter()
-            .all(|frame| sender.send_frame(2, Lane::Bulk, frame.clone()))
-    );
+    assert!(frames.iter().all(|frame| sender.send_frame(
+        2,
+        Lane::Bulk,
+        vec![frame.slice(..1), frame.slice(1..)]
+    )));
     for expected in frames {
         let event = receive_event(&mut events).await;
         assert!(matches!(event, TransportEvent::Frame { peer: 1, frame } if frame == expected));
@@ -103,7 +103,7 @@ async fn certificate_of_another_authority_is_refused() {
     let (receiver, mut events) =
         start_transport(create_options(directory.path(), 2, &authority, &authority)).await;
     sender.set_peers([(2, receiver.local_address().to_string())].into());
-    sender.send_frame(2, Lane::Control, Bytes::from_static(b"frame"));
+    sender.send_frame(2, Lane::Control, vec!["frame".into()]);
     assert!(matches!(
         receive_event(&mut sender_events).await,
         TransportEvent::Disconnected { peer: 2 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use asterism_cluster_api::NodeId;
 use asterism_transport::Lane;
+use bytes::Bytes;
 
 use super::{Node, Output};
 use crate::ids::GroupId;
@@ -14,7 +15,7 @@ const FRAME_TARGET_BYTES: usize = 1 << 20;
 
 impl Node {
     /// Takes a frame from the authenticated node `peer`.
-    pub fn handle_frame(&mut self, peer: NodeId, frame: &[u8]) {
+    pub fn handle_frame(&mut self, peer: NodeId, frame: &Bytes) {
         self.peers.nodes.entry(peer).or_default().last_direct_ms = Some(self.context.now_ms());
         self.process_frame(peer, frame);
     }
@@ -34,7 +35,7 @@ impl Node {
         self.expire_calls();
     }
 
-    fn process_frame(&mut self, sender: NodeId, frame: &[u8]) {
+    fn process_frame(&mut self, sender: NodeId, frame: &Bytes) {
         let mut frame = match Frame::decode(frame) {
             Ok(frame) => frame,
             Err(error) => return tracing::warn!(%sender, %error, "ignoring a frame"),
@@ -193,6 +194,7 @@ impl Node {
             }),
             Some(relay) => {
                 let is_control = lane == Lane::Control;
+                let frame = frame.concat().into();
                 let message = Message::Relay {
                     source: self.node_id(),
                     destination,

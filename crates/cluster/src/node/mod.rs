@@ -72,8 +72,8 @@ pub enum Output {
         peer: NodeId,
         /// The connection to use.
         lane: Lane,
-        /// The argument of the receiver's [`Node::handle_frame`].
-        frame: Bytes,
+        /// The parts whose concatenation the receiver passes to [`Node::handle_frame`].
+        frame: Vec<Bytes>,
     },
     /// Runs a job.
     Job(Job),

@@ -30,6 +30,10 @@ impl RaftMessage {
         self.message_type == MessageType::MsgAppend.value()
     }
 
+    pub fn iterate_payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        self.entries.iter_mut().map(|entry| &mut entry.data)
+    }
+
     pub(super) fn from_raft(message: Message) -> Self {
         Self {
             message_type: message.msg_type.value(),
