@@ -16,7 +16,8 @@ const WEEK_MS: i64 = 7 * 24 * 3_600_000;
 type InjectFault = fn(&mut Simulation, NodeId, u64);
 
 /// These may hit a majority.
-const RECOVERABLE_FAULTS: [(&str, InjectFault); 11] = [
+const RECOVERABLE_FAULTS: [(&str, InjectFault); 12] = [
+    ("failed writes", Simulation::inject_failed_writes),
     ("crash", Simulation::inject_crash),
     ("power loss", Simulation::inject_power_loss),
     ("torn write", Simulation::inject_torn_write),
@@ -214,6 +215,21 @@ impl Simulation {
         self.schedule_step(id, 300, move |simulation| {
             simulation.inject_power_loss(id, duration_ms)
         });
+    }
+
+    /// Fails writes briefly and repeatedly, each time from the middle of a job.
+    fn inject_failed_writes(&mut self, id: NodeId, duration_ms: u64) {
+        self.hosts[&id]
+            .disk
+            .set_operation_limit(Some(self.rng.random_range(0..60)));
+        self.schedule_step(id, 200, move |simulation| {
+            simulation.hosts[&id].disk.set_operation_limit(None)
+        });
+        if let Some(remaining_ms) = duration_ms.checked_sub(1500) {
+            self.schedule_step(id, 1500, move |simulation| {
+                simulation.inject_failed_writes(id, remaining_ms)
+            });
+        }
     }
 
     fn inject_pause(&mut self, id: NodeId, duration_ms: u64) {

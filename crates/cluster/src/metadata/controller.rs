@@ -136,8 +136,8 @@ fn plan_closes(metadata: &Metadata, observations: &Observations) -> Vec<Change> 
                     count_result_copies(observations, epoch, shard, placement);
                 let is_abandoned = record.is_incomplete
                     && observations
-                        .find_leader(GroupId::Shard(epoch, shard))
-                        .is_none();
+                        .lost_groups
+                        .contains(&GroupId::Shard(epoch, shard));
                 (copy_count > placement.replicas.len() / 2 || is_abandoned).then_some(digest)
             });
         Some(Change::CloseEpoch(epoch, digests.collect::<Option<_>>()?))

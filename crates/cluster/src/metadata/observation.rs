@@ -52,6 +52,8 @@ pub(crate) struct Observations<'a> {
     pub nodes: BTreeMap<NodeId, NodeObservation<'a>>,
     /// The nodes that have been down for the rebuild delay.
     pub lost_nodes: BTreeSet<NodeId>,
+    /// The shards of closing epochs that have had no leader for longer than an election takes.
+    pub lost_groups: BTreeSet<GroupId>,
     /// The time that fresh clock readings of a majority of the metadata group have reached.
     pub majority_time_ms: Option<u64>,
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::{Node, Output};
 use crate::ids::GroupId;
-use crate::message::{Caller, Frame, Message};
+use crate::message::{Caller, Frame, Message, Request};
 
 /// A frame is closed at this size, far below the transport's limit.
 const FRAME_TARGET_BYTES: usize = 1 << 20;
@@ -17,7 +17,7 @@ impl Node {
     /// Takes a frame from the authenticated node `peer`.
     pub fn handle_frame(&mut self, peer: NodeId, frame: &Bytes) {
         self.peers.nodes.entry(peer).or_default().last_direct_ms = Some(self.context.now_ms());
-        self.process_frame(peer, frame);
+        self.process_frame(peer, frame, false);
     }
 
     /// Takes the notice that frames to or from `peer` were lost.
@@ -35,11 +35,20 @@ impl Node {
         self.expire_calls();
     }
 
-    fn process_frame(&mut self, sender: NodeId, frame: &Bytes) {
+    fn process_frame(&mut self, sender: NodeId, frame: &Bytes, is_relayed: bool) {
         let mut frame = match Frame::decode(frame) {
             Ok(frame) => frame,
             Err(error) => return tracing::warn!(%sender, %error, "ignoring a frame"),
         };
+        // A removed node keeps a valid certificate. It may only learn of its removal.
+        let is_removed = self.metadata.as_ref().is_some_and(|metadata| {
+            sender < metadata.next_node_id && !metadata.members.contains_key(&sender)
+        });
+        frame.messages.retain(|message| match message {
+            Message::Ping(_) | Message::Request(_, Request::ReadMetadata) => true,
+            Message::Relay { .. } if is_relayed => false,
+            _ => !is_removed,
+        });
         for message in frame
             .messages
             .extract_if(.., |message| matches!(message, Message::Ping(_)))
@@ -67,7 +76,7 @@ impl Node {
                 frame,
                 ..
             } if destination == self.node_id() => {
-                self.process_frame(source, &frame);
+                self.process_frame(source, &frame, true);
             }
             Message::Relay { destination, .. } => self.context.send_message(destination, message),
             Message::Raft(group, message) => {

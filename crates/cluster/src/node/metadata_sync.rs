@@ -1,6 +1,7 @@
 //! Keeps this node's copy of the metadata current, reports to the metadata leader, and runs the
 //! controller while this node is that leader.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use asterism_cluster_api::{ClusterSettings, ClusterView, EpochView, Unavailable};
@@ -13,8 +14,8 @@ use crate::message::{Request, Response};
 use crate::metadata::{Metadata, NodeObservation, NodeReport, Observations, plan_changes};
 
 const CONTROLLER_INTERVAL_MS: u64 = 200;
-/// A starting node waits this long for a group without a leader, which may be lost for good.
-const LEADERLESS_TIMEOUT_MS: u64 = 15_000;
+/// A start and a forced close wait this long for a group without a leader, which may be lost.
+const LEADERLESS_TIMEOUT_MS: u64 = 10_000;
 
 pub(super) struct MetadataSync {
     /// The highest version that any peer has shown.
@@ -23,6 +24,8 @@ pub(super) struct MetadataSync {
     /// Since when this node has led the metadata group.
     leader_since_ms: u64,
     controller_interval: Interval,
+    /// Since when this leader has seen each shard of a forced close without a leader.
+    leaderless_since_ms: BTreeMap<GroupId, u64>,
     /// Since when the node has had metadata without being ready.
     starting_since_ms: u64,
     pub current_epoch: Epoch,
@@ -35,6 +38,7 @@ impl Default for MetadataSync {
             known_version: 1,
             is_fetching: false,
             leader_since_ms: 0,
+            leaderless_since_ms: BTreeMap::new(),
             controller_interval: Interval::default(),
             starting_since_ms: 0,
             current_epoch: Epoch(0),
@@ -111,6 +115,7 @@ impl Node {
             .filter(|replica| replica.is_leader())
         else {
             self.sync.leader_since_ms = now_ms;
+            self.sync.leaderless_since_ms.clear();
             return;
         };
         if let Some(metadata) = &replica.metadata
@@ -120,6 +125,23 @@ impl Node {
                 .controller_interval
                 .poll_due(now_ms, CONTROLLER_INTERVAL_MS)
         {
+            let forced = metadata
+                .iterate_live_epochs()
+                .filter(|(_, record)| record.is_incomplete);
+            self.sync.leaderless_since_ms = forced
+                .flat_map(|(epoch, record)| {
+                    record
+                        .iterate_shards()
+                        .map(move |(shard, _)| GroupId::Shard(epoch, shard))
+                })
+                .filter(|&group| self.find_leader(group).is_none())
+                .map(|group| {
+                    (
+                        group,
+                        *self.sync.leaderless_since_ms.get(&group).unwrap_or(&now_ms),
+                    )
+                })
+                .collect();
             let mut rng = rand::SeedableRng::from_rng(&mut self.context.rng);
             let report = self.create_report();
             let changes = plan_changes(
@@ -285,6 +307,11 @@ impl Node {
             majority_time_ms,
             ..Observations::default()
         };
+        let leaderless = self.sync.leaderless_since_ms.iter();
+        observations.lost_groups = leaderless
+            .filter(|(_, since_ms)| now_ms >= *since_ms + LEADERLESS_TIMEOUT_MS)
+            .map(|(&group, _)| group)
+            .collect();
         let rebuild_delay_ms = self.config.rebuild_delay_s.saturating_mul(1000);
         for &node in metadata.members.keys() {
             let observation = if node == self.node_id() {

@@ -165,20 +165,23 @@ impl Node {
         replica.truncate_log(&self.context, log, retention_bytes);
     }
 
-    /// Takes the next step for a replica that is damaged, has failed or needs a snapshot.
+    /// Takes the next step for a replica that has failed or needs a snapshot.
     fn recover_replica(&mut self, group: GroupId) {
-        let Some(replica) = self.replicas.get(&group) else {
+        let Some(replica) = self.replicas.get_mut(&group) else {
             return;
         };
-        if replica.is_reopen_due(self.now_ms())
-            && let Some(replica) = self.replicas.remove(&group)
-        {
+        if !replica.is_reopen_due(self.context.now_ms()) {
+            if let SnapshotState::Needed(source) = replica.snapshot {
+                self.download_snapshot(group, source);
+            }
+        } else if let Err(error) = replica.refresh_checkpoint(&*self.context.disk) {
+            let id = replica.id;
+            self.handle_replica_error(group, id, &error);
+        } else if let Some(replica) = self.replicas.remove(&group) {
             match replica.reopen(&mut self.context) {
                 Ok(replica) => drop(self.replicas.insert(group, replica)),
                 Err(error) => self.rebuild_replica(group, &error),
             }
-        } else if let SnapshotState::Needed(source) = self.replicas[&group].snapshot {
-            self.download_snapshot(group, source);
         }
     }
 }

@@ -23,6 +23,7 @@ use crate::metadata::ResultId;
 use crate::stored::WithPath;
 use crate::tuning::MIB;
 
+const EIO: i32 = 5;
 const MAX_OPEN_FILE_COUNT: usize = 64;
 const QUERY_QUEUE_COUNT: u16 = 8;
 
@@ -176,7 +177,10 @@ impl Node {
 
     /// Drops a damaged file, so that it is downloaded or written again.
     pub(super) fn handle_result_error(&mut self, result: ResultId, error: &StorageError) {
-        if !error.is_corrupt() {
+        // A bad sector, or a checksum error of the file system, appears as EIO.
+        let is_unreadable =
+            matches!(error, StorageError::Io { source, .. } if source.raw_os_error() == Some(EIO));
+        if !error.is_corrupt() && !is_unreadable {
             self.report_io_error(error);
         } else if self.results.stored.remove(&result) {
             tracing::error!(%error, "a result file is damaged; copying it from a peer");

@@ -56,7 +56,7 @@ impl Node {
         let replica = self
             .replicas
             .get(&group)
-            .filter(|replica| replica.is_active());
+            .filter(|replica| replica.is_active() && replica.has_member(caller.node));
         let replica = replica.ok_or(Unavailable::NoQuorum)?;
         let directory = replica.directory.clone();
         // On the replica's queue, no checkpoint can remove a file before it is open.

@@ -91,7 +91,11 @@ impl Replica {
         self.raft
             .raft
             .set_randomized_election_timeout(*timeout_ticks);
-        self.raft.tick();
+        // A sole voter wins its election at once, and raft-rs asserts that its log is durable then.
+        if self.is_leader() || self.state.voters.len() > 1 || self.consensus.unpersisted.is_empty()
+        {
+            self.raft.tick();
+        }
 
         let has_leader =
             self.leader().is_some() && matches!(self.snapshot, SnapshotState::Unneeded);

@@ -20,6 +20,14 @@ const LEADERSHIP_REQUEST_INTERVAL_MS: u64 = 3000;
 const MAX_LAG_ENTRY_COUNT: u64 = 64;
 
 impl Replica {
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.state
+            .voters
+            .iter()
+            .chain(&self.state.learners)
+            .any(|member| member.node() == node)
+    }
+
     pub fn handle_join(&mut self, replica: ReplicaId) {
         self.join_requests.insert(replica.node(), replica);
     }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 pub(crate) use apply::JobResult;
 use asterism_cluster_api::NodeId;
 use asterism_shard::{ShardIdentity, ShardProgress};
-use asterism_storage::{Result, StorageError};
+use asterism_storage::{Disk, Result, StorageError};
 pub(crate) use checkpoint::Checkpoint;
 use checkpoint::GroupState;
 pub(crate) use fetch::FetchedEntries;
@@ -154,6 +154,17 @@ impl Replica {
         self.is_reopen_requested
             || self.pipeline.has_failed()
             || matches!(self.snapshot, SnapshotState::Downloaded(_))
+    }
+
+    /// Adopts a checkpoint that a job completed before it failed. The files of the previous one
+    /// may be gone.
+    pub fn refresh_checkpoint(&mut self, disk: &dyn Disk) -> Result<()> {
+        if self.pipeline.is_open()
+            && let Some(checkpoint) = Checkpoint::read_manifest(disk, &self.directory)?
+        {
+            self.checkpoint = checkpoint;
+        }
+        Ok(())
     }
 
     /// Restarts the replica from a downloaded snapshot, or from its last checkpoint.
