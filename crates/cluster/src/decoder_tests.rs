@@ -43,7 +43,7 @@ fn truncated_frames_are_refused_and_mutated_frames_stay_bounded() {
     let mut kinds = std::collections::HashSet::new();
     for original in RECORDING.frames.values() {
         let frame = Frame::decode(original).unwrap();
-        assert_eq!(frame.encode(), original);
+        assert_eq!(frame.encode().concat(), original[..]);
         kinds.extend(frame.messages.iter().map(std::mem::discriminant));
         for size_bytes in 0..original.len() {
             assert!(Frame::decode(&original.slice(..size_bytes)).is_err());
@@ -267,6 +267,7 @@ fn record_cluster_run() -> Recording {
             for output in nodes[index].poll_outputs() {
                 match output {
                     Output::Frame { peer, frame, .. } => {
+                        let frame = Bytes::from(frame.concat());
                         nodes[usize::from(peer.0) - 1].handle_frame(NODES[index], &frame);
                         frames.insert(frame.len(), frame);
                     }

@@ -146,6 +146,8 @@ pub(crate) struct Ping {
     pub address: Option<String>,
     pub unix_ms: u64,
     pub is_disk_low: bool,
+    /// The groups whose state machine on the sender is far behind its log.
+    pub lagging_groups: Vec<GroupId>,
     /// The nodes from which the sender receives nothing directly.
     pub silent_peers: Vec<NodeId>,
     /// The groups that the sender leads, with their terms.

@@ -28,6 +28,13 @@ pub struct Tuning {
     pub scrub_interval_ms: u64,
 }
 
+impl Tuning {
+    /// Returns the backlog at which a follower slows its leader down. A leader's own stays below it.
+    pub(crate) fn get_lag_limit_bytes(&self) -> u64 {
+        3 * self.backlog_limit_bytes
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {

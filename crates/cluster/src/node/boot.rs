@@ -141,7 +141,9 @@ impl Node {
             }
             Err(error) if !error.is_corrupt() => return Err(error.into()),
             Ok(None) | Err(_) => {
-                tracing::warn!("the node state is missing or damaged; joining with new replicas");
+                tracing::warn!(
+                    "the data directory is new, or its node state is damaged; joining with new replicas"
+                );
                 NodeState::new(node_id, DiskId::new_random(&mut rng))
             }
         };

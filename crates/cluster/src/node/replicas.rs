@@ -7,6 +7,9 @@ use crate::context::JobQueue;
 use crate::ids::{GroupId, LogId, ReplicaId};
 use crate::replica::{FetchedEntries, JobResult, SnapshotState};
 
+/// A shard with a lagging voter works only this part of each second. A saturated cluster then keeps
+/// its redundancy, and a voter with a failing disk still cannot stop it.
+const THROTTLED_ACTIVE_MS_PER_S: u64 = 250;
 const LOG_INVARIANT: &str = "a log outlives its replicas";
 
 impl Node {
@@ -158,7 +161,21 @@ impl Node {
                 .epoch()
                 .and_then(|epoch| metadata.as_ref()?.epochs.get(&epoch))
             {
-                replica.tick_shard(&self.context, epoch);
+                let now_ms = self.context.now_ms();
+                let is_apply_lagging = |node| {
+                    Some(
+                        self.peers
+                            .get_ping(node, now_ms)?
+                            .0
+                            .lagging_groups
+                            .contains(&group),
+                    )
+                };
+                if now_ms % 1000 < THROTTLED_ACTIVE_MS_PER_S
+                    || !replica.has_lagging_voter(&self.context, is_apply_lagging)
+                {
+                    replica.tick_shard(&self.context, epoch);
+                }
             }
         }
         let log = self.logs.get(&group.log_id()).expect(LOG_INVARIANT);

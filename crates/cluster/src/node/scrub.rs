@@ -71,13 +71,17 @@ impl Node {
     }
 
     fn list_immutable_files(&self) -> impl Iterator<Item = (FileOwner, PathBuf)> {
-        let checkpoint_files = self.replicas.values().flat_map(|replica| {
-            let paths = replica
-                .checkpoint
-                .get_file_paths(&replica.directory)
-                .into_iter();
-            paths.map(|path| (FileOwner::Replica(replica.group, replica.id), path))
-        });
+        let checkpoint_files = self
+            .replicas
+            .values()
+            .filter(|replica| !replica.needs_reopen())
+            .flat_map(|replica| {
+                let paths = replica
+                    .checkpoint
+                    .get_file_paths(&replica.directory)
+                    .into_iter();
+                paths.map(|path| (FileOwner::Replica(replica.group, replica.id), path))
+            });
         let results = self.results.iterate_stored();
         checkpoint_files.chain(
             results.map(|result| (FileOwner::Result(result), layout::get_result_path(&result))),

@@ -5,7 +5,7 @@
 
 use asterism_cluster_api::NodeId;
 use raft::eraftpb::{ConfChange, ConfChangeType};
-use raft::{ProgressState, SnapshotStatus};
+use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::{ELECTION_TICKS, Replica};
 use crate::context::Context;
@@ -149,10 +149,40 @@ impl Replica {
         .then_some((ConfChangeType::RemoveNode, retiree))
     }
 
+    /// raft-rs keeps probing a follower that has every entry until there is a new one.
+    fn is_replicating(&self, progress: &Progress) -> bool {
+        progress.state == ProgressState::Replicate || progress.matched >= self.commit_index()
+    }
+
+    /// Returns whether a voter that is up falls behind this leader, in its log or in its state
+    /// machine. `is_apply_lagging` returns the latter for a node that is up.
+    pub fn has_lagging_voter(
+        &self,
+        context: &Context,
+        is_apply_lagging: impl Fn(NodeId) -> Option<bool>,
+    ) -> bool {
+        self.state.voters.iter().any(|voter| {
+            let matched_index = self
+                .raft
+                .raft
+                .prs()
+                .get(voter.0)
+                .map_or(0, |progress| progress.matched);
+            let missing_bytes = self.raft.store().get_bytes_after(matched_index);
+            is_apply_lagging(voter.node()).is_some_and(|is_lagging| {
+                is_lagging || missing_bytes > context.tuning.get_lag_limit_bytes()
+            })
+        })
+    }
+
+    pub fn is_apply_lagging(&self, context: &Context) -> bool {
+        self.is_active && self.get_unapplied_bytes() > context.tuning.get_lag_limit_bytes()
+    }
+
     pub(super) fn is_follower_current(&self, replica: ReplicaId) -> bool {
         replica == self.id
             || self.raft.raft.prs().get(replica.0).is_some_and(|progress| {
-                progress.state == ProgressState::Replicate
+                self.is_replicating(progress)
                     && progress.recent_active
                     && progress.matched + MAX_LAG_ENTRY_COUNT >= self.commit_index()
             })
@@ -201,7 +231,7 @@ impl Replica {
             let progress = raft.prs().get(voter.0);
             is_up(voter.node())
                 && !is_rejoining(voter.node())
-                && progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
+                && progress.is_some_and(|progress| self.is_replicating(progress))
         };
         let mut healthy_replicas: Vec<_> = voters
             .iter()

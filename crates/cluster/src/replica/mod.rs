@@ -150,7 +150,8 @@ impl Replica {
         self.is_reopen_requested = true;
     }
 
-    fn needs_reopen(&self) -> bool {
+    /// While this holds, the files of `self.checkpoint` may have been replaced.
+    pub fn needs_reopen(&self) -> bool {
         self.is_reopen_requested
             || self.pipeline.has_failed()
             || matches!(self.snapshot, SnapshotState::Downloaded(_))
