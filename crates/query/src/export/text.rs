@@ -86,16 +86,15 @@ impl<W: Write> RowEncoder for CsvEncoder<W> {
     }
 }
 
-/// Inserts an apostrophe before a formula at the start of `value`, or between two separators inside
-/// it: a spreadsheet that splits at semicolons does not recognize our quotes after a comma.
+/// Inserts an apostrophe before a formula at the start of `value`, or after a separator inside it: a
+/// spreadsheet that splits at semicolons does not recognize our quotes after a comma. That includes
+/// the last separator, because the next value of the row can end the cell.
 fn escape_formulas(value: &str) -> Cow<'_, str> {
     let mut escaped = Cow::Borrowed(value);
-    let mut cell_end = None;
+    let mut cell_end = value.len();
     for (index, byte) in value.bytes().enumerate().rev() {
         if matches!(byte, b';' | b'\r' | b'\n')
-            && cell_end
-                .replace(index)
-                .is_some_and(|end| is_formula(&value[index + 1..end]))
+            && is_formula(&value[index + 1..std::mem::replace(&mut cell_end, index)])
         {
             escaped.to_mut().insert(index + 1, '\'');
         }
@@ -136,6 +135,13 @@ mod tests {
     #[test]
     fn formula_between_separators_is_escaped() {
         assert_eq!(escape_formulas("=1;=2;-3;é\n@A1\n"), "'=1;'=2;-3;é\n'@A1\n");
+    }
+
+    #[test]
+    fn formula_that_the_next_value_can_complete_is_escaped() {
+        // With the next value `;`, a split at semicolons yields the cell `=1+1&","`.
+        assert_eq!(escape_formulas("a;=1+1&"), "a;'=1+1&");
+        assert_eq!(escape_formulas("a;-3"), "a;-3");
     }
 
     #[test]
