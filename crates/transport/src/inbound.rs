@@ -100,3 +100,6 @@ async fn write_keepalives(mut writer: impl AsyncWrite + Unpin) -> io::Result<Inf
         writer.flush().await?;
     }
 }
+
+#[cfg(test)]
+mod tests;
