@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use asterism_storage::{FileId, FileSet, MemoryAccount, MemoryBudget, Result};
+use asterism_storage::{FileId, FileSet, MemoryAccount, MemoryBudget, Result, prefetch_bytes};
 
 use crate::checkpoint::Checkpoint;
 use crate::compaction::Compaction;
@@ -141,7 +141,11 @@ impl SealedStore {
             .memtable
             .iterate_group(key)
             .take(MAX_UNFLUSHED_READ_COUNT);
-        records.extend(entries.map(|entry| entry.record()));
+        records.extend(
+            entries
+                .map(|entry| entry.record())
+                .inspect(|record| prefetch_bytes(record)),
+        );
         if records.len() == MAX_UNFLUSHED_READ_COUNT {
             self.flush_memtable()?;
             return self.read_group(group, first_record_index, max_bytes, output);

@@ -2,6 +2,7 @@
 
 use asterism_dedup::DedupIndex;
 use asterism_storage::Result;
+use bytes::Bytes;
 
 use crate::channels::Channels;
 use crate::codec::Reader;
@@ -9,6 +10,7 @@ use crate::intake::{IntakeReport, ReportEnding};
 use crate::message::{Counts, RowCounts};
 use crate::routing::Router;
 use crate::shard::ShardState;
+use crate::withheld_layers::iterate_with_prefetch;
 use crate::{RowNumber, ShardId};
 
 pub(crate) struct Deduplicator {
@@ -30,7 +32,7 @@ impl Deduplicator {
 
     /// Sends each report of `payload` to the shard of its ID and withholds its unopened layer,
     /// unless the intake is closed.
-    pub fn route_reports(&self, payload: &[u8], state: &mut ShardState) {
+    pub fn route_reports(&self, payload: &Bytes, state: &mut ShardState) {
         let mut reader = Reader(payload);
         let reports = reader.read_entries(IntakeReport::read_with_layer);
         if state.is_intake_closed {
@@ -42,7 +44,10 @@ impl Deduplicator {
             let output = state.channels.get_output(destination);
             output.reports.extend_from_slice(report.as_bytes());
             if let Some(message) = layer {
-                state.withheld_layers[usize::from(destination.0)].push_layer(&message);
+                state.withheld_layers[usize::from(destination.0)].push_layer(
+                    self.router.select_group_shard(&message.group),
+                    payload.slice_ref(message.encoded),
+                );
             }
         }
         state.counters.malformed_messages += u64::from(!reader.is_empty());
@@ -89,19 +94,29 @@ impl Deduplicator {
         Ok(())
     }
 
-    /// Forwards or discards one layer that was withheld from `source` for each of its `verdicts`.
-    pub fn release_layers(&self, source: ShardId, verdicts: &[u8], state: &mut ShardState) {
-        let layers = &mut state.withheld_layers[usize::from(source.0)];
-        for &verdict in verdicts {
-            let result = layers.pop_layer(|message| {
-                if verdict != 0 {
-                    let destination = self.router.select_group_shard(&message.group);
-                    let output = state.channels.get_output(destination);
-                    output.layers.extend_from_slice(message.encoded);
+    /// Takes one withheld layer per verdict of each source. Discards those of duplicates, forwards
+    /// those of other shards' groups, and returns the rest.
+    pub fn release_layers<'a>(
+        &self,
+        sections: impl Iterator<Item = (ShardId, &'a [u8])>,
+        state: &mut ShardState,
+    ) -> Vec<(ShardId, Bytes)> {
+        let (mut local_layers, mut remote_layers) = (Vec::new(), Vec::new());
+        for (source, verdicts) in sections {
+            for &verdict in verdicts {
+                match state.withheld_layers[usize::from(source.0)].pop_layer() {
+                    None => state.counters.malformed_messages += 1,
+                    Some(_) if verdict == 0 => {}
+                    Some(layer) if layer.0 == self.router.local_shard => local_layers.push(layer),
+                    Some(layer) => remote_layers.push(layer),
                 }
-            });
-            state.counters.malformed_messages += u64::from(result.is_none());
+            }
         }
+        for (destination, message) in iterate_with_prefetch(&remote_layers) {
+            let output = state.channels.get_output(destination);
+            output.layers.extend_from_slice(message);
+        }
+        local_layers
     }
 
     /// Sends the combined increments to the shards of their rows.

@@ -15,6 +15,7 @@ use asterism_protocol::{
     GroupDescriptor, HEADER_SIZE_BYTES, Header, LAYER_CONTEXT_SIZE_BYTES, LayerContext,
     NONCE_SIZE_BYTES, SHARE_SIZE_BYTES, Share, Slot, TAG_SIZE_BYTES, Tag, read_tag,
 };
+use asterism_storage::prefetch_bytes;
 
 use crate::codec::{Reader, write_prefixed, write_varint};
 use crate::routing::GroupId;
@@ -23,6 +24,9 @@ const SLOT_AND_NONCE: Range<usize> =
     HEADER_SIZE_BYTES - NONCE_SIZE_BYTES - size_of::<Slot>()..HEADER_SIZE_BYTES;
 const PARENT_TAG: Range<usize> = HEADER_SIZE_BYTES..HEADER_SIZE_BYTES + TAG_SIZE_BYTES;
 const PARENT_SHARE_DIGEST: Range<usize> = PARENT_TAG.end..LAYER_CONTEXT_SIZE_BYTES;
+/// A message's address depends on the size of the previous one, so without a prefetch each would
+/// wait for main memory.
+const PREFETCH_DISTANCE_BYTES: usize = 2048;
 const SHARE_OFFSET: usize = LAYER_CONTEXT_SIZE_BYTES + TAG_SIZE_BYTES;
 const PACKED_SHARE_OFFSET: usize =
     SLOT_AND_NONCE.end - SLOT_AND_NONCE.start + PARENT_SHARE_DIGEST.end - PARENT_SHARE_DIGEST.start;
@@ -77,7 +81,7 @@ impl<'a> LayerMessage<'a> {
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
         let unread = reader.0;
-        Some(Self {
+        let message = Self {
             group: GroupId {
                 metric_index: reader.read_varint()?,
                 layer_index: reader.read_u8()?,
@@ -87,7 +91,10 @@ impl<'a> LayerMessage<'a> {
             prefix: reader.read_prefixed()?,
             packed: reader.read_prefixed()?,
             encoded: &unread[..unread.len() - reader.0.len()],
-        })
+        };
+        let upcoming = PREFETCH_DISTANCE_BYTES..PREFETCH_DISTANCE_BYTES + message.encoded.len();
+        prefetch_bytes(unread.get(upcoming).unwrap_or_default());
+        Some(message)
     }
 
     /// Returns the layer's share, or `None` if the layer's size is not `layer_bytes`.

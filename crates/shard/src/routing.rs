@@ -19,7 +19,7 @@ pub(crate) struct GroupId {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Router {
-    local_shard: ShardId,
+    pub local_shard: ShardId,
     shard_count: u64,
     group_hasher: SipHasher13,
 }

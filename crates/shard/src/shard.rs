@@ -18,7 +18,7 @@ use crate::result_file::ResultWriter;
 use crate::routing::Router;
 use crate::rows::RowTable;
 use crate::tally::{RevealSchedule, Tally};
-use crate::withheld_layers::WithheldLayers;
+use crate::withheld_layers::{WithheldLayers, iterate_with_prefetch};
 use crate::{
     ChannelBatch, Command, CommandError, ShardCounters, ShardId, ShardIdentity, ShardProgress,
     ShardQuery, ShardResponse, compute_exchange_interval_ms,
@@ -153,7 +153,7 @@ impl Shard {
         let withheld_bytes: usize = state
             .withheld_layers
             .iter()
-            .map(WithheldLayers::get_size_bytes)
+            .map(WithheldLayers::size_bytes)
             .sum();
         ShardProgress {
             metric_count: state.metrics.len() as u32,
@@ -192,6 +192,10 @@ impl Shard {
     /// Writes and fsyncs the changes since the last checkpoint. Returns the root for [`Self::open`]
     /// and every file that it needs, the root included.
     pub fn write_checkpoint(&mut self) -> Result<(FileId, Vec<FileId>)> {
+        self.state
+            .withheld_layers
+            .iter_mut()
+            .for_each(WithheldLayers::detach_from_entries);
         let (dedup_index, mut file_ids) = self.deduplicator.index.write_checkpoint()?;
         let (sealed_store, sealed_file_ids) = self.tally.store.write_checkpoint()?;
         let root = CheckpointRoot {
@@ -311,12 +315,15 @@ impl Shard {
                 .map(|(source, input)| (*source, input.reports)),
             state,
         )?;
-        for (source, input) in inputs {
-            self.deduplicator
-                .release_layers(*source, input.verdicts, state);
-        }
-        self.tally
-            .process_layers(inputs.iter().map(|(_, input)| input.layers), state)?;
+        let verdicts = inputs
+            .iter()
+            .map(|(source, input)| (*source, input.verdicts));
+        let released = self.deduplicator.release_layers(verdicts, state);
+        let layers = inputs
+            .iter()
+            .map(|(_, input)| input.layers)
+            .chain(iterate_with_prefetch(&released).map(|(_, message)| message));
+        self.tally.process_layers(layers, state)?;
         self.tally
             .apply_deltas(inputs.iter().map(|(_, input)| input.deltas), state)
     }

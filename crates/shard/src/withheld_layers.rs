@@ -5,47 +5,61 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Buf, BytesMut};
+use asterism_storage::prefetch_bytes;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Reader;
-use crate::layer_message::LayerMessage;
+use crate::ShardId;
 
-const CHUNK_BYTES: usize = 32 << 10;
+/// The number of layers by which prefetching precedes an iteration.
+const PREFETCH_DISTANCE: usize = 6;
 
-/// A queue of encoded layer messages. None spans two chunks, and no chunk is empty.
+/// A queue of encoded layer messages, each with the shard of its group.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct WithheldLayers {
-    chunks: VecDeque<BytesMut>,
+    layers: VecDeque<(ShardId, Bytes)>,
+    size_bytes: usize,
 }
 
 impl WithheldLayers {
-    pub fn get_size_bytes(&self) -> usize {
-        self.chunks.iter().map(BytesMut::len).sum()
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// `message` may be a slice of a log entry.
+    #[inline]
+    pub fn push_layer(&mut self, destination: ShardId, message: Bytes) {
+        self.size_bytes += message.len();
+        self.layers.push_back((destination, message));
     }
 
     #[inline]
-    pub fn push_layer(&mut self, message: &LayerMessage<'_>) {
-        match self.chunks.back_mut() {
-            Some(chunk) if chunk.capacity() - chunk.len() >= message.encoded.len() => {
-                chunk.extend_from_slice(message.encoded);
-            }
-            _ => {
-                let mut chunk = BytesMut::with_capacity(CHUNK_BYTES);
-                chunk.extend_from_slice(message.encoded);
-                self.chunks.push_back(chunk);
-            }
+    pub fn pop_layer(&mut self) -> Option<(ShardId, Bytes)> {
+        let layer = self.layers.pop_front()?;
+        self.size_bytes = self.size_bytes.saturating_sub(layer.1.len());
+        Some(layer)
+    }
+
+    /// Copies the layers, so that a few which wait for an unreachable shard do not keep whole log
+    /// entries in memory.
+    pub fn detach_from_entries(&mut self) {
+        for (_, message) in &mut self.layers {
+            *message = Bytes::copy_from_slice(message);
         }
     }
+}
 
-    /// Passes the oldest layer to `consume` and removes it. Returns `None` if there is none.
-    #[inline]
-    pub fn pop_layer(&mut self, consume: impl FnOnce(&LayerMessage<'_>)) -> Option<()> {
-        let chunk = self.chunks.front_mut()?;
-        let message = LayerMessage::read(&mut Reader(chunk))?;
-        consume(&message);
-        chunk.advance(message.encoded.len());
-        self.chunks.pop_front_if(|chunk| chunk.is_empty());
-        Some(())
-    }
+/// Iterates over released `layers`, which have usually left the CPU cache since their intake.
+pub(crate) fn iterate_with_prefetch(
+    layers: &[(ShardId, Bytes)],
+) -> impl Iterator<Item = (ShardId, &[u8])> {
+    layers
+        .iter()
+        .enumerate()
+        .map(|(index, (destination, message))| {
+            if let Some((_, upcoming)) = layers.get(index + PREFETCH_DISTANCE) {
+                prefetch_bytes(upcoming);
+            }
+            (*destination, &message[..])
+        })
 }

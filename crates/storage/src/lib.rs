@@ -24,4 +24,4 @@ pub use file_set::{FileId, FileSet};
 pub use memory_budget::{MemoryAccount, MemoryBudget};
 pub use memory_disk::MemoryDisk;
 pub use os_disk::OsDisk;
-pub use prefetch::prefetch_cache_line;
+pub use prefetch::{prefetch_bytes, prefetch_cache_line};

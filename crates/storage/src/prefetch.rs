@@ -1,5 +1,7 @@
 //! CPU cache prefetching for large in-memory tables.
 
+const CACHE_LINE_BYTES: usize = 64;
+
 /// Starts loading the cache line at `value`. Does nothing on targets other than x86-64 and AArch64.
 #[inline(always)]
 pub fn prefetch_cache_line<T>(value: &T) {
@@ -14,4 +16,13 @@ pub fn prefetch_cache_line<T>(value: &T) {
     unsafe {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) _address, options(nostack, readonly, preserves_flags));
     }
+}
+
+/// Starts loading `bytes`. If they are not aligned, their last cache line may be left out.
+#[inline(always)]
+pub fn prefetch_bytes(bytes: &[u8]) {
+    bytes
+        .iter()
+        .step_by(CACHE_LINE_BYTES)
+        .for_each(prefetch_cache_line);
 }

@@ -9,7 +9,7 @@ mod scan;
 
 use asterism_protocol::{Metric, RecoveredGroup};
 use asterism_sealed_store::GroupKey;
-use asterism_storage::{MemoryAccount, MemoryBudget, prefetch_cache_line};
+use asterism_storage::{MemoryAccount, MemoryBudget, prefetch_bytes, prefetch_cache_line};
 
 pub(crate) use self::checkpoint::RowCheckpoint;
 use self::checkpoint::RowFiles;
@@ -21,7 +21,8 @@ use crate::routing::{GroupId, Router};
 
 /// The memory budget's lock is taken once per this many new rows.
 const ACCOUNTING_ROW_COUNT: usize = 1024;
-const CACHE_LINE_BYTES: usize = 64;
+/// The size of a typical definition, rounded up to the cache lines that it can overlap.
+const PREFETCHED_DEFINITION_BYTES: usize = 192;
 
 pub(crate) struct RowTable {
     router: Router,
@@ -114,14 +115,10 @@ impl RowTable {
         }
     }
 
-    /// A typical definition overlaps up to 3 cache lines.
     #[inline]
     fn prefetch_definition(&self, row_index: usize) {
-        let bytes = self.locate_definition(row_index).0.iter();
-        bytes
-            .step_by(CACHE_LINE_BYTES)
-            .take(3)
-            .for_each(prefetch_cache_line);
+        let bytes = self.locate_definition(row_index).0;
+        prefetch_bytes(&bytes[..bytes.len().min(PREFETCHED_DEFINITION_BYTES)]);
     }
 
     #[inline]

@@ -7,7 +7,7 @@ mod opener;
 mod reveal;
 mod schedule;
 
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, MAX_ATTRIBUTE_COUNT, Metric};
 use asterism_sealed_store::{GroupKey, RecordBuffer, SealedStore};
 use asterism_storage::Result;
 
@@ -29,10 +29,38 @@ pub(crate) struct Tally {
     epoch: Epoch,
     router: Router,
     opener: LayerOpener,
+    /// By metric index.
+    layouts: Vec<MetricLayout>,
     /// The chunk of stored records that a reveal is processing.
     stored_records: RecordBuffer,
     /// Scratch space for one record.
     record: Vec<u8>,
+}
+
+/// What every layer needs of its [`Metric`], which takes three dependent cache misses to read.
+struct MetricLayout {
+    threshold: u16,
+    /// By layer index. It is 0 past the last layer, which matches no message.
+    layer_bytes: [u16; MAX_ATTRIBUTE_COUNT],
+}
+
+impl MetricLayout {
+    fn new(metric: &Metric) -> Self {
+        let mut layer_bytes = [0; MAX_ATTRIBUTE_COUNT];
+        for (index, size_bytes) in layer_bytes[..metric.attributes().len()]
+            .iter_mut()
+            .enumerate()
+        {
+            *size_bytes = metric
+                .layer_size_bytes(index)
+                .try_into()
+                .expect("a report has at most 32 KiB");
+        }
+        Self {
+            threshold: metric.threshold(),
+            layer_bytes,
+        }
+    }
 }
 
 impl Tally {
@@ -43,6 +71,7 @@ impl Tally {
             epoch,
             router,
             opener: LayerOpener::new(router),
+            layouts: Vec::new(),
             stored_records: RecordBuffer::default(),
             record: Vec::new(),
         }
@@ -54,6 +83,9 @@ impl Tally {
         sections: impl Iterator<Item = &'a [u8]>,
         state: &mut ShardState,
     ) -> Result<()> {
+        let new_metrics = &state.metrics[self.layouts.len()..];
+        self.layouts
+            .extend(new_metrics.iter().map(MetricLayout::new));
         let malformed_count = process_in_batches(sections, LayerMessage::read, |messages| {
             let mut keys = [GroupKey([0; 16]); PREFETCH_BATCH_COUNT];
             let keys = &mut keys[..messages.len()];
@@ -102,15 +134,13 @@ impl Tally {
         state: &mut ShardState,
     ) -> Result<()> {
         let layer_index = usize::from(message.group.layer_index);
-        let metric = state.metrics.get(message.group.metric_index as usize);
-        let share = metric
-            .filter(|metric| layer_index < metric.attributes().len())
-            .and_then(|metric| message.read_share(metric.layer_size_bytes(layer_index)));
-        let Some((metric, share)) = metric.zip(share) else {
+        let layout = self.layouts.get(message.group.metric_index as usize);
+        let share = layout
+            .and_then(|layout| message.read_share((*layout.layer_bytes.get(layer_index)?).into()));
+        let Some((&MetricLayout { threshold, .. }, share)) = layout.zip(share) else {
             state.counters.malformed_messages += 1;
             return Ok(());
         };
-        let threshold = metric.threshold();
         if let Some(row_index) = self.rows.find_row(key, &message.group) {
             RecordUnpacker::new(&self.describe_group(&message.group, &state.metrics))
                 .unpack_record(message.packed, &mut self.record)
