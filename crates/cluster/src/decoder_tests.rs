@@ -43,8 +43,8 @@ fn truncated_frames_are_refused_and_mutated_frames_stay_bounded() {
     let mut kinds = std::collections::HashSet::new();
     for original in RECORDING.frames.values() {
         let frame = Frame::decode(original).unwrap();
-        assert_eq!(frame.encode().concat(), original[..]);
         kinds.extend(frame.messages.iter().map(std::mem::discriminant));
+        assert_eq!(frame.encode().concat(), original[..]);
         for size_bytes in 0..original.len() {
             assert!(Frame::decode(&original.slice(..size_bytes)).is_err());
         }
