@@ -248,6 +248,11 @@ impl Replica {
                     .expect("a leader proposes one valid change at a time");
                 self.state.voters = configuration.voters.into_iter().map(ReplicaId).collect();
                 self.state.learners = configuration.learners.into_iter().map(ReplicaId).collect();
+                // A replica can win an election before its own removal commits. raft-rs lets it
+                // lead on, and then panics at its next commit.
+                if self.is_leader() && !self.raft.raft.promotable() {
+                    self.step_down();
+                }
                 // After a restart, the stored commit index decides which configuration holds.
                 self.append_record(log, &[]);
             }

@@ -197,10 +197,14 @@ impl Replica {
     pub fn update_activity(&mut self, is_allowed: bool) {
         let is_active = is_allowed && self.pipeline.is_open() && !self.needs_reopen();
         if self.is_active && !is_active {
-            let term = self.term();
-            self.raft.raft.become_follower(term, raft::INVALID_ID);
+            self.step_down();
         }
         self.is_active = is_active;
+    }
+
+    fn step_down(&mut self) {
+        let term = self.term();
+        self.raft.raft.become_follower(term, raft::INVALID_ID);
     }
 
     pub fn is_active(&self) -> bool {
