@@ -1,9 +1,13 @@
 //! The client's access to the network.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use rustls::RootCertStore;
+use rustls::client::Resumption;
+use rustls_platform_verifier::BuilderVerifierExt;
 
 use crate::{ClientError, Result};
 
@@ -61,18 +65,28 @@ pub struct HttpTransport(reqwest::Client);
 impl HttpTransport {
     /// Uses the system's root certificates and proxy settings.
     pub fn new() -> Result<Self> {
-        let create_builder = || {
-            reqwest::Client::builder()
-                .connect_timeout(CONNECT_TIMEOUT)
-                .timeout(REQUEST_TIMEOUT)
-                .redirect(reqwest::redirect::Policy::none())
-                .pool_max_idle_per_host(0)
-        };
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let builder = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default versions");
         // On a system without root certificates plain HTTP still works, and HTTPS trusts nobody.
-        let client = create_builder()
+        let builder = builder
+            .clone()
+            .with_platform_verifier()
+            .unwrap_or_else(|_| builder.with_root_certificates(RootCertStore::empty()));
+        Self::from_tls_config(builder.with_no_client_auth())
+    }
+
+    fn from_tls_config(mut tls_config: rustls::ClientConfig) -> Result<Self> {
+        // A session ticket would link each connection to the one that received it.
+        tls_config.resumption = Resumption::disabled();
+        reqwest::Client::builder()
+            .tls_backend_preconfigured(tls_config)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(REQUEST_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none())
+            .pool_max_idle_per_host(0)
             .build()
-            .or_else(|_| create_builder().tls_certs_only([]).build());
-        client
             .map(Self)
             .map_err(|error| ClientError::Config(describe_error(&error)))
     }
@@ -141,4 +155,71 @@ pub(crate) fn describe_error(error: &dyn std::error::Error) -> String {
         .map(ToString::to_string)
         .collect::<Vec<_>>()
         .join(": ")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use rustls::{HandshakeKind, ServerConfig, ServerConnection};
+
+    use super::*;
+
+    fn serve_request(listener: &TcpListener, config: Arc<ServerConfig>) -> HandshakeKind {
+        let mut connection = ServerConnection::new(config).unwrap();
+        let (mut socket, _) = listener.accept().unwrap();
+        let mut stream = rustls::Stream::new(&mut connection, &mut socket);
+        BufReader::new(&mut stream)
+            .lines()
+            .map(Result::unwrap)
+            .find(String::is_empty)
+            .unwrap();
+        stream
+            .write_all(b"HTTP/1.1 204 No Content\r\n\r\n")
+            .unwrap();
+        stream.flush().unwrap();
+        connection.handshake_kind().unwrap()
+    }
+
+    #[tokio::test]
+    async fn no_request_resumes_the_tls_session_of_another() {
+        let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(identity.cert.der().clone()).unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let client_config = rustls::ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let transport = HttpTransport::from_tls_config(client_config).unwrap();
+
+        let server_config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![identity.cert.into()], identity.signing_key.into());
+        let server_configs = std::array::repeat::<_, 3>(Arc::new(server_config.unwrap()));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let request = HttpRequest {
+            service: Service::Collector,
+            url: format!("https://{}", listener.local_addr().unwrap()),
+            body: None,
+        };
+        let server = std::thread::spawn(move || {
+            server_configs.map(|config| serve_request(&listener, config))
+        });
+        for _ in 0..3 {
+            assert_eq!(
+                transport
+                    .send_request(request.clone())
+                    .await
+                    .unwrap()
+                    .status,
+                204
+            );
+        }
+        assert_eq!(server.join().unwrap(), [HandshakeKind::Full; 3]);
+    }
 }
