@@ -8,6 +8,7 @@ use asterism_oprf::MAX_BATCH_SIZE;
 use asterism_protocol::{Epoch, Metric, ReportStatus};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 use zeroize::Zeroizing;
 
@@ -53,6 +54,14 @@ struct BulkState {
     root_secret: SecretBytes,
     shares: ShareSet,
     outbox: Vec<SealedReport>,
+    import: Option<Import>,
+}
+
+/// The progress of an unfinished import. It is saved in one write with the outbox.
+#[derive(Serialize, Deserialize)]
+struct Import {
+    content_digest: [u8; 32],
+    sealed_count: usize,
 }
 
 impl BulkSubmitter {
@@ -75,6 +84,32 @@ impl BulkSubmitter {
             tracing::warn!(%error, "reports of an interrupted run were dropped");
         }
         Ok(submitter)
+    }
+
+    /// Starts an import that spans any number of [`Self::submit`] calls. If the last import had the
+    /// same `content` and did not finish, returns how many of its measurements are already delivered.
+    /// The caller skips those, or they count twice.
+    pub fn begin_import<'a>(&mut self, content: impl IntoIterator<Item = &'a str>) -> usize {
+        let hasher = content.into_iter().fold(Sha256::new(), |hasher, text| {
+            hasher
+                .chain_update((text.len() as u64).to_le_bytes())
+                .chain_update(text)
+        });
+        let content_digest: [u8; 32] = hasher.finalize().into();
+        let import = &mut self.state.import;
+        import.take_if(|import| import.content_digest != content_digest);
+        import
+            .get_or_insert(Import {
+                content_digest,
+                sealed_count: 0,
+            })
+            .sealed_count
+    }
+
+    /// Ends the import, so that the next one sends all of its measurements.
+    pub fn finish_import(&mut self) -> Result<()> {
+        self.state.import = None;
+        write_state(&mut *self.store, &self.state)
     }
 
     /// Sends one report per measurement, and returns their epoch once all are acknowledged.
@@ -102,6 +137,9 @@ impl BulkSubmitter {
             }
         };
         self.seal_measurements(epoch, &metric, &measurements);
+        if let Some(import) = &mut self.state.import {
+            import.sealed_count += measurements.len();
+        }
         self.deliver_outbox().await?.map_or(Ok(epoch), Err)
     }
 
@@ -211,6 +249,8 @@ impl BulkSubmitter {
             .iter()
             .for_each(|(report, _)| self.state.shares.release_shares(report));
         let error = describe_refusals(&refusals);
+        // A repetition must not skip the measurements of refused reports.
+        self.state.import.take_if(|_| error.is_some());
         self.state.outbox.clear();
         write_state(&mut *self.store, &self.state)?;
         Ok(error)

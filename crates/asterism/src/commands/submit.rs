@@ -54,24 +54,32 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         });
     }
     let mut submitter = create_submitter(directory, &client, &metric).await?;
-    let bar = create_progress_bar(rows.len() as u64, "reports");
+    let delivered_count = submitter.begin_import(rows.fields.iter().chain([metric.name()]));
+    if delivered_count > 0 {
+        print_line(format_args!(
+            "The {delivered_count} reports of an interrupted run with this file were acknowledged."
+        ))?;
+    }
+    let remaining_count = rows.len() - delivered_count;
+    if remaining_count == 0 {
+        return Ok(submitter.finish_import()?);
+    }
+    let bar = create_progress_bar(remaining_count as u64, "reports");
     let chunk_row_count = CHUNK_SIZE_BYTES / metric.report_size_bytes();
     let mut epochs = BTreeSet::new();
-    for start_index in (0..rows.len()).step_by(chunk_row_count) {
+    for start_index in (delivered_count..rows.len()).step_by(chunk_row_count) {
         let indexes = (start_index..rows.len()).take(chunk_row_count);
         let chunk: Vec<_> = indexes.map(|index| rows.get_measurement(index)).collect();
-        epochs.insert(submitter.submit(metric.name(), &chunk).await.with_context(|| {
-            format!(
-                "the first {start_index} rows were acknowledged; if the next {} were already sealed, the next submit delivers them",
-                chunk.len()
-            )
+        let result = submitter.submit(metric.name(), &chunk).await;
+        epochs.insert(result.with_context(|| {
+            format!("the first {start_index} rows were acknowledged; repeat the command to resume")
         })?);
         bar.inc(chunk.len() as u64);
     }
     drop(bar);
+    submitter.finish_import()?;
     print_line(format_args!(
-        "{} reports of {} were acknowledged in epoch {}.",
-        rows.len(),
+        "{remaining_count} reports of {} were acknowledged in epoch {}.",
         metric.name(),
         format_list(epochs)
     ))

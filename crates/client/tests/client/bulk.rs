@@ -110,3 +110,33 @@ async fn refused_report_is_an_error_and_releases_its_shares() {
     submit_values(&mock, &store, &[1, 2]).await.unwrap();
     assert_eq!(count_shares(&mock), [3, 2, 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_import_skips_only_the_reports_of_its_interrupted_run() {
+    let (mock, store) = (Mock::new(), MemoryStore::default());
+    let run_import = async |content: &str| {
+        let measurements = [Measurement {
+            client_id: content.into(),
+            values: VALUES.map(String::from).into(),
+        }];
+        let mut submitter =
+            BulkSubmitter::connect(create_config(), mock.clone(), store.clone()).await?;
+        let delivered_count = submitter.begin_import([content]);
+        submitter
+            .submit("m0", &measurements[delivered_count..])
+            .await?;
+        submitter.finish_import()
+    };
+    for (repeated_content, expected_report_count) in [("first", 1), ("first", 2), ("second", 4)] {
+        mock.lock().unreachable_pattern = Some("reports");
+        run_import("first").await.unwrap_err();
+        mock.lock().unreachable_pattern = None;
+        run_import(repeated_content).await.unwrap();
+        assert_eq!(mock.lock().reports.len(), expected_report_count);
+    }
+
+    mock.lock().report_statuses = [410].into();
+    run_import("first").await.unwrap_err();
+    run_import("first").await.unwrap();
+    assert_eq!(mock.lock().reports.len(), 5);
+}
