@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use asterism_protocol::Epoch;
-use asterism_randomness::AdminClient;
+use asterism_randomness::{AdminClient, RateLimitConfig};
 use clap::{Args, Subcommand, value_parser};
 
 use super::DirectoryArgument;
@@ -101,7 +101,14 @@ fn create_service(arguments: &InitArguments) -> Result<()> {
     let endpoints = PortAllocator::new(arguments.base_port, arguments.tls)?
         .allocate_endpoints(&arguments.hosts, arguments.replica_count)?;
     populate_directory(directory, |directory| {
-        create_randomness_service(directory, &endpoints, arguments.schedule.to_schedule())
+        // A replica on loopback may be public through a reverse proxy.
+        let rate_limit = RateLimitConfig::default();
+        create_randomness_service(
+            directory,
+            &endpoints,
+            arguments.schedule.to_schedule(),
+            &rate_limit,
+        )
     })?;
     print_line(format_args!(
         "Created a randomness service. {} has no secret;\nthe cluster's operator passes it to `asterism init --randomness-service`.",

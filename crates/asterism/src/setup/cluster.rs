@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use asterism_cluster::initialize_data_directory;
 use asterism_cluster_api::{ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, NodeId};
+use asterism_randomness::RateLimitConfig;
 use asterism_simulator::{ClusterFile, get_reference_metrics};
 
 use super::authority::Authority;
@@ -30,7 +31,14 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
             None => {
                 let endpoints =
                     ports.allocate_endpoints(&options.randomness_hosts, options.replica_count)?;
-                create_randomness_service(directory, &endpoints, options.schedule.to_schedule())?
+                // All simulated clients share one address.
+                let rate_limit = RateLimitConfig::unlimited();
+                create_randomness_service(
+                    directory,
+                    &endpoints,
+                    options.schedule.to_schedule(),
+                    &rate_limit,
+                )?
             }
         };
         let genesis = Genesis {

@@ -55,6 +55,7 @@ pub fn create_randomness_service(
     directory: &Path,
     endpoints: &[Endpoint],
     epochs: EpochSchedule,
+    loopback_rate_limit: &RateLimitConfig,
 ) -> Result<RandomnessService> {
     let has_tls = endpoints.iter().any(|endpoint| endpoint.has_tls);
     let authority = has_tls
@@ -68,7 +69,10 @@ pub fn create_randomness_service(
             let path = replica_directory.join(layout::IDENTITY_FILE);
             authority.issue_identity(&path, &[endpoint.host.to_string()], DEFAULT_VALIDITY)?;
         }
-        let randomness = build_replica_config(endpoints, index, epochs);
+        let mut randomness = build_replica_config(endpoints, index, epochs);
+        if endpoint.is_loopback() {
+            randomness.rate_limit = loopback_rate_limit.clone();
+        }
         let secret_path = replica_directory.join(&randomness.secret_path);
         let config = Config {
             randomness: Some(randomness),
@@ -114,9 +118,5 @@ fn build_replica_config(
         epochs,
     );
     config.peer_urls = admin_endpoints.iter().map(Endpoint::format_url).collect();
-    if endpoints[index].is_loopback() {
-        // All simulated clients share one address.
-        config.rate_limit = RateLimitConfig::unlimited();
-    }
     config
 }

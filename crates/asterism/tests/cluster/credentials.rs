@@ -136,3 +136,17 @@ async fn reseed_changes_only_future_keys() {
         .await;
     assert_eq!(status.matches("seed generation 1").count(), 2, "{status}");
 }
+
+#[tokio::test]
+async fn separate_randomness_service_is_rate_limited_on_loopback() {
+    let directory = TestDirectory::new();
+    directory
+        .run_command("randomness init --directory partner")
+        .await;
+    let path = directory.get_path("partner/randomness-1/config.toml");
+    let config: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
+    assert_eq!(
+        config["randomness"]["rate_limit"].clone().try_into(),
+        Ok(asterism_randomness::RateLimitConfig::default())
+    );
+}
