@@ -10,6 +10,9 @@ use crate::catalog::{OpenEpoch, ValidReport};
 use crate::intake_queue::PendingOutcome;
 use crate::key_cache::{CachedKey, KeyCache};
 
+/// A key schedule is prefetched this many layers, or about 1 µs, before its use.
+const PREFETCH_DISTANCE: usize = 6;
+
 /// Reusable buffers for the reports of one epoch.
 #[derive(Default)]
 pub(crate) struct ReportOpener {
@@ -65,7 +68,14 @@ impl ReportOpener {
             if !has_key {
                 break;
             }
-            states.iter_mut().for_each(|state| state.open_layer(keys));
+            for index in 0..states.len() + PREFETCH_DISTANCE {
+                if let Some(key) = states.get(index).and_then(|state| state.key) {
+                    key.prefetch_key_schedule();
+                }
+                if let Some(index) = index.checked_sub(PREFETCH_DISTANCE) {
+                    states[index].open_layer(keys);
+                }
+            }
         }
         for state in &states {
             state.write_report(&mut self.builder, &mut self.counts);

@@ -3,12 +3,13 @@
 //! A *record* is a layer detached from its report: its [`LayerContext`] followed by the layer.
 
 use std::fmt;
+use std::mem::MaybeUninit;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use sha2::{Digest, Sha256};
 
 use crate::batch::split_frame;
-use crate::report::{GCM_TAG_SIZE_BYTES, LENGTH_PREFIX_SIZE_BYTES, copy_prefix};
+use crate::gcm::{GcmTag, KeySchedule, Nonce};
+use crate::report::{LENGTH_PREFIX_SIZE_BYTES, copy_prefix};
 use crate::{
     HEADER_SIZE_BYTES, LAYER_OVERHEAD_BYTES, LayerKey, NONCE_SIZE_BYTES, SHARE_SIZE_BYTES, Share,
     TAG_SIZE_BYTES, Tag,
@@ -113,13 +114,13 @@ pub(crate) struct LayerAad([u8; AAD_SIZE_BYTES]);
 impl LayerAad {
     #[inline]
     fn nonce(&self) -> Nonce {
-        Nonce::assume_unique_for_key(copy_prefix(&self.0[HEADER_SIZE_BYTES - NONCE_SIZE_BYTES..]))
+        copy_prefix(&self.0[HEADER_SIZE_BYTES - NONCE_SIZE_BYTES..])
     }
 }
 
 /// Key schedule of a [`LayerKey`]. It owns about 0.6 KiB of heap, which is zeroized on drop.
 #[derive(Debug)]
-pub struct LayerCipher(LessSafeKey);
+pub struct LayerCipher(KeySchedule);
 
 /// The layer fails authentication, or its plaintext does not start with the group's padded value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -129,9 +130,13 @@ pub struct InvalidLayer;
 impl LayerCipher {
     /// Expands `key`.
     pub fn new(key: &LayerKey) -> Self {
-        let key =
-            UnboundKey::new(&AES_128_GCM, &key.0).expect("the key has the size of an AES-128 key");
-        Self(LessSafeKey::new(key))
+        Self(KeySchedule::new(&key.0))
+    }
+
+    /// Returns the heap memory that opening a layer reads, so that a caller can prefetch it.
+    #[inline]
+    pub fn as_memory(&self) -> &[MaybeUninit<u8>] {
+        self.0.as_memory()
     }
 
     /// Decrypts `layer` in place and checks that it contains `value`, padded to `max_bytes`.
@@ -166,9 +171,12 @@ impl LayerCipher {
         }
         let aad = context.build_aad(layer);
         let (payload, gcm_tag) = split_payload(layer);
-        self.0
-            .open_in_place_separate_tag(aad.nonce(), Aad::from(&aad.0), gcm_tag, payload)
-            .map_err(|_| InvalidLayer)?;
+        if !self
+            .0
+            .decrypt_payload(&aad.nonce(), &aad.0, payload, gcm_tag)
+        {
+            return Err(InvalidLayer);
+        }
         let (padded_value, inner_layer) =
             payload.split_at_mut(LENGTH_PREFIX_SIZE_BYTES + max_bytes);
         let (value, padding) = split_frame(padded_value).ok_or(InvalidLayer)?;
@@ -183,17 +191,14 @@ impl LayerCipher {
     #[inline]
     pub(crate) fn encrypt_layer(&self, aad: &LayerAad, layer: &mut [u8]) {
         let (payload, gcm_tag) = split_payload(layer);
-        let computed_tag = self
-            .0
-            .seal_in_place_separate_tag(aad.nonce(), Aad::from(&aad.0), payload)
-            .expect("a report is below the input limit of AES-GCM");
-        gcm_tag.copy_from_slice(computed_tag.as_ref());
+        *gcm_tag = self.0.encrypt_payload(&aad.nonce(), &aad.0, payload);
     }
 }
 
 /// Returns the encrypted part of `layer` and its GCM tag.
 #[inline]
-fn split_payload(layer: &mut [u8]) -> (&mut [u8], &mut [u8]) {
-    let body = &mut layer[CIPHERTEXT_OFFSET..];
-    body.split_at_mut(body.len() - GCM_TAG_SIZE_BYTES)
+fn split_payload(layer: &mut [u8]) -> (&mut [u8], &mut GcmTag) {
+    layer[CIPHERTEXT_OFFSET..]
+        .split_last_chunk_mut()
+        .expect("a layer has at least LAYER_OVERHEAD_BYTES")
 }

@@ -4,6 +4,7 @@ mod batch;
 mod documents;
 mod epoch;
 mod field;
+mod gcm;
 mod layer;
 mod metric;
 mod recovery;

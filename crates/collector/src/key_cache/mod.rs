@@ -12,12 +12,14 @@ use asterism_protocol::{
     InvalidLayer, LayerCipher, LayerContext, LayerKey, MAX_ATTRIBUTE_COUNT, Tag,
 };
 use asterism_shard::{RevealedKey, RowNumber};
+use asterism_storage::prefetch_cache_line;
 use prometheus_client::metrics::gauge::Gauge;
 use smallvec::SmallVec;
 
 use crate::metrics::CollectorMetrics;
 
 const HOT_USE_COUNT: u8 = 16;
+const CACHE_LINE_BYTES: usize = 64;
 const KEY_SCHEDULE_BYTES: usize = 640;
 /// Key schedules get one part in this many of the memory.
 const KEY_SCHEDULE_MEMORY_DIVISOR: usize = 16;
@@ -234,6 +236,15 @@ impl KeyTable {
 }
 
 impl CachedKey {
+    #[inline]
+    pub fn prefetch_key_schedule(&self) {
+        if let Some(cipher) = self.cipher.get() {
+            let memory = cipher.as_memory();
+            let lines = memory.iter().step_by(CACHE_LINE_BYTES).chain(memory.last());
+            lines.for_each(prefetch_cache_line);
+        }
+    }
+
     /// Reads each field, so that the whole entry is in the processor's cache when it is used.
     #[inline]
     fn load_cache_lines(&self) {
