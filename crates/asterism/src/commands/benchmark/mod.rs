@@ -19,6 +19,7 @@ use crate::setup::create_cluster;
 use crate::signals::wait_for_termination;
 use crate::terminal::{create_spinner, print_json, print_line};
 pub use arguments::Arguments;
+use measurements::ECHO_CONNECTION_COUNT;
 use results::Results;
 use servers::{Servers, sum_cpu_s};
 
@@ -90,6 +91,7 @@ async fn run_benchmark<'a>(
         restart_s: None,
         evaluations_per_cpu_s: None,
         echo_requests_per_cpu_s: None,
+        matched_echo: None,
         reports_per_cpu_s: None,
     };
     if results.verification.is_exact() {
@@ -111,7 +113,8 @@ async fn add_measurements(
     let spinner = create_spinner("taking further measurements, {elapsed}");
     if arguments.simulation.batch_size == 1 {
         results.echo_requests_per_cpu_s =
-            Some(measurements::measure_echo(&arguments.simulation).await?);
+            Some(measurements::measure_echo(&arguments.simulation, ECHO_CONNECTION_COUNT).await?);
+        results.matched_echo = Some(measurements::measure_matched_echo(&run.summary).await?);
     }
     if arguments.measure_randomness {
         results.evaluations_per_cpu_s =

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::arguments::{Arguments, FaultKind};
 use super::events::CloseTimes;
+use super::measurements::{ECHO_CONNECTION_COUNT, MatchedEcho};
 use super::servers::{ClusterUsage, sum_cpu_s};
 use crate::terminal::{format_list, format_table};
 
@@ -22,6 +23,7 @@ pub struct Results<'a> {
     pub restart_s: Option<f64>,
     pub evaluations_per_cpu_s: Option<f64>,
     pub echo_requests_per_cpu_s: Option<f64>,
+    pub matched_echo: Option<MatchedEcho>,
     /// Distinct reports, over the CPU time of all nodes. `None` if the verification failed.
     pub reports_per_cpu_s: Option<f64>,
 }
@@ -81,11 +83,17 @@ impl fmt::Display for Results<'_> {
         let Some(rate) = self.reports_per_cpu_s else {
             return formatter.write_str("No result, because the verification failed");
         };
-        if let Some(echo_rate) = self.echo_requests_per_cpu_s {
+        let echoes = [
+            self.echo_requests_per_cpu_s
+                .map(|echo_rate| (ECHO_CONNECTION_COUNT, echo_rate)),
+            self.matched_echo
+                .map(|echo| (echo.connection_count, echo.requests_per_cpu_s)),
+        ];
+        for (connection_count, echo_rate) in echoes.into_iter().flatten() {
             let percentage = 100.0 * rate / echo_rate;
             writeln!(
                 formatter,
-                "{echo_rate:.0} requests per CPU-second in a bare hyper echo; the cluster reaches {percentage:.0}% of that"
+                "{echo_rate:.0} requests per CPU-second in a bare hyper echo with {connection_count} connections; the cluster reaches {percentage:.0}% of that"
             )?;
         }
         write!(formatter, "{rate:.0} reports per server CPU-second")
