@@ -25,7 +25,8 @@ const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// Discarding a byte costs about a sixth of opening it, so this takes about a tenth of a core.
 const DISCARDED_BYTES_PER_SECOND_PER_THREAD: usize = 100 << 20;
-const BUFFER_GROWTH_FACTOR: usize = 8;
+/// Bounds the memory that a stalled upload holds, relative to the bytes that it has sent.
+const BUFFER_GROWTH_FACTOR: usize = 2;
 
 pub(crate) struct Admission {
     pub memory: ByteCounter,
@@ -63,11 +64,12 @@ impl Admission {
 
     /// Checks that a body buffer may grow from `old_bytes` to `new_bytes`.
     fn check_memory(&self, old_bytes: usize, new_bytes: usize) -> Result<(), Rejection> {
-        // Large batches leave a quarter of the memory to single reports.
-        let limit_bytes = if new_bytes > MAX_SMALL_BODY_BYTES {
-            self.memory_limit_bytes / 4 * 3
-        } else {
-            self.memory_limit_bytes
+        // Large batches leave a quarter of the memory to single reports. Slow uploads leave an
+        // eighth to reports that arrive in one piece, which need no buffer.
+        let limit_bytes = match new_bytes {
+            0 => self.memory_limit_bytes,
+            1..=MAX_SMALL_BODY_BYTES => self.memory_limit_bytes / 8 * 7,
+            _ => self.memory_limit_bytes / 4 * 3,
         };
         if self.memory.get_bytes() + new_bytes > limit_bytes + old_bytes {
             return Err(Rejection::MemoryExhausted);
@@ -143,9 +145,10 @@ impl Context {
         if let Some(cause) = self.cluster.get_backpressure() {
             return Err(cause.into());
         }
-        if expected_bytes > MAX_SMALL_BODY_BYTES
-            && admission.compute_queue.get_bytes() >= admission.compute_queue_limit_bytes
-        {
+        if expected_bytes <= MAX_SMALL_BODY_BYTES {
+            return admission.check_memory(0, 0);
+        }
+        if admission.compute_queue.get_bytes() >= admission.compute_queue_limit_bytes {
             return Err(Rejection::ComputeQueueFull);
         }
         admission.check_memory(0, expected_bytes)
@@ -239,6 +242,23 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn buffers_leave_memory_to_reports_that_need_none() {
+        let admission = Admission::new(&CollectorConfig::default());
+        for (used_eighths, expected) in [
+            (5, [true, true, true]),
+            (6, [true, true, false]),
+            (7, [true, false, false]),
+            (8, [false, false, false]),
+        ] {
+            let used_bytes = admission.memory_limit_bytes / 8 * used_eighths + 1;
+            let _reservation = admission.memory.reserve_bytes(used_bytes);
+            let is_admitted = [0, MAX_SMALL_BODY_BYTES, MAX_SMALL_BODY_BYTES + 1]
+                .map(|buffer_bytes| admission.check_memory(0, buffer_bytes).is_ok());
+            assert_eq!(is_admitted, expected);
+        }
+    }
 
     #[test]
     fn refusal_delay_grows_with_the_refused_bytes_up_to_its_maximum() {

@@ -68,7 +68,8 @@ impl Rejection {
         use ReportStatus as Status;
         match self {
             Self::Body(BodyError::TooLarge { .. }) => (Status::TooLarge, "body_too_large"),
-            Self::Body(BodyError::Incomplete) => (Status::Malformed, "body_incomplete"),
+            // Only the transfer failed, and a 400 would make the client drop its report.
+            Self::Body(BodyError::Incomplete) => (Status::Unavailable, "body_incomplete"),
             Self::Framing(_) => (Status::Malformed, "batch_framing"),
             Self::Header(HeaderError::UnsupportedVersion(_)) => (Status::Malformed, "version"),
             Self::Header(HeaderError::Truncated(_)) | Self::Length { .. } => {

@@ -110,11 +110,13 @@ impl Collector {
 
     /// Serves [`Route::Report`] for requests that the fast path has read together.
     pub fn serve_reports(self: &Arc<Self>, bodies: &[&[u8]]) -> Vec<SharedResponse> {
-        let sizes = bodies.iter().map(|body| body.len());
-        let max_size_bytes = sizes.clone().max().unwrap_or(0);
         let is_ready = self.check_ready().is_ok();
-        if let Err(rejection) = self.context.check_admission(max_size_bytes, is_ready) {
-            let delay = self.context.admission.schedule_refusal(sizes.sum());
+        if let Err(rejection) = self
+            .context
+            .check_admission(MAX_REPORT_SIZE_BYTES, is_ready)
+        {
+            let size_bytes = bodies.iter().map(|body| body.len()).sum();
+            let delay = self.context.admission.schedule_refusal(size_bytes);
             let result = move |_| tokio::time::sleep(delay).map(move |()| Err(rejection));
             return vec![self.share_response((0..bodies.len()).collect(), result)];
         }

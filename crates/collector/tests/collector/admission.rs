@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use asterism_cluster_api::Unavailable;
+use asterism_cluster_api::{IntakeOutcome, Unavailable};
 use asterism_collector::CollectorConfig;
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::fixture::{Fixture, assert_problem, create_report, encode_batch, wait_until};
+use crate::fixture::{
+    Fixture, GRACE_EPOCH, assert_problem, create_report, encode_batch, wait_until,
+};
 use crate::mock_cluster::EPOCH;
 
 fn start_with_minimum_memory() -> Fixture {
@@ -116,6 +118,47 @@ async fn chunked_report_is_accepted() {
     let mut response = String::new();
     stream.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 204"), "{response}");
+}
+
+#[tokio::test]
+async fn interrupted_transfer_is_retryable() {
+    let fixture = Fixture::start();
+    let mut stream = TcpStream::connect(fixture.collector.local_address())
+        .await
+        .unwrap();
+    stream
+        .write_all(b"POST /v1/reports HTTP/1.1\r\ncontent-length: 315\r\n\r\nx")
+        .await
+        .unwrap();
+    stream.shutdown().await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+}
+
+#[tokio::test]
+async fn concurrent_reports_get_their_own_statuses() {
+    let fixture = Fixture::start();
+    fixture
+        .cluster
+        .shards
+        .outcomes
+        .lock()
+        .insert(GRACE_EPOCH, IntakeOutcome::Closed);
+    let requests = (0..90).map(|client| {
+        fixture.post_report(match client % 3 {
+            0 => create_report(EPOCH, client),
+            1 => create_report(GRACE_EPOCH, client),
+            _ => vec![1],
+        })
+    });
+    assert_eq!(join_all(requests).await, [204, 410, 400].repeat(30));
+    for name in ["rejected_requests", "rejected_reports"] {
+        assert_eq!(
+            fixture.read_metric(&format!("{name}_total{{reason=\"epoch_closed\"}}")),
+            30
+        );
+    }
 }
 
 #[tokio::test]

@@ -99,6 +99,10 @@ impl<H: FastPathHandler> ConnectionTable<H> {
                 self.schedule_read(key);
                 return None;
             }
+            Ok(0) if buffered_bytes > 0 => {
+                self.release_to_hyper(key, &[]);
+                return None;
+            }
             _ => {
                 self.remove_connection(key);
                 return None;
