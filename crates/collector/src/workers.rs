@@ -20,12 +20,12 @@ use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// Minimum time between two wake-ups of a thread. It adds at most twice this to a request.
-const WAKE_INTERVAL: Duration = Duration::from_micros(500);
+const WAKE_INTERVAL: Duration = Duration::from_millis(1);
 const RESIZE_INTERVAL: Duration = Duration::from_millis(50);
 /// The pool grows if its active threads are busier than this.
-const MAX_UTILIZATION: f64 = 0.75;
+const MAX_UTILIZATION: f64 = 0.9;
 /// A resized pool has at most this utilization.
-const TARGET_UTILIZATION: f64 = 0.55;
+const TARGET_UTILIZATION: f64 = 0.75;
 /// The pool shrinks after this many consecutive intervals in which fewer threads sufficed.
 const SHRINK_INTERVAL_COUNT: u32 = 20;
 
@@ -166,7 +166,7 @@ mod tests {
     #[test]
     fn pool_grows_at_once_and_shrinks_after_a_quiet_window() {
         let mut sizer = PoolSizer::new(6);
-        let counts = [0.7, 1.0, 2.0, 4.0].map(|load| sizer.handle_sample(load));
+        let counts = [0.85, 1.0, 2.5, 5.0].map(|load| sizer.handle_sample(load));
         assert_eq!(counts, [1, 2, 4, 6]);
         let counts: Vec<_> = (0..2 * SHRINK_INTERVAL_COUNT)
             .map(|_| sizer.handle_sample(1.0))
