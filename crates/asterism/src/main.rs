@@ -4,6 +4,7 @@
 
 mod commands;
 mod config;
+mod descriptors;
 mod input;
 mod local_cluster;
 mod operator_client;
@@ -22,10 +23,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let command = commands::Command::parse();
-    // Servers and simulated clients both hold far more sockets than the usual soft limit of 1024.
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-        eprintln!("warning: cannot raise the open-file limit: {error}");
-    }
+    descriptors::reserve_descriptors();
     match commands::run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,
