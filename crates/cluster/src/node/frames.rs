@@ -53,7 +53,11 @@ impl Node {
             .messages
             .extract_if(.., |message| matches!(message, Message::Ping(_)))
         {
-            if let Message::Ping(ping) = message {
+            if let Message::Ping(mut ping) = message {
+                if is_removed {
+                    ping.verdict = None;
+                    ping.led_groups.clear();
+                }
                 self.handle_ping(sender, frame.boot_id, ping);
             }
         }
