@@ -1,0 +1,50 @@
+# Journal
+
+One entry per design decision: the problem, the options with their measurements, the wrong guesses and the
+choice. An entry's figures date from its decision; [performance](../docs/performance.md) has the current ones.
+
+## Protocol and randomness
+
+- [Key recovery with invalid shares](key-recovery.md)
+- [Evaluating the OPRF directly on curve25519-dalek](oprf-throughput.md)
+- [Agreeing on epoch keys and destroying them](randomness-key-lifetime.md)
+
+## Clients
+
+- [The client's state and its clock](client-state-and-time.md)
+- [One client across tabs and processes](browser-client-concurrency.md)
+- [Submitting a CSV file](csv-submission.md)
+
+## Collector
+
+- [The report ID is an AEGIS-128L MAC](report-id-hash.md)
+- [The collector's key cache and feed](collector-key-cache.md)
+- [The collector packs its connections on few threads](collector-threads.md)
+- [The collector paces its refusals](collector-overload.md)
+
+## Replication
+
+- [raft-rs and a node without I/O](consensus-library.md)
+- [Acknowledging at the commit, ahead of the state machine](acknowledge-at-commit.md)
+- [Detecting an old or damaged disk](rollback-detection.md)
+
+## Counting and storage
+
+- [Data structures and cost of the shard state machine](shard-state-machine.md)
+- [Deduplication index](deduplication-index.md)
+- [Sealed layers: sorted runs or per-group chains](sealed-store-layout.md)
+- [Exact share counts in bounded memory](sealed-share-counts.md)
+- [Reveals run in bounded steps on the log's clock](reveal-scheduling.md)
+
+## Queries and operation
+
+- [Exporting by merging shard pages](export-merge.md)
+- [Ranking values without letting a count decrease](ranking-cache.md)
+- [Estimating the revealed share from a small sample](plan-estimator.md)
+- [The cluster directory and its processes](cluster-directory.md)
+
+## Testing and measurement
+
+- [The baseline](baseline.md)
+- [A simulated fleet without per-client state](stateless-simulated-fleet.md)
+- [Independent review of the code](independent-review.md)
