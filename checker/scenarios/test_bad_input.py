@@ -181,18 +181,12 @@ def test_one_million_junk_shares_on_one_tag(create_scenario):
     wait_until(lambda: rows.client.read_totals(url, 0).reports["invalid"] == 10**6, "all junk is invalid")
 
 
-def test_malformed_slow_and_oversized_requests(create_scenario):
+def test_malformed_and_oversized_requests(create_scenario):
     scenario = create_scenario()
     rows = ExpectedRows(scenario)
     cluster = scenario.cluster
     collector_url = cluster.nodes[1].get_url("collector")
     randomness_url = cluster.randomness_replicas[1].get_url("randomness")
-    stalled_connections = []
-    for url, path in ((collector_url, b"/v1/reports"), (randomness_url, b"/v1/epochs/0/evaluate")):
-        head = b"POST " + path + b" HTTP/1.1\r\nHost: localhost\r\n"
-        for data in (b"", head, head + b"Content-Length: 320\r\n\r\nx") * 50:
-            stalled_connections.append(socket.create_connection(("127.0.0.1", int(url.split(":")[2])), 60))
-            stalled_connections[-1].sendall(data)
 
     def check_rejection(path, body, status, reason):
         series = f'asterism_collector_rejected_requests_total{{reason="{reason}"'
@@ -223,9 +217,25 @@ def test_malformed_slow_and_oversized_requests(create_scenario):
 
     rows.send_reports(seal_clients(layers, 50))
     rows.expect_counts(values, [50] * 3)  # No rejected request has stored `report`.
-    rows.wait_for_counts()
-    for connection in stalled_connections:
+    check_scenario(scenario, rows)
+
+
+def test_stalled_connections_are_closed_at_the_documented_limits(create_scenario):
+    scenario = create_scenario()
+    cluster = scenario.start_with_load()
+    deadlines = {}
+    for url, path in (
+        (cluster.nodes[1].get_url("collector"), b"/v1/reports"),
+        (cluster.randomness_replicas[1].get_url("randomness"), b"/v1/epochs/0/evaluate"),
+    ):
+        head = b"POST " + path + b" HTTP/1.1\r\nHost: localhost\r\n"
+        for data, limit_s in ((head, 10), (head + b"Content-Length: 320\r\n\r\nx", 30), (b"", 120)) * 50:
+            connection = socket.create_connection(("127.0.0.1", int(url.split(":")[2])))
+            connection.sendall(data)
+            deadlines[connection] = time.monotonic() + limit_s + 10  # The documented delay is up to 5 s.
+    for connection in sorted(deadlines, key=deadlines.get):
+        connection.settimeout(max(0.1, deadlines[connection] - time.monotonic()))
         with connection, suppress(ConnectionResetError):
             while connection.recv(4096):  # Raises TimeoutError unless the server closes the connection.
                 pass
-    check_scenario(scenario, rows)
+    scenario.check_promises()

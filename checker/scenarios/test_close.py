@@ -1,9 +1,11 @@
 """The close of an epoch, and the deletion of its sealed data."""
 
+import itertools
 import os
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -38,9 +40,13 @@ def test_node_that_missed_the_close_deletes_before_it_serves(create_scenario):
     time.sleep(5)
     assert cluster.endpoints.send_request(f"{cluster.nodes[3].get_url('operator')}/healthz").status != 200
     patterns += sample_sealed_shares(scenario.client.load_model(), 0)
+    cluster.nodes[3].set_control("fsync-delay", 500)  # Makes a deletion after readiness observable.
     cluster.network.heal_links()
     cluster.wait_until_ready(3)
-    assert [path for path in find_files(cluster, patterns) if "node-3" in path] == []
+    assert [
+        path for path, data in cluster.nodes[3].read_files() if any(each in data for each in patterns)
+    ] == []
+    cluster.nodes[3].set_control("fsync-delay", 0)
     scenario.wait_for_deletion(0)
     assert find_files(cluster, patterns) == []
     scenario.check_promises()
@@ -133,6 +139,38 @@ def test_fiftieth_share_at_the_close(create_scenario):
             assert rows in {204: [{(50, 50)}], 410: [{None}]}.get(status, [{(50, 50)}, {None}]), status
         other_values |= {prefix[0] for prefix in counts}
     scenario.check_promises(other_values)
+
+
+def test_statuses_are_truthful_when_a_leader_dies_at_the_close(create_scenario):
+    """Requests stream through each close on slow disks. The first 410 triggers the kill of a storage node."""
+    scenario = create_scenario("--storage-only --collector-nodes 1 --epoch-length 5s --grace-period 4s")
+    cluster, client = scenario.cluster, scenario.client
+    scenario.start_servers()
+    (url,) = cluster.list_urls("collector")
+    for node_id, fsync_delay_ms in itertools.product((1, 2, 3), (100, 400)):
+        epoch = scenario.schedule.get_current_epoch()
+        sleep_until(scenario.schedule.get_close_time(epoch) - 0.5)
+        for storage_id in (1, 2, 3):
+            cluster.nodes[storage_id].set_control("fsync-delay", fsync_delay_ms)
+        responses = []
+        with ThreadPoolExecutor(300) as senders:
+            for _ in range(6000):
+                responses.append(senders.submit(client.post_reports, url, [client.seal_singleton(epoch)], 60))
+                time.sleep(0.01)
+                if any(response.done() and response.result() == [410] for response in responses):
+                    break
+            if node_id != 1:  # The first rounds have no kill, so no outcome is unknown.
+                cluster.kill_nodes(node_id)
+                cluster.start_nodes(node_id)
+        for storage_id in (1, 2, 3):
+            cluster.nodes[storage_id].set_control("fsync-delay", 0)
+        scenario.wait_for_close(epoch)
+        statuses = [response.result()[0] for response in responses]
+        totals = wait_until(
+            partial(client.read_totals, cluster.nodes[1].get_url("operator"), epoch), "totals"
+        )
+        assert statuses.count(204) <= totals.reports["accepted"] <= len(statuses) - statuses.count(410)
+    scenario.check_promises()
 
 
 def test_close_waits_for_a_majority_of_result_files(create_scenario):
