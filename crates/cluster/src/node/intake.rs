@@ -107,7 +107,15 @@ impl Node {
 
     /// Returns the parts of `intake` with their preferred shards.
     fn divide_intake(&self, epoch: Epoch, intake: Bytes) -> Vec<(Option<ShardId>, Bytes)> {
-        let parts = self.metadata.as_ref().and_then(|metadata| {
+        // If one part is refused, the client sends the committed parts again. So nothing is split
+        // while an earlier intake waits for a shard with capacity.
+        let is_overloaded = self
+            .intakes
+            .tasks
+            .values()
+            .any(|task| task.targets.is_empty());
+        let metadata = self.metadata.as_ref().filter(|_| !is_overloaded);
+        let parts = metadata.and_then(|metadata| {
             let record = metadata.epochs.get(&epoch)?;
             let identity = ShardIdentity {
                 epoch,
