@@ -22,9 +22,9 @@ const MAX_SMALL_BODY_BYTES: usize = 32 << 10;
 const COMPUTE_QUEUE_BYTES_PER_THREAD: usize = 24 << 20;
 /// Limits a client that ignores `Retry-After` to 20 refusals per second and connection.
 const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(50);
-const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
-/// Discarding a byte costs about a sixth of opening it, so this takes about a tenth of a core.
-const DISCARDED_BYTES_PER_SECOND_PER_THREAD: usize = 100 << 20;
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
+/// About 2% of a core, because a thread shares its core with storage and often with other processes.
+const DISCARDED_BYTES_PER_SECOND_PER_THREAD: usize = 16 << 20;
 /// Bounds the memory that a stalled upload holds, relative to the bytes that it has sent.
 const BUFFER_GROWTH_FACTOR: usize = 2;
 
@@ -267,7 +267,7 @@ mod tests {
         assert_eq!(admission.schedule_refusal(315), MIN_REFUSAL_DELAY);
         assert_eq!(admission.schedule_refusal(bytes_per_second).as_secs(), 1);
         assert_eq!(
-            admission.schedule_refusal(4 * bytes_per_second),
+            admission.schedule_refusal(6 * bytes_per_second),
             MAX_REFUSAL_DELAY
         );
     }
