@@ -14,5 +14,5 @@ mod writer;
 
 pub(crate) use raft_log::{RaftLog, StoredEntry};
 pub(crate) use record::{EntryKind, LogEntry};
-pub(crate) use recovery::{RecoveredLogs, recover_log};
+pub(crate) use recovery::{RecoveredLogs, recover_log, replace_damaged_log};
 pub(crate) use shared_log::SharedLog;

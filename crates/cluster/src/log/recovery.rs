@@ -18,6 +18,8 @@ use super::{RaftLog, SharedLog};
 use crate::ids::{GroupId, ReplicaId};
 use crate::stored::WithPath;
 
+const REPLACED_LOG_GAP_BYTES: u64 = 1 << 40;
+
 pub(crate) type RecoveredLogs = BTreeMap<(GroupId, ReplicaId), RaftLog>;
 
 /// Opens the log in `directory`, and adds the entries of its replicas to `replicas`. Everything
@@ -28,12 +30,7 @@ pub(crate) fn recover_log(
     segment_bytes: u64,
     replicas: &mut RecoveredLogs,
 ) -> Result<SharedLog> {
-    let names = disk.list_directory(&directory).with_path(&directory)?;
-    let mut segments: VecDeque<_> = names
-        .iter()
-        .filter_map(|name| Segment::from_name(&directory, name))
-        .map(Arc::new)
-        .collect();
+    let mut segments = list_segments(disk, &directory)?;
     let mut end_position = segments.front().map_or(0, |first| first.start_position);
     let mut content = Vec::new();
     for segment in &segments {
@@ -62,6 +59,40 @@ pub(crate) fn recover_log(
         segments,
         end_position,
     ))
+}
+
+/// Renames a damaged log with the unique `suffix`, and returns an empty one. Its positions are
+/// above all earlier ones, so peers do not take it for a rollback of the whole disk.
+pub(crate) fn replace_damaged_log(
+    disk: &dyn Disk,
+    directory: PathBuf,
+    segment_bytes: u64,
+    suffix: u64,
+) -> Result<SharedLog> {
+    let last_position = list_segments(disk, &directory)?
+        .back()
+        .map_or(0, |last| last.start_position);
+    disk.rename(
+        &directory,
+        &directory.with_extension(format!("damaged-{suffix:016x}")),
+    )
+    .with_path(&directory)?;
+    let start_position = last_position + REPLACED_LOG_GAP_BYTES;
+    Ok(SharedLog::from_segments(
+        directory,
+        segment_bytes,
+        VecDeque::new(),
+        start_position,
+    ))
+}
+
+fn list_segments(disk: &dyn Disk, directory: &Path) -> Result<VecDeque<Arc<Segment>>> {
+    let names = disk.list_directory(directory).with_path(directory)?;
+    Ok(names
+        .iter()
+        .filter_map(|name| Segment::from_name(directory, name))
+        .map(Arc::new)
+        .collect())
 }
 
 /// Indexes the valid records at the start of `content`, and returns their size.

@@ -1,13 +1,12 @@
 //! Opening a data directory, and abandoning one that cannot be trusted.
 //!
-//! A disk is trusted if its logs are intact and no peer has seen them longer. Otherwise the node
-//! takes a new disk ID and rejoins every group as a learner. The old files stay until then.
+//! The replicas of a damaged log rejoin as learners. If a peer has seen a log longer than it is, the
+//! node takes a new disk ID and rejoins every group. The old files stay until it has caught up.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use asterism_cluster_api::{ClusterConfig, Genesis, NodeId};
-use asterism_protocol::Epoch;
 use asterism_storage::{Disk, MemoryBudget, StorageError};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -16,7 +15,7 @@ use super::state::{NodeState, ReplicaRecord, StateFile};
 use crate::context::{Context, Timestamp};
 use crate::ids::{DiskId, GroupId, LogId, ReplicaId};
 use crate::layout;
-use crate::log::recover_log;
+use crate::log::{recover_log, replace_damaged_log};
 use crate::message::LogPositions;
 use crate::metadata::Metadata;
 use crate::replica::write_initial_metadata;
@@ -182,35 +181,45 @@ impl Node {
             },
             config,
         };
-        match node.recover_logs() {
-            Err(error) if error.is_corrupt() => node.abandon_disk(&error.to_string()),
-            result => result?,
-        }
+        node.recover_logs()?;
         node.publish_addresses();
         Ok(node)
     }
 
     fn recover_logs(&mut self) -> Result<(), StorageError> {
-        let state = &self.state.current;
         let epochs = self.deletions.stored_epochs.iter().copied();
-        let live_epochs = epochs.filter(|&epoch: &Epoch| !state.tombstone.contains(epoch));
-        for log_id in live_epochs.map(LogId::Epoch).chain([LogId::Metadata]) {
-            let directory = layout::get_log_directory(log_id, state.disk_id);
-            let segment_bytes = self.get_segment_bytes(log_id);
-            let log = recover_log(
-                &*self.context.disk,
-                directory,
+        let live_epochs = epochs.filter(|&epoch| !self.state.current.tombstone.contains(epoch));
+        for log_id in live_epochs
+            .map(LogId::Epoch)
+            .chain([LogId::Metadata])
+            .collect::<Vec<_>>()
+        {
+            let directory = layout::get_log_directory(log_id, self.state.current.disk_id);
+            let (disk, segment_bytes) = (&*self.context.disk, self.get_segment_bytes(log_id));
+            let log = match recover_log(
+                disk,
+                directory.clone(),
                 segment_bytes,
                 &mut self.recovered_logs,
-            )?;
+            ) {
+                Err(error) if error.is_corrupt() => {
+                    tracing::error!(%error, "a log is damaged; rebuilding its replicas from peers");
+                    self.counters.repair_count += 1;
+                    // The identities must be gone before the evidence is.
+                    self.state
+                        .current
+                        .replicas
+                        .retain(|group, _| group.log_id() != log_id);
+                    self.state.current.write_file(disk)?;
+                    replace_damaged_log(disk, directory, segment_bytes, self.boot.id)?
+                }
+                result => result?,
+            };
             self.logs.insert(log_id, log);
         }
-        self.recovered_logs.retain(|(group, id), _| {
-            state
-                .replicas
-                .get(group)
-                .is_some_and(|record| record.id == *id)
-        });
+        let replicas = &self.state.current.replicas;
+        self.recovered_logs
+            .retain(|(group, id), _| replicas.get(group).is_some_and(|record| record.id == *id));
         self.boot.log_positions = self.get_log_positions();
         Ok(())
     }
