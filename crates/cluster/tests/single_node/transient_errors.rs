@@ -2,62 +2,23 @@
 
 use std::sync::Arc;
 
-use asterism_cluster::{
-    GroupId, Job, JobQueue, Node, NodeOptions, Output, TICK_INTERVAL_MS, Timestamp, Tuning,
-    initialize_disk,
-};
-use asterism_cluster_api::{ClusterConfig, ClusterSettings, EpochState, Genesis, Member, NodeId};
-use asterism_protocol::{Epoch, EpochSchedule};
+use asterism_cluster::{GroupId, Job, JobQueue, Output, TICK_INTERVAL_MS, Timestamp};
+use asterism_cluster_api::EpochState;
+use asterism_protocol::Epoch;
 use asterism_storage::MemoryDisk;
 
-const EPOCH: Epoch = Epoch(1);
-const SCHEDULE: EpochSchedule = EpochSchedule {
-    origin_s: 0,
-    length_s: 100,
-    grace_period_s: 0,
-};
-const CLOSE_MS: u64 = 2000;
+use crate::{SCHEDULE, initialize_node, open_node};
 
-fn create_single_node(disk: &MemoryDisk) -> Node {
-    let (node_id, disk) = (NodeId(1), Arc::new(disk.clone()));
-    let genesis = Genesis {
-        settings: ClusterSettings {
-            schedule: SCHEDULE,
-            minimum_threshold: 50,
-            replication_factor: None,
-            shard_count: Some(1),
-        },
-        members: vec![Member {
-            id: node_id,
-            peer_address: "node-1".into(),
-            zone: String::new(),
-            is_storage: true,
-        }],
-        metrics: Vec::new(),
-    };
-    initialize_disk(disk.clone(), node_id, &genesis).unwrap();
-    let options = NodeOptions {
-        node_id,
-        config: ClusterConfig {
-            disk_reserve_mib: 0,
-            ..ClusterConfig::default()
-        },
-        // Every job writes a checkpoint before its other work.
-        tuning: Tuning {
-            checkpoint_interval_bytes: 1,
-            ..Tuning::default()
-        },
-        disk,
-        seed: [1; 32],
-    };
-    Node::open(options).unwrap()
-}
+const EPOCH: Epoch = Epoch(1);
+const CLOSE_MS: u64 = 2000;
 
 #[test]
 fn epoch_closes_without_a_repair_whichever_disk_operation_fails() {
     for operation_count in 0.. {
         let disk = MemoryDisk::new(0);
-        let mut node = create_single_node(&disk);
+        initialize_node(Arc::new(disk.clone()), Vec::new());
+        // Every job writes a checkpoint before its other work.
+        let mut node = open_node(Arc::new(disk.clone()), 1);
         let mut replica_jobs: Vec<Job> = Vec::new();
         for monotonic_ms in (0..10_000).step_by(TICK_INTERVAL_MS as usize) {
             if monotonic_ms == CLOSE_MS {

@@ -1,0 +1,54 @@
+//! Tests that drive a cluster of one node with a virtual clock.
+
+mod stored_formats;
+mod transient_errors;
+
+use std::sync::Arc;
+
+use asterism_cluster::{Node, NodeOptions, Tuning, initialize_disk};
+use asterism_cluster_api::{ClusterConfig, ClusterSettings, Genesis, Member, NodeId};
+use asterism_protocol::{EpochSchedule, Metric};
+use asterism_storage::Disk;
+
+const NODE_ID: NodeId = NodeId(1);
+const SCHEDULE: EpochSchedule = EpochSchedule {
+    origin_s: 0,
+    length_s: 100,
+    grace_period_s: 0,
+};
+
+fn initialize_node(disk: Arc<dyn Disk>, metrics: Vec<Metric>) {
+    let genesis = Genesis {
+        settings: ClusterSettings {
+            schedule: SCHEDULE,
+            minimum_threshold: 50,
+            replication_factor: None,
+            shard_count: Some(1),
+        },
+        members: vec![Member {
+            id: NODE_ID,
+            peer_address: "node-1".into(),
+            zone: String::new(),
+            is_storage: true,
+        }],
+        metrics,
+    };
+    initialize_disk(disk, NODE_ID, &genesis).unwrap();
+}
+
+fn open_node(disk: Arc<dyn Disk>, checkpoint_interval_bytes: u64) -> Node {
+    let options = NodeOptions {
+        node_id: NODE_ID,
+        config: ClusterConfig {
+            disk_reserve_mib: 0,
+            ..ClusterConfig::default()
+        },
+        tuning: Tuning {
+            checkpoint_interval_bytes,
+            ..Tuning::default()
+        },
+        disk,
+        seed: [1; 32],
+    };
+    Node::open(options).unwrap()
+}

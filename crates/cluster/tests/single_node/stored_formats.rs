@@ -1,0 +1,205 @@
+//! Opens the data directory that each release wrote. A fixture is never changed after its release.
+//!
+//! A fixture holds the result file of epoch 1, and a checkpoint and log of the open epoch 2.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use asterism_cluster::{Node, Output, TICK_INTERVAL_MS, Timestamp};
+use asterism_cluster_api::{EpochState, IntakeOutcome};
+use asterism_protocol::{
+    Attribute, ClientSecret, Epoch, Header, LayerSecrets, Metric, Slot, Tag, seal_report,
+    split_report,
+};
+use asterism_shard::{IntakeBuilder, ReportIdHasher, ShardId, ShardQuery, ShardResponse, row_key};
+use asterism_storage::{Disk, MemoryDisk, OsDisk};
+
+use crate::{SCHEDULE, initialize_node, open_node};
+
+#[test]
+fn data_directory_of_every_release_opens() {
+    let releases = std::fs::read_dir(get_fixtures_directory())
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    assert_ne!(releases.inspect(|path| check_fixture(path)).count(), 0);
+}
+
+#[test]
+#[ignore = "writes the fixture of a new release"]
+fn write_fixture() {
+    let disk =
+        Arc::new(OsDisk::new(get_fixtures_directory().join(env!("CARGO_PKG_VERSION"))).unwrap());
+    initialize_node(disk.clone(), vec![create_metric()]);
+    let mut driver = Driver::start(disk, Epoch(1));
+    driver.send_reports(Epoch(1), "common", 0..51);
+    driver.run_for(101_000);
+    driver.send_reports(Epoch(2), "common", 0..60);
+    driver.send_reports(Epoch(2), "rare", 0..45);
+    // Too few for another checkpoint, so these are in the log only.
+    driver.send_reports(Epoch(2), "rare", 45..49);
+}
+
+fn check_fixture(directory: &Path) {
+    let disk = MemoryDisk::new(0);
+    for path in OsDisk::new(directory)
+        .unwrap()
+        .list_files(Path::new(""))
+        .unwrap()
+    {
+        disk.create_directory(path.parent().unwrap()).unwrap();
+        disk.create_file(&path)
+            .unwrap()
+            .write_at(0, &std::fs::read(directory.join(&path)).unwrap())
+            .unwrap();
+    }
+    let mut driver = Driver::start(Arc::new(disk), Epoch(2));
+    assert_eq!(driver.read_rows(Epoch(1)), [create_row("common", 51)]);
+    assert_eq!(driver.read_rows(Epoch(2)), [create_row("common", 60)]);
+
+    // Replays exercise the stored IDs, and the 50th client the stored shares.
+    driver.send_reports(Epoch(2), "common", 0..61);
+    driver.send_reports(Epoch(2), "rare", 49..50);
+    driver.run_for(101_000);
+    assert_eq!(
+        driver.node.create_view().epochs[&Epoch(2)].state,
+        EpochState::Closed
+    );
+    assert_eq!(
+        driver.read_rows(Epoch(2)),
+        [create_row("rare", 50), create_row("common", 61)]
+    );
+    assert_eq!(driver.node.collect_gauges().repair_count, 0);
+}
+
+fn get_fixtures_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+fn create_metric() -> Metric {
+    Metric::new(
+        "usage",
+        50,
+        vec![Attribute {
+            name: "value".into(),
+            max_bytes: 30,
+        }],
+    )
+    .unwrap()
+}
+
+fn create_row(value: &str, count: u64) -> (Vec<u8>, u64, u64) {
+    (row_key::build_key(0, &[value]), count, count)
+}
+
+struct Driver {
+    node: Node,
+    now: Timestamp,
+}
+
+impl Driver {
+    fn start(disk: Arc<dyn Disk>, epoch: Epoch) -> Self {
+        let now = Timestamp {
+            monotonic_ms: 0,
+            unix_ms: SCHEDULE.start_ms(epoch) + 20_000,
+        };
+        let mut driver = Self {
+            node: open_node(disk, 6000),
+            now,
+        };
+        driver.run_for(5000);
+        driver
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / TICK_INTERVAL_MS {
+            self.now.monotonic_ms += TICK_INTERVAL_MS;
+            self.now.unix_ms += TICK_INTERVAL_MS;
+            self.node.set_time(self.now);
+            self.node.handle_tick();
+            while let Some(outputs) =
+                Some(self.node.poll_outputs()).filter(|outputs| !outputs.is_empty())
+            {
+                for output in outputs {
+                    if let Output::Job(job) = output {
+                        self.node.handle_completion(job.run());
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_reports(&mut self, epoch: Epoch, value: &str, clients: Range<u8>) {
+        let metric = create_metric();
+        let secrets = LayerSecrets::derive(
+            &metric,
+            epoch,
+            0,
+            Tag::ROOT,
+            value,
+            &[value.len() as u8; 64],
+        )
+        .unwrap();
+        let hasher = ReportIdHasher::new(&self.node.create_view().epochs[&epoch].hash_key);
+        let mut builder = IntakeBuilder::new();
+        for client in clients {
+            let header = Header {
+                metric_id: metric.id(),
+                epoch,
+                slot: Slot(0),
+                nonce: [client; 12],
+            };
+            let mut report = Vec::new();
+            seal_report(
+                &header,
+                [(
+                    &secrets,
+                    secrets.compute_share(&ClientSecret::new(&[client; 32])),
+                )],
+                &mut report,
+            );
+            let encoder = builder.begin_report(hasher.hash_report(&report), header.slot);
+            let (context, layer) = split_report(&mut report).unwrap();
+            encoder.finish_sealed(0, &context, layer);
+        }
+        let outcome = self.wait_for_reply(|node, reply| {
+            node.submit_intake(epoch, 1, builder.take_payload(), reply)
+        });
+        assert_eq!(outcome, IntakeOutcome::Accepted);
+    }
+
+    fn read_rows(&mut self, epoch: Epoch) -> Vec<(Vec<u8>, u64, u64)> {
+        let Range {
+            start: start_key,
+            end: end_key,
+        } = row_key::build_metric_range(0);
+        let query = ShardQuery::Rows {
+            start_key,
+            end_key,
+            max_bytes: u32::MAX,
+        };
+        match self.wait_for_reply(|node, reply| node.read_shard(epoch, ShardId(0), query, reply)) {
+            Ok(ShardResponse::Rows(page)) => page
+                .iter()
+                .map(|(key, clients, reports)| (key.to_vec(), clients, reports))
+                .collect(),
+            other => panic!("unexpected response {other:?}"),
+        }
+    }
+
+    fn wait_for_reply<T: 'static>(
+        &mut self,
+        start_request: impl FnOnce(&mut Node, Box<dyn FnOnce(T)>),
+    ) -> T {
+        let reply = Rc::new(Cell::new(None));
+        let sender = reply.clone();
+        start_request(
+            &mut self.node,
+            Box::new(move |value| sender.set(Some(value))),
+        );
+        self.run_for(500);
+        reply.take().unwrap()
+    }
+}
