@@ -1,0 +1,53 @@
+# The fault simulation, and whether it can fail
+
+## Problem
+
+The promises depend on rules whose violations need a crash, an election and a close within the same few
+milliseconds. Real processes meet such a coincidence rarely and never twice.
+
+## Choice
+
+`turmoil` was the starting plan. It became unnecessary once the node had no I/O of its own: the driver is an event
+queue of closures. A job runs at one event and completes at a later one, so a crash can fall between its effect and
+its acknowledgement.
+
+The first 600 seeds found no violation, which was a reason to distrust the checks. So each rule was broken on
+purpose, one at a time.
+
+## Deliberate defects
+
+| Defect | Failing seeds | Most frequent check |
+|---|---|---|
+| Dedup also counts the losing copy's layers | 30 of 30 | More counted than sent |
+| 204 regardless of "intake closed" | 8 of 30 | An acknowledged report is not counted |
+| 410 although an attempt's outcome is unknown | 3 of 30 | A refused report is counted |
+| Batches cut outside the log | 28 of 30 | More counted than sent |
+| Snapshot without outboxes | 24 of 30 | The epoch never closes |
+| A channel waits for its receiver | 30 of 30 | The epoch never closes |
+| Applied index ahead of the state | 2 of 30 | A read decreases; the epoch never closes |
+| Applied index behind the state | at least 41 of 60 | More counted than sent |
+| Log purged above the checkpoint | 30 of 30 | An overflow check in the replica |
+| Reads from any replica | 28 of 30 | A read decreases |
+| 1 barrier round; 9 of 17 rounds | 30; 22 of 30 | An acknowledged report is not counted |
+| Close with one copy of the results | **0 of 30**, then 14 of 60 | Closed before a majority had the results |
+| Results are not re-replicated | 30 of 30 | The cluster does not recover |
+| A booting node trusts its own old metadata | 17 of 30 | The cluster does not recover; an epoch is resurrected |
+| A wiped node resumes as a voter | 3 of 60 | A read decreases, and two others |
+| No detection of an old disk | **0 of 30**, then 8 of 60 | A read decreases |
+| No fsync of the log | 19 of 30 | A node discards data without injected damage |
+| Threshold lower by one | 30 of 30 | A row appears below its threshold |
+
+The two zeros were gaps. Re-replication had hidden the single copy by the end of the run, so the copies are now
+counted at the moment of the close. A random old disk was harmless because the leader still had everything; the fault
+now first starves one follower, then restores the other while the leader is down.
+
+## Real defects
+
+| Found by | Defect |
+|---|---|
+| Reading | A write error in the job that had just written a checkpoint made the replica reopen the previous, deleted one. Every injected write error had ended in a power loss, which hid it. The fault "failed writes" was added. |
+| Seed 34, with that fault | The scrub looked for the same deleted files, and condemned a healthy replica. |
+| Seed 41 | A replica won an election before its own removal committed. raft-rs let it lead on and panicked. |
+| The [independent check](independent-check.md) | `status` showed a restarted follower as unhealthy until the group's next entry. With simulated epochs of seconds, no group is idle that long. |
+
+Seeds name runs of the commit at which they were found; any change of the messages changes every run.
