@@ -20,6 +20,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The report ID is an AEGIS-128L MAC](report-id-hash.md)
 - [The collector's key cache and feed](collector-key-cache.md)
 - [The collector packs its connections on few threads](collector-threads.md)
+- [Single reports bypass hyper](http-fast-path.md)
 - [The collector paces its refusals](collector-overload.md)
 
 ## Replication

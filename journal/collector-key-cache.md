@@ -29,6 +29,14 @@ that first read a schedule take 20%, against under 4% with a fresh one, which is
 Prefetching the schedule should recover most of that, but `aws-lc-rs` keeps it behind a private pointer.
 The estimate of 1.3 µs was missed: one saturated, pinned core took 1.4 to 2.6 µs with HTTP.
 
+## Prefetching key schedules
+
+The protocol crate now calls AWS-LC through `aws-lc-sys`, which gives the schedule's address, and the collector
+prefetches it six layers ahead. The price is one small module of `unsafe` calls. In
+`asterism benchmark --reports 10000000 --batch-size 1000` on a shared machine, built without LTO, the collector
+threads' user time fell from 2.20 and 2.30 µs per report to 1.95 and 1.97. The table probe, about 15%, is the
+largest remaining source of cache misses.
+
 ## Feed
 
 Polling 200 shards every 25 ms would be 8,000 reads per second from an idle collector. Instead, misses pay for

@@ -28,6 +28,14 @@ over 30 s (the other runs took about 3 s) and refused about 317,000; the rest wa
 are the machine's drift and the longer run. The price is that a 503 can take up to 3 s while senders ignore
 `Retry-After`, and that more than about 1,000 such connections per thread exceed the pace.
 
+## A thread does not own its core
+
+The pace of 100 MiB/s assumed a core per thread. With three whole nodes on one core of a quiet machine, the
+checker's overload scenario read about 230 MB/s of refused bodies and accepted 66% of the capacity. The pace
+is now 16 MiB/s, and the longest delay 5 s. On a shared machine, refusals fell from 462 to 126 per second, and the
+collector threads' time per accepted report from 4.4 to 3.0 µs (2.0 to 2.5 without overload). There the scenario
+passed with both paces, at 104% and 95%, because the capacity itself drifted between 76,000 and 126,000 per second.
+
 ## Large batches beside single reports
 
 Batches first ran on a separate thread pool. On the connection's thread, with a yield every 96 KiB and one batch at

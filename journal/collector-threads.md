@@ -41,5 +41,6 @@ wake-ups per second. That case is not measured, and nor is any of this on a quie
 
 ## What remains
 
-In a profile, 52% is the kernel. Opening one report is over 10%, mostly cache misses that a batch overlaps, so opening
-single reports together at the flush may gain a few percent. Polling the shutdown token and the timer is 2%.
+In a profile, 52% was the kernel and opening one report over 10%, mostly cache misses that a batch overlaps.
+[http-fast-path.md](http-fast-path.md) continues from here, and measures the wake-up interval on a quiet machine:
+it is now 1 ms.
