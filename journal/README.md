@@ -19,6 +19,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 
 - [The report ID is an AEGIS-128L MAC](report-id-hash.md)
 - [The collector's key cache and feed](collector-key-cache.md)
+- [Opening layers at the collector or on the shards](opening-location.md)
 - [The collector packs its connections on few threads](collector-threads.md)
 - [Single reports bypass hyper](http-fast-path.md)
 - [The collector paces its refusals](collector-overload.md)
@@ -27,6 +28,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 
 - [raft-rs and a node without I/O](consensus-library.md)
 - [Acknowledging at the commit, ahead of the state machine](acknowledge-at-commit.md)
+- [Intake on any shard or on the shard of the report ID](intake-routing.md)
 - [Detecting an old or damaged disk](rollback-detection.md)
 
 ## Counting and storage

@@ -35,6 +35,15 @@ run, so variants were alternated, and only ratios within one table are meaningfu
 The first three gains are differences between component costs, not separate builds. The final median, 22,800, misses the target under this
 load; one run of four passed it. `evaluate_batch` alone then took 26.9 to 39.4 µs.
 
+## A second measurement
+
+The same evaluation code, pinned to three cores at a load average of 85 to 115, meets the target: 30,276 / 29,851 / 29,145 with a new connection
+per request, and 30,612 / 29,197 / 28,640 with keep-alive (`asterism benchmark --measure-randomness`). Pinned and unpinned runs were not alternated,
+so the difference may be drift. On an AMD EPYC VM without AVX-512 IFMA, six runs gave 12,766 to 15,248, which misses the target.
+
+The server's profile is 39% multiplication by the key, 13% point additions, 15% serial field arithmetic (mostly decompression), 10% kernel
+and 3% SHA-512. No function of ours reaches 1%, so nothing was changed.
+
 ## Wrong guesses and rejected options
 
 - Run-time selection does not make the AVX-512 backend automatic. The build script includes it only if the target features or a `cfg` ask for
@@ -49,5 +58,5 @@ load; one run of four passed it. `evaluate_batch` alone then took 26.9 to 39.4 �
 ## Client
 
 The client uses the same batched compression, one scalar inversion per batch, and variable-time verification. A report with three new layers costs
-484 to 545 µs with AVX2 and 321 to 386 µs with AVX-512, of which repeating the values costs 55 to 98 µs. Constellation's client was measured at 0.8 ms without
-a proof on another day, not back to back.
+484 to 545 µs with AVX2 and 321 to 386 µs with AVX-512, of which repeating the values costs 55 to 98 µs. The [comparison](../docs/comparison.md) has
+Constellation's client, measured back to back.
