@@ -38,7 +38,7 @@ on `deep`.
 
 ## Acknowledgement latency
 
-One report per request at the rates above, for 8 s, with node 1 killed or frozen for 4 s halfway. The figures are the
+One report per request at the rates above, for 8 s. Halfway, node 1 is killed, or is frozen for 4 s. The figures are the
 worse of the two other collectors, in ms. Seven clusters ran at once on 2 to 6 cores each and shared one disk, and 8 s is mostly
 cold start. So the tail is long even without a fault, and these runs say nothing about the latency targets.
 
