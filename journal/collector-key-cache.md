@@ -35,7 +35,8 @@ The protocol crate now calls AWS-LC through `aws-lc-sys`, which gives the schedu
 prefetches it six layers ahead. The price is one small module of `unsafe` calls. In
 `asterism benchmark --reports 10000000 --batch-size 1000` on a shared machine, built without LTO, the collector
 threads' user time fell from 2.20 and 2.30 µs per report to 1.95 and 1.97. The table probe, about 15%, is the
-largest remaining source of cache misses.
+largest remaining source of cache misses. Storing the entries densely in reveal order (`indexmap`), so that popular
+keys share pages, raised it to 22% in two runs and was dropped: the index is one more dependent load.
 
 ## Feed
 
