@@ -38,3 +38,9 @@ process's descriptor table on demand, and with several threads each doubling wai
 While connections cannot open, more requests queue and need more connections. `asterism` now grows the table
 to 32,768 entries before it starts a thread. At 40,000 reports per second on a shared machine, the slowest
 acknowledgement of the first second fell from 686 and 324 ms to 140, 173 and 36 ms.
+
+## Overload
+
+With one pinned core per node on a shared machine, a closed loop accepted 68,000 reports per second. Offering
+270,000 for 700,000 reports gave 82,000 per second, no refusal and at most 262 MiB per node (one run). The excess
+waits in the sender, since a connection has one request in progress and a refusal would cost the same system calls.
