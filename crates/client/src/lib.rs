@@ -51,7 +51,7 @@ pub use clock::{Clock, SystemClock};
 pub use config::ClientConfig;
 pub use error::ClientError;
 pub use oblivious::ObliviousTransport;
-pub use store::{FileStore, MemoryStore, StateStore};
+pub use store::{FileStore, MemoryStore, SegmentStore, StateStore};
 pub use transport::{HttpRequest, HttpResponse, HttpTransport, Service, Transport, TransportError};
 
 type Result<T, E = ClientError> = std::result::Result<T, E>;

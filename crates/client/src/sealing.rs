@@ -7,6 +7,7 @@ use asterism_protocol::{
     ClientSecret, Epoch, EpochSchedule, Header, LayerSecrets, Metric, Share, Tag, build_oprf_input,
     seal_report,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -16,11 +17,12 @@ use crate::Result;
 pub(crate) type SecretBytes = Zeroizing<[u8; 32]>;
 
 /// Identifies the share of one client for one tag.
-type ShareId = [u8; 16];
+pub(crate) type ShareId = [u8; 16];
 
-/// Verified OPRF outputs, by the hash of their input.
+/// Verified OPRF outputs, by the hash of their input. They are boxed, because a table that grows
+/// leaves copies of its entries in freed memory.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct RandomnessCache(HashMap<[u8; 32], [SecretBytes; 2]>);
+pub(crate) struct RandomnessCache(HashMap<[u8; 32], Box<[SecretBytes; 2]>>);
 
 impl RandomnessCache {
     pub fn len(&self) -> usize {
@@ -49,8 +51,10 @@ impl RandomnessCache {
         for (input, output) in inputs.iter().zip(outputs) {
             // Serde supports arrays of at most 32 elements.
             let (halves, _) = output.as_chunks();
-            self.0
-                .insert(hash_parts(&[input]), [halves[0].into(), halves[1].into()]);
+            self.0.insert(
+                hash_parts(&[input]),
+                Box::new([halves[0].into(), halves[1].into()]),
+            );
         }
     }
 
@@ -62,10 +66,12 @@ impl RandomnessCache {
         prefix: &[String],
         parent_tag: Tag,
     ) -> Option<LayerSecrets> {
-        let [first, second] =
-            self.0.get(&hash_parts(&[
+        let [first, second] = self
+            .0
+            .get(&hash_parts(&[
                 &build_oprf_input(metric, epoch, prefix).ok()?
-            ]))?;
+            ]))?
+            .as_ref();
         let halves = Zeroizing::new([**first, **second]);
         let (value, parents) = prefix.split_last()?;
         LayerSecrets::derive(
@@ -98,23 +104,19 @@ impl RandomnessCache {
 /// A report, and what to undo if it is dropped.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SealedReport {
-    pub bytes: Vec<u8>,
-    share_ids: Vec<ShareId>,
+    pub bytes: Bytes,
+    pub share_ids: Vec<ShareId>,
 }
 
-/// The shares of one epoch that are in a pending or acknowledged report.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct ShareSet(HashSet<ShareId>);
-
-impl ShareSet {
-    /// Seals a report with only those shares that the client has not sent before. The caller must
-    /// persist the report and this set in one write before it sends the report.
-    pub fn seal_report(
-        &mut self,
+impl SealedReport {
+    /// Seals a report with the shares for which `mark_share` returns true. The caller must persist
+    /// the report and those marks in one write before it sends the report.
+    pub fn new(
         header: &Header,
         layers: &[LayerSecrets],
         secret: &SecretBytes,
-    ) -> SealedReport {
+        mut mark_share: impl FnMut(ShareId) -> bool,
+    ) -> Self {
         let client_secret = ClientSecret::new(secret);
         let (mut bytes, mut share_ids) = (Vec::new(), Vec::new());
         let layers = layers.iter().map(|layer| {
@@ -122,21 +124,37 @@ impl ShareSet {
             let share_id = *digest
                 .first_chunk()
                 .expect("a digest is longer than a share ID");
-            if !self.0.insert(share_id) {
+            if !mark_share(share_id) {
                 return (layer, Share::ABSENT);
             }
             share_ids.push(share_id);
             (layer, layer.compute_share(&client_secret))
         });
         seal_report(header, layers, &mut bytes);
-        SealedReport { bytes, share_ids }
+        Self {
+            bytes: bytes.into(),
+            share_ids,
+        }
+    }
+}
+
+/// The shares of one epoch that are in a pending or acknowledged report.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ShareSet(HashSet<ShareId>);
+
+impl ShareSet {
+    /// Adds `share_id`, and returns whether it is new.
+    pub fn mark_share(&mut self, share_id: ShareId) -> bool {
+        self.0.insert(share_id)
     }
 
-    /// Lets later reports carry the shares of a dropped one.
-    pub fn release_shares(&mut self, report: &SealedReport) {
-        for share_id in &report.share_ids {
-            self.0.remove(share_id);
-        }
+    pub fn contains_share(&self, share_id: &ShareId) -> bool {
+        self.0.contains(share_id)
+    }
+
+    /// Lets a later report carry a share of a dropped one.
+    pub fn release_share(&mut self, share_id: &ShareId) {
+        self.0.remove(share_id);
     }
 }
 

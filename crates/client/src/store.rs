@@ -1,12 +1,14 @@
 //! Persistence of the client's state.
 
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use asterism_storage::{OsDisk, read_atomic, write_atomic};
+use asterism_storage::{Disk, OsDisk, read_atomic, write_atomic};
 use parking_lot::Mutex;
+use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
@@ -16,6 +18,7 @@ use crate::{ClientError, Result};
 const STATE_VERSION: u8 = 1;
 const FILE_VERSION: u32 = 1;
 const FILE_NAME: &str = "state";
+const SEGMENT_DIRECTORY: &str = "segments";
 
 /// Holds one byte string for one client. It contains secrets and plaintext measurements.
 pub trait StateStore: Send {
@@ -27,7 +30,20 @@ pub trait StateStore: Send {
     fn save_state(&mut self, state: &[u8]) -> io::Result<()>;
 }
 
-/// A checksummed file of mode 0600, in a directory that one process at a time can open.
+/// A store that also holds numbered byte strings, so that a large state can grow without being
+/// rewritten. Only [`crate::BulkSubmitter`] needs it.
+pub trait SegmentStore: StateStore {
+    /// Returns the segment `index`, or `None` if it does not exist.
+    fn load_segment(&mut self, index: u32) -> io::Result<Option<Vec<u8>>>;
+
+    /// Creates or replaces the segment `index`, and returns once it is durable.
+    fn save_segment(&mut self, index: u32, segment: &[u8]) -> io::Result<()>;
+
+    /// Removes every segment.
+    fn remove_segments(&mut self) -> io::Result<()>;
+}
+
+/// Checksummed files of mode 0600, in a directory that one process at a time can open.
 #[derive(Debug)]
 pub struct FileStore {
     disk: OsDisk,
@@ -55,11 +71,9 @@ impl FileStore {
             Err(TryLockError::Error(error)) => Err(error),
         }
     }
-}
 
-impl StateStore for FileStore {
-    fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
-        read_atomic(&self.disk, FILE_NAME.as_ref(), FILE_VERSION).map_err(|error| {
+    fn read_file(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
+        read_atomic(&self.disk, path, FILE_VERSION).map_err(|error| {
             let kind = if error.is_corrupt() {
                 io::ErrorKind::InvalidData
             } else {
@@ -69,47 +83,103 @@ impl StateStore for FileStore {
         })
     }
 
-    fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
-        write_atomic(&self.disk, FILE_NAME.as_ref(), FILE_VERSION, state).map_err(io::Error::other)
+    fn write_file(&self, path: &Path, payload: &[u8]) -> io::Result<()> {
+        write_atomic(&self.disk, path, FILE_VERSION, payload).map_err(io::Error::other)
     }
+}
+
+impl StateStore for FileStore {
+    fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
+        self.read_file(FILE_NAME.as_ref())
+    }
+
+    fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
+        self.write_file(FILE_NAME.as_ref(), state)
+    }
+}
+
+impl SegmentStore for FileStore {
+    fn load_segment(&mut self, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.read_file(&build_segment_path(index))
+    }
+
+    fn save_segment(&mut self, index: u32, segment: &[u8]) -> io::Result<()> {
+        self.disk.create_directory(SEGMENT_DIRECTORY.as_ref())?;
+        self.write_file(&build_segment_path(index), segment)
+    }
+
+    fn remove_segments(&mut self) -> io::Result<()> {
+        self.disk.remove_directory(SEGMENT_DIRECTORY.as_ref())
+    }
+}
+
+fn build_segment_path(index: u32) -> PathBuf {
+    Path::new(SEGMENT_DIRECTORY).join(index.to_string())
 }
 
 /// A store for tests and simulations. Clones share their content.
 ///
 /// A real application must not use it: after each restart it would count as another client.
 #[derive(Clone, Default)]
-pub struct MemoryStore(Arc<Mutex<Option<Zeroizing<Vec<u8>>>>>);
+pub struct MemoryStore {
+    state: Arc<Mutex<Option<Zeroizing<Vec<u8>>>>>,
+    segments: Arc<Mutex<BTreeMap<u32, Vec<u8>>>>,
+}
 
 impl StateStore for MemoryStore {
     fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().as_deref().cloned())
+        Ok(self.state.lock().as_deref().cloned())
     }
 
     fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
-        *self.0.lock() = Some(Zeroizing::new(state.to_vec()));
+        *self.state.lock() = Some(Zeroizing::new(state.to_vec()));
+        Ok(())
+    }
+}
+
+impl SegmentStore for MemoryStore {
+    fn load_segment(&mut self, index: u32) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.segments.lock().get(&index).cloned())
+    }
+
+    fn save_segment(&mut self, index: u32, segment: &[u8]) -> io::Result<()> {
+        self.segments.lock().insert(index, segment.to_vec());
+        Ok(())
+    }
+
+    fn remove_segments(&mut self) -> io::Result<()> {
+        self.segments.lock().clear();
         Ok(())
     }
 }
 
 pub(crate) fn read_state<T: DeserializeOwned>(store: &mut dyn StateStore) -> io::Result<Option<T>> {
-    let Some(bytes) = store.load_state()?.map(Zeroizing::new) else {
-        return Ok(None);
-    };
+    let bytes = store.load_state()?.map(Zeroizing::new);
+    bytes.map(|bytes| decode_state(&bytes)).transpose()
+}
+
+pub(crate) fn write_state(store: &mut dyn StateStore, state: &impl Serialize) -> Result<()> {
+    store
+        .save_state(&encode_state(state))
+        .map_err(ClientError::Store)
+}
+
+pub(crate) fn decode_state<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     let convert_error = |error| io::Error::new(io::ErrorKind::InvalidData, error);
-    match postcard::take_from_bytes(&bytes).map_err(convert_error)? {
-        (STATE_VERSION, payload) => postcard::from_bytes(payload)
-            .map(Some)
-            .map_err(convert_error),
+    match postcard::take_from_bytes(bytes).map_err(convert_error)? {
+        (STATE_VERSION, payload) => postcard::from_bytes(payload).map_err(convert_error),
         (version, _) => Err(io::Error::other(format!(
             "state version is {version}, expected {STATE_VERSION}"
         ))),
     }
 }
 
-pub(crate) fn write_state(store: &mut dyn StateStore, state: &impl Serialize) -> Result<()> {
-    let bytes =
-        postcard::to_stdvec(&(STATE_VERSION, state)).expect("all collections have a known length");
-    store
-        .save_state(&Zeroizing::new(bytes))
-        .map_err(ClientError::Store)
+pub(crate) fn encode_state(state: &impl Serialize) -> Zeroizing<Vec<u8>> {
+    let versioned_state = (STATE_VERSION, state);
+    // A buffer that grows would leave copies of the secrets in freed memory.
+    let size_bytes = postcard::serialize_with_flavor(&versioned_state, Size::default())
+        .expect("all collections have a known length");
+    let mut bytes = Zeroizing::new(vec![0; size_bytes]);
+    postcard::to_slice(&versioned_state, &mut bytes).expect("the buffer has the exact size");
+    bytes
 }

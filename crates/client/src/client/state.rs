@@ -30,8 +30,9 @@ struct EpochState {
     key: EpochKey,
     /// The close on the local clock, as estimated when the services last announced this epoch.
     local_close_ms: u64,
-    /// `None` if the client must not report in this epoch.
-    secret: Option<SecretBytes>,
+    /// `None` if the client must not report in this epoch. It is boxed, because the map moves its
+    /// entries without erasing them.
+    secret: Option<Box<SecretBytes>>,
     randomness: RandomnessCache,
     shares: ShareSet,
 }
@@ -96,7 +97,7 @@ impl State {
         let pinned = self.epochs.values().next_back();
         if pinned.map_or(Ok(true), |state| state.key.check_successor(key))? {
             let secret = (!std::mem::take(&mut self.has_lost_secret))
-                .then(|| Zeroizing::new(rand::random()));
+                .then(|| Box::new(Zeroizing::new(rand::random())));
             let state = EpochState {
                 key,
                 local_close_ms,
@@ -198,7 +199,7 @@ impl State {
 
     pub fn get_sealed_report(&self, metric: &Metric) -> Option<(Epoch, Vec<u8>)> {
         let entry = self.queues.get(&metric.id())?.front()?;
-        Some((entry.epoch?, entry.report.as_ref()?.bytes.clone()))
+        Some((entry.epoch?, entry.report.as_ref()?.bytes.to_vec()))
     }
 
     /// Seals the first measurement of `metric`. If its randomness is missing, unassigns it.
@@ -217,11 +218,9 @@ impl State {
             .randomness
             .derive_layers(metric, epoch, &entry.values, &mut layers)?;
         let header = generate_header(metric, epoch, schedule, now_ms);
-        entry.report = Some(
-            state
-                .shares
-                .seal_report(&header, &layers, state.secret.as_ref()?),
-        );
+        let secret = state.secret.as_ref()?;
+        let mark_share = |share_id| state.shares.mark_share(share_id);
+        entry.report = Some(SealedReport::new(&header, &layers, secret, mark_share));
         entry.epoch = Some(epoch);
         entry.values = Zeroizing::default();
         self.get_sealed_report(metric)
@@ -241,7 +240,9 @@ impl State {
             && let Some(state) = self.epochs.get_mut(&epoch)
             && !is_acknowledged
         {
-            state.shares.release_shares(&report);
+            for share_id in &report.share_ids {
+                state.shares.release_share(share_id);
+            }
         }
         self.erase_unused_state();
     }

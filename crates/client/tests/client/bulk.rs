@@ -140,3 +140,34 @@ async fn repeated_import_skips_only_the_reports_of_its_interrupted_run() {
     run_import("first").await.unwrap();
     assert_eq!(mock.lock().reports.len(), 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn shares_are_appended_as_segments_and_removed_in_the_next_epoch() {
+    let (mock, mut store) = (Mock::new(), MemoryStore::default());
+    submit_values(&mock, &store, &[0]).await.unwrap();
+    let state_size_bytes = store.load_state().unwrap().unwrap().len();
+    let first_segment = store.load_segment(0).unwrap();
+    // Several sealing threads get the same clients.
+    let client_ids = Vec::from_iter((0..600).map(|index| index % 100));
+    for _ in 0..2 {
+        submit_values(&mock, &store, &client_ids).await.unwrap();
+    }
+    assert_eq!(count_shares(&mock), [1201, 100, 100]);
+    assert_eq!(store.load_state().unwrap().unwrap().len(), state_size_bytes);
+    assert_eq!(store.load_segment(0).unwrap(), first_segment);
+    assert!(store.load_segment(1).unwrap().is_some());
+
+    mock.advance_time(7 * DAY_MS);
+    submit_values(&mock, &store, &[0]).await.unwrap();
+    assert_eq!(store.load_segment(1).unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_segment_is_an_error_instead_of_a_second_share() {
+    let (mock, mut store) = (Mock::new(), MemoryStore::default());
+    submit_values(&mock, &store, &[1]).await.unwrap();
+    store.remove_segments().unwrap();
+    let result = submit_values(&mock, &store, &[1]).await;
+    assert!(matches!(result, Err(ClientError::Store(_))));
+    assert_eq!(count_shares(&mock), [1, 1, 1]);
+}

@@ -1,30 +1,28 @@
 //! Reporting for many clients from one process.
 
+mod requests;
+mod shares;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread;
 
 use asterism_oprf::MAX_BATCH_SIZE;
-use asterism_protocol::{Epoch, Metric, ReportStatus};
-use futures::{StreamExt, TryStreamExt, stream};
+use asterism_protocol::{Epoch, EpochSchedule, Metric};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tokio::time::Instant;
 use zeroize::Zeroizing;
 
-use crate::sealing::{
-    RandomnessCache, SealedReport, SecretBytes, ShareSet, generate_header, hash_parts,
-};
+use self::requests::{Retries, deliver_batch, describe_refusals, retry_request, run_concurrently};
+use self::shares::SegmentedShareSet;
+use crate::sealing::{RandomnessCache, SealedReport, SecretBytes, generate_header, hash_parts};
 use crate::services::{EpochKey, KEY_DESTROYED_STATUS, Services};
 use crate::store::{read_state, write_state};
-use crate::{ClientConfig, ClientError, Clock, Result, StateStore, SystemClock, Transport};
+use crate::{ClientConfig, ClientError, Clock, Result, SegmentStore, SystemClock, Transport};
 
-const MAX_CONCURRENT_REQUESTS: usize = 8;
 const BATCH_SIZE_BYTES: usize = 512 << 10;
 const MAX_CACHED_PREFIXES: usize = 1 << 20;
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-const RATE_LIMITED_STATUS: u16 = 429;
+const MIN_MEASUREMENTS_PER_THREAD: usize = 256;
 
 /// One measurement of one client.
 #[derive(Clone)]
@@ -42,7 +40,7 @@ pub struct Measurement {
 pub struct BulkSubmitter {
     config: ClientConfig,
     services: Services,
-    store: Box<dyn StateStore>,
+    store: Box<dyn SegmentStore>,
     state: BulkState,
     randomness: RandomnessCache,
 }
@@ -52,7 +50,7 @@ struct BulkState {
     key: Option<EpochKey>,
     /// Each client's secret derives from this one and its ID.
     root_secret: SecretBytes,
-    shares: ShareSet,
+    shares: SegmentedShareSet,
     outbox: Vec<SealedReport>,
     import: Option<Import>,
 }
@@ -69,7 +67,7 @@ impl BulkSubmitter {
     pub async fn connect(
         config: ClientConfig,
         transport: Arc<dyn Transport>,
-        mut store: impl StateStore + 'static,
+        mut store: impl SegmentStore + 'static,
     ) -> Result<Self> {
         let mut submitter = Self {
             services: Services::new(&config, transport)?,
@@ -80,6 +78,10 @@ impl BulkSubmitter {
             randomness: RandomnessCache::default(),
             config,
         };
+        let BulkState { shares, outbox, .. } = &mut submitter.state;
+        shares
+            .load_shares(&mut *submitter.store, outbox)
+            .map_err(ClientError::Store)?;
         if let Some(error) = submitter.deliver_outbox().await? {
             tracing::warn!(%error, "reports of an interrupted run were dropped");
         }
@@ -115,7 +117,7 @@ impl BulkSubmitter {
     /// Sends one report per measurement, and returns their epoch once all are acknowledged.
     ///
     /// If any measurement is invalid, none is sent. A failing request is retried for a minute. Each
-    /// call rewrites the state, so pass large slices.
+    /// call waits for several fsyncs and seals on all cores, so pass large slices.
     pub async fn submit(
         &mut self,
         metric_name: &str,
@@ -136,7 +138,7 @@ impl BulkSubmitter {
                 result => break result.map(|()| key.epoch)?,
             }
         };
-        self.seal_measurements(epoch, &metric, &measurements);
+        self.fill_outbox(epoch, &metric, &measurements);
         if let Some(import) = &mut self.state.import {
             import.sealed_count += measurements.len();
         }
@@ -159,8 +161,11 @@ impl BulkSubmitter {
         {
             self.state.key = Some(key);
             self.state.root_secret = Zeroizing::new(rand::random());
-            self.state.shares = ShareSet::default();
+            self.state.shares = SegmentedShareSet::default();
             self.randomness = RandomnessCache::default();
+            // The stored state must stop referring to the segments before they are removed.
+            write_state(&mut *self.store, &self.state)?;
+            self.store.remove_segments().map_err(ClientError::Store)?;
         }
         Ok(key)
     }
@@ -193,38 +198,30 @@ impl BulkSubmitter {
         Ok(())
     }
 
-    fn seal_measurements(&mut self, epoch: Epoch, metric: &Metric, measurements: &[&Measurement]) {
-        let BulkState {
-            root_secret,
-            shares,
-            outbox,
-            ..
-        } = &mut self.state;
-        let now_ms = SystemClock.read_unix_ms();
-        let (mut layers, mut previous_values) = (Vec::new(), [].as_slice());
-        for group in group_by_values(measurements) {
-            let values = group[0].values.as_slice();
-            layers.truncate(
-                values
-                    .iter()
-                    .zip(previous_values)
-                    .take_while(|(value, previous)| value == previous)
-                    .count(),
-            );
-            previous_values = values;
-            self.randomness
-                .derive_layers(metric, epoch, values, &mut layers)
-                .expect("every prefix was just fetched");
-            for measurement in group {
-                let secret = hash_parts(&[
-                    b"asterism-v1 bulk client",
-                    root_secret.as_slice(),
-                    measurement.client_id.as_bytes(),
-                ]);
-                let header = generate_header(metric, epoch, &self.config.schedule, now_ms);
-                outbox.push(shares.seal_report(&header, &layers, &secret.into()));
+    fn fill_outbox(&mut self, epoch: Epoch, metric: &Metric, measurements: &[&Measurement]) {
+        let sealer = &Sealer {
+            metric,
+            epoch,
+            schedule: &self.config.schedule,
+            randomness: &self.randomness,
+            root_secret: &self.state.root_secret,
+            shares: &self.state.shares,
+        };
+        let thread_count = thread::available_parallelism().map_or(1, usize::from);
+        let part_length =
+            MIN_MEASUREMENTS_PER_THREAD.max(measurements.len().div_ceil(thread_count));
+        thread::scope(|scope| {
+            let threads: Vec<_> = measurements
+                .chunks(part_length)
+                .map(|part| scope.spawn(|| sealer.seal_measurements(part)))
+                .collect();
+            for thread in threads {
+                let reports = thread
+                    .join()
+                    .expect("sealing validated values does not panic");
+                self.state.outbox.extend(reports);
             }
-        }
+        });
     }
 
     /// Empties the outbox. Returns `Some` if the collector refused reports permanently.
@@ -248,6 +245,10 @@ impl BulkSubmitter {
         refusals
             .iter()
             .for_each(|(report, _)| self.state.shares.release_shares(report));
+        self.state
+            .shares
+            .append_segment(&mut *self.store, &self.state.outbox)
+            .map_err(ClientError::Store)?;
         let error = describe_refusals(&refusals);
         // A repetition must not skip the measurements of refused reports.
         self.state.import.take_if(|_| error.is_some());
@@ -257,106 +258,56 @@ impl BulkSubmitter {
     }
 }
 
-type Refusal<'a> = (&'a SealedReport, ReportStatus);
-
-/// Sends `reports` until each is acknowledged or permanently refused, and returns the latter.
-async fn deliver_batch<'a>(
-    services: &Services,
-    reports: &'a [SealedReport],
-) -> Result<Vec<Refusal<'a>>> {
-    let mut pending: Vec<_> = reports.iter().collect();
-    let mut permanent_refusals = Vec::new();
-    let mut retries = Retries::new();
-    loop {
-        let statuses = retry_request(|| services.send_batch(&pending)).await?;
-        let mut temporary_refusals = Vec::new();
-        for (report, status) in pending.into_iter().zip(statuses) {
-            match status {
-                ReportStatus::Accepted => {}
-                ReportStatus::Malformed | ReportStatus::EpochClosed | ReportStatus::TooLarge => {
-                    permanent_refusals.push((report, status))
-                }
-                _ => temporary_refusals.push((report, status)),
-            }
-        }
-        match describe_refusals(&temporary_refusals) {
-            Some(error) => retries.wait_after(error).await?,
-            None => return Ok(permanent_refusals),
-        }
-        pending = temporary_refusals
-            .into_iter()
-            .map(|(report, _)| report)
-            .collect();
-    }
+/// What the sealing threads of one submission share.
+struct Sealer<'a> {
+    metric: &'a Metric,
+    epoch: Epoch,
+    schedule: &'a EpochSchedule,
+    randomness: &'a RandomnessCache,
+    root_secret: &'a SecretBytes,
+    shares: &'a SegmentedShareSet,
 }
 
-fn describe_refusals(refusals: &[Refusal]) -> Option<ClientError> {
-    let &(_, status) = refusals.last()?;
-    Some(ClientError::ReportsRefused {
-        report_count: refusals.len(),
-        status: status as u16,
-    })
+impl Sealer<'_> {
+    fn seal_measurements(&self, measurements: &[&Measurement]) -> Vec<SealedReport> {
+        let now_ms = SystemClock.read_unix_ms();
+        let mut reports = Vec::with_capacity(measurements.len());
+        let (mut layers, mut previous_values) = (Vec::new(), [].as_slice());
+        for group in group_by_values(measurements) {
+            let values = group[0].values.as_slice();
+            layers.truncate(
+                values
+                    .iter()
+                    .zip(previous_values)
+                    .take_while(|(value, previous)| value == previous)
+                    .count(),
+            );
+            previous_values = values;
+            self.randomness
+                .derive_layers(self.metric, self.epoch, values, &mut layers)
+                .expect("every prefix was just fetched");
+            for measurement in group {
+                let secret = hash_parts(&[
+                    b"asterism-v1 bulk client",
+                    self.root_secret.as_slice(),
+                    measurement.client_id.as_bytes(),
+                ]);
+                let header = generate_header(self.metric, self.epoch, self.schedule, now_ms);
+                let mark_share = |share_id| self.shares.mark_share(share_id);
+                reports.push(SealedReport::new(
+                    &header,
+                    &layers,
+                    &secret.into(),
+                    mark_share,
+                ));
+            }
+        }
+        reports
+    }
 }
 
 fn group_by_values<'a>(
     measurements: &'a [&'a Measurement],
 ) -> impl Iterator<Item = &'a [&'a Measurement]> {
     measurements.chunk_by(|first, second| first.values == second.values)
-}
-
-/// Concatenates the results of `requests` in order.
-async fn run_concurrently<T>(
-    requests: Vec<impl Future<Output = Result<Vec<T>>>>,
-) -> Result<Vec<T>> {
-    stream::iter(requests)
-        .buffered(MAX_CONCURRENT_REQUESTS)
-        .try_concat()
-        .await
-}
-
-async fn retry_request<T, F: Future<Output = Result<T>>>(
-    send_request: impl Fn() -> F,
-) -> Result<T> {
-    let mut retries = Retries::new();
-    loop {
-        match send_request().await {
-            Err(error)
-                if !error.has_status(KEY_DESTROYED_STATUS)
-                    && !matches!(error, ClientError::Config(_)) =>
-            {
-                retries.wait_after(error).await?;
-            }
-            result => return result,
-        }
-    }
-}
-
-struct Retries {
-    deadline: Instant,
-    failure_count: u32,
-}
-
-impl Retries {
-    fn new() -> Self {
-        Self {
-            deadline: Instant::now() + RETRY_TIMEOUT,
-            failure_count: 0,
-        }
-    }
-
-    /// Sleeps until the next attempt, or returns `error` if the deadline has passed.
-    async fn wait_after(&mut self, error: ClientError) -> Result<()> {
-        if error.has_status(RATE_LIMITED_STATUS) {
-            // The service works, and a full batch can take minutes to fit within its limit.
-            self.deadline = Instant::now() + RETRY_TIMEOUT;
-        } else if Instant::now() >= self.deadline {
-            return Err(error);
-        }
-        if self.failure_count == 0 {
-            tracing::warn!(%error, "request will be retried");
-        }
-        tokio::time::sleep(error.draw_retry_delay(self.failure_count, MAX_RETRY_DELAY)).await;
-        self.failure_count += 1;
-        Ok(())
-    }
 }
