@@ -116,12 +116,11 @@ impl OperatorClient {
         path: &str,
         complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response> {
-        let urls = &self.cluster.operator_urls;
         let deadline = Instant::now() + RETRY_PERIOD;
         loop {
             let mut failures = String::new();
-            for _ in urls {
-                let url = &urls[self.preferred_index.load(Ordering::Relaxed) % urls.len()];
+            for _ in 0..self.node_count() {
+                let url = self.preferred_url();
                 let request = self.client.request(method.clone(), format!("{url}{path}"));
                 match self.send_to_node(url, complete_request(request)).await {
                     Err(error) if !is_rejection(&error) => {
@@ -129,7 +128,7 @@ impl OperatorClient {
                     }
                     result => return result,
                 }
-                self.preferred_index.fetch_add(1, Ordering::Relaxed);
+                self.prefer_next_node();
             }
             if Instant::now() >= deadline {
                 bail!(
@@ -138,6 +137,20 @@ impl OperatorClient {
             }
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.cluster.operator_urls.len()
+    }
+
+    /// The URL of the node that gets the next request first.
+    pub fn preferred_url(&self) -> &str {
+        let index = self.preferred_index.load(Ordering::Relaxed);
+        &self.cluster.operator_urls[index % self.node_count()]
+    }
+
+    pub fn prefer_next_node(&self) {
+        self.preferred_index.fetch_add(1, Ordering::Relaxed);
     }
 
     async fn send_to_node(&self, url: &str, request: RequestBuilder) -> Result<Response> {
@@ -161,8 +174,11 @@ impl OperatorClient {
     }
 }
 
+/// Returns the status of the response that caused `error`, if there was one.
+pub fn get_response_status(error: &anyhow::Error) -> Option<StatusCode> {
+    Some(error.downcast_ref::<ResponseError>()?.status)
+}
+
 fn is_rejection(error: &anyhow::Error) -> bool {
-    error
-        .downcast_ref()
-        .is_some_and(|error: &ResponseError| error.status.is_client_error())
+    get_response_status(error).is_some_and(|status| status.is_client_error())
 }

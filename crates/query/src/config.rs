@@ -22,6 +22,9 @@ pub struct OperatorConfig {
     pub cache_mib: usize,
     /// How many closed epochs keep their results. `None` keeps all.
     pub retention_epochs: Option<u32>,
+    /// Lets `retention_epochs` delete results although this node has no `archive`.
+    #[serde(default)]
+    pub allow_unarchived_expiry: bool,
     /// Where closed epochs are copied.
     pub archive: Option<ArchiveConfig>,
 }
@@ -35,6 +38,7 @@ impl OperatorConfig {
             read_tokens_path: None,
             cache_mib: get_default_cache_mib(),
             retention_epochs: None,
+            allow_unarchived_expiry: false,
             archive: None,
         }
     }

@@ -167,4 +167,7 @@ pub struct ShardCountRequest {
 pub struct ExpireRequest {
     /// The last epoch whose results are deleted.
     pub through_epoch: Epoch,
+    /// Lets a node without an archive delete results that may be in no archive.
+    #[serde(default)]
+    pub allow_unarchived: bool,
 }

@@ -22,6 +22,7 @@ pub struct Retention {
     cluster: Arc<dyn Cluster>,
     archive: Option<ArchiveConfig>,
     retention_epochs: Option<u32>,
+    allow_unarchived_expiry: bool,
     pending_epoch_count: Gauge,
     failure_count: Counter,
 }
@@ -30,6 +31,8 @@ pub struct Retention {
 pub enum ExpiryError {
     #[error("nothing expired: {0:#}")]
     NotArchived(anyhow::Error),
+    #[error("nothing expired: this node has no operator.archive, and allow_unarchived is false")]
+    NoArchive,
     #[error(transparent)]
     Command(#[from] AdminError),
 }
@@ -44,6 +47,13 @@ impl Retention {
             config.retention_epochs != Some(0),
             "operator.retention_epochs is 0, expected at least 1; omit it to keep all results"
         );
+        ensure!(
+            config.retention_epochs.is_none()
+                || config.archive.is_some()
+                || config.allow_unarchived_expiry,
+            "operator.retention_epochs would delete results that may be in no archive; set \
+             operator.archive on this node, or operator.allow_unarchived_expiry = true"
+        );
         if let Some(archive) = &config.archive {
             Archive::open(archive).await?;
         }
@@ -51,6 +61,7 @@ impl Retention {
             cluster,
             archive: config.archive.clone(),
             retention_epochs: config.retention_epochs,
+            allow_unarchived_expiry: config.allow_unarchived_expiry,
             pending_epoch_count: Gauge::default(),
             failure_count: Counter::default(),
         };
@@ -97,11 +108,20 @@ impl Retention {
     }
 
     /// Deletes the results through `last_epoch`, after checking that the archive holds them now.
-    pub async fn expire_results(&self, last_epoch: Epoch) -> Result<(), ExpiryError> {
+    ///
+    /// A node without an archive cannot know whether another node has yet to archive them, so it
+    /// needs `allow_unarchived`.
+    pub async fn expire_results(
+        &self,
+        last_epoch: Epoch,
+        allow_unarchived: bool,
+    ) -> Result<(), ExpiryError> {
         if self.archive.is_some() {
             self.archive_epochs_through(last_epoch)
                 .await
                 .map_err(ExpiryError::NotArchived)?;
+        } else if !allow_unarchived {
+            return Err(ExpiryError::NoArchive);
         }
         Ok(self
             .cluster
@@ -138,7 +158,8 @@ impl Retention {
         if let Some(retained_count) = self.retention_epochs
             && let Some(&last_epoch) = closed_epochs.iter().rev().nth(retained_count as usize)
         {
-            self.expire_results(last_epoch).await?;
+            self.expire_results(last_epoch, self.allow_unarchived_expiry)
+                .await?;
             tracing::info!(through_epoch = last_epoch.0, "expired results");
         }
         Ok(())

@@ -1,15 +1,15 @@
 //! `epoch`: totals, forced close and expiry of results.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use asterism_cluster_api::EpochState;
 use asterism_protocol::Epoch;
 use asterism_query::documents::{EpochDocument, ExpireRequest};
 use clap::Subcommand;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 
 use super::DirectoryArgument;
 use super::selection::EpochSelector;
-use crate::operator_client::OperatorClient;
+use crate::operator_client::{OperatorClient, get_response_status};
 use crate::terminal::{format_table, print_line};
 
 #[derive(Subcommand)]
@@ -39,6 +39,9 @@ pub enum Arguments {
         /// The last epoch whose results are deleted.
         #[arg(long, value_name = "EPOCH")]
         through: u32,
+        /// Let a node without an archive delete results that may be in no archive.
+        #[arg(long)]
+        allow_unarchived: bool,
         /// Confirm the deletion.
         #[arg(long)]
         yes: bool,
@@ -71,6 +74,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Arguments::Expire {
             cluster,
             through,
+            allow_unarchived,
             yes,
         } => {
             ensure!(
@@ -79,15 +83,32 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             );
             let request = ExpireRequest {
                 through_epoch: Epoch(through),
+                allow_unarchived,
             };
-            OperatorClient::load(&cluster.directory)?
-                .send_json(Method::POST, "/v1/results/expire", &request)
-                .await?;
+            expire_results(&OperatorClient::load(&cluster.directory)?, request).await?;
             print_line(format_args!(
                 "The results of the closed epochs through {through} have expired."
             ))
         }
     }
+}
+
+/// Asks each node in turn, because only some of them may have an archive.
+async fn expire_results(client: &OperatorClient, request: ExpireRequest) -> Result<()> {
+    let mut refusals = String::new();
+    for _ in 0..client.node_count() {
+        match client
+            .send_json(Method::POST, "/v1/results/expire", &request)
+            .await
+        {
+            Err(error) if get_response_status(&error) == Some(StatusCode::CONFLICT) => {
+                refusals += &format!("\n  {}: {error}", client.preferred_url());
+                client.prefer_next_node();
+            }
+            result => return result,
+        }
+    }
+    bail!("no node has archived the results; without an archive, add --allow-unarchived:{refusals}")
 }
 
 pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {

@@ -122,7 +122,11 @@ async fn results_are_restored_from_a_backup_until_they_expire() {
     cluster.directory.assert_failure(&expire, "add --yes").await;
     cluster
         .directory
-        .run_command(&format!("{expire} --yes"))
+        .assert_failure(&format!("{expire} --yes"), "add --allow-unarchived")
+        .await;
+    cluster
+        .directory
+        .run_command(&format!("{expire} --yes --allow-unarchived"))
         .await;
     wait_until_equal("result files of node 3", &count_copies, 0).await;
     cluster

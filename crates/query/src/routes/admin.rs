@@ -63,7 +63,10 @@ pub async fn expire_results(
     State(services): ServiceState,
     JsonBody(body): JsonBody<ExpireRequest>,
 ) -> AdminResponse {
-    match services.retention.expire_results(body.through_epoch).await {
+    let expiry = services
+        .retention
+        .expire_results(body.through_epoch, body.allow_unarchived);
+    match expiry.await {
         Ok(()) => Ok(StatusCode::NO_CONTENT),
         Err(ExpiryError::Command(error)) => Err(build_problem(error)),
         Err(error) => Err(Problem::new(StatusCode::CONFLICT, error.to_string())),

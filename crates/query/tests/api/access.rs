@@ -59,7 +59,7 @@ async fn tokens_rotate_without_a_restart() {
 #[tokio::test]
 async fn invalid_settings_are_refused_by_name() {
     type UpdateConfig = fn(&mut asterism_query::OperatorConfig);
-    let cases: [(UpdateConfig, &str); 5] = [
+    let cases: [(UpdateConfig, &str); 6] = [
         (
             |config| config.listener.address = "0.0.0.0:0".into(),
             "operator.listener.tls",
@@ -72,6 +72,10 @@ async fn invalid_settings_are_refused_by_name() {
         (
             |config| config.retention_epochs = Some(0),
             "operator.retention_epochs",
+        ),
+        (
+            |config| config.retention_epochs = Some(1),
+            "operator.allow_unarchived_expiry",
         ),
         (
             |config| config.archive = toml::from_str("").ok(),
@@ -203,7 +207,7 @@ async fn admin_routes_execute_their_command_only_with_an_admin_token() {
         (
             Method::POST,
             "/v1/results/expire",
-            json!({"through_epoch": 3}),
+            json!({"through_epoch": 3, "allow_unarchived": true}),
             ExpireResults(Epoch(3)),
         ),
     ] {

@@ -62,9 +62,12 @@ async fn closed_epochs_are_archived_and_kept_by_default() {
 
 #[tokio::test]
 async fn retention_keeps_the_newest_closed_epochs() {
-    let fixture = Fixture::start_with(&["a"], 1, |config| config.retention_epochs = Some(2))
-        .await
-        .unwrap();
+    let fixture = Fixture::start_with(&["a"], 1, |config| {
+        config.retention_epochs = Some(2);
+        config.allow_unarchived_expiry = true;
+    })
+    .await
+    .unwrap();
     for epoch in [2, 3, 6] {
         fixture.cluster.set_epoch_state(epoch, EpochState::Closed);
     }
@@ -73,6 +76,14 @@ async fn retention_keeps_the_newest_closed_epochs() {
         *fixture.cluster.commands.lock(),
         [AdminCommand::ExpireResults(Epoch(2))]
     );
+}
+
+#[tokio::test]
+async fn node_without_an_archive_refuses_expiry_by_default() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.set_epoch_state(5, EpochState::Closed);
+    assert_problem(expire_results(&fixture, 5).await, 409, "allow_unarchived").await;
+    assert_eq!(*fixture.cluster.commands.lock(), []);
 }
 
 #[tokio::test]
