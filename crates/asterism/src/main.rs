@@ -5,6 +5,7 @@
 mod commands;
 mod config;
 mod descriptors;
+mod directory_lock;
 mod input;
 mod local_cluster;
 mod operator_client;

@@ -14,7 +14,7 @@ use super::DirectoryArgument;
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
 use crate::setup::files::get_parent_directory;
-use crate::terminal::create_spinner;
+use crate::terminal::{create_spinner, format_list};
 
 const FORMATS: [&str; 3] = ["jsonl", "csv", "parquet"];
 
@@ -53,11 +53,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .format
         .as_deref()
         .or(extension)
-        .unwrap_or_default();
+        .unwrap_or(FORMATS[0]);
     let format = FORMATS
         .into_iter()
         .find(|format| format.eq_ignore_ascii_case(name))
-        .unwrap_or(FORMATS[0]);
+        .with_context(|| {
+            let formats = format_list(FORMATS);
+            format!("--output has the extension {name:?}, expected --format or one of: {formats}")
+        })?;
     ensure!(
         format != "parquet" || arguments.output.is_some() || !stdout().is_terminal(),
         "Parquet is a binary format; use --output or redirect standard output"

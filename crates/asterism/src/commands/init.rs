@@ -23,7 +23,8 @@ pub fn run_command(Arguments { cluster, options }: Arguments) -> Result<()> {
     let grace_epoch_count = options.schedule.grace_period_s / options.schedule.length_s;
     if grace_epoch_count > MAX_USUAL_GRACE_EPOCH_COUNT {
         eprintln!(
-            "warning: --grace-period spans {grace_epoch_count} epochs, which all stay open and use memory"
+            "warning: --grace-period spans {grace_epoch_count} epochs, which all stay open and \
+             use CPU and memory; for a cluster that runs that long, choose a shorter one"
         );
     }
     let directory = cluster.directory.display();

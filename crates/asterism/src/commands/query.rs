@@ -71,7 +71,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     );
     if let Some(coverage) = page.coverage {
         eprintln!(
-            "Published values cover {:.1}% of the reports; the rest are sealed.",
+            "Published values cover {:.1}% of the reports; any others are sealed.",
             coverage * 100.0
         );
     }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use asterism_simulator::ClusterFile;
 use futures::FutureExt;
 
+use crate::directory_lock::lock_directory;
 use crate::local_cluster::{LocalCluster, wait_for_listeners};
 use crate::setup::{RandomnessService, layout};
 use crate::signals::wait_for_termination;
@@ -20,6 +21,8 @@ pub async fn run_command(directory: &Path) -> Result<()> {
     } else {
         ClusterFile::load(directory)?
     };
+    // A second `up` would take the listeners of the first for its own, and report readiness.
+    let _lock = lock_directory(directory)?;
     let termination = wait_for_termination()?;
     let mut cluster = LocalCluster::start(directory)?;
     let result = tokio::select! {

@@ -4,8 +4,6 @@ mod certificate_expiry;
 mod logging;
 mod node;
 
-use std::fs::{File, TryLockError};
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -15,6 +13,7 @@ use rlimit::Resource;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
+use crate::directory_lock::lock_directory;
 use crate::setup::files::create_private_directory;
 use crate::signals::wait_for_termination;
 
@@ -29,12 +28,11 @@ pub fn run_server(config: Config, stop_on_stdin_close: bool) -> Result<()> {
     Resource::CORE
         .set(0, 0)
         .context("cannot disable core dumps")?;
-    let has_state = config.relay.is_none();
-    let lock = has_state
-        .then(|| lock_directory(&config.data_directory))
-        .transpose()?;
-    // Threads may write until the process exits, so only the exit releases the lock.
-    std::mem::forget(lock);
+    if config.relay.is_none() {
+        create_private_directory(&config.data_directory)?;
+        // Threads may write until the process exits, so only the exit releases the lock.
+        std::mem::forget(lock_directory(&config.data_directory)?);
+    }
 
     let shutdown = CancellationToken::new();
     if stop_on_stdin_close {
@@ -85,25 +83,4 @@ async fn handle_termination(shutdown: &CancellationToken) -> Result<()> {
     shutdown.cancel();
     tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
     bail!("the shutdown did not finish within {SHUTDOWN_TIMEOUT:?}")
-}
-
-/// Takes an advisory lock on `directory` itself, which leaves an empty directory empty.
-fn lock_directory(directory: &Path) -> Result<File> {
-    // A killed predecessor keeps its lock until the kernel has released its memory.
-    const ATTEMPT_COUNT: u32 = 40;
-    const RETRY_DELAY: Duration = Duration::from_millis(50);
-    create_private_directory(directory)?;
-    let describe_failure = || format!("cannot lock data_directory {}", directory.display());
-    let file = File::open(directory).with_context(describe_failure)?;
-    for _ in 0..ATTEMPT_COUNT {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::WouldBlock) => std::thread::sleep(RETRY_DELAY),
-            Err(TryLockError::Error(error)) => return Err(error).with_context(describe_failure),
-        }
-    }
-    bail!(
-        "data_directory {} is in use by another process",
-        directory.display()
-    )
 }

@@ -79,6 +79,12 @@ async fn submitted_rows_are_queried_and_exported() {
             "epoch 99",
         )
         .await;
+    directory
+        .assert_failure(
+            "export --metric extensions --output rows.xlsx",
+            "expected --format",
+        )
+        .await;
     let export = directory.read_file("rows.csv");
     assert_eq!(
         Vec::from_iter(export.lines()),

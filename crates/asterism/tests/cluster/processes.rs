@@ -26,6 +26,10 @@ async fn up_survives_a_killed_child_and_stops_the_others_on_any_exit() {
             line = lines.next_line().await.unwrap().unwrap();
         }
         cluster.wait_until_healthy().await;
+        cluster
+            .directory
+            .assert_failure("up", "directory . is in use by another process")
+            .await;
         send_signal(
             line.split_whitespace().nth(1).unwrap().parse().unwrap(),
             "KILL",
@@ -48,7 +52,10 @@ async fn data_directory_admits_one_process() {
     let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1").await;
     cluster
         .directory
-        .assert_failure("up", "data is in use by another process")
+        .assert_failure(
+            "serve --config node-1/config.toml",
+            "data is in use by another process",
+        )
         .await;
     cluster.directory.run_command("status").await;
 }
