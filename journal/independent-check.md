@@ -52,6 +52,9 @@ No run showed a lost report, a wrong count or a leak.
 | New epochs were placed on nodes that were already down | With 2 of 6 nodes dead, 5 later epochs each had a shard without a majority |
 | Three times the capacity reduced the throughput to 66% | 86,270 reports/s against a capacity of 130,604 |
 
+In `b79f9bb`, `full_disk` failed. For 2 minutes after the close, late reports got 503 instead of 410, and the node whose
+disk was filled first could not write `node-state` and did not confirm the deletion.
+
 ## Mistakes
 
 - The overload scenario then passed, on what was meant to be a newer binary. A checksum showed the same file. The
@@ -59,4 +62,6 @@ No run showed a lost report, a wrong count or a leak.
 - Five first failures were defects of the check: two because the simulator exits when it starts during an outage, one
   from the URLs of removed nodes, one from sealing for longer than the epoch, and one from a 60 s timeout on connections
   whose documented limit is 120 s. The leak search also once reported published values of another metric.
+- Two paused nodes once exited without a log line. The shell that had started the run in the background had just ended,
+  which sent them SIGHUP; a stopped `sleep` did the same. Run the scenarios in the foreground.
 - Eighteen scenarios in parallel, with other builds on the shared machine, raised the load average to 250. Four is a better number.

@@ -131,7 +131,8 @@ class Cluster:
             if server.process:
                 log = server.log_path.read_text()
                 assert "panicked" not in log, f"{server.log_path}: {log[log.find('panicked') :][:400]}"
-                assert server.process.poll() is None, f"{server.directory} exited: {log[-400:]}"
+                exit_status = server.process.poll()
+                assert exit_status is None, f"{server.directory} exited with {exit_status}: {log[-400:]}"
 
     def stop_cluster(self) -> None:
         for server in self.list_servers():
