@@ -19,9 +19,10 @@ use crate::message::{Request, Response};
 
 const HEDGE_DELAY_MS: u64 = 80;
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 2;
-/// While the slow node still commits other intakes, one intake in this many may be hedged.
+/// One intake in this many may be hedged in vain. A hedge that commits first is refunded, so a
+/// frozen node causes any number of them, and an evenly slow cluster few.
 const HEDGE_COST: u32 = 20;
-const MAX_HEDGE_CREDIT: u32 = 10 * HEDGE_COST;
+const MAX_HEDGE_CREDIT: u32 = 32 * HEDGE_COST;
 /// How long the parts of split intakes avoid a stalled node.
 const STALLED_NODE_BACKOFF_MS: u64 = 1000;
 /// The wait before an intake that an overloaded shard refused is sent over the network.
@@ -37,8 +38,7 @@ pub(super) struct Intakes {
     tasks: BTreeMap<u64, Task>,
     next_shard_offset: usize,
     hedge_credit: u32,
-    /// When each node last committed an intake of this node.
-    last_commit_ms: BTreeMap<NodeId, u64>,
+
     /// When an attempt on each node was last hedged, unless the node has committed one since.
     last_stall_ms: BTreeMap<NodeId, u64>,
     pub backpressure: Option<Unavailable>,
@@ -205,16 +205,9 @@ impl Node {
     }
 
     fn is_hedge_due(&self, task: &Task) -> bool {
-        let is_overdue = |time_ms: u64| self.now_ms() >= time_ms + HEDGE_DELAY_MS;
-        let is_stalled = |node| {
-            self.intakes
-                .last_commit_ms
-                .get(node)
-                .is_none_or(|&time_ms| is_overdue(time_ms))
-        };
         task.targets.len() < MAX_CONCURRENT_ATTEMPT_COUNT
-            && is_overdue(task.last_attempt_ms)
-            && (self.intakes.hedge_credit >= HEDGE_COST || task.targets.iter().all(is_stalled))
+            && self.now_ms() >= task.last_attempt_ms + HEDGE_DELAY_MS
+            && self.intakes.hedge_credit >= HEDGE_COST
     }
 
     /// Returns the preferred shard of `task` once, unless its leader is unknown or slow.
@@ -269,13 +262,14 @@ impl Node {
     fn finish_attempt(&mut self, task_id: u64, target: NodeId, response: Response) {
         if matches!(response, Response::Committed) {
             self.intakes.last_stall_ms.remove(&target);
-            self.intakes
-                .last_commit_ms
-                .insert(target, self.context.now_ms());
         }
         let Some(mut task) = self.intakes.tasks.remove(&task_id) else {
             return;
         };
+        if matches!(response, Response::Committed) && task.targets.first() != Some(&target) {
+            self.intakes.hedge_credit =
+                MAX_HEDGE_CREDIT.min(self.intakes.hedge_credit + HEDGE_COST);
+        }
         task.targets.retain(|&node| node != target);
         match response {
             Response::Committed => return (task.reply)(IntakeOutcome::Accepted),
