@@ -4,6 +4,7 @@
 //! node-state                                 identity, replica list and tombstone
 //! reserve                                    released when the disk is full
 //! metadata/DISK/…                            as below
+//! epochs/EPOCH/closed                        stands for a tombstone that is not saved yet
 //! epochs/EPOCH/DISK/log/POSITION             log segments
 //! epochs/EPOCH/DISK/SHARD-REPLICA/manifest   the current checkpoint
 //! epochs/EPOCH/DISK/SHARD-REPLICA/files/SET  its immutable files
@@ -33,6 +34,10 @@ pub(crate) fn get_root_directory(log: LogId) -> PathBuf {
         LogId::Metadata => PathBuf::from("metadata"),
         LogId::Epoch(epoch) => Path::new(EPOCHS_DIRECTORY).join(epoch.to_string()),
     }
+}
+
+pub(crate) fn get_closed_marker_path(epoch: Epoch) -> PathBuf {
+    get_root_directory(LogId::Epoch(epoch)).join("closed")
 }
 
 pub(crate) fn get_disk_directory(log: LogId, disk: DiskId) -> PathBuf {

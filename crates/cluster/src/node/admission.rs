@@ -40,12 +40,11 @@ impl Admission {
 }
 
 impl Node {
-    /// See [`asterism_cluster_api::Cluster::get_backpressure`].
+    /// See [`asterism_cluster_api::Cluster::get_backpressure`]. A full disk is refused later,
+    /// per intake, so that the reports of a closed epoch still get 410.
     pub fn get_backpressure(&self) -> Option<Unavailable> {
         if !self.sync.is_ready {
             Some(Unavailable::NotReady)
-        } else if self.admission.is_cluster_full {
-            Some(Unavailable::DiskFull)
         } else {
             self.intakes.backpressure
         }

@@ -187,6 +187,13 @@ impl Node {
     }
 
     fn recover_logs(&mut self) -> Result<(), StorageError> {
+        let is_unmarked = |epoch| {
+            self.context
+                .disk
+                .open_file(&layout::get_closed_marker_path(epoch))
+                .is_err()
+        };
+        self.state.current.tombstone.retain_exceptions(is_unmarked);
         let epochs = self.deletions.stored_epochs.iter().copied();
         let live_epochs = epochs.filter(|&epoch| !self.state.current.tombstone.contains(epoch));
         for log_id in live_epochs

@@ -83,8 +83,22 @@ impl Node {
             return;
         };
         let directory = deletion.directory.clone();
+        // A full disk cannot save the tombstone before the deletion has freed space. Until it is
+        // saved, an empty file stands for it.
+        let is_saved = |epoch| {
+            self.state
+                .saved
+                .as_ref()
+                .is_some_and(|saved| saved.tombstone.contains(epoch))
+        };
+        let marker = deletion
+            .epoch
+            .filter(|&epoch| !is_saved(epoch))
+            .map(layout::get_closed_marker_path);
         self.deletions.is_running = true;
-        let delete = move |disk: &dyn Disk| delete_part(disk, &directory).with_path(&directory);
+        let delete = move |disk: &dyn Disk| {
+            delete_part(disk, &directory, marker.as_deref()).with_path(&directory)
+        };
         self.context
             .spawn_job(JobQueue::Deletion, delete, |node, result| match result {
                 Ok(is_complete) => {
@@ -105,20 +119,18 @@ impl Node {
     }
 
     fn plan_deletions(&mut self) {
-        // Only the saved state counts: after a crash, the node must not expect what it deleted.
-        let Some(saved) = &self.state.saved else {
-            return;
-        };
         let epochs = self
             .deletions
             .stored_epochs
             .iter()
-            .filter(|&&epoch| saved.tombstone.contains(epoch));
+            .filter(|&&epoch| self.state.current.tombstone.contains(epoch));
         let mut targets: Vec<_> = epochs
             .map(|&epoch| (layout::get_root_directory(LogId::Epoch(epoch)), Some(epoch)))
             .collect();
         let current = &self.state.current;
+        // After a crash, the node must not expect a replica that it has deleted.
         if self.deletions.needs_sweep
+            && let Some(saved) = &self.state.saved
             && self.sync.is_ready
             && (saved.disk_id, &saved.replicas) == (current.disk_id, &current.replicas)
             && self
@@ -172,10 +184,18 @@ impl Node {
     }
 }
 
-/// Frees up to [`STEP_BYTES`] below `directory`, and returns whether it is gone.
-fn delete_part(disk: &dyn Disk, directory: &Path) -> std::io::Result<bool> {
+/// Frees up to [`STEP_BYTES`] below `directory`, and returns whether it is gone. `marker` is
+/// durably created first, and kept.
+fn delete_part(disk: &dyn Disk, directory: &Path, marker: Option<&Path>) -> std::io::Result<bool> {
+    let mut paths = disk.list_files(directory)?;
+    paths.retain(|path| Some(path.as_path()) != marker);
+    if let Some(marker) = marker.filter(|_| !paths.is_empty()) {
+        disk.open_file(marker)
+            .or_else(|_| disk.create_file(marker))?;
+        disk.sync_directory(directory)?;
+    }
     let mut remaining_bytes = STEP_BYTES;
-    for path in disk.list_files(directory)? {
+    for path in paths {
         let file = disk.open_file(&path)?;
         let size_bytes = file.get_size()?;
         if size_bytes > remaining_bytes {
@@ -185,6 +205,8 @@ fn delete_part(disk: &dyn Disk, directory: &Path) -> std::io::Result<bool> {
         disk.remove_file(&path)?;
         remaining_bytes -= size_bytes;
     }
-    disk.remove_directory(directory)?;
-    Ok(true)
+    if marker.is_none() {
+        disk.remove_directory(directory)?;
+    }
+    Ok(marker.is_none())
 }
