@@ -34,6 +34,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 ## Counting and storage
 
 - [Data structures and cost of the shard state machine](shard-state-machine.md)
+- [Logging a sealed layer once instead of three times](sealed-layer-routing.md)
 - [Deduplication index](deduplication-index.md)
 - [Sealed layers: sorted runs or per-group chains](sealed-store-layout.md)
 - [Exact share counts in bounded memory](sealed-share-counts.md)
@@ -49,5 +50,6 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 ## Testing and measurement
 
 - [The baseline](baseline.md)
+- [One node with a billion reports](billion-reports.md)
 - [A simulated fleet without per-client state](stateless-simulated-fleet.md)
 - [Independent review of the code](independent-review.md)

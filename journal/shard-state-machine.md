@@ -49,4 +49,5 @@ machine were not measured.
 
 In a `girasol` profile, decoding reports and combining take 19% of the time, the tally's loop with its prefetches 11%,
 and copies 8%. For `deep`, checkpoints take a fifth, because they come every 64 MiB of log and the log is large.
-Sending a sealed layer through the log fewer times would reduce both copies and checkpoints.
+Sending a sealed layer through the log fewer times would reduce both copies and checkpoints;
+[a later entry](sealed-layer-routing.md) does that.
