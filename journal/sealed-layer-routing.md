@@ -51,4 +51,7 @@ was page cache for new files.
 ## Remaining cost
 
 These runs miss the target. It is defined at 20 M reports, where collectors open more layers; that size was not run here.
-Each replica still writes about 700 bytes per report to disk, and recovers and opens every revealed group itself.
+Each replica still stores about 700 bytes per report, and recovers and opens every revealed group itself.
+
+One run each of the other workloads, at a load average of 90 to 145, gave 246,755 for `girasol` at 50 M reports, 348,008
+for `hot` at 20 M, and 113,798 for `singletons` at 8 M.
