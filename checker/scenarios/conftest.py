@@ -27,8 +27,10 @@ def create_scenario(request, tmp_path):
     scenarios = []
 
     def create(init_options=""):
-        print(f"logs and history: {tmp_path}")
-        scenarios.append(Scenario(binary, tmp_path, init_options.split(), background_rate))
+        directory = tmp_path / f"scenario-{len(scenarios) + 1}" if scenarios else tmp_path
+        directory.mkdir(exist_ok=True)
+        print(f"logs and history: {directory}")
+        scenarios.append(Scenario(binary, directory, init_options.split(), background_rate))
         return scenarios[-1]
 
     yield create
