@@ -233,6 +233,7 @@ def test_stalled_connections_are_closed_at_the_documented_limits(create_scenario
             connection = socket.create_connection(("127.0.0.1", int(url.split(":")[2])))
             connection.sendall(data)
             deadlines[connection] = time.monotonic() + limit_s + 10  # The documented delay is up to 5 s.
+    scenario.wait_for_reveal(1)
     for connection in sorted(deadlines, key=deadlines.get):
         connection.settimeout(max(0.1, deadlines[connection] - time.monotonic()))
         with connection, suppress(ConnectionResetError):

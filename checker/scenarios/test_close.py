@@ -3,6 +3,8 @@
 import itertools
 import os
 import random
+import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -49,6 +51,39 @@ def test_node_that_missed_the_close_deletes_before_it_serves(create_scenario):
     cluster.nodes[3].set_control("fsync-delay", 0)
     scenario.wait_for_deletion(0)
     assert find_files(cluster, patterns) == []
+    scenario.check_promises()
+
+
+def test_old_disk_does_not_revive_a_closed_epoch(create_scenario):
+    """Node 3 is paused through the close. Node 2 then returns with a copy of its disk from before it."""
+    scenario = create_scenario("--epoch-length 30s --grace-period 2s")
+    cluster = scenario.start_with_load()
+    report = scenario.client.seal_singleton(0)
+    assert scenario.client.deliver_reports([report]) == 1
+    share = report[43:75]
+    wait_until(lambda: any("node-2" in path for path in find_files(cluster, [share])), "node 2 has the share")
+    node = cluster.nodes[2]
+    cluster.kill_nodes(2)
+    old_copy = shutil.copytree(
+        node.data_directory, node.directory / "old-data", ignore=shutil.ignore_patterns("reserve")
+    )
+    cluster.start_nodes(2)
+    cluster.wait_until_replicated()
+    cluster.nodes[3].send_signal(signal.SIGSTOP)
+    scenario.wait_for_close(0, 1, 2)
+    cluster.nodes[3].send_signal(signal.SIGCONT)
+    scenario.wait_for_close(0, 3)
+    scenario.wait_for_deletion(0)
+
+    cluster.kill_nodes(2)
+    node.erase_disk()
+    old_copy.rename(node.data_directory)
+    assert find_files(cluster, [share])
+    cluster.start_nodes(2)
+    cluster.wait_until_ready(2)
+    assert find_files(cluster, [share]) == []
+    scenario.wait_for_deletion(0)
+    cluster.wait_until_replicated()
     scenario.check_promises()
 
 

@@ -28,6 +28,58 @@ def test_replace_every_node(create_scenario):
     scenario.check_promises()
 
 
+def test_power_loss_during_membership_changes(create_scenario):
+    scenario = create_scenario("--epoch-length 20s --grace-period 5s")
+    cluster = scenario.start_with_load()
+    scenario.wait_for_close(0)
+
+    def interrupt_change():
+        for delay_s in (0.3, 0.6, 1.2):
+            time.sleep(delay_s)
+            cluster.simulate_power_loss(1, 2, 3, 4)
+            cluster.start_nodes(1, 2, 3, 4)
+            cluster.wait_until_ready(2, 3)
+
+    for node in cluster.nodes.values():
+        node.set_control("fsync-delay", 25)  # Makes each step long enough to interrupt.
+    cluster.add_node("both")
+    interrupt_change()
+    cluster.wait_until_replicated()
+    url = f"{cluster.nodes[2].get_url('operator')}/v1/nodes/1"
+    wait_until(
+        lambda: cluster.endpoints.query_operator(url, method="DELETE").status == 204, "a removal starts"
+    )
+    interrupt_change()
+
+    def is_removed():
+        status = cluster.fetch_status()
+        return status and [node["member"]["id"] for node in status["nodes"]] == [2, 3, 4]
+
+    wait_until(is_removed, "node 1 is removed")
+    cluster.nodes[1].kill_process()
+    cluster.nodes[1].erase_disk()
+    cluster.wait_until_replicated()
+    cluster.kill_nodes(2)
+    scenario.check_promises()
+
+
+def test_shard_count_change_with_five_replicas_on_six_nodes(create_scenario):
+    scenario = create_scenario("--nodes 6 --replication-factor 5 --epoch-length 15s --grace-period 5s")
+    cluster = scenario.start_with_load()
+    cluster.kill_nodes(1, 2)
+    cluster.run_command("settings", "--shard-count=7")
+
+    def list_resharded_epochs():
+        epochs = (cluster.fetch_status() or {"epochs": []})["epochs"]
+        return [each["epoch"] for each in epochs if len(each["shards"]) == 7]
+
+    epoch = min(wait_until(list_resharded_epochs, "an epoch has 7 shards"))
+    scenario.wait_for_close(epoch)
+    cluster.start_nodes(1, 2)
+    scenario.wait_for_deletion(epoch)
+    scenario.check_promises()
+
+
 def test_collector_only_nodes(create_scenario):
     scenario = create_scenario("--storage-only --collector-nodes 2 --epoch-length 30s --grace-period 3s")
     cluster = scenario.start_with_load()

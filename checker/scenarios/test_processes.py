@@ -2,6 +2,7 @@
 
 import random
 import signal
+import subprocess
 import time
 
 import pytest
@@ -94,3 +95,26 @@ def test_crashes_across_checkpoints(create_scenario):
         cluster.start_nodes(1, 2, 3)
         cluster.wait_until_replicated()
     scenario.check_promises()
+
+
+@pytest.mark.long
+def test_every_row_of_a_large_run_survives_crashes(create_scenario):
+    """The history bounds only the totals of the simulator's load, so here its own model checks each row."""
+    scenario = create_scenario("--shard-count 3 --set cluster.memory_budget_mib=64")
+    cluster = scenario.cluster
+    scenario.start_servers()
+    options = "--workload deep --reports 1500000 --rate 25000 --batch-size 500 --replay-fraction 0.05 "
+    options += "--randomness keyed-hash --threads 2 --seed 1 --verify"
+    command = [cluster.binary, "simulate", f"--directory={cluster.directory}", *options.split()]
+    with subprocess.Popen(command) as simulator:
+        for node_ids in ((1,), (1, 2, 3), (2,), (1, 2, 3), (3,)):
+            time.sleep(8)
+            assert simulator.poll() is None
+            cluster.simulate_power_loss(*node_ids)
+            if node_ids == (3,):
+                cluster.nodes[3].erase_disk()
+            cluster.start_nodes(*node_ids)
+        cluster.wait_until_replicated()
+        cluster.kill_nodes(1)
+    assert simulator.returncode == 0
+    cluster.check_no_crash()

@@ -50,8 +50,8 @@ class Endpoints:
             if key in description:
                 self._tls.load_verify_locations(cadata=description[key])
 
-    def query_operator(self, url: str, timeout_s: float = 10) -> Response:
-        return self.send_request(url, None, timeout_s, {"Authorization": f"Bearer {self._token}"})
+    def query_operator(self, url: str, timeout_s: float = 10, method: str = "GET") -> Response:
+        return self.send_request(url, None, timeout_s, {"Authorization": f"Bearer {self._token}"}, method)
 
     def send_request(
         self,
@@ -59,8 +59,9 @@ class Endpoints:
         body: bytes | None = None,
         timeout_s: float = 10,
         headers: dict[str, str] | None = None,
+        method: str | None = None,
     ) -> Response:
-        """Sends one GET, or one POST of `body`, on a new connection. It never retries."""
+        """Sends one request, by default a GET or a POST of `body`, on a new connection. It never retries."""
         parts = urlsplit(url)
         connection = (
             http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=self._tls)
@@ -72,7 +73,7 @@ class Endpoints:
             connection.connect()
             failure_status = NO_RESPONSE
             connection.request(
-                "GET" if body is None else "POST",
+                method or ("GET" if body is None else "POST"),
                 url.split(parts.netloc, 1)[1],
                 body,
                 headers or {"Content-Type": "application/octet-stream"},

@@ -87,9 +87,10 @@ def run_readers(client: RecordingClient, is_stopped: Callable[[], bool]) -> None
 
 def run_background(client: RecordingClient, is_stopped: Callable[[], bool], command: list[str]) -> None:
     """Repeats an `asterism simulate` command, which picks a new seed each time."""
+    run_count = 0
     while not is_stopped():
         result = subprocess.run([*command, "--json"], capture_output=True, text=True)
-        if any(message in result.stderr for message in SIMULATOR_STARTUP_ERRORS):
+        if result.returncode != 0 and any(message in result.stderr for message in SIMULATOR_STARTUP_ERRORS):
             time.sleep(1)
             continue
         if result.returncode != 0:
@@ -98,3 +99,6 @@ def run_background(client: RecordingClient, is_stopped: Callable[[], bool], comm
         print(json.dumps(summary), flush=True)
         attempted_count = int(command[command.index("--reports") + 1])
         client.recorder.record_event(Background(attempted_count, attempted_count - summary["dropped_count"]))
+        run_count += 1
+    if run_count == 0:
+        raise RuntimeError(f"{command} never started, so the scenario had no background load")
