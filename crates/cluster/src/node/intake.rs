@@ -14,10 +14,10 @@ use asterism_shard::{ShardId, ShardIdentity, split_intake};
 use bytes::Bytes;
 
 use super::Node;
+use super::hedge_delay::HedgeDelay;
 use crate::ids::GroupId;
 use crate::message::{Request, Response};
 
-const HEDGE_DELAY_MS: u64 = 80;
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 2;
 /// One intake in this many may be hedged in vain. A hedge that commits first is refunded, so a
 /// frozen node causes any number of them, and an evenly slow cluster few.
@@ -38,7 +38,7 @@ pub(super) struct Intakes {
     tasks: BTreeMap<u64, Task>,
     next_shard_offset: usize,
     hedge_credit: u32,
-
+    hedge_delay: HedgeDelay,
     /// When an attempt on each node was last hedged, unless the node has committed one since.
     last_stall_ms: BTreeMap<NodeId, u64>,
     pub backpressure: Option<Unavailable>,
@@ -189,7 +189,7 @@ impl Node {
                 intake: task.intake.clone(),
             };
             self.call_node(target, request, move |node, response| {
-                node.finish_attempt(task_id, target, response)
+                node.finish_attempt(task_id, target, now_ms, response)
             });
         }
         self.intakes.tasks.insert(task_id, task);
@@ -206,7 +206,7 @@ impl Node {
 
     fn is_hedge_due(&self, task: &Task) -> bool {
         task.targets.len() < MAX_CONCURRENT_ATTEMPT_COUNT
-            && self.now_ms() >= task.last_attempt_ms + HEDGE_DELAY_MS
+            && self.now_ms() >= task.last_attempt_ms + self.intakes.hedge_delay.get_delay_ms()
             && self.intakes.hedge_credit >= HEDGE_COST
     }
 
@@ -259,7 +259,7 @@ impl Node {
         })
     }
 
-    fn finish_attempt(&mut self, task_id: u64, target: NodeId, response: Response) {
+    fn finish_attempt(&mut self, task_id: u64, target: NodeId, start_ms: u64, response: Response) {
         if matches!(response, Response::Committed) {
             self.intakes.last_stall_ms.remove(&target);
         }
@@ -272,7 +272,11 @@ impl Node {
         }
         task.targets.retain(|&node| node != target);
         match response {
-            Response::Committed => return (task.reply)(IntakeOutcome::Accepted),
+            Response::Committed => {
+                let latency_ms = self.now_ms() - start_ms;
+                self.intakes.hedge_delay.record_latency(latency_ms);
+                return (task.reply)(IntakeOutcome::Accepted);
+            }
             Response::IntakeClosed => task.is_epoch_closed = true,
             other => {
                 task.last_failure = other.get_failure();

@@ -8,6 +8,7 @@ mod deletion;
 mod download;
 mod frames;
 mod gauges;
+mod hedge_delay;
 mod intake;
 mod metadata_sync;
 mod peers;
