@@ -110,6 +110,8 @@ pub(crate) enum Message {
         source: ShardId,
         destination: ShardId,
         sequence: u64,
+        /// Whether the batch after `sequence` has arrived and waits to be applied.
+        is_next_queued: bool,
     },
     Request(u64, Request),
     Response(u64, Response),

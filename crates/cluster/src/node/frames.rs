@@ -113,11 +113,13 @@ impl Node {
                 source,
                 destination,
                 sequence,
+                is_next_queued,
             } => {
                 if let Some(replica) = self.replicas.get_mut(&GroupId::Shard(epoch, source)) {
                     replica.handle_batch_acknowledgement(
                         destination,
                         sequence,
+                        is_next_queued,
                         self.context.now_ms(),
                     );
                 }

@@ -172,7 +172,11 @@ impl Replica {
 
     fn is_checkpoint_due(&self, context: &Context, log: &SharedLog) -> bool {
         let store = self.raft.store();
-        let mut interval_bytes = context.tuning.checkpoint_interval_bytes;
+        // A checkpoint rewrites the whole backlog, so as much log must amortize it.
+        let mut interval_bytes = context
+            .tuning
+            .checkpoint_interval_bytes
+            .max(self.progress.backlog_bytes);
         if self.group == GroupId::Metadata {
             interval_bytes = interval_bytes.min(METADATA_CHECKPOINT_INTERVAL_BYTES);
         }

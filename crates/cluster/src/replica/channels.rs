@@ -13,6 +13,7 @@ use bytes::Bytes;
 
 use super::Replica;
 use super::checkpoint::Phase;
+use super::flow_control::{Inbox, Outbox};
 use crate::context::{Context, Interval};
 use crate::ids::GroupId;
 use crate::log::EntryKind;
@@ -20,7 +21,6 @@ use crate::message::Message;
 use crate::metadata::EpochRecord;
 use crate::tuning::{MIB, TICK_INTERVAL_MS};
 
-const RETRANSMISSION_TIMEOUT_MS: u64 = 1500;
 const MAX_EXCHANGE_BYTES: usize = 2 * MIB as usize;
 
 pub(super) struct Channels {
@@ -42,24 +42,6 @@ struct Proposed {
     phase: Phase,
     exchange_index: u64,
     has_unflushed_intake: bool,
-}
-
-#[derive(Default)]
-struct Outbox {
-    /// Untrimmed batches with the time at which each was cut. Every replica keeps them.
-    batches: VecDeque<(ChannelBatch, u64)>,
-    acknowledged_sequence: u64,
-    proposed_trim_sequence: u64,
-    sent_sequence: u64,
-    target: Option<NodeId>,
-    last_progress_ms: u64,
-}
-
-#[derive(Clone, Default)]
-struct Inbox {
-    /// The last sequence that is applied, proposed or queued.
-    accepted_sequence: u64,
-    acknowledged_sequence: u64,
 }
 
 impl Channels {
@@ -98,51 +80,18 @@ impl Channels {
     ) {
         self.has_pending_messages = true;
         for batch in batches {
-            self.outboxes[usize::from(batch.destination.0)]
-                .batches
-                .push_back((batch, now_ms));
+            let outbox = &mut self.outboxes[usize::from(batch.destination.0)];
+            outbox.size_bytes += batch.payload.len();
+            outbox.batches.push_back((batch, now_ms));
         }
         for (outbox, &trimmed) in self.outboxes.iter_mut().zip(trimmed_sequences) {
-            while outbox
+            while let Some((batch, _)) = outbox
                 .batches
                 .pop_front_if(|(batch, _)| batch.sequence <= trimmed)
-                .is_some()
-            {}
-        }
-    }
-}
-
-impl Outbox {
-    /// Returns the batches to send to `target` now, with at most `window_bytes` unacknowledged.
-    fn poll_batches(
-        &mut self,
-        target: NodeId,
-        window_bytes: usize,
-        now_ms: u64,
-    ) -> Vec<ChannelBatch> {
-        if self.sent_sequence <= self.acknowledged_sequence
-            || self.target != Some(target)
-            || now_ms >= self.last_progress_ms + RETRANSMISSION_TIMEOUT_MS
-        {
-            self.target = Some(target);
-            self.sent_sequence = self.acknowledged_sequence;
-            self.last_progress_ms = now_ms;
-        }
-        let mut unsent = Vec::new();
-        let mut unacknowledged_bytes = 0;
-        for (batch, _) in &self.batches {
-            if unacknowledged_bytes >= window_bytes {
-                break;
-            }
-            if batch.sequence > self.acknowledged_sequence {
-                unacknowledged_bytes += batch.payload.len();
-            }
-            if batch.sequence > self.sent_sequence {
-                self.sent_sequence = batch.sequence;
-                unsent.push(batch.clone());
+            {
+                outbox.size_bytes -= batch.payload.len();
             }
         }
-        unsent
     }
 }
 
@@ -195,11 +144,16 @@ impl Replica {
         &mut self,
         destination: ShardId,
         sequence: u64,
+        is_next_queued: bool,
         now_ms: u64,
     ) {
-        if let Some(outbox) = self.channels.outboxes.get_mut(usize::from(destination.0))
-            && sequence > outbox.acknowledged_sequence
-        {
+        let Some(outbox) = self.channels.outboxes.get_mut(usize::from(destination.0)) else {
+            return;
+        };
+        if is_next_queued && sequence == outbox.acknowledged_sequence {
+            outbox.last_progress_ms = now_ms;
+        }
+        if sequence > outbox.acknowledged_sequence {
             outbox.acknowledged_sequence = sequence;
             outbox.last_progress_ms = now_ms;
             self.channels.has_pending_messages |= outbox
@@ -301,18 +255,23 @@ impl Replica {
         let Channels {
             outboxes, inboxes, ..
         } = &mut self.channels;
-        let window_bytes =
-            (context.tuning.backlog_limit_bytes as usize / 2 / outboxes.len()).max(1);
+        let total_window_bytes = context.tuning.backlog_limit_bytes as usize / 2;
+        let shard_count = outboxes.len();
         let metric_count = self.progress.metric_count;
         for (index, (outbox, inbox)) in outboxes.iter_mut().zip(inboxes).enumerate() {
             let other = ShardId(index as u16);
             let sequence = self.progress.received_sequences[index];
-            if outbox.batches.is_empty() && sequence == inbox.acknowledged_sequence {
+            let is_next_queued = inbox.accepted_sequence > sequence;
+            if outbox.batches.is_empty()
+                && sequence == inbox.acknowledged_sequence
+                && !is_next_queued
+            {
                 continue;
             }
             let Some(leader) = find_leader(GroupId::Shard(epoch, other)) else {
                 continue;
             };
+            let window_bytes = outbox.get_window_bytes(total_window_bytes, shard_count);
             for batch in outbox.poll_batches(leader, window_bytes, context.now_ms()) {
                 context.send_message(
                     leader,
@@ -323,12 +282,13 @@ impl Replica {
                     },
                 );
             }
-            if std::mem::replace(&mut inbox.acknowledged_sequence, sequence) < sequence {
+            if inbox.poll_acknowledgement(sequence, context.now_ms()) {
                 let message = Message::BatchAcknowledgement {
                     epoch,
                     source: other,
                     destination: shard,
                     sequence,
+                    is_next_queued,
                 };
                 context.send_message(leader, message);
             }

@@ -9,6 +9,7 @@ mod channels;
 mod checkpoint;
 mod consensus;
 mod fetch;
+mod flow_control;
 mod membership;
 mod raft_message;
 mod requests;
