@@ -1,10 +1,11 @@
 //! Drives raft-rs: messages and ticks go in; log records, messages and commits come out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use asterism_storage::{Result, StorageError};
 use bytes::Bytes;
 use protobuf::Message as _;
+use raft::ProgressState;
 use raft::eraftpb::{self, ConfChange, Entry, MessageType};
 use rand::RngExt;
 
@@ -17,6 +18,8 @@ use crate::message::Message;
 
 /// How long a follower listens to its leader before it trusts that it is not behind.
 const CATCH_UP_TICKS: u32 = 4;
+/// The minimum time between two appends that exceed a follower's window.
+const RETRANSMISSION_TICKS: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct ConsensusState {
@@ -29,6 +32,8 @@ pub(super) struct ConsensusState {
     catch_up_index: Option<u64>,
     ticks_with_leader: u32,
     is_caught_up: bool,
+    /// By follower, the ticks until a heartbeat response may cause another append.
+    retransmission_ticks: BTreeMap<u64, u32>,
 }
 
 struct UnpersistedReady {
@@ -71,6 +76,12 @@ impl Replica {
             MessageType::MsgAppend => {
                 self.consensus.catch_up_index.get_or_insert(message.commit);
             }
+            MessageType::MsgHeartbeatResponse
+                if self.is_leader() && message.term == self.term() =>
+            {
+                self.handle_heartbeat_response(message);
+                return Ok(());
+            }
             _ => {}
         }
         // raft-rs never restores a remaining snapshot, whose configuration is empty; it answers
@@ -79,10 +90,38 @@ impl Replica {
         Ok(())
     }
 
+    /// raft-rs answers each heartbeat response with an append, even if the follower's window is full.
+    /// Every read causes a heartbeat, so those appends can saturate the link with duplicates.
+    fn handle_heartbeat_response(&mut self, message: eraftpb::Message) {
+        let follower = message.from;
+        let timers = &mut self.consensus.retransmission_ticks;
+        let mut saved_state = None;
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(follower)
+            && progress.is_paused()
+        {
+            if timers.contains_key(&follower) {
+                // In the snapshot state, the response counts for reads and liveness only.
+                saved_state = Some((progress.state, progress.paused));
+                progress.state = ProgressState::Snapshot;
+            }
+            timers.entry(follower).or_insert(RETRANSMISSION_TICKS);
+        }
+        let _ = self.raft.step(message);
+        if let Some(saved_state) = saved_state
+            && let Some(progress) = self.raft.raft.mut_prs().get_mut(follower)
+        {
+            (progress.state, progress.paused) = saved_state;
+        }
+    }
+
     pub fn tick_consensus(&mut self, context: &mut Context) {
         if !self.is_active {
             return;
         }
+        self.consensus.retransmission_ticks.retain(|_, ticks| {
+            *ticks -= 1;
+            *ticks > 0
+        });
         // raft-rs draws its timeout from the operating system, which no seed would reproduce.
         let timeout_ticks = &mut self.consensus.election_timeout_ticks;
         if self.raft.raft.election_elapsed == 0 || *timeout_ticks == 0 {
