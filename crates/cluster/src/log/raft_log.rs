@@ -81,8 +81,6 @@ pub(crate) struct RaftLog {
     entries: VecDeque<StoredEntry>,
     /// Entries below this index have no cached data.
     first_cached_index: u64,
-    /// The index of the checkpoint that a lagging follower is offered.
-    snapshot_index: u64,
     is_reset_pending: bool,
     /// The segment with the newest record, which holds the vote.
     last_record_segment: Option<u64>,
@@ -103,7 +101,6 @@ impl RaftLog {
             previous_term: 0,
             entries: VecDeque::new(),
             first_cached_index: 0,
-            snapshot_index: 0,
             is_reset_pending: false,
             last_record_segment: None,
             fetched: VecDeque::new(),
@@ -133,7 +130,6 @@ impl RaftLog {
         }
         self.state.commit_index = self.state.commit_index.max(index);
         self.previous_term = term;
-        self.snapshot_index = index;
         self.initial_configuration = configuration;
         true
     }
@@ -249,10 +245,6 @@ impl RaftLog {
                 && self
                     .last_record_segment
                     .is_some_and(|start| start < log.current_segment_position())
-    }
-
-    pub fn set_snapshot_index(&mut self, index: u64) {
-        self.snapshot_index = index;
     }
 
     /// Forgets the entries through `index`, which a durable checkpoint must cover.
@@ -373,10 +365,11 @@ impl raft::Storage for RaftLog {
         Ok(self.next_index() - 1)
     }
 
-    /// Returns only an index. The follower downloads the checkpoint outside Raft.
+    /// Returns only the last compacted index. A follower below it downloads the checkpoint outside
+    /// Raft. With the checkpoint's index, a download that outlasts one checkpoint would repeat.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
         let mut snapshot = Snapshot::default();
-        snapshot.mut_metadata().index = self.snapshot_index;
+        snapshot.mut_metadata().index = self.first_index - 1;
         Ok(snapshot)
     }
 }

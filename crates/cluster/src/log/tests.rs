@@ -182,3 +182,11 @@ fn conflicting_snapshot_discards_the_log() {
     );
     assert_eq!(reopened.read_entries(), ["6@2"]);
 }
+
+#[test]
+fn snapshot_is_offered_only_for_compacted_entries() {
+    let mut log = create_log(0, 10);
+    log.entries.compact_through(4);
+    let snapshot = log.entries.snapshot(0, 2).unwrap();
+    assert_eq!(snapshot.get_metadata().index, 4);
+}

@@ -219,7 +219,6 @@ impl Replica {
         self.pipeline.applied_index = self.pipeline.dispatched_index;
         self.pipeline.needs_maintenance = output.needs_maintenance;
         if let Some(checkpoint) = output.checkpoint {
-            self.raft.mut_store().set_snapshot_index(checkpoint.index);
             self.checkpoint = checkpoint;
         }
         for (index, outcome) in output.outcomes {
