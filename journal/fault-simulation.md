@@ -51,3 +51,10 @@ now first starves one follower, then restores the other while the leader is down
 | The [independent check](independent-check.md) | `status` showed a restarted follower as unhealthy until the group's next entry. With simulated epochs of seconds, no group is idle that long. |
 
 Seeds name runs of the commit at which they were found; any change of the messages changes every run.
+
+## A wrong check
+
+Seed 8072 reported a resurrected epoch. A node that was catching up had started a replica and learned of the close
+before the replica's first job created the directory, and the check took the absent directory for a deletion. The node
+did delete it before confirming. The first correction was weaker than the original, as a second reader showed; the
+check now exempts only a directory that never existed and whose deletion is not confirmed.

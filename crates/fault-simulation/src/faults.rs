@@ -330,6 +330,7 @@ impl Simulation {
         let host = self.get_host_mut(id);
         host.disk = disk;
         host.deleted_epochs.clear();
+        host.observed_epochs.clear();
     }
 
     fn inject_flipped_bits(&mut self, id: NodeId, duration_ms: u64) {

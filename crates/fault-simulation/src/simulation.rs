@@ -70,6 +70,8 @@ pub(crate) struct Host {
     pub job_duration_ms: u64,
     /// Closed epochs whose directory was seen to be durably absent.
     pub deleted_epochs: BTreeSet<Epoch>,
+    /// Epochs whose directory was seen to exist.
+    pub observed_epochs: BTreeSet<Epoch>,
 }
 
 pub(crate) struct Process {
@@ -98,6 +100,7 @@ impl Host {
             paused_until_ms: 0,
             job_duration_ms: Self::JOB_DURATION_MS,
             deleted_epochs: BTreeSet::new(),
+            observed_epochs: BTreeSet::new(),
         }
     }
 

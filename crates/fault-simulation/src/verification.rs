@@ -39,19 +39,28 @@ impl Simulation {
             return;
         };
         let stored_epochs = list_stored_epochs(&host.disk);
+        host.observed_epochs.extend(&stored_epochs);
         for (&epoch, record) in &view.epochs {
             let is_due = self.now_ms >= self.scenario.schedule.close_ms(epoch);
             assert!(
                 record.state < EpochState::Closing || is_due,
                 "P4: epoch {epoch} closes early"
             );
-            let is_deleted = record.state == EpochState::Closed && !stored_epochs.contains(&epoch);
+            let is_closed = record.state == EpochState::Closed;
+            let is_deleted = is_closed && !stored_epochs.contains(&epoch);
+            // A job from before the close may create the directory once, until the node confirms.
+            let is_confirmed = host
+                .process
+                .as_ref()
+                .is_some_and(|process| !process.node.may_store_epoch(epoch));
+            if is_closed && is_confirmed || is_deleted && host.observed_epochs.contains(&epoch) {
+                host.deleted_epochs.insert(epoch);
+            }
             assert!(
                 is_deleted || !host.deleted_epochs.contains(&epoch),
                 "P4: node {} resurrected epoch {epoch}",
                 view.node_id
             );
-            host.deleted_epochs.extend(is_deleted.then_some(epoch));
         }
     }
 

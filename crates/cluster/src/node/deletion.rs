@@ -57,6 +57,11 @@ impl Deletions {
 }
 
 impl Node {
+    /// Returns false once this node confirms that it has no sealed data of `epoch`.
+    pub fn may_store_epoch(&self, epoch: Epoch) -> bool {
+        self.deletions.stored_epochs.contains(&epoch)
+    }
+
     /// Returns the number of closed epochs whose sealed data is still on this disk.
     pub(super) fn count_pending_deletions(&self) -> usize {
         let epochs = self.deletions.stored_epochs.iter();
