@@ -1,9 +1,12 @@
 //! Small checksummed files that are replaced as a whole.
 //!
 //! Layout: `magic || u32le(version) || payload || u32le(CRC-32 of all preceding bytes)`.
+//! A payload can hold secrets, so buffers never grow and are zeroized.
 
 use std::io;
 use std::path::Path;
+
+use zeroize::Zeroizing;
 
 use crate::disk::{Disk, get_parent};
 use crate::error::{Result, StorageError};
@@ -12,8 +15,11 @@ const MAGIC: &[u8] = b"ASTA";
 
 /// Durably replaces the file at `path`. A crash leaves either the old or the new content.
 pub fn write_atomic(disk: &dyn Disk, path: &Path, version: u32, payload: &[u8]) -> Result<()> {
-    let mut content = [MAGIC, &version.to_le_bytes(), payload].concat();
-    content.extend(crc32fast::hash(&content).to_le_bytes());
+    let mut content = Zeroizing::new([MAGIC, &version.to_le_bytes(), payload, &[0; 4]].concat());
+    let (body, checksum) = content
+        .split_last_chunk_mut()
+        .expect("content ends with space for the checksum");
+    *checksum = crc32fast::hash(body).to_le_bytes();
     replace_file(disk, path, &content).map_err(|error| StorageError::io(path, error))
 }
 
@@ -51,9 +57,9 @@ fn replace_file(disk: &dyn Disk, path: &Path, content: &[u8]) -> io::Result<()> 
     disk.sync_directory(get_parent(path))
 }
 
-fn read_file(disk: &dyn Disk, path: &Path) -> io::Result<Vec<u8>> {
+fn read_file(disk: &dyn Disk, path: &Path) -> io::Result<Zeroizing<Vec<u8>>> {
     let file = disk.open_file(path)?;
-    let mut content = vec![0; file.get_size()? as usize];
+    let mut content = Zeroizing::new(vec![0; file.get_size()? as usize]);
     file.read_at(0, &mut content)?;
     Ok(content)
 }
