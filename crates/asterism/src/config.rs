@@ -151,7 +151,6 @@ impl Config {
 
     fn resolve_paths(&mut self, base_directory: &Path) {
         let mut paths = vec![&mut self.data_directory];
-        let mut tls_files = Vec::new();
         if let Some(node) = &mut self.node {
             paths.extend([
                 &mut node.ca_certificate_path,
@@ -162,14 +161,14 @@ impl Config {
         if let Some(collector) = &mut self.collector {
             paths.extend(&mut collector.randomness_ca_certificate_path);
             paths.extend(&mut collector.ohttp_key_path);
-            tls_files.extend(collector.listener.tls.as_mut());
+            paths.extend(collector.listener.paths_mut());
         }
         if let Some(relay) = &mut self.relay {
             paths.extend(&mut relay.gateway_ca_certificate_path);
-            tls_files.extend(relay.listener.tls.as_mut());
-        }
-        for files in tls_files {
-            paths.extend([&mut files.certificate_path, &mut files.private_key_path]);
+            paths.extend(relay.listener.paths_mut());
+            if let Some(listener) = &mut relay.metrics_listener {
+                paths.extend(listener.paths_mut());
+            }
         }
         for path in paths {
             *path = base_directory.join(&path);

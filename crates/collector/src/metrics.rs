@@ -1,10 +1,11 @@
 //! Prometheus metrics. None of them has a metric, tag or address as a label.
 
+use asterism_http::register_metric;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::registry::Registry;
 
 type CounterByReason = Family<[(&'static str, &'static str); 1], Counter>;
 
@@ -106,14 +107,4 @@ impl CollectorMetrics {
             .get_or_create(&[("reason", reason)])
             .inc_by(request_count as u64);
     }
-}
-
-fn register_metric<M: Metric + Clone + Default>(
-    registry: &mut Registry,
-    name: &str,
-    help: &str,
-) -> M {
-    let metric = M::default();
-    registry.register(name, help, metric.clone());
-    metric
 }

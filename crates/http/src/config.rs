@@ -24,6 +24,13 @@ impl ListenerConfig {
             tls: None,
         }
     }
+
+    /// Iterates over the file paths in the settings, so that a caller can resolve relative ones.
+    pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        self.tls
+            .iter_mut()
+            .flat_map(|files| [&mut files.certificate_path, &mut files.private_key_path])
+    }
 }
 
 /// PEM files of a listener. They are reloaded periodically, so rotation needs no restart.

@@ -1,7 +1,10 @@
-//! Connection counters of one listener.
+//! Prometheus metrics: the connection counters of a listener, registration and scraping.
 
+use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
-use prometheus_client::registry::Registry;
+use prometheus_client::registry::{Metric, Registry};
+
+use crate::{Response, build_response};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ListenerMetrics {
@@ -28,4 +31,25 @@ impl ListenerMetrics {
             .get_or_create(&[("reason", reason)])
             .inc();
     }
+}
+
+/// Returns the response to a Prometheus scrape of `registry`.
+pub fn build_metrics_response(registry: &Registry) -> Response {
+    let mut text = String::new();
+    encode(&mut text, registry).expect("writing to a String cannot fail");
+    build_response(
+        "application/openmetrics-text; version=1.0.0; charset=utf-8",
+        text,
+    )
+}
+
+/// Adds a new metric to `registry`, and returns a handle to it.
+pub fn register_metric<M: Metric + Clone + Default>(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
 }

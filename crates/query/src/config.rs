@@ -47,9 +47,7 @@ impl OperatorConfig {
     pub fn resolve_paths(&mut self, base_directory: &Path) {
         let mut paths = vec![&mut self.admin_tokens_path];
         paths.extend(&mut self.read_tokens_path);
-        if let Some(tls) = &mut self.listener.tls {
-            paths.extend([&mut tls.certificate_path, &mut tls.private_key_path]);
-        }
+        paths.extend(self.listener.paths_mut());
         if let Some(archive) = &mut self.archive {
             paths.extend(&mut archive.directory);
             paths.extend(archive.s3.as_mut().map(|s3| &mut s3.credentials_path));

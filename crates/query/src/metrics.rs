@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use asterism_cluster_api::{Cluster, EpochState};
+use asterism_http::{Response, build_metrics_response, register_metric};
 use asterism_protocol::Epoch;
 use asterism_shard::ShardCounters;
 use futures::future::join_all;
@@ -31,9 +32,7 @@ struct Gauges {
 impl EpochMetrics {
     pub fn new(registry: &mut Registry) -> Self {
         let mut register_gauge = |name: &str, help: &str| {
-            let gauge = EpochGauge::default();
-            registry.register(format!("epoch_{name}"), help, gauge.clone());
-            gauge
+            register_metric::<EpochGauge>(registry, &format!("epoch_{name}"), help)
         };
         let is_readable = register_gauge("readable", "1 if every shard answered this scrape");
         let counters = ShardCounters::default().iter().map(|(name, _)| {
@@ -49,7 +48,11 @@ impl EpochMetrics {
     }
 
     /// Reads the last closed epoch and all that are not closed, then encodes all of `registry`.
-    pub async fn scrape_registry(&self, cluster: &Arc<dyn Cluster>, registry: &Registry) -> String {
+    pub async fn scrape_registry(
+        &self,
+        cluster: &Arc<dyn Cluster>,
+        registry: &Registry,
+    ) -> Response {
         let view = cluster.get_view();
         let last_closed_epoch = list_closed_epochs(&view).pop();
         let mut epochs = list_epochs(&view);
@@ -77,10 +80,7 @@ impl EpochMetrics {
                 gauge.get_or_create(&labels).set(value as i64);
             }
         }
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, registry)
-            .expect("writing to a String cannot fail");
-        text
+        build_metrics_response(registry)
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use asterism_cluster_api::{AdminCommand, AdminError, Cluster, EpochState};
+use asterism_http::register_metric;
 use asterism_protocol::Epoch;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -57,25 +58,22 @@ impl Retention {
         if let Some(archive) = &config.archive {
             Archive::open(archive).await?;
         }
-        let retention = Self {
+        Ok(Self {
             cluster,
             archive: config.archive.clone(),
             retention_epochs: config.retention_epochs,
             allow_unarchived_expiry: config.allow_unarchived_expiry,
-            pending_epoch_count: Gauge::default(),
-            failure_count: Counter::default(),
-        };
-        registry.register(
-            "archive_pending_epochs",
-            "Closed epochs that this node has not confirmed in the archive",
-            retention.pending_epoch_count.clone(),
-        );
-        registry.register(
-            "archive_failures",
-            "Failed attempts to archive or expire an epoch",
-            retention.failure_count.clone(),
-        );
-        Ok(retention)
+            pending_epoch_count: register_metric(
+                registry,
+                "archive_pending_epochs",
+                "Closed epochs that this node has not confirmed in the archive",
+            ),
+            failure_count: register_metric(
+                registry,
+                "archive_failures",
+                "Failed attempts to archive or expire an epoch",
+            ),
+        })
     }
 
     /// Applies the settings after every change of the cluster's view, until the cluster stops.

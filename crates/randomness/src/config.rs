@@ -54,13 +54,10 @@ impl RandomnessConfig {
 
     /// Interprets relative paths as relative to `config_directory`.
     pub fn resolve_paths(&mut self, config_directory: &Path) {
-        let tls_files = self
+        let tls_paths = self
             .listener
-            .tls
-            .iter_mut()
-            .chain(&mut self.admin_listener.tls);
-        let tls_paths =
-            tls_files.flat_map(|files| [&mut files.certificate_path, &mut files.private_key_path]);
+            .paths_mut()
+            .chain(self.admin_listener.paths_mut());
         for path in tls_paths.chain([&mut self.secret_path]) {
             *path = config_directory.join(&path);
         }

@@ -1,8 +1,8 @@
 //! Prometheus metrics of one replica.
 
-use asterism_http::StatusCode;
+use asterism_http::{StatusCode, register_metric};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::registry::Registry;
 
 use crate::ReplicaStatus;
 
@@ -74,14 +74,4 @@ impl StatusMetrics {
             self.key_fingerprint.set(u32::from_be_bytes(*prefix).into());
         }
     }
-}
-
-fn register_metric<M: Metric + Clone + Default>(
-    registry: &mut Registry,
-    name: &str,
-    help: &str,
-) -> M {
-    let metric = M::default();
-    registry.register(name, help, metric.clone());
-    metric
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use asterism_http::upstream::{UpstreamError, build_client, build_url, describe_root_cause};
 use asterism_http::{
     Method, Problem, Request, Response, StatusCode, build_response, cors, ohttp, read_body,
+    register_metric,
 };
 use bytes::Bytes;
 use prometheus_client::metrics::{counter::Counter, family::Family};
@@ -38,8 +39,7 @@ impl Forwarder {
             config.gateway_ca_certificate_path.as_deref(),
             timeout,
         )?;
-        let responses = Family::default();
-        registry.register("responses", "Responses, by outer status", responses.clone());
+        let responses = register_metric(registry, "responses", "Responses, by outer status");
         Ok(Self {
             client,
             gateway_urls,

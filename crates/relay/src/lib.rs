@@ -4,9 +4,9 @@
 //! separation holds only if the relay's operator is independent of the cluster's.
 
 mod forwarder;
+mod metrics;
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -18,11 +18,12 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::forwarder::Forwarder;
+use crate::metrics::serve_metrics;
 
-/// Binds the listener and serves on the current runtime until `shutdown` is cancelled.
+/// Binds the listeners and serves on the current runtime until `shutdown` is cancelled.
 pub fn start_relay(
     config: RelayConfig,
-    registry: &mut Registry,
+    mut registry: Registry,
     shutdown: CancellationToken,
 ) -> Result<RunningRelay, RelayError> {
     if config.gateway_urls.is_empty() {
@@ -40,22 +41,33 @@ pub fn start_relay(
             "relay.gateway_timeout_ms is 0, expected at least 1",
         ));
     }
-    let registry = registry.sub_registry_with_prefix("relay");
-    let forwarder = Arc::new(Forwarder::new(&config, registry).map_err(RelayError::Gateway)?);
+    let relay_registry = registry.sub_registry_with_prefix("relay");
+    let forwarder = Arc::new(Forwarder::new(&config, relay_registry).map_err(RelayError::Gateway)?);
     let limits = ServerLimits {
         max_connections: config.max_connections,
         ..ServerLimits::default()
     };
     let listener = Listener::bind(&config.listener)?.with_limits(limits);
-    listener.register_metrics(registry);
+    listener.register_metrics(relay_registry);
+    let metrics_listener = config
+        .metrics_listener
+        .as_ref()
+        .map(Listener::bind)
+        .transpose()?;
     let service = service_fn(move |request| {
         let forwarder = forwarder.clone();
         async move { Ok::<_, Infallible>(forwarder.handle_request(request).await) }
     });
     Ok(RunningRelay {
-        local_address: listener.local_address(),
         url: listener.url(),
-        task: tokio::spawn(listener.serve(move |_| service.clone(), shutdown)),
+        metrics_url: metrics_listener.as_ref().map(Listener::url),
+        task: tokio::spawn(async move {
+            tokio::try_join!(
+                listener.serve(move |_| service.clone(), shutdown.clone()),
+                serve_metrics(metrics_listener, registry, shutdown),
+            )
+            .map(drop)
+        }),
     })
 }
 
@@ -65,6 +77,9 @@ pub fn start_relay(
 pub struct RelayConfig {
     /// The public listener. Clients post to its root path.
     pub listener: ListenerConfig,
+    /// A private listener that serves `/metrics` without a token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metrics_listener: Option<ListenerConfig>,
     /// Base URLs of the collectors, which are used in turn.
     pub gateway_urls: Vec<String>,
     /// PEM file of the CA that signs the collectors' certificates. Default: the system's roots.
@@ -80,6 +95,7 @@ impl Default for RelayConfig {
     fn default() -> Self {
         Self {
             listener: ListenerConfig::new("127.0.0.1:8090"),
+            metrics_listener: None,
             gateway_urls: Vec::new(),
             gateway_ca_certificate_path: None,
             gateway_timeout_ms: 15_000,
@@ -91,20 +107,20 @@ impl Default for RelayConfig {
 /// A relay that is serving.
 #[derive(Debug)]
 pub struct RunningRelay {
-    local_address: SocketAddr,
     url: String,
+    metrics_url: Option<String>,
     task: JoinHandle<Result<(), ListenerError>>,
 }
 
 impl RunningRelay {
-    /// The bound address, with the actual port.
-    pub fn local_address(&self) -> SocketAddr {
-        self.local_address
-    }
-
     /// The URL to which clients post.
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    /// The base URL of `metrics_listener`.
+    pub fn metrics_url(&self) -> Option<&str> {
+        self.metrics_url.as_deref()
     }
 
     /// Returns once shutdown was requested and the requests in progress were answered.

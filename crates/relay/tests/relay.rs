@@ -41,7 +41,7 @@ fn prepare_request(gateway_urls: Vec<String>, gateway_timeout_ms: u64) -> reqwes
         gateway_timeout_ms,
         ..RelayConfig::default()
     };
-    let relay = start_relay(config, &mut Default::default(), Default::default()).unwrap();
+    let relay = start_relay(config, Default::default(), Default::default()).unwrap();
     let client = build_client(&[], None, Duration::from_secs(60)).unwrap();
     client
         .post(format!("{}/?client=1", relay.url()))
@@ -123,11 +123,31 @@ async fn unresponsive_gateway_gives_504() {
     );
 }
 
+#[tokio::test]
+async fn metrics_are_served_only_on_their_own_listener() {
+    let config = RelayConfig {
+        listener: ListenerConfig::new("127.0.0.1:0"),
+        metrics_listener: Some(ListenerConfig::new("127.0.0.1:0")),
+        gateway_urls: vec![start_gateway()],
+        ..RelayConfig::default()
+    };
+    let relay = start_relay(config, Default::default(), Default::default()).unwrap();
+    let client = build_client(&[], None, Duration::from_secs(60)).unwrap();
+    let scrape_url = async |url| client.get(format!("{url}/metrics")).send().await.unwrap();
+    assert_eq!(scrape_url(relay.url()).await.status(), 404);
+    let response = scrape_url(relay.metrics_url().unwrap()).await;
+    let text = response.text().await.unwrap();
+    assert!(
+        text.contains("relay_responses_total{status=\"404\"} 1\n"),
+        "{text}"
+    );
+}
+
 #[test]
 fn relay_without_gateways_is_refused() {
     let error = start_relay(
         RelayConfig::default(),
-        &mut Default::default(),
+        Default::default(),
         Default::default(),
     )
     .unwrap_err();

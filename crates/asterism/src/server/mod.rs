@@ -69,8 +69,12 @@ async fn run_services(mut config: Config, shutdown: CancellationToken) -> Result
     } else if let Some(randomness) = config.randomness {
         asterism_randomness::serve(randomness, &config.data_directory, registry, shutdown).await?;
     } else if let Some(relay) = config.relay {
-        let relay = asterism_relay::start_relay(relay, &mut registry, shutdown)?;
-        tracing::info!(url = relay.url(), "relay is listening");
+        let relay = asterism_relay::start_relay(relay, registry, shutdown)?;
+        tracing::info!(
+            url = relay.url(),
+            metrics_url = relay.metrics_url(),
+            "relay is listening"
+        );
         relay.wait_until_stopped().await?;
     }
     Ok(())

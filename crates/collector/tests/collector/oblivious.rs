@@ -48,7 +48,7 @@ async fn send_through_relay(
         gateway_urls: vec![fixture.build_url("")],
         ..RelayConfig::default()
     };
-    let relay = start_relay(config, &mut Default::default(), Default::default()).unwrap();
+    let relay = start_relay(config, Default::default(), Default::default()).unwrap();
     let transport =
         ObliviousTransport::new(fixture.client.clone().into(), relay.url(), keys).unwrap();
     transport

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use asterism_cluster_api::ClusterStatus;
-use asterism_http::{Problem, Response, build_response};
+use asterism_http::{Problem, Response};
 use axum::extract::State;
 use axum::{Extension, Json};
 use prometheus_client::registry::Registry;
@@ -22,14 +22,10 @@ pub async fn get_prometheus_metrics(
     State(services): ServiceState,
     Extension(registry): Extension<Arc<Registry>>,
 ) -> Response {
-    let text = services
+    services
         .epoch_metrics
         .scrape_registry(&services.cluster, &registry)
-        .await;
-    build_response(
-        "application/openmetrics-text; version=1.0.0; charset=utf-8",
-        text,
-    )
+        .await
 }
 
 pub async fn get_cluster_status(

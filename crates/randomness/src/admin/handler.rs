@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use asterism_http::{
-    Method, OCTET_STREAM, Problem, Request, Response, StatusCode, build_response, read_body,
+    Method, OCTET_STREAM, Problem, Request, Response, StatusCode, build_metrics_response,
+    build_response, read_body,
 };
 use prometheus_client::registry::Registry;
 
@@ -13,8 +14,6 @@ use crate::metrics::StatusMetrics;
 use crate::public_api::{build_internal_error, check_health};
 use crate::replica::CommandError;
 use crate::server::SharedReplica;
-
-const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) struct AdminApi {
     replica: Arc<SharedReplica>,
@@ -41,21 +40,18 @@ impl AdminApi {
     pub async fn handle_request(&self, request: Request) -> Response {
         let result = match (request.method(), request.uri().path()) {
             (&Method::GET, "/healthz") => check_health(&self.replica),
-            (&Method::GET, "/metrics") => self.encode_metrics(),
+            (&Method::GET, "/metrics") => Ok(self.encode_metrics()),
             (&Method::POST, ADMIN_PATH) => self.handle_message(request).await,
             _ => Err(Problem::not_found()),
         };
         result.unwrap_or_else(|problem| problem.to_response())
     }
 
-    fn encode_metrics(&self) -> Result<Response, Problem> {
+    fn encode_metrics(&self) -> Response {
         let status = self.replica.lock().get_status();
         self.metrics
             .record_status(&status, self.peers.count_reachable());
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.registry)
-            .map_err(build_internal_error)?;
-        Ok(build_response(OPENMETRICS, text))
+        build_metrics_response(&self.registry)
     }
 
     async fn handle_message(&self, request: Request) -> Result<Response, Problem> {
