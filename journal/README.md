@@ -19,22 +19,22 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 
 - [The report ID is an AEGIS-128L MAC](report-id-hash.md)
 - [The collector's key cache and feed](collector-key-cache.md)
-- [Opening layers at the collector or on the shards](opening-location.md)
 - [The collector packs its connections on few threads](collector-threads.md)
-- [Single reports bypass hyper](http-fast-path.md)
 - [The collector paces its refusals](collector-overload.md)
+- [Single reports bypass hyper](http-fast-path.md)
+- [Opening layers at the collector or on the shards](opening-location.md)
 
 ## Replication
 
 - [raft-rs and a node without I/O](consensus-library.md)
 - [Acknowledging at the commit, ahead of the state machine](acknowledge-at-commit.md)
-- [Intake on any shard or on the shard of the report ID](intake-routing.md)
 - [Detecting an old or damaged disk](rollback-detection.md)
+- [Intake on any shard or on the shard of the report ID](intake-routing.md)
+- [Logging a sealed layer once instead of three times](sealed-layer-routing.md)
 
 ## Counting and storage
 
 - [Data structures and cost of the shard state machine](shard-state-machine.md)
-- [Logging a sealed layer once instead of three times](sealed-layer-routing.md)
 - [Deduplication index](deduplication-index.md)
 - [Sealed layers: sorted runs or per-group chains](sealed-store-layout.md)
 - [Exact share counts in bounded memory](sealed-share-counts.md)
@@ -44,12 +44,15 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 
 - [Exporting by merging shard pages](export-merge.md)
 - [Ranking values without letting a count decrease](ranking-cache.md)
+- [Only a node with an archive expires results by default](archive-before-expiry.md)
 - [Estimating the revealed share from a small sample](plan-estimator.md)
 - [The cluster directory and its processes](cluster-directory.md)
 
 ## Testing and measurement
 
 - [The baseline](baseline.md)
-- [One node with a billion reports](billion-reports.md)
 - [A simulated fleet without per-client state](stateless-simulated-fleet.md)
 - [Independent review of the code](independent-review.md)
+- [The fault simulation, and whether it can fail](fault-simulation.md)
+- [An independent check of the promises](independent-check.md)
+- [One node with a billion reports](billion-reports.md)

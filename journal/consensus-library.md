@@ -2,7 +2,7 @@
 
 ## Problem
 
-A node holds 7 to 20 Raft groups. Three things were wanted from the consensus layer: one fsync for all
+A node holds 7 to 20 Raft groups. The consensus layer had three requirements: one fsync for all
 groups of a node, no thread wake-up per Raft message, and a seeded simulation of the production code.
 
 ## Options
