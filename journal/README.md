@@ -56,3 +56,4 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The fault simulation, and whether it can fail](fault-simulation.md)
 - [An independent check of the promises](independent-check.md)
 - [One node with a billion reports](billion-reports.md)
+- [What failed on 48 and 96 machines](scale.md)
