@@ -49,6 +49,7 @@ now first starves one follower, then restores the other while the leader is down
 | Seed 34, with that fault | The scrub looked for the same deleted files, and condemned a healthy replica. |
 | Seed 41 | A replica won an election before its own removal committed. raft-rs let it lead on and panicked. |
 | The [independent check](independent-check.md) | `status` showed a restarted follower as unhealthy until the group's next entry. With simulated epochs of seconds, no group is idle that long. |
+| The same check | The metadata log kept 32 MiB below its checkpoint, which is 512 of its small segments. The simulation shrinks both sizes alike. |
 
 Seeds name runs of the commit at which they were found; any change of the messages changes every run.
 

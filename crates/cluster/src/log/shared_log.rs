@@ -69,6 +69,10 @@ impl SharedLog {
         }
     }
 
+    pub fn segment_bytes(&self) -> u64 {
+        self.segment_bytes
+    }
+
     pub fn end_position(&self) -> u64 {
         self.end_position
     }

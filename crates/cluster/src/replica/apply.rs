@@ -259,8 +259,7 @@ impl Replica {
             } else {
                 retention_bytes
             };
-            if log.end_position() - entry.position() < kept_bytes.max(context.tuning.segment_bytes)
-            {
+            if log.end_position() - entry.position() < kept_bytes.max(log.segment_bytes()) {
                 break;
             }
             index += 1;
