@@ -3,7 +3,7 @@
 ## Problem
 
 Every test so far had run on one machine or a few. We ran a full epoch and up to 96 nodes on separate virtual machines;
-[sizing](../docs/sizing.md) has the method and results. No count was ever too high or lost, but four defects appeared.
+[sizing](../docs/sizing.md) has the method and results. No compared count was too high, but four defects appeared.
 All figures are single runs on machines of varying speed, with a keyed hash instead of the OPRF. The full epoch ran before
 all four fixes (ce6f4da). The scaling table has the first two, and its `hot` rows for 3 and 96 nodes have all four.
 
@@ -49,7 +49,7 @@ index. On 9 nodes at 700,000 reports/s, three replicas were then rebuilt with on
 
 ## Still open
 
-- In the saturated `deep` run, two replicas were rebuilt in 75 s and the third kept repeating. Probably it was more than 2 GiB of
+- In the saturated `deep` run, two replicas were rebuilt in 75 s and the third repeated its download for 17 minutes. Probably it was more than 2 GiB of
   log behind when the transfer's retention ended. Retaining the log for a follower that is gaining would fix that.
 - Only the owner of a tag opens its queued layers. If intake shards learned common keys, the cold start would not depend on one thread.
 - Acknowledgements slowed to about 400 ms for 20 s from the close of the full epoch. We did not find the cause.
