@@ -53,7 +53,48 @@ No run showed a lost report, a wrong count or a leak.
 | Three times the capacity reduced the throughput to 66% | 86,270 reports/s against a capacity of 130,604 |
 
 In `b79f9bb`, `full_disk` failed. For 2 minutes after the close, late reports got 503 instead of 410, and the node whose
-disk was filled first could not write `node-state` and did not confirm the deletion.
+disk was filled first could not write `node-state` and did not confirm the deletion. `8460424` fixed it.
+
+On separate 2-core VMs under a saturating load, `450992e` gave:
+
+| Nodes | Faults | Acknowledged reports | Reports/s | Longest reveal lag | Violations |
+|---|---|---|---|---|---|
+| 3 | Power loss of one node twice and of all twice; symmetric, one-way and partial partitions; one machine destroyed and replaced | 90,077,148 | 68,000 to 397,000 | 86 s | 0 |
+| 5 | The same, with two nodes in the first power loss and in the minorities | 60,047,316 | 80,000 to 244,000 | 69 s | 0 |
+| 3 | Power loss of one node twice and of all twice; symmetric and one-way partitions; one disk erased | 35,029,606 | 116,000 to 367,000 | 16 s | 0 |
+
+## A second reading
+
+Before the release, a second model that had not read the implementation listed the promises again. It added 11 scenarios,
+for the runbook, cached queries, interrupted membership changes, an old disk after a close, and the rows of a large run.
+None found a defect, and none has been run against an injected one.
+
+It also reviewed the two commits that had changed failing scenarios. Both had valid causes, but each had lost a
+requirement, now restored: after `bba1d5f` a scenario could pass although its background load never started, and after
+`b79f9bb` no reveal was required while the stalled connections were open.
+
+| Commit | Scenarios passed | Failure |
+|---|---|---|
+| A development build before `e9fed08` | 23 of 24 | `300_epochs`: a node's files grew from 49 to 122 |
+| `e9fed08` | 58 of 59, without overload | The same, from 50 to 125 |
+| `5a69ee9` | 60 of 60 | |
+
+After 315 epochs the metadata log still had all of its 91 segments, despite checkpoints. `5a69ee9` fixed that, and the
+scenario passed unchanged.
+
+### What the overload scenario compares with
+
+The capacity was first a 25 s reading from before the overload. It is now the closed-loop rate of a second cluster over the
+same two minutes of its epoch. The load and the 80% limit are unchanged, and the change was reviewed before the quiet runs.
+These are all runs since then, in reports per second:
+
+| Machine | 25 s reading | Under overload | Control: 25 s reading | Control: capacity | Old ratio | New ratio |
+|---|---|---|---|---|---|---|
+| Shared, development build | 76,207 | 76,975 | 61,584 | 76,923 | 101% | 100% |
+| Quiet 8-core VM, `5a69ee9` | 159,673 | 122,126 | 94,954 | 124,495 | 76% | 98% |
+
+The old comparison would have failed the first quiet run. In that run, the same 25 s measurement of two identical clusters
+differed by 68%, and the cause is unknown. That reading still sets the offered rate, which was 3.8 times the capacity.
 
 ## Mistakes
 
@@ -65,3 +106,5 @@ disk was filled first could not write `node-state` and did not confirm the delet
 - Two paused nodes once exited without a log line. The shell that had started the run in the background had just ended,
   which sent them SIGHUP; a stopped `sleep` did the same. Run the scenarios in the foreground.
 - Eighteen scenarios in parallel, with other builds on the shared machine, raised the load average to 250. Four is a better number.
+- Two failures of the second reading were its own: a new scenario used a wrong key of `/v1/status`, and the final
+  reads on separate machines were first started while one node was still off. The same history was checked after its restart.
