@@ -82,6 +82,9 @@ requirement, now restored: after `bba1d5f` a scenario could pass although its ba
 After 315 epochs the metadata log still had all of its 91 segments, despite checkpoints. `5a69ee9` fixed that, and the
 scenario passed unchanged.
 
+One observation is open. Just after `node remove`, `status` with an outdated `cluster.json` showed all nodes down, as "the
+view of one node". That was probably the removed node, which was still running and first in the file.
+
 ### What the overload scenario compares with
 
 The capacity was first a 25 s reading from before the overload. It is now the closed-loop rate of a second cluster over the
@@ -92,9 +95,11 @@ These are all runs since then, in reports per second:
 |---|---|---|---|---|---|---|
 | Shared, development build | 76,207 | 76,975 | 61,584 | 76,923 | 101% | 100% |
 | Quiet 8-core VM, `5a69ee9` | 159,673 | 122,126 | 94,954 | 124,495 | 76% | 98% |
+| The same | 115,287 | 109,646 | 103,657 | 122,324 | 95% | 90% |
 
 The old comparison would have failed the first quiet run. In that run, the same 25 s measurement of two identical clusters
-differed by 68%, and the cause is unknown. That reading still sets the offered rate, which was 3.8 times the capacity.
+differed by 68%, and the cause is unknown. The two quiet controls differed by 2%. The 25 s reading still sets the offered
+rate, which was 3.8 and 2.8 times the capacity.
 
 ## Mistakes
 
