@@ -44,6 +44,13 @@ export class StatusError extends ClientError {
   }
 }
 
+/** A transport's failure before any byte of the request can have reached the server. */
+export class ConnectError extends ClientError {
+  constructor(message: string) {
+    super("transport", message);
+  }
+}
+
 /** Returns `error` if it is a {@link ClientError}, and otherwise wraps its message and cause. */
 export function convertError(code: ErrorCode, context: string, error: unknown): ClientError {
   if (error instanceof ClientError) return error;

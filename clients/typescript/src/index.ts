@@ -3,7 +3,7 @@
 export { Client } from "./client.js";
 export { parseClientConfig } from "./config-document.js";
 export type { ClientOptions, DroppedMeasurement, DropReason } from "./config.js";
-export { ClientError, StatusError, type ErrorCode } from "./errors.js";
+export { ClientError, ConnectError, StatusError, type ErrorCode } from "./errors.js";
 export { ObliviousTransport } from "./oblivious.js";
 export type { AttributeDefinition, MetricDefinition, Mode } from "./protocol/metric.js";
 export type { ScheduleDefinition } from "./protocol/schedule.js";

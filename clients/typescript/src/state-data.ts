@@ -62,6 +62,8 @@ export interface Entry {
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */
   epoch?: number;
   report?: SealedReport;
+  /** Every attempt to upload `report` was refused. */
+  isRefused?: boolean;
   timer?: SendTimer;
   /** How often the application was not running when the delay of this report ended. */
   missedCount?: number;

@@ -8,8 +8,8 @@ import type { Service } from "./transport.js";
 /** A part of a pass that fails as a whole. A single report's failure has a timer in the state. */
 export type Step = "preparation" | "sending";
 
-/** A service, one of its servers by URL, or the time between two uploads. */
-type Pause = Service | `${Service} ${string}` | "upload_interval";
+/** A service, one of its servers by URL, the time between two uploads, or a backoff. */
+type Pause = Service | `${Service} ${string}` | "upload_interval" | "overload";
 
 export class Timers {
   private readonly retries = new Map<Step, { dueMs: number; failureCount: number }>();

@@ -1,6 +1,6 @@
 /** The client's access to the network. */
 
-import { ClientError } from "./errors.js";
+import { ClientError, ConnectError } from "./errors.js";
 
 export const REQUEST_TIMEOUT_MS = 30_000;
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
@@ -37,8 +37,25 @@ export class FetchTransport implements Transport {
       cache: request.method === "POST" ? "default" : "no-store",
       redirect: "error",
       signal: controller.signal,
+    }).catch((error: unknown) => {
+      const cause = (error as { cause?: SystemError } | undefined)?.cause;
+      if (!cause || !isConnectFailure(cause)) throw error;
+      throw new ConnectError(`request to ${request.url} failed: cannot connect: ${cause.code}`);
     });
   }
+}
+
+/** The cause of a failed `fetch` in Node. Browsers disclose none. */
+interface SystemError {
+  code?: string;
+  syscall?: string;
+  /** One for each address of the host. */
+  errors?: SystemError[];
+}
+
+function isConnectFailure({ code, syscall, errors }: SystemError): boolean {
+  if (errors) return errors.every(isConnectFailure);
+  return syscall === "getaddrinfo" || syscall === "connect" || code === "UND_ERR_CONNECT_TIMEOUT";
 }
 
 /** Returns a POST of binary `body`, or without it a GET. */

@@ -1,12 +1,14 @@
 /** Delivery through mixing relays. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import { createServer, type AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import type { Client } from "../src/index.js";
+import { ConnectError, FetchTransport, type Client } from "../src/index.js";
 import { retryAssertion } from "./harness/cluster.js";
 import { MockRelays, RELAY_URLS } from "./harness/mock-relays.js";
 import {
@@ -189,7 +191,7 @@ test("a metric that is not listed is not sealed, and does not delay the others",
 test("only the receipt removes reports, and a session's retries have the same envelopes", async () => {
   const mock = new MockRelays();
   mock.uploadResults = [400, 410, 413, 425, 429, 503, new Response("ok"), 0, 503];
-  const client = await mock.openClient();
+  const client = await mock.openClient(ALL_RELAYS);
   await recordValues(client, ["es", "es"]);
   await client.processPending();
   await mock.deliverValue("de", client);
@@ -235,6 +237,62 @@ test("refused envelopes do not link two sessions", async () => {
   await mock.drainClient(await mock.openClient());
   const [first, second] = mock.uploads;
   assert.ok(!second.envelopes.includes(first.envelopes.subarray(0, 32)));
+});
+
+test("a later session sets repeat only after an unknown outcome", async () => {
+  for (const firstResult of [503, 0]) {
+    const mock = Object.assign(new MockRelays(), { uploadResults: [firstResult, 503] });
+    await (await mock.openClient()).record("m0", ["es"]);
+    for (let index = 0; index < 3; index++, mock.trueMs += 60_000)
+      await (await mock.openClient()).processPending();
+    assert.equal(mock.uploads[2].isRepeat, firstResult === 0);
+  }
+});
+
+test("a relay that accepts no connection causes no repeat", async () => {
+  for (const isCauseKnown of [true, false]) {
+    const mock = Object.assign(new MockRelays(), { uploadResults: isCauseKnown ? [] : [503] });
+    const errors = [isCauseKnown ? new ConnectError("refused") : new TypeError("Failed to fetch")];
+    const sendRequest = (request: Request) => {
+      const isDue = isCauseKnown ? request.url.endsWith("/v1/uploads") : mock.uploads.length > 0;
+      const error = isDue && errors.pop();
+      return error ? Promise.reject(error) : mock.sendRequest(request);
+    };
+    await mock.deliverValue(
+      "es",
+      await mock.openClient({ ...ALL_RELAYS, transport: { sendRequest } }),
+    );
+    assert.deepEqual([errors, mock.uploads.at(-1)?.isRepeat], [[], false]);
+  }
+});
+
+test("FetchTransport distinguishes a refused connection from a lost response", async () => {
+  const server = createServer((socket) => socket.once("data", () => socket.destroy()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const sendRequest = () => new FetchTransport().sendRequest(new Request(url));
+  await assert.rejects(
+    sendRequest().finally(() => server.close()),
+    TypeError,
+  );
+  await assert.rejects(sendRequest(), ConnectError);
+});
+
+test("three refusals start a long exponential backoff", async () => {
+  const relayUrls = Array.from({ length: 30 }, (_, index) => `https://relay-${index}.invalid`);
+  for (const fault of [{ unreachablePattern: "relay" }, { uploadResults: Array(99).fill(503) }]) {
+    const mock = Object.assign(new MockRelays(), fault);
+    const [client, startMs] = [await mock.openClient({ relayUrls }), mock.trueMs];
+    const countAttemptsUntil = async (elapsedMs: number) => {
+      while (mock.trueMs < startMs + elapsedMs)
+        mock.trueMs += (await client.processPending()).nextDelayMs;
+      return mock.uploads.length || mock.urls.length;
+    };
+    await client.record("m0", ["es"]);
+    assert.equal(await countAttemptsUntil(30_000), 3);
+    // The shortest backoffs are 30, 60, 120 and 240 s.
+    assert.ok([6, 9, 12].includes(await countAttemptsUntil(450_000)));
+  }
 });
 
 test("a store of release 0.2.0 opens with its queue and its shared tags", async () => {
@@ -284,7 +342,7 @@ test("one pass delivers although a relay and a randomness replica are frozen", a
 test("a slow upload is never hedged, and a slow configuration once", async () => {
   const mock = new MockRelays();
   const sendRequest = async (request: Request) =>
-    setTimeout(request.url.includes("relay") ? 1500 : 0, await mock.sendRequest(request));
+    setTimeout(request.url.includes("relay") ? 3500 : 0, await mock.sendRequest(request));
   const client = await mock.openClient({ ...ALL_RELAYS, transport: { sendRequest } });
   await mock.deliverValue("es", client);
   const configurationUrls = mock.urls.filter((url) => url.includes("/v1/configuration"));
@@ -329,11 +387,11 @@ test("Retry-After applies to its relay only", async () => {
   const mock = new MockRelays();
   const buildRefusal = (seconds: number) =>
     buildProblem(503, "upload-refused", { "retry-after": `${seconds}` });
-  mock.uploadResults = [300, 100, 200].map(buildRefusal);
+  mock.uploadResults = [400, 200, 300].map(buildRefusal);
   await mock.deliverValue("es", await mock.openClient(ALL_RELAYS));
   const [first, second, , retry] = mock.uploads;
   assert.equal(retry.url, second.url);
-  assert.ok(Math.abs(retry.timeMs - first.timeMs - 100_500) <= 500);
+  assert.ok(Math.abs(retry.timeMs - first.timeMs - 200_500) <= 500);
 });
 
 test("the slot is the signed one whatever the clock, and 168 for a held report", async () => {

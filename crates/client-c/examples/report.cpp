@@ -96,11 +96,13 @@ class Network {
 
   void StartRequest(const AsterismAction& action) {
     CURL* handle = curl_easy_init();
-    Transfer& transfer = transfers_[handle] = {action.request_id, ""};
+    Transfer& transfer = transfers_[handle] = {action.request_id, "", false};
     curl_easy_setopt(handle, CURLOPT_URL, std::string(ToText(action.text)).c_str());
     curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, kRequestTimeoutMs);
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendResponse);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer.response);
+    curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, MarkConnected);
+    curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
     if (const AsterismBytes pem = asterism_get_root_certificates(client_); pem.size > 0) {
       curl_blob blob = {const_cast<uint8_t*>(pem.data), pem.size, CURL_BLOB_NOCOPY};
       curl_easy_setopt(handle, CURLOPT_CAINFO_BLOB, &blob);
@@ -130,7 +132,14 @@ class Network {
   struct Transfer {
     uint64_t request_id;
     std::string response;
+    bool has_connected;
   };
+
+  // The error code cannot tell: libcurl connects again if a reused connection fails after sending.
+  static int MarkConnected(void* transfer, char*, char*, int, int) {
+    static_cast<Transfer*>(transfer)->has_connected = true;
+    return CURL_PREREQFUNC_OK;
+  }
 
   static size_t AppendResponse(char* data, size_t, size_t size, void* output) {
     const std::string& response = static_cast<std::string*>(output)->append(data, size);
@@ -148,8 +157,9 @@ class Network {
                                ToBytes(std::to_string(retry_after_s)), ToBytes(transfer.response),
                                ReadUnixMs());
     } else {
-      asterism_handle_request_failure(client_, transfer.request_id,
-                                      ToBytes(curl_easy_strerror(code)), ReadUnixMs());
+      const auto handle_failure = transfer.has_connected ? asterism_handle_request_failure
+                                                         : asterism_handle_connect_failure;
+      handle_failure(client_, transfer.request_id, ToBytes(curl_easy_strerror(code)), ReadUnixMs());
     }
     RemoveTransfer(handle);
   }

@@ -140,6 +140,17 @@ void asterism_handle_request_failure(const struct AsterismClient *client,
                                      struct AsterismBytes reason,
                                      uint64_t now_ms);
 
+// Completes a request of which no byte can have reached the server, because the name resolution, the
+// connect or the TLS handshake failed. Its retry is then not delayed as a possible duplicate.
+//
+// # Safety
+//
+// `reason` is readable during the call.
+void asterism_handle_connect_failure(const struct AsterismClient *client,
+                                     uint64_t request_id,
+                                     struct AsterismBytes reason,
+                                     uint64_t now_ms);
+
 // Returns whether the client still waits for this request. The application may abort any other.
 bool asterism_is_request_needed(const struct AsterismClient *client, uint64_t request_id);
 

@@ -235,6 +235,24 @@ pub unsafe extern "C" fn asterism_handle_request_failure(
     (client.lock_core(now_ms)).handle_response(RequestId(request_id), Err(reason), now_ms);
 }
 
+/// Completes a request of which no byte can have reached the server, because the name resolution, the
+/// connect or the TLS handshake failed. Its retry is then not delayed as a possible duplicate.
+///
+/// # Safety
+///
+/// `reason` is readable during the call.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn asterism_handle_connect_failure(
+    client: &AsterismClient,
+    request_id: u64,
+    reason: AsterismBytes,
+    now_ms: u64,
+) {
+    // SAFETY: The caller guarantees the range.
+    let reason = String::from_utf8_lossy(unsafe { reason.as_slice() }).into_owned();
+    (client.lock_core(now_ms)).handle_connect_failure(RequestId(request_id), reason, now_ms);
+}
+
 /// Returns whether the client still waits for this request. The application may abort any other.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_is_request_needed(client: &AsterismClient, request_id: u64) -> bool {

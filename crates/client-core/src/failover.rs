@@ -4,18 +4,24 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use asterism_protocol::{Epoch, ProblemType};
+use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use crate::services::{draw_backoff, parse_problem_type};
 use crate::{Generator, HttpResponse};
 
-/// A request for the configuration also goes to a second relay after this time.
-pub const CONFIGURATION_HEDGE_MS: u64 = 600;
+/// A request for the configuration also goes to a second relay after this time. It is far above a
+/// busy relay's queueing delay, because each hedge costs a handshake.
+pub const CONFIGURATION_HEDGE_MS: u64 = 3000;
 /// An evaluation also goes to a randomness replica, or to a second one, after this time.
 pub const EVALUATION_HEDGE_MS: u64 = 1000;
+/// The upper bound of the first overload backoff. It doubles with each further one.
+pub const OVERLOAD_BACKOFF: Duration = Duration::from_secs(150);
+/// After this many consecutive refusals, a larger pool counts as overloaded too.
+const MAX_REFUSAL_COUNT: usize = 3;
 
 /// The interchangeable servers of one service, by index. Each has a backoff of its own, so another
-/// one is tried at once after a failure.
+/// one is tried at once after a failure. Once all have refused, the pool has a long overload backoff.
 pub struct ServerPool {
     /// By descending preference.
     indexes: Vec<usize>,
@@ -23,6 +29,11 @@ pub struct ServerPool {
     backoffs: BTreeMap<(usize, Option<Epoch>), Backoff>,
     /// The backoff of the evaluations that a relay forwards.
     forwarding_backoff: Backoff,
+    /// The refusals since the last success or overload backoff.
+    refusal_count: usize,
+    overload_backoff: Backoff,
+    /// The application waits for the delivery, so `overload_backoff` does not apply.
+    pub(crate) is_flushing: bool,
     max_backoff: Duration,
 }
 
@@ -42,6 +53,8 @@ pub struct Failure {
     pub(crate) status: Option<u16>,
     retry_after: Duration,
     problem_type: Option<ProblemType>,
+    /// No byte of the request can have reached the server.
+    is_unsent: bool,
 }
 
 /// The attempts to deliver one upload.
@@ -60,6 +73,9 @@ impl ServerPool {
             indexes: Vec::from_iter(0..server_count),
             backoffs: BTreeMap::new(),
             forwarding_backoff: Backoff::default(),
+            refusal_count: 0,
+            overload_backoff: Backoff::default(),
+            is_flushing: false,
             max_backoff,
         };
         pool.shuffle_servers(generator);
@@ -110,6 +126,7 @@ impl ServerPool {
         now_ms: u64,
         generator: &mut Generator,
     ) {
+        self.count_refusal(failure, now_ms, generator);
         self.extend_backoff((index, None), failure, now_ms, generator);
     }
 
@@ -125,6 +142,7 @@ impl ServerPool {
         if failure.is_refusal() {
             upload.unrefused_count = upload.unrefused_count.saturating_sub(1);
             upload.retry_index = None;
+            self.count_refusal(failure, now_ms, generator);
         }
         let epoch = failure.is_epoch_refusal().then_some(upload.epoch);
         self.extend_backoff((index, epoch), failure, now_ms, generator);
@@ -160,6 +178,7 @@ impl ServerPool {
     }
 
     pub(crate) fn reset_backoff(&mut self, index: usize) {
+        (self.refusal_count, self.overload_backoff) = Default::default();
         self.backoffs.remove(&(index, None));
     }
 
@@ -177,12 +196,30 @@ impl ServerPool {
         }
     }
 
+    /// Ignores a `failure` that neither an overload nor an outage explains.
+    fn count_refusal(&mut self, failure: Failure, now_ms: u64, generator: &mut Generator) {
+        self.refusal_count += usize::from(matches!(failure.status, None | Some(429 | 500..)));
+        if self.refusal_count < self.indexes.len().min(MAX_REFUSAL_COUNT) {
+            return;
+        }
+        let backoff = &mut self.overload_backoff;
+        let max_delay = OVERLOAD_BACKOFF * 2_u32.saturating_pow(backoff.failure_count);
+        let max_delay = max_delay.min(self.max_backoff);
+        // The wide range spreads the clients of a short overload over several times its duration.
+        backoff.start_delay(generator.random_range(max_delay / 5..=max_delay), now_ms);
+        self.refusal_count = 0;
+    }
+
     fn select_server(
         &self,
         epoch: Option<Epoch>,
         earliest_ms: u64,
         is_eligible: impl Fn(usize) -> bool,
     ) -> Option<Attempt> {
+        let earliest_ms = match self.is_flushing {
+            true => earliest_ms,
+            false => earliest_ms.max(self.overload_backoff.due_ms),
+        };
         let get_due_ms = |key| self.backoffs.get(&key).map_or(0, |backoff| backoff.due_ms);
         let indexes = self.indexes.iter().filter(|&&index| is_eligible(index));
         let attempts = indexes.map(|&index| {
@@ -213,12 +250,23 @@ impl Failure {
             status: Some(response.status),
             retry_after: response.retry_after.unwrap_or_default(),
             problem_type: parse_problem_type(&response.body),
+            is_unsent: false,
         })
     }
 
-    /// Whether the relay says that it stored nothing. Any other failure is an unknown outcome.
+    /// Returns the failure of a name resolution, a connect or a TLS handshake.
+    pub fn new_unsent() -> Self {
+        Self {
+            is_unsent: true,
+            ..Self::default()
+        }
+    }
+
+    /// Whether the relay has certainly stored nothing. Any other failure is an unknown outcome.
     pub(crate) fn is_refusal(self) -> bool {
-        self.is_epoch_refusal() || self.problem_type == Some(ProblemType::UploadRefused)
+        self.is_unsent
+            || self.is_epoch_refusal()
+            || self.problem_type == Some(ProblemType::UploadRefused)
     }
 
     fn is_epoch_refusal(self) -> bool {
@@ -246,6 +294,10 @@ impl UploadAttempts {
         }
     }
 
+    pub(crate) fn may_be_stored(&self) -> bool {
+        self.unrefused_count > 0
+    }
+
     /// Returns the `repeat` flag of the attempt at the relay `index`. Its outcome counts as unknown
     /// until it is refused, so that relay gets one retry before another is tried.
     pub fn start_attempt(&mut self, index: usize) -> bool {
@@ -271,7 +323,10 @@ impl Backoff {
         generator: &mut Generator,
     ) {
         let backoff = draw_backoff(self.failure_count, max_delay, generator);
-        let delay = retry_after.min(max_delay) + backoff;
+        self.start_delay(retry_after.min(max_delay) + backoff, now_ms);
+    }
+
+    fn start_delay(&mut self, delay: Duration, now_ms: u64) {
         self.due_ms = now_ms.saturating_add(delay.as_millis() as u64);
         self.failure_count = self.failure_count.saturating_add(1);
     }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use asterism_client_core::services::RequestResult;
 use asterism_client_core::{Action, ClientCore, Event, RequestId, StoredState};
 use futures::future::{BoxFuture, select_all};
 use parking_lot::Mutex;
@@ -13,8 +12,8 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use crate::store::read_state;
 use crate::transport::describe_error;
 use crate::{
-    ClientConfig, ClientError, Clock, DropReason, DroppedMeasurement, HttpResponse, Result,
-    StateStore, SystemClock, Transport, TransportError, create_generator, run_blocking,
+    ClientConfig, ClientError, Clock, ConnectError, DropReason, DroppedMeasurement, HttpResponse,
+    Result, StateStore, SystemClock, Transport, TransportError, create_generator, run_blocking,
 };
 
 /// Records measurements and delivers each as one report, with one share per tag and epoch.
@@ -209,7 +208,7 @@ impl Client {
     async fn poll_core(
         &self,
         requests: &mut Vec<Request<'_>>,
-        response: Option<(RequestId, RequestResult)>,
+        response: Option<(RequestId, TransportResult)>,
     ) -> Action {
         let (stored, clock) = (self.stored.clone(), self.clock.clone());
         let running_ids: Vec<_> = requests.iter().map(|(id, _)| *id).collect();
@@ -217,7 +216,7 @@ impl Client {
             let mut stored = stored.lock();
             if let Some((id, result)) = response {
                 let now_ms = stored.read_clock(&*clock);
-                stored.core.handle_response(id, result, now_ms);
+                stored.handle_result(id, result, now_ms);
             }
             // Any other request belongs to a pass whose future was dropped.
             for id in stored.core.list_requests() {
@@ -241,20 +240,18 @@ impl Client {
     }
 }
 
-type Request<'a> = (
-    RequestId,
-    BoxFuture<'a, Result<HttpResponse, TransportError>>,
-);
+type TransportResult = Result<HttpResponse, TransportError>;
+type Request<'a> = (RequestId, BoxFuture<'a, TransportResult>);
 
 /// Removes the first of `requests` that finishes within `delay`, and returns its result.
 async fn wait_for_response(
     requests: &mut Vec<Request<'_>>,
     delay: Duration,
-) -> Option<(RequestId, RequestResult)> {
+) -> Option<(RequestId, TransportResult)> {
     let futures = requests.iter_mut().map(|(_, future)| future);
     let (result, index, _) = timeout(delay, select_all(futures)).await.ok()?;
     let (id, _) = requests.remove(index);
-    Some((id, result.map_err(|error| describe_error(&*error))))
+    Some((id, result))
 }
 
 struct StoredCore {
@@ -263,6 +260,14 @@ struct StoredCore {
 }
 
 impl StoredCore {
+    fn handle_result(&mut self, id: RequestId, result: TransportResult, now_ms: u64) {
+        let is_unsent = matches!(&result, Err(error) if error.is::<ConnectError>());
+        match result.map_err(|error| describe_error(&*error)) {
+            Err(reason) if is_unsent => self.core.handle_connect_failure(id, reason, now_ms),
+            result => self.core.handle_response(id, result, now_ms),
+        }
+    }
+
     /// Returns the next action that is not a save.
     fn poll_action(&mut self, clock: &dyn Clock) -> Action {
         loop {

@@ -51,7 +51,7 @@ pub use client::{Client, Progress};
 pub use clock::{Clock, SystemClock};
 pub use oblivious::ObliviousTransport;
 pub use store::{FileStore, MemoryStore, SegmentStore, StateStore};
-pub use transport::{HttpTransport, Transport, TransportError};
+pub use transport::{ConnectError, HttpTransport, Transport, TransportError};
 
 type Result<T, E = ClientError> = std::result::Result<T, E>;
 

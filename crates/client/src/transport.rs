@@ -27,6 +27,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Why a request got no response.
 pub type TransportError = Box<dyn std::error::Error + Send + Sync>;
 
+/// The [`TransportError`] of a request of which no byte can have reached the server, because the name
+/// resolution, the connect or the TLS handshake failed. After any other error an upload may be
+/// stored, so the relays delay its retry by hours.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct ConnectError(pub TransportError);
+
 /// Sends HTTP requests. An implementation must enforce a timeout, and must add nothing that links
 /// two requests, such as a cookie.
 #[async_trait]
@@ -177,7 +184,10 @@ async fn send_request(
             .get(request.url)
             .header(ACCEPT_ENCODING, ACCEPTED_ENCODING),
     };
-    let mut response = builder.send().await.map_err(reqwest::Error::without_url)?;
+    let mut response = match builder.send().await.map_err(reqwest::Error::without_url) {
+        Err(error) if error.is_connect() => return Err(ConnectError(error.into()).into()),
+        result => result?,
+    };
     let retry_after = response
         .headers()
         .get(RETRY_AFTER)
@@ -238,6 +248,21 @@ mod tests {
         let pem = identity.cert.pem();
         let transport = HttpTransport::with_root_certificates(pem.as_bytes()).unwrap();
         assert_full_handshakes(&transport, identity).await;
+    }
+
+    #[tokio::test]
+    async fn closed_connection_is_a_connect_error_only_during_the_handshake() {
+        for (scheme, is_connect_error) in [("https", true), ("http", false)] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let request = HttpRequest {
+                service: Service::Collector,
+                url: format!("{scheme}://{}", listener.local_addr().unwrap()),
+                body: Some(vec![0]),
+            };
+            std::thread::spawn(move || listener.accept().unwrap().0.peek(&mut [0]));
+            let result = HttpTransport::new().unwrap().send_request(request).await;
+            assert_eq!(result.err().unwrap().is::<ConnectError>(), is_connect_error);
+        }
     }
 
     #[cfg(target_os = "linux")]

@@ -35,8 +35,8 @@ interface Lease {
   layout: UploadLayout;
   ids: string[];
   reports: string[];
-  /** One of the reports was sealed before this lease. */
-  wasSealed: boolean;
+  /** A relay may have stored one of the reports before this lease. */
+  mayBeStored: boolean;
   attemptCount: number;
   resumed?: UnansweredUpload;
 }
@@ -76,7 +76,8 @@ export class RelayPath implements DeliveryPath {
     const sessionMs = this.config.hasUploadInterval
       ? this.timers.getPauseEndMs("upload_interval")
       : this.schedule.planSession(state?.getNextWindow(), nowMs);
-    return Math.max(isFlushing ? -Infinity : sessionMs, this.timers.getPauseEndMs("relay"));
+    const dueMs = Math.max(sessionMs, this.timers.getPauseEndMs("overload"));
+    return Math.max(isFlushing ? -Infinity : dueMs, this.timers.getPauseEndMs("relay"));
   }
 
   endSession(): void {
@@ -116,16 +117,18 @@ export class RelayPath implements DeliveryPath {
     return this.sendToReplicas(buildExchange, this.relays.prepareForwarding(buildExchange));
   }
 
-  private sendToReplicas<T>(
+  private async sendToReplicas<T>(
     buildExchange: () => Exchange<T>,
     sendThroughRelay?: Attempt<T>,
   ): Promise<T> {
-    return this.randomness.sendHedged(
+    const output = await this.randomness.sendHedged(
       RANDOMNESS_HEDGE_DELAY_MS,
       (url, signal) =>
         sendExchange(this.config.transport, "randomness", url, buildExchange(), signal),
       sendThroughRelay,
     );
+    this.randomness.resetBackoff();
+    return output;
   }
 
   async sendDueReports(pass: Pass): Promise<number> {
@@ -189,7 +192,7 @@ export class RelayPath implements DeliveryPath {
       );
       const reportSizes = queue.map((entry) => state.getMetric(entry).reportSizeBytes);
       const entries = queue.slice(0, fixedIds?.length ?? layout.countFittingReports(reportSizes));
-      const wasSealed = entries.some(({ report }) => report);
+      const mayBeStored = entries.some(({ report, isRefused }) => report && !isRefused);
       const slot = epoch === announcement.epoch ? announcement.signed?.slot : SLOTS_PER_EPOCH;
       leaseEntry(entries[0], nowMs);
       return {
@@ -198,7 +201,7 @@ export class RelayPath implements DeliveryPath {
         layout,
         ids: entries.map(({ id }) => id),
         reports: entries.map((entry) => state.sealMeasurement(entry, nowMs, slot).bytes),
-        wasSealed,
+        mayBeStored,
         attemptCount: getAttemptCount(entries[0]),
         resumed,
       };
@@ -246,13 +249,15 @@ export class RelayPath implements DeliveryPath {
   /** Rejects after an opt-out, or if another tab has delivered the reports. */
   private saveUpload(
     ids: string[],
-    { envelopeSizeBytes, envelopes }: PendingUpload,
+    { envelopeSizeBytes, envelopes, isRepeat }: PendingUpload,
     relayUrl?: string,
   ): Promise<void> {
     return this.stored.updateState((state) => {
       const entry = state.findEntry(ids[0]);
       if (!entry) throw new ClientError("transport", "the upload's reports are no longer pending");
       setTimer(entry, this.timers.observeTime(), UPLOAD_LEASE_MS);
+      for (const other of state.listPendingEntries())
+        if (ids.includes(other.id)) other.isRefused = relayUrl === undefined && !isRepeat;
       entry.unansweredUpload =
         relayUrl === undefined
           ? undefined
@@ -283,7 +288,7 @@ export class RelayPath implements DeliveryPath {
           });
     const upload = {
       epoch,
-      isRepeat: lease.wasSealed,
+      isRepeat: lease.mayBeStored,
       envelopeSizeBytes,
       envelopes,
       retryUrl: resumed?.relayUrl,

@@ -3,14 +3,16 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import type { Config, RelaySettings } from "../config.js";
 import type { Announcement } from "../delivery-path.js";
-import { ClientError, hasProblemType, StatusError } from "../errors.js";
+import { ClientError, ConnectError, hasProblemType, StatusError } from "../errors.js";
 import { verifyConfiguration } from "../protocol/configuration.js";
 import { computeReceipt, encodeUpload, type Upload } from "../protocol/upload.js";
 import { sendExchange, type Exchange } from "../requests.js";
 import type { Timers } from "../timers.js";
 import { ServerPool, type Attempt } from "./server-pool.js";
 
-const CONFIGURATION_HEDGE_DELAY_MS = 600;
+const CONFIGURATION_PATH = "/v1/configuration?version=2";
+/** Far above a busy relay's queueing delay, because each hedge costs a handshake. */
+const CONFIGURATION_HEDGE_DELAY_MS = 3000;
 
 /** An upload without a receipt. */
 export interface PendingUpload extends Upload {
@@ -52,7 +54,7 @@ export class Relays {
       return { ...this.decodeAnnouncement(document, keys, minimumEpoch), relayFeatures };
     };
     const announcement = await this.pool.sendHedged(CONFIGURATION_HEDGE_DELAY_MS, (url, signal) =>
-      this.sendExchange(url, { path: "/v1/configuration?version=2", decodeBody }, signal),
+      this.sendExchange(url, { path: CONFIGURATION_PATH, decodeBody }, signal),
     );
     this.canForward = announcement.relayFeatures?.forwardsEvaluations ?? false;
     return announcement;
@@ -95,6 +97,14 @@ export class Relays {
       urls = urls.includes(retryUrl) ? [...new Set([retryUrl, ...urls])] : [];
     let lastError: unknown = this.pool.createPauseError();
     for (const url of urls) {
+      try {
+        await this.openConnection(url);
+      } catch (error) {
+        this.pool.observeFailure(url, (lastError = error));
+        this.pool.countRefusal(error);
+        upload.retryUrl = undefined;
+        continue;
+      }
       await saveRelayUrl(url);
       try {
         await this.sendExchange(url, {
@@ -102,22 +112,33 @@ export class Relays {
           body: encodeUpload(upload),
           decodeBody,
         });
+        this.pool.resetBackoff();
         return;
       } catch (error) {
         this.pool.observeFailure(url, (lastError = error));
       }
-      const isUnknown = !hasProblemType(
-        lastError,
-        "upload-refused",
-        "epoch-closed",
-        "epoch-not-started",
+      const isUnknown = !(
+        lastError instanceof ConnectError ||
+        hasProblemType(lastError, "upload-refused", "epoch-closed", "epoch-not-started")
       );
       upload.isRepeat ||= isUnknown;
       upload.retryUrl = isUnknown && url !== retryUrl ? url : undefined;
       if (upload.retryUrl !== undefined) break;
-      if (!isUnknown) await saveRelayUrl();
+      if (isUnknown) continue;
+      this.pool.countRefusal(lastError);
+      await saveRelayUrl();
     }
     throw lastError;
+  }
+
+  /**
+   * `fetch` does not distinguish a failed handshake from a lost response. So a relay that has not
+   * just answered first gets a request that stores nothing, whose failure is a refusal.
+   */
+  private async openConnection(url: string): Promise<void> {
+    if (url === this.pool.preferredUrl && url !== this.pool.unresponsiveUrl) return;
+    await this.sendExchange(url, { path: CONFIGURATION_PATH, decodeBody: () => undefined });
+    this.pool.preferredUrl = url;
   }
 
   private decodeAnnouncement(

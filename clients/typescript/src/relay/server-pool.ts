@@ -2,9 +2,14 @@
 
 import type { Config } from "../config.js";
 import { ClientError, StatusError } from "../errors.js";
-import { shuffleItems } from "../random.js";
+import { drawInteger, shuffleItems } from "../random.js";
 import type { Timers } from "../timers.js";
 import type { Service } from "../transport.js";
+
+/** The upper bound of the first overload backoff. It doubles with each further one. */
+const OVERLOAD_BACKOFF_MS = 150_000;
+/** After this many consecutive refusals, a larger pool counts as overloaded too. */
+const MAX_REFUSAL_COUNT = 3;
 
 export type Attempt<T> = (signal: AbortSignal) => Promise<T>;
 
@@ -13,6 +18,9 @@ export class ServerPool {
   preferredUrl?: string;
   /** Is tried last. */
   unresponsiveUrl?: string;
+  /** The refusals since the last success or overload backoff. */
+  private refusalCount = 0;
+  private overloadCount = 0;
 
   constructor(
     private readonly config: Config,
@@ -43,6 +51,7 @@ export class ServerPool {
         return output;
       } catch (error) {
         this.observeFailure(url, error);
+        if (!signal.aborted) this.countRefusal(error);
         throw error;
       }
     });
@@ -96,7 +105,32 @@ export class ServerPool {
       url === this.unresponsiveUrl ? 2 : Number(url !== this.preferredUrl);
     return shuffleItems(this.urls)
       .filter((url) => this.getPauseEndMs(url) <= nowMs)
-      .sort((left, right) => getRank(left) - getRank(right));
+      .sort((left, right) => getRank(left) - getRank(right))
+      .slice(0, MAX_REFUSAL_COUNT);
+  }
+
+  /**
+   * Starts a long backoff once all servers have refused. Ignores an `error` that neither an overload
+   * nor an outage explains.
+   */
+  countRefusal(error: unknown): void {
+    const isUnavailable =
+      error instanceof StatusError
+        ? error.status === 429 || error.status >= 500
+        : error instanceof ClientError && error.code === "transport";
+    this.refusalCount += Number(isUnavailable);
+    if (this.refusalCount < Math.min(this.urls.length, MAX_REFUSAL_COUNT)) return;
+    const maxDelayMs = Math.min(
+      OVERLOAD_BACKOFF_MS * 2 ** this.overloadCount++,
+      this.config.maxIntervalMs,
+    );
+    // The wide range spreads the clients of a short overload over several times its duration.
+    this.timers.startPause("overload", maxDelayMs - drawInteger(0.8 * maxDelayMs));
+    this.refusalCount = 0;
+  }
+
+  resetBackoff(): void {
+    this.refusalCount = this.overloadCount = 0;
   }
 
   createPauseError(): ClientError {

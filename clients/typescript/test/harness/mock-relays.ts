@@ -42,6 +42,8 @@ export class MockRelays extends Mock {
     this.urls.push(request.url);
     if (this.frozenPattern && request.url.includes(this.frozenPattern))
       return waitForAbort(request);
+    if (this.unreachablePattern && request.url.includes(this.unreachablePattern))
+      return super.sendRequest(request);
     if (request.url.endsWith("/v1/uploads")) return this.receiveUpload(request);
     if (!request.url.endsWith("/v1/configuration?version=2")) return super.sendRequest(request);
     const document = Object.entries(this.documents).find(([key]) => request.url.includes(key))?.[1];

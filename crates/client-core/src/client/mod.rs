@@ -19,6 +19,7 @@ use self::mixing::{Mixing, UploadStep};
 use self::preparation::{Preparation, PreparationStep};
 use self::reports::ReportStep;
 use self::timers::Timers;
+use crate::failover::Failure;
 use crate::services::{Destination, Endpoints, RequestResult};
 use crate::state::{Drops, State};
 use crate::{ClientConfig, ClientError, Generator, HttpRequest, Result, Service, StoredState};
@@ -316,16 +317,35 @@ impl ClientCore {
 
     /// Completes a request with the response, whatever its status, or the reason why there was none.
     pub fn handle_response(&mut self, id: RequestId, result: RequestResult, now_ms: u64) {
+        self.finish_request(id, Failure::new(result.as_ref().ok()), result, now_ms);
+    }
+
+    /// Completes a request of which no byte can have reached the server, because the name resolution,
+    /// the connect or the TLS handshake failed. Its retry is then not delayed as a possible duplicate.
+    pub fn handle_connect_failure(&mut self, id: RequestId, reason: String, now_ms: u64) {
+        self.finish_request(id, Failure::new_unsent(), Err(reason), now_ms);
+    }
+
+    /// `failure` applies unless `result` is the expected response.
+    fn finish_request(
+        &mut self,
+        id: RequestId,
+        failure: Failure,
+        result: RequestResult,
+        now_ms: u64,
+    ) {
         let now_ms = self.observe_time(now_ms);
         let Some(request) = self.take_request(id) else {
             return;
         };
         let destination = request.destination;
         match request.step {
-            Step::Preparation(step) => self.finish_preparation(step, destination, result, now_ms),
+            Step::Preparation(step) => {
+                self.finish_preparation(step, destination, result, failure, now_ms)
+            }
             Step::Report(step) => self.finish_report(step, destination, result, now_ms),
-            Step::Configuration => self.finish_configuration(destination, result, now_ms),
-            Step::Upload(step) => self.finish_upload(step, destination, result, now_ms),
+            Step::Configuration => self.finish_configuration(destination, result, failure, now_ms),
+            Step::Upload(step) => self.finish_upload(step, destination, result, failure, now_ms),
         }
         self.timers.was_busy = true;
     }

@@ -113,11 +113,11 @@ impl ClientCore {
         step: PreparationStep,
         destination: Destination,
         result: RequestResult,
+        failure: Failure,
         now_ms: u64,
     ) {
         let is_epoch_request = !matches!(step, PreparationStep::Evaluation(..));
         let server = (destination.service, destination.index);
-        let failure = Failure::new(result.as_ref().ok());
         let result = match step {
             PreparationStep::Keys => (self.randomness)
                 .decode_response(destination, result, OK_STATUS, decode_document)

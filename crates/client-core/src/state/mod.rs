@@ -61,6 +61,8 @@ struct EpochState {
     shares: ShareSet,
     unanswered_upload: Option<UnansweredUpload>,
     has_resumed_upload: bool,
+    /// The number of reports in the latest upload, if every attempt of it was refused.
+    refused_count: Option<usize>,
 }
 
 impl EpochState {
@@ -75,6 +77,7 @@ impl EpochState {
             shares: ShareSet::default(),
             unanswered_upload: None,
             has_resumed_upload: false,
+            refused_count: None,
         }
     }
 }

@@ -34,8 +34,21 @@ impl Partition {
 
     pub fn set_unanswered_upload(&mut self, epoch: Epoch, upload: Option<UnansweredUpload>) {
         if let Some(state) = self.epochs.get_mut(&epoch) {
-            state.unanswered_upload = upload;
+            (state.unanswered_upload, state.refused_count) = (upload, None);
         }
+    }
+
+    pub fn set_refused_count(&mut self, epoch: Epoch, report_count: usize) {
+        if let Some(state) = self.epochs.get_mut(&epoch) {
+            state.refused_count = Some(report_count);
+        }
+    }
+
+    /// Whether no relay can have stored any sealed report of `epoch`.
+    pub fn are_all_reports_refused(&self, epoch: Epoch) -> bool {
+        let entries = self.queues.values().flatten();
+        let sealed = entries.filter(|entry| entry.epoch == Some(epoch) && entry.report.is_some());
+        (self.epochs.get(&epoch)).is_some_and(|state| state.refused_count == Some(sealed.count()))
     }
 
     /// Returns the relay of the oldest unanswered upload.

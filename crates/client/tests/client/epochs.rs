@@ -136,9 +136,11 @@ async fn idle_client_erases_everything_of_an_ended_epoch() {
     mock.advance_time(6 * DAY_MS);
     client.process_pending().await;
     let new_state = store.load_state().unwrap().unwrap();
+    // Every secret and tag has 16 or more random bytes. The state's constant flags are mostly zero.
     assert!(
         old_state
             .windows(16)
+            .filter(|old| old.iter().filter(|&&byte| byte == 0).count() < 6)
             .all(|old| new_state.windows(16).all(|new| old != new))
     );
 }

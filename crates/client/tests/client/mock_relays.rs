@@ -46,6 +46,8 @@ pub enum Fault {
     Refusal(u16),
     /// The request takes effect, but its response is lost.
     LostResponse,
+    /// The TLS handshake fails.
+    FailedHandshake,
     /// No answer until the transport's timeout.
     Frozen,
     /// A configuration that another key signed.
@@ -163,6 +165,7 @@ impl Transport for MockRelays {
         let response = match fault {
             Some(Fault::Status(status)) => build_response(status, Vec::new()),
             Some(Fault::Refusal(status)) => build_refusal(status),
+            Some(Fault::FailedHandshake) => return Err(ConnectError("reset".into()).into()),
             Some(Fault::Frozen) => {
                 tokio::time::sleep(Duration::from_secs(30)).await;
                 return Err("timeout".into());

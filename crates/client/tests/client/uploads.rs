@@ -216,6 +216,7 @@ async fn retry_goes_to_the_next_relay_only_after_a_refusal() {
         (Fault::Status(503), true),
         (Fault::LostResponse, true),
         (Fault::Frozen, true),
+        (Fault::FailedHandshake, false),
         (Fault::Refusal(400), false),
         (Fault::Refusal(410), false),
         (Fault::Refusal(425), false),
@@ -246,7 +247,7 @@ async fn retry_after_applies_to_each_relay() {
 
 #[tokio::test(start_paused = true)]
 async fn frozen_server_is_hedged() {
-    for (path, expected_ms) in [(CONFIGURATION_PATH, 600), ("evaluate", 1000)] {
+    for (path, expected_ms) in [(CONFIGURATION_PATH, 3000), ("evaluate", 1000)] {
         let (relays, duration) = deliver_with_faults(&[(path, Fault::Frozen)]).await;
         assert!(
             duration.as_millis().abs_diff(expected_ms) < 10,
@@ -343,6 +344,46 @@ async fn refused_envelopes_do_not_link_two_sessions() {
     sleep(60 * SECOND).await;
     client.flush().await;
     assert_eq!(count_envelopes(&relays.lock().uploads), 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_session_sets_repeat_only_after_an_unknown_outcome() {
+    for (first_fault, is_repeat) in [(Fault::Refusal(503), false), (Fault::LostResponse, true)] {
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        relays.lock().faults = [(UPLOAD_PATH, Fault::FailedHandshake); 3].into();
+        relays.lock().faults.push_front((UPLOAD_PATH, first_fault));
+        let client = relays.open_client(create_relay_config(), &store);
+        client.record("m0", &VALUES).unwrap();
+        run_session(&client, 10 * SECOND).await;
+        assert_eq!(client.count_pending(), 1);
+        (relays.open_client(create_relay_config(), &store).flush()).await;
+        assert_eq!(relays.list_upload_shapes()[4], (is_repeat, 8));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_refusals_start_a_long_exponential_backoff() {
+    for (path, fault, relay_count) in [
+        (CONFIGURATION_PATH, Fault::FailedHandshake, 3),
+        (CONFIGURATION_PATH, Fault::Status(502), 30),
+        (UPLOAD_PATH, Fault::FailedHandshake, 3),
+        (UPLOAD_PATH, Fault::Refusal(503), 3),
+    ] {
+        let (relays, mut config) = (MockRelays::new(), create_relay_config());
+        let urls = (0..relay_count).map(|index| format!("https://relay-{index}.invalid"));
+        config.relay_urls = urls.collect();
+        relays.lock().faults = [(path, fault); 100].into();
+        let client = relays.open_client(config, &MemoryStore::default());
+        client.record("m0", &VALUES).unwrap();
+        run_session(&client, 30 * SECOND).await;
+        assert_eq!(100 - relays.lock().faults.len(), 3);
+        // The shortest backoffs are 30, 60, 120 and 240 s.
+        run_session(&client, 420 * SECOND).await;
+        assert!((6..=12).contains(&(100 - relays.lock().faults.len())));
+        relays.lock().faults.clear();
+        run_session(&client, 1200 * SECOND).await;
+        assert_eq!(client.count_pending(), 0);
+    }
 }
 
 /// Returns the number of distinct envelopes.

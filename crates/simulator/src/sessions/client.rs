@@ -45,8 +45,8 @@ impl Fleet {
             }
             _ => unreachable!("the requests were prepared for the fleet's route"),
         }
-        client.relays.close_connections().await;
-        client.randomness.close_connections().await;
+        client.relays.finish_session().await;
+        client.randomness.finish_session().await;
         Ok(())
     }
 }

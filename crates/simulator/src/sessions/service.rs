@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use asterism_client_core::HttpResponse;
-use asterism_client_core::failover::{Attempt, Failure, ServerPool, UploadAttempts};
+use asterism_client_core::failover::{
+    Attempt, Failure, OVERLOAD_BACKOFF, ServerPool, UploadAttempts,
+};
 use asterism_deployment::{
     ClusterFile, ListenerKind, StatusError, get_response_status, is_retryable,
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reqwest::header::HeaderName;
@@ -22,7 +25,14 @@ use super::ServiceTraffic;
 use crate::{Connection, Endpoint, SimulationOptions};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_BACKOFF: Duration = Duration::from_secs(3600);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A longer backoff closes the connections, because [`Connection`] does not notice a server's close.
+const MAX_IDLE_MS: u64 = 5000;
+
+/// The context of an error before the first byte of a request.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot connect")]
+struct ConnectFailure;
 
 /// The interchangeable servers of one kind.
 pub(super) struct Service {
@@ -31,6 +41,8 @@ pub(super) struct Service {
     address_header: Option<HeaderName>,
     has_keep_alive: bool,
     stall_timeout: Duration,
+    /// When a session last completed.
+    progress_time: Mutex<Instant>,
 }
 
 impl Service {
@@ -48,6 +60,7 @@ impl Service {
             address_header: options.address_header.clone(),
             has_keep_alive: options.get_path() != crate::DeliveryPath::ObliviousUnpooled,
             stall_timeout: options.stall_timeout(),
+            progress_time: Mutex::new(Instant::now()),
         })
     }
 }
@@ -87,7 +100,8 @@ impl<'a> ServiceClient<'a> {
             service,
             source_address,
             traffic,
-            pool: ServerPool::new(service.urls.len(), MAX_BACKOFF, &mut generator),
+            // A run waits for its last session, so the overload backoff does not grow.
+            pool: ServerPool::new(service.urls.len(), OVERLOAD_BACKOFF, &mut generator),
             start_time: Instant::now(),
             generator,
             is_forwarding_delayed: false,
@@ -103,7 +117,7 @@ impl<'a> ServiceClient<'a> {
         mut policy: RetryPolicy,
         mut start_attempt: impl FnMut(bool) -> Result<(Request<'b>, Check)>,
     ) -> Result<T> {
-        let deadline = Instant::now() + self.service.stall_timeout;
+        let (request_time, mut last_error) = (Instant::now(), None);
         let (mut exchanges, mut in_flight) = (FuturesUnordered::new(), Vec::<Attempt>::new());
         loop {
             let now_ms = self.read_time_ms();
@@ -131,6 +145,15 @@ impl<'a> ServiceClient<'a> {
                 in_flight.push(attempt);
                 continue;
             }
+            if let Some(error) = last_error.take_if(|_| in_flight.is_empty()) {
+                let progress_time = request_time.max(*self.service.progress_time.lock());
+                if progress_time.elapsed() >= self.service.stall_timeout {
+                    return Err(error);
+                }
+                if next.is_some_and(|attempt| attempt.start_ms > now_ms + MAX_IDLE_MS) {
+                    self.idle_connections.fill_with(|| None);
+                }
+            }
             let next_time =
                 self.start_time + Duration::from_millis(next.map_or(0, |attempt| attempt.start_ms));
             let (index, result, check) = tokio::select! {
@@ -139,7 +162,10 @@ impl<'a> ServiceClient<'a> {
                 () = sleep_until(next_time), if next.is_some() => continue,
             };
             in_flight.retain(|attempt| attempt.index != index);
-            let mut failure = Failure::default();
+            let mut failure = match &result {
+                Err(error) if error.is::<ConnectFailure>() => Failure::new_unsent(),
+                _ => Failure::default(),
+            };
             let result = result.and_then(|(response, connection)| {
                 self.idle_connections[index] = connection;
                 self.pool.prefer_server(index);
@@ -155,12 +181,10 @@ impl<'a> ServiceClient<'a> {
                 Err(error) => error,
             };
             self.handle_failure(&mut policy, index, failure, &error);
-            if matches!(policy, RetryPolicy::Forwarded)
-                || is_permanent(&error)
-                || Instant::now() >= deadline
-            {
+            if matches!(policy, RetryPolicy::Forwarded) || is_permanent(&error) {
                 return Err(error);
             }
+            last_error = Some(error);
         }
     }
 
@@ -172,7 +196,8 @@ impl<'a> ServiceClient<'a> {
     }
 
     /// Closes the connections as an application does when it exits.
-    pub async fn close_connections(self) {
+    pub async fn finish_session(self) {
+        *self.service.progress_time.lock() = Instant::now();
         for connection in self.idle_connections.into_iter().flatten() {
             connection.close().await;
         }
@@ -196,9 +221,9 @@ impl<'a> ServiceClient<'a> {
                 Some(connection) => connection,
                 None => {
                     traffic.borrow_mut().connection_count += 1;
-                    endpoint
-                        .connect_from(crate::HAS_ADDRESS_PER_CLIENT.then_some(source_address))
-                        .await?
+                    let address = crate::HAS_ADDRESS_PER_CLIENT.then_some(source_address);
+                    let result = timeout(CONNECT_TIMEOUT, endpoint.connect_from(address)).await;
+                    result.context(ConnectFailure)?.context(ConnectFailure)?
                 }
             };
             traffic.borrow_mut().request_count += 1;

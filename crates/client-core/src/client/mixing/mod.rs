@@ -65,6 +65,7 @@ impl Mixing {
 
     pub fn request_flush(&mut self) {
         self.schedule.request_flush();
+        (self.relays.is_flushing, self.replicas.is_flushing) = (true, true);
     }
 
     pub fn expect_poll(&mut self, poll_ms: u64) {
@@ -104,6 +105,10 @@ impl ClientCore {
     /// `retry_ms` is `u64::MAX` if no step has failed.
     fn suspend_session(&mut self, retry_ms: u64, now_ms: u64) {
         let is_complete = retry_ms == u64::MAX && self.has_current_session(now_ms);
+        if retry_ms == u64::MAX {
+            self.mixing.relays.is_flushing = false;
+            self.mixing.replicas.is_flushing = false;
+        }
         if is_complete {
             self.schedule_next_session(now_ms);
         }
@@ -269,9 +274,10 @@ impl ClientCore {
         &mut self,
         destination: Destination,
         result: RequestResult,
+        failure: Failure,
         now_ms: u64,
     ) {
-        let (index, failure) = (destination.index, Failure::new(result.as_ref().ok()));
+        let index = destination.index;
         let result = (self.collector)
             .decode_response(destination, result, OK_STATUS, Ok)
             .and_then(|body| self.apply_configuration(&body, now_ms));

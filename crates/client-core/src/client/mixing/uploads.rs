@@ -86,7 +86,8 @@ impl ClientCore {
             .iter()
             .map(|measurement| measurement.metric.report_size_bytes());
         assigned.truncate(layout.count_fitting_reports(report_sizes));
-        let is_repeat = assigned.iter().any(|measurement| measurement.is_sealed);
+        let is_repeat = assigned.iter().any(|measurement| measurement.is_sealed)
+            && !partition.are_all_reports_refused(epoch);
         if is_repeat && partition.can_resume_upload(epoch) {
             assigned.retain(|measurement| measurement.is_sealed);
         }
@@ -160,9 +161,10 @@ impl ClientCore {
         step: UploadStep,
         destination: Destination,
         result: RequestResult,
+        failure: Failure,
         now_ms: u64,
     ) {
-        let (index, failure) = (destination.index, Failure::new(result.as_ref().ok()));
+        let index = destination.index;
         let check_receipt = |body: Vec<u8>| {
             let is_valid = body == step.receipt.0;
             (is_valid.then_some(()))
@@ -182,6 +184,9 @@ impl ClientCore {
         {
             let (relays, generator) = (&mut self.mixing.relays, &mut *self.generator);
             relays.handle_upload_failure(attempts, index, failure, now_ms, generator);
+            if !attempts.may_be_stored() {
+                (self.state.active).set_refused_count(step.epoch, step.reports.len());
+            }
         }
     }
 
