@@ -188,7 +188,8 @@ test("the packed package installs outside the checkout, with types and example",
     join(modulesDirectory, "@types"),
   );
 
-  const cluster = await startCluster(context);
+  // The released examples have the default schedule.
+  const cluster = await startCluster(context, { originS: 345_600 });
   await writeFile(
     join(directory, "client.json"),
     await cluster.runOperatorCommand("client-config"),
@@ -202,6 +203,21 @@ test("the packed package installs outside the checkout, with types and example",
     "es-MX",
   );
   assert.equal(output, "delivered\n");
+
+  const skip = !process.env.ASTERISM_RELEASED_COMMITS;
+  await context.test("the examples of earlier releases run unchanged", { skip }, async () => {
+    const { relayUrls, randomnessUrls, verificationKey } = cluster.relayOptions;
+    for (const [commit, serviceArguments, expected] of [
+      ["5c48e36", cluster.clientOptions.collectorUrls.slice(0, 1), "1 acknowledged\n"],
+      ["9e1b233", [...relayUrls.slice(0, 1), verificationKey], "delivered\n"],
+    ] as const) {
+      const path = `${commit}:clients/typescript/examples/report.js`;
+      const source = await runCommand(PACKAGE_DIRECTORY, "git", "show", path);
+      await writeFile(join(directory, "released.js"), source);
+      const line = [...serviceArguments, ...randomnessUrls.slice(0, 1), commit, "es-MX"];
+      assert.equal(await runCommand(directory, process.execPath, "released.js", ...line), expected);
+    }
+  });
 });
 
 async function reportFromNewProfile(options: Omit<ClientOptions, "store">): Promise<void> {

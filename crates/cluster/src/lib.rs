@@ -35,6 +35,8 @@ mod decoder_tests;
 mod disk_monitor;
 mod event;
 mod files;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod ids;
 mod ingest;
 mod inventory;

@@ -44,6 +44,8 @@ pub use client_address::{AddressResolver, ClientAddress, ProxyConfigError};
 pub use compression::{CompressibleJson, ContentCoding};
 pub use config::{DEFAULT_MAX_CONNECTIONS, ListenerConfig, ServerLimits, TlsFiles};
 pub use connection::Connection;
+#[cfg(fuzzing)]
+pub use fast_path::parse_fast_path_request;
 pub use fast_path::{FastPath, FastPathHandler, FastPathRequest, SharedResponse};
 pub use hyper::service::service_fn;
 pub use hyper::{Method, StatusCode};

@@ -23,6 +23,8 @@ mod data;
 mod driver;
 mod error;
 mod event;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod message;
 mod settings;
 mod state;

@@ -11,6 +11,7 @@ mod crashes;
 mod credentials;
 mod draining;
 mod embedding;
+mod examples;
 mod exchanged_files;
 mod harness;
 mod maintenance;

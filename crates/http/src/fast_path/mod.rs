@@ -183,3 +183,15 @@ impl<H: FastPathHandler> FastPath<H> {
 
 #[cfg(test)]
 mod tests;
+
+/// The entry point of the `http_request` fuzz target.
+#[cfg(fuzzing)]
+pub fn parse_fast_path_request<'a>(
+    input: &'a [u8],
+    request_line: &[u8],
+) -> Option<FastPathRequest<'a>> {
+    match wire::parse_input(input, request_line) {
+        wire::ParsedInput::Request(request) => Some(request),
+        _ => None,
+    }
+}

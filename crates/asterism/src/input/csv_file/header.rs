@@ -9,8 +9,8 @@ pub struct Header {
     pub delimiter: u8,
     pub row_index: usize,
     pub cells: Vec<String>,
-    /// The expected columns found, then the rows that split like the header, then its width.
-    pub score: (usize, usize, usize),
+    /// The expected columns found, how early it is, the rows that split like it, and its width.
+    pub score: [usize; 4],
 }
 
 impl Header {
@@ -33,11 +33,18 @@ impl Header {
         } else {
             0
         };
+        // Under another delimiter, a line inside a later quoted value can look like a header too.
+        let expected_count = count_expected(cells);
+        let position_score = if expected_count > 1 {
+            SAMPLE_ROW_COUNT - row_index
+        } else {
+            0
+        };
         Some(Self {
             delimiter,
             row_index,
             cells: cells.clone(),
-            score: (count_expected(cells), split_row_count, cells.len()),
+            score: [expected_count, position_score, split_row_count, cells.len()],
         })
     }
 }

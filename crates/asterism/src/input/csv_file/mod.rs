@@ -290,6 +290,14 @@ mod tests {
     }
 
     #[test]
+    fn quoted_value_cannot_replace_the_header() {
+        let value = "a\nclient_id;locale\n2;b\n3;c";
+        let contents = format!("client_id,locale\n1,\"{value}\"\n");
+        let rows = read_rows(contents.as_bytes(), &COLUMNS).unwrap();
+        assert_eq!(rows, [["1", value]]);
+    }
+
+    #[test]
     fn errors_name_the_cause_and_the_line() {
         let cases: [(&[u8], &str); 6] = [
             (b"\n\n", "is empty"),
