@@ -6,5 +6,6 @@ mod counting;
 mod decoders;
 mod fixture;
 mod reads;
+mod released_rules;
 mod replication;
 mod sealing;
