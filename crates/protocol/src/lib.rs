@@ -37,7 +37,7 @@ pub use mode::{Estimate, MIN_PRIVATE_THRESHOLD, Mode, SAMPLING_RATE};
 pub use problem::ProblemType;
 pub use recovery::{
     GroupDescriptor, MAX_INVALID_SHARE_COUNT, OpenedLayers, RecoveredGroup, RecoveryAttempt,
-    RecoveryRetry,
+    RecoveryHint, RecoveryRetry, RepeatedAttempt,
 };
 pub use report::{
     HEADER_SIZE_BYTES, Header, HeaderError, LAYER_OVERHEAD_BYTES, NONCE_SIZE_BYTES,

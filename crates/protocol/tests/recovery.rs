@@ -180,6 +180,17 @@ impl Fixture {
         Ok(())
     }
 
+    /// Returns the work of a failed attempt, or `None` after a reveal.
+    fn repeat_attempt(&self, records: &[Vec<u8>], hint: &mut RecoveryHint) -> Option<u64> {
+        let (group, mut attempt) = (self.descriptor(), RepeatedAttempt::new(*hint));
+        let recovered = records[attempt.next_record_index() as usize..]
+            .iter()
+            .find_map(|record| attempt.add_record(&group, record))
+            .or_else(|| attempt.finish(&group));
+        *hint = attempt.hint();
+        recovered.is_none().then(|| attempt.work_us())
+    }
+
     fn is_revealed(&self, records: &[Vec<u8>]) -> bool {
         self.run_attempt(records, 0).is_ok()
     }
@@ -346,6 +357,42 @@ fn invalid_shares_cost_linear_work_and_do_not_block_later_valid_shares() {
         fixture.run_attempt(&records, retry.first_record_index),
         Ok(())
     );
+}
+
+#[test]
+fn hints_do_not_change_the_record_at_which_a_group_is_revealed() {
+    for seed in 0..600 {
+        let threshold = [2, 3, 7][seed as usize % 3];
+        let mut fixture = Fixture::new(threshold, seed);
+        let invalid_count = fixture.rng.random_range(0..[4, 50][seed as usize % 2]);
+        let mut records = fixture.generate_records(threshold, invalid_count);
+        records.extend((0..invalid_count).map(|_| fixture.generate_valid_record()));
+        let mut hint = RecoveryHint::default();
+        let record_count = (1..=records.len()).find(|&count| {
+            fixture
+                .repeat_attempt(&records[..count], &mut hint)
+                .is_none()
+        });
+        let expected = (1..=records.len()).find(|&count| fixture.is_revealed(&records[..count]));
+        assert_eq!(record_count, Some(expected.unwrap()), "seed={seed}");
+    }
+}
+
+#[test]
+fn further_share_after_540_random_ones_is_not_decoded() {
+    let mut fixture = Fixture::new(50, 9);
+    let mut records: Vec<_> = (0..540).map(|_| fixture.generate_random_record()).collect();
+    let mut hint = RecoveryHint::default();
+    assert!(fixture.repeat_attempt(&records, &mut hint).unwrap() > 5000);
+    for _ in 0..20 {
+        records.push(fixture.generate_random_record());
+        assert!(fixture.repeat_attempt(&records, &mut hint).unwrap() < 200);
+    }
+    for valid_count in 1..=50 {
+        records.push(fixture.generate_valid_record());
+        let is_revealed = fixture.repeat_attempt(&records, &mut hint).is_none();
+        assert_eq!(is_revealed, valid_count == 50);
+    }
 }
 
 #[test]

@@ -1,10 +1,10 @@
-//! The root file of a checkpoint: `u32le(version) || postcard(root)`, and in version 2
-//! `|| postcard(uncounted reports)`.
+//! The root file of a checkpoint: `u32le(version) || postcard(root)`, from version 2 on
+//! `|| postcard(uncounted reports)`, and from version 3 on `|| postcard(retry queue)`.
 //!
 //! It holds the small state in full, and references the immutable files of the large components.
 
 use asterism_protocol::Epoch;
-use asterism_storage::{BlockReader, FileId, FileSet, Result, StorageError};
+use asterism_storage::{BlockReader, FileId, FileSet, FormatVersion, Result, StorageError};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use crate::ShardIdentity;
 use crate::rows::RowCheckpoint;
 use crate::shard::ShardState;
 
-/// The version of every file but a root or a result file with metric counters.
+/// The version of every file but a root, or a result file with metric counters.
 const FORMAT_VERSION: u32 = 1;
 const METRIC_COUNTERS_VERSION: u32 = 2;
 pub(crate) const VERSION_SIZE_BYTES: u64 = 4;
@@ -32,16 +32,16 @@ pub(crate) fn write_root(
     root: &CheckpointRoot<&ShardState>,
     identity: &ShardIdentity,
 ) -> Result<FileId> {
-    let content = match identity.has_metric_counters {
-        true => postcard::to_stdvec(&(root, &root.state.uncounted_reports)),
-        false => postcard::to_stdvec(root),
+    let state = root.state;
+    let content = match &state.retries {
+        Some(retries) => postcard::to_stdvec(&(root, &state.uncounted_reports, retries)),
+        None if identity.has_metric_counters() => {
+            postcard::to_stdvec(&(root, &state.uncounted_reports))
+        }
+        None => postcard::to_stdvec(root),
     };
     let content = content.expect("the state serializes into a vector without error");
-    write_file(
-        files,
-        select_version(identity.has_metric_counters),
-        &content,
-    )
+    write_file(files, identity.version.0.into(), &content)
 }
 
 pub(crate) fn read_root(
@@ -51,19 +51,14 @@ pub(crate) fn read_root(
 ) -> Result<CheckpointRoot<ShardState>> {
     let mut content = Vec::new();
     let reader = files.open_file(id)?;
-    let has_metric_counters = detect_metric_counters(&reader)?;
+    let version = read_version(&reader, FormatVersion::CURRENT.0.into())?;
     read_content(&reader, &mut content)?;
     let path = FileSet::get_path(files.directory(), id);
-    let decoded = match has_metric_counters {
-        true => postcard::from_bytes(&content),
-        false => postcard::from_bytes(&content).map(|root| (root, Default::default())),
-    };
-    let (mut root, uncounted_reports): (CheckpointRoot<ShardState>, _) =
-        decoded.map_err(|error| {
-            StorageError::corrupt(&path, format!("undecodable checkpoint: {error}"))
-        })?;
+    let mut root = decode_root(&content, identity).map_err(|error| {
+        StorageError::corrupt(&path, format!("undecodable checkpoint: {error}"))
+    })?;
     if root.epoch != identity.epoch
-        || has_metric_counters != identity.has_metric_counters
+        || version != u32::from(identity.version.0)
         || !root.state.channels.matches_identity(identity)
         || root.state.withheld_layers.len() != usize::from(identity.shard_count)
     {
@@ -73,8 +68,23 @@ pub(crate) fn read_root(
         ));
     }
     root.state.channels.restore_outboxes();
-    root.state.uncounted_reports = uncounted_reports;
     (root.state.uncounted_reports).set_metric_count(root.state.metrics.len());
+    Ok(root)
+}
+
+fn decode_root(
+    content: &[u8],
+    identity: &ShardIdentity,
+) -> postcard::Result<CheckpointRoot<ShardState>> {
+    let (mut root, mut unread): (CheckpointRoot<ShardState>, _) =
+        postcard::take_from_bytes(content)?;
+    if identity.has_metric_counters() {
+        (root.state.uncounted_reports, unread) = postcard::take_from_bytes(unread)?;
+    }
+    if identity.has_retry_queue() {
+        let retries = root.state.retries.insert(postcard::from_bytes(unread)?);
+        retries.restore_order();
+    }
     Ok(root)
 }
 
@@ -90,7 +100,7 @@ pub(crate) fn read_versioned_file(files: &FileSet, id: FileId, output: &mut Vec<
     read_content(&reader, output)
 }
 
-/// Returns the version of a root or a result file.
+/// Returns the version of a result file.
 pub(crate) fn select_version(has_metric_counters: bool) -> u32 {
     match has_metric_counters {
         true => METRIC_COUNTERS_VERSION,
@@ -98,7 +108,7 @@ pub(crate) fn select_version(has_metric_counters: bool) -> u32 {
     }
 }
 
-/// Returns whether a root or a result file has metric counters. Fails for an unknown version.
+/// Returns whether a result file has metric counters. Fails for an unknown version.
 pub(crate) fn detect_metric_counters(reader: &BlockReader) -> Result<bool> {
     Ok(read_version(reader, METRIC_COUNTERS_VERSION)? == METRIC_COUNTERS_VERSION)
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use asterism_protocol::Epoch;
+use asterism_storage::FormatVersion;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -29,9 +30,21 @@ pub struct ShardIdentity {
     pub shard_count: u16,
     /// Random key of report IDs and group keys. It is equal on all shards and secret from clients.
     pub hash_key: [u8; 32],
-    /// Whether checkpoints and results hold [`MetricCounters`](crate::MetricCounters). Without them
-    /// they are the files of release 0.1, whose replicas may share the shard.
-    pub has_metric_counters: bool,
+    /// The cluster version at the epoch's creation. Replicas of that release may share the shard, so
+    /// it selects their rules and file formats.
+    pub version: FormatVersion,
+}
+
+impl ShardIdentity {
+    /// Returns whether checkpoints and results hold [`MetricCounters`](crate::MetricCounters).
+    pub(crate) fn has_metric_counters(&self) -> bool {
+        self.version >= FormatVersion::V2
+    }
+
+    /// Returns whether failed recoveries wait in a queue of their own, instead of for a backoff.
+    pub(crate) fn has_retry_queue(&self) -> bool {
+        self.version >= FormatVersion::V3
+    }
 }
 
 impl fmt::Debug for ShardIdentity {

@@ -99,7 +99,7 @@ mod tests {
     /// values differ from index `first_distinct_index` on.
     fn count_owners(shard_count: u16, layer_index: u8, first_distinct_index: u8) -> usize {
         let router = Router::new(&ShardIdentity {
-            has_metric_counters: true,
+            version: asterism_storage::FormatVersion::CURRENT,
             epoch: Epoch(0),
             shard: ShardId(0),
             shard_count,

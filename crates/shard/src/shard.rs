@@ -16,9 +16,9 @@ use crate::deduplicator::Deduplicator;
 use crate::message::Sections;
 use crate::metric_counters::UncountedReports;
 use crate::result_file::ResultWriter;
-use crate::routing::Router;
+use crate::routing::{Router, TagGroupId};
 use crate::rows::RowTable;
-use crate::tally::{RevealSchedule, Tally};
+use crate::tally::{RetryQueue, RevealSchedule, Tally};
 use crate::withheld_layers::{WithheldLayers, iterate_with_prefetch};
 use crate::{
     ChannelBatch, Command, CommandError, ShardAudit, ShardCounters, ShardId, ShardIdentity,
@@ -54,6 +54,9 @@ pub(crate) struct ShardState {
     pub withheld_layers: Vec<WithheldLayers>,
     pub combiner: Combiner,
     pub reveals: RevealSchedule,
+    /// Present if the shard `has_retry_queue`. It comes last in a checkpoint.
+    #[serde(skip)]
+    pub retries: Option<RetryQueue>,
     pub is_intake_closed: bool,
     is_final: bool,
 }
@@ -82,7 +85,7 @@ impl Shard {
                 let mut root = read_root(&files, id, &identity)?;
                 root.state.reveals.count_retries();
                 rows.load_checkpoint(&files, root.rows)?;
-                if !root.state.reveals.is_consistent(&root.state.metrics, &rows) {
+                if !root.state.has_valid_reveals(&rows) {
                     return Err(StorageError::corrupt(
                         files.directory(),
                         "a reveal names an unknown metric or row",
@@ -153,7 +156,8 @@ impl Shard {
     pub fn get_progress(&self) -> ShardProgress {
         let state = &self.state;
         let pending_bytes = state.channels.get_pending_bytes();
-        let reveal_bytes = state.reveals.get_backlog_bytes();
+        let reveal_bytes = state.reveals.get_backlog_bytes()
+            + (state.retries.as_ref()).map_or(0, RetryQueue::get_backlog_bytes);
         let withheld_bytes: usize = state
             .withheld_layers
             .iter()
@@ -170,7 +174,7 @@ impl Shard {
             row_bytes: self.tally.rows.get_size_bytes() as u64,
             needs_exchange: pending_bytes > 0
                 || !state.combiner.is_empty()
-                || state.reveals.has_tasks()
+                || state.has_reveals()
                 || state.is_at_barrier(),
             is_final: state.is_final,
             counters: state.counters.clone(),
@@ -203,7 +207,7 @@ impl Shard {
                 ShardResponse::KeyFeed(rows.read_key_page(*cursor, *max_bytes))
             }
             ShardQuery::MetricCounters(metric_index) => {
-                ShardResponse::MetricCounters((self.identity.has_metric_counters).then(|| {
+                ShardResponse::MetricCounters(self.identity.has_metric_counters().then(|| {
                     self.state
                         .uncounted_reports
                         .compute_counters(*metric_index, rows)
@@ -251,7 +255,7 @@ impl Shard {
     /// Writes the published rows and the counters for [`ResultFile`](crate::ResultFile) to the empty
     /// `writer`. All final replicas of a shard write identical bytes.
     pub fn write_results(&mut self, writer: &mut BlockWriter) -> Result<()> {
-        let metric_counters = (self.identity.has_metric_counters).then(|| {
+        let metric_counters = self.identity.has_metric_counters().then(|| {
             self.state
                 .uncounted_reports
                 .compute_results(&mut self.tally.rows)
@@ -293,21 +297,25 @@ impl Shard {
             }
         }
         let interval_ms = compute_exchange_interval_ms(self.identity.shard_count);
-        self.state
-            .reveals
-            .advance_clock(elapsed_ms.map_or(interval_ms, u64::from));
+        let elapsed_ms = elapsed_ms.map_or(interval_ms, u64::from);
+        self.state.reveals.advance_clock(elapsed_ms);
+        if let Some(retries) = &mut self.state.retries {
+            retries.advance_clock(elapsed_ms);
+        }
 
         // New and deferred reveals get a budget each, so that neither can starve the other.
-        self.state.reveals.refill_budget();
+        // In the epochs of earlier releases, the budget does not depend on the time.
+        let budget_ms = elapsed_ms * u64::from(self.identity.has_retry_queue());
+        self.state.reveals.refill_budget(budget_ms);
         self.process_messages(&inputs)?;
         self.process_local_messages()?;
-        self.state.reveals.refill_budget();
+        self.state.reveals.refill_budget(budget_ms);
         self.run_deferred_work()?;
 
         while self.state.is_at_barrier() {
             self.state.reveals.skip_delays();
             self.run_deferred_work()?;
-            if self.state.reveals.has_tasks() {
+            if self.state.has_reveals() {
                 break;
             }
             self.state.is_final = !self.state.channels.advance_round();
@@ -384,9 +392,27 @@ impl ShardState {
                 .collect(),
             combiner: Combiner::default(),
             reveals: RevealSchedule::default(),
+            retries: identity.has_retry_queue().then(RetryQueue::default),
             is_intake_closed: false,
             is_final: false,
         }
+    }
+
+    fn iterate_reveal_groups(&self) -> impl Iterator<Item = &TagGroupId> {
+        let retried_groups = self.retries.iter().flat_map(RetryQueue::iterate_groups);
+        self.reveals.iterate_groups().chain(retried_groups)
+    }
+
+    fn has_reveals(&self) -> bool {
+        self.iterate_reveal_groups().next().is_some()
+    }
+
+    /// Returns whether the reveals of a checkpoint reference only existing metrics and rows.
+    fn has_valid_reveals(&self, rows: &RowTable) -> bool {
+        self.iterate_reveal_groups().all(|group| {
+            let metric = self.metrics.get(group.metric_index as usize);
+            metric.is_some_and(|metric| usize::from(group.layer_index) < metric.attributes().len())
+        }) && self.reveals.matches_rows(rows)
     }
 
     /// Returns whether only this shard's own work separates it from its next barrier round.

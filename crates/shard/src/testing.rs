@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use asterism_protocol::{Epoch, Metric};
-use asterism_storage::{BlockReader, BlockWriter, Disk, FileId, FileSet, MemoryBudget, MemoryDisk};
+use asterism_storage::{
+    BlockReader, BlockWriter, Disk, FileId, FileSet, FormatVersion, MemoryBudget, MemoryDisk,
+};
 use bytes::Bytes;
 
 use crate::{
@@ -28,6 +30,16 @@ pub struct LocalShards {
 impl LocalShards {
     /// Creates empty shards on a disk in memory.
     pub fn new(epoch: Epoch, shard_count: u16, hash_key: [u8; 32]) -> Self {
+        Self::with_version(epoch, shard_count, hash_key, FormatVersion::CURRENT)
+    }
+
+    /// Like [`Self::new`], for an epoch that a cluster of `version` created.
+    pub fn with_version(
+        epoch: Epoch,
+        shard_count: u16,
+        hash_key: [u8; 32],
+        version: FormatVersion,
+    ) -> Self {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new(0));
         let budget = MemoryBudget::new(MEMORY_LIMIT_BYTES);
         let create_replica = |shard| {
@@ -37,7 +49,7 @@ impl LocalShards {
                     shard,
                     shard_count,
                     hash_key,
-                    has_metric_counters: true,
+                    version,
                 },
                 disk.clone(),
                 budget.clone(),

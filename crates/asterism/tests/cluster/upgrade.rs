@@ -7,8 +7,10 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
+use asterism_protocol::{Header, Slot, TAG_SIZE_BYTES};
+
 use crate::harness::{
-    ClientRelease, Fleet, Rows, TestCluster, TestDirectory, build_rows, list_files,
+    ClientRelease, Fleet, METRIC_NAME, Rows, TestCluster, TestDirectory, build_rows, list_files,
     wait_until_equal,
 };
 use crate::relay_setup::format_relay_options;
@@ -118,6 +120,43 @@ impl Sender {
             *counts.entry(path.to_owned()).or_default() += 1;
         }
     }
+
+    /// Adds random shares to one group. Replicas that retry its recovery at different times count
+    /// different numbers of failures, and so write different result files.
+    async fn send_invalid_shares(&self, cluster: &TestCluster) {
+        let config = cluster.get_collector_config().await;
+        let metric = config
+            .metrics
+            .iter()
+            .find(|metric| metric.name() == METRIC_NAME)
+            .unwrap();
+        let (url, epoch) = (&cluster.load_file().collector_urls[0], config.current_epoch);
+        let send_report = async |_| {
+            let header = Header {
+                metric_id: metric.id(),
+                epoch,
+                slot: Slot(0),
+                nonce: rand::random(),
+            };
+            let mut layer = vec![1; metric.layer_size_bytes(0)];
+            rand::fill(&mut layer[TAG_SIZE_BYTES..]);
+            assert_eq!(
+                cluster
+                    .post_report(url, &[&header.encode(), &layer[..]].concat())
+                    .await,
+                204
+            );
+            let mut model = self.model.borrow_mut();
+            model
+                .entry(epoch.0)
+                .or_default()
+                .insert(hex::encode(header.nonce), 1);
+        };
+        for _ in 0..3 {
+            futures::future::join_all((0..20).map(send_report)).await;
+            tokio::time::sleep(LOAD_INTERVAL / 2).await;
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -185,7 +224,7 @@ impl Upgrade {
                 .cluster
                 .directory
                 .read_file(&format!("{name}/serve.log"));
-            for message in ["ignoring a frame", "stray entry"] {
+            for message in ["ignoring a frame", "stray entry", "result differs"] {
                 assert!(!log.contains(message), "{name}: {log}");
             }
         }
@@ -240,6 +279,7 @@ impl Upgrade {
     async fn restart_process(&mut self, name: &str, restart: Restart, sender: &Sender) {
         // This value reaches the threshold only with the shares of eight steps.
         sender.send_reports("slow/a/b", 7).await;
+        sender.send_invalid_shares(&self.cluster).await;
         let cluster = &mut self.cluster;
         cluster.terminate_process(name).await;
         if restart != Restart::Upgraded {

@@ -168,6 +168,7 @@ pub(super) fn create_epoch(
         public_key: None,
         drain: None,
         has_metric_counters: metadata.supports_v2(),
+        has_retry_queue: metadata.supports_v3(),
     }
 }
 

@@ -126,6 +126,9 @@ pub(crate) struct EpochRecord {
     /// Whether the shards count reports per metric. It is fixed at the creation, so replicas agree.
     #[serde(default, with = "asterism_storage::since_v2")]
     pub has_metric_counters: bool,
+    /// Whether the shards limit the work of failed recoveries. It is fixed at the creation too.
+    #[serde(default, with = "asterism_storage::since_v3")]
+    pub has_retry_queue: bool,
     /// Set while the grace period is over and the close waits for relays.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub drain: Option<relays::Drain>,
@@ -286,7 +289,11 @@ impl Metadata {
             shard,
             shard_count: record.shards.len() as u16,
             hash_key: record.hash_key,
-            has_metric_counters: record.has_metric_counters,
+            version: match (record.has_retry_queue, record.has_metric_counters) {
+                (true, _) => FormatVersion::V3,
+                (false, true) => FormatVersion::V2,
+                (false, false) => FormatVersion::V1,
+            },
         })
     }
 

@@ -15,8 +15,8 @@ use crate::Scenario;
 use crate::simulation::Simulation;
 
 const EPOCH: Epoch = Epoch(0);
-/// Reading this many layers gives an attempt a nominal cost of 18 ms, and its retry 200 times that.
-const LAYER_COUNT: usize = 60_000;
+/// This many invalid shares have a nominal cost of 250 ms, and retries get 6% of a shard's time.
+const LAYER_COUNT: u32 = 45_000;
 const RETRY_DELAY_MS: u64 = 3600;
 /// The last byte of the outer share, after the header and the tag.
 const SHARE_END_OFFSET: usize = 27 + 16 + 31;
@@ -80,16 +80,12 @@ fn retry_delay_does_not_grow_with_the_exchange_interval_of_idle_shards() {
     });
     // With a drawn budget of 0 MiB, the sealed store takes minutes of CPU for these layers.
     simulation.restart_with_budget(3);
-    send_reports(&mut simulation, std::iter::repeat_n(0, LAYER_COUNT), true);
+    send_reports(&mut simulation, 0..LAYER_COUNT, false);
     simulation.run_until("the layers are stored", 120_000, |simulation| {
-        sum_counter(simulation, |counters| counters.sealed) == LAYER_COUNT as u64
-    });
-    send_reports(&mut simulation, 1..50, false);
-    simulation.run_until("the reveal fails", 120_000, |simulation| {
-        sum_counter(simulation, |counters| counters.failed_recoveries) > 0
+        sum_counter(simulation, |counters| counters.sealed) == u64::from(LAYER_COUNT)
     });
     let start_ms = simulation.now_ms;
-    send_reports(&mut simulation, 50..150, true);
+    send_reports(&mut simulation, LAYER_COUNT..LAYER_COUNT + 100, true);
     simulation.run_until("the retry succeeds", 120_000, |simulation| {
         sum_counter(simulation, |counters| counters.row_count) > 0
     });

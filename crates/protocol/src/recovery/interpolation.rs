@@ -16,6 +16,15 @@ use crate::field::{FieldElement, evaluate_polynomial, invert_all};
 /// Maximum number of shares that [`search_subsets`] excludes.
 pub(super) const MAX_EXCLUDED_COUNT: usize = 2;
 
+/// The syndromes that [`decode_reed_solomon`] uses. Both variants decode the same inputs.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Decoding {
+    Plain,
+    /// Also those of `y^2`, which lies on a polynomial of twice the degree and is wrong at no other
+    /// `x`. For `n` random shares they prove `2n/3 - threshold` errors instead of `(n - threshold)/2`.
+    WithSquares,
+}
+
 /// Calls `visit` with the secret and the excluded indices of each subset of `threshold` shares,
 /// until it returns a result. `shares` has `threshold` to `threshold + MAX_EXCLUDED_COUNT` elements.
 pub(super) fn search_subsets<T>(
@@ -23,7 +32,7 @@ pub(super) fn search_subsets<T>(
     threshold: usize,
     mut visit: impl FnMut(FieldElement, &[usize]) -> Option<T>,
 ) -> Option<T> {
-    let moments = compute_moments(shares, threshold);
+    let moments = compute_moments(shares, compute_terms(shares), threshold);
     if shares.len() == threshold {
         return visit(moments[0], &[]);
     }
@@ -41,29 +50,45 @@ pub(super) fn search_subsets<T>(
 
 /// Finds the polynomial of degree below `threshold` that misses at most
 /// `(shares.len() - threshold) / 2` shares. Returns its secret and the indices of the shares on it.
+///
+/// The error is a lower bound on the number of shares that any such polynomial misses.
 pub(super) fn decode_reed_solomon(
     shares: &[Share],
     threshold: usize,
-) -> Option<(Zeroizing<FieldElement>, Vec<usize>)> {
-    let max_error_count = shares.len().checked_sub(threshold)? / 2;
-    let moments = compute_moments(shares, threshold);
-    let locator = find_error_locator(&moments[1..]);
+    decoding: Decoding,
+) -> Result<(Zeroizing<FieldElement>, Vec<usize>), usize> {
+    let max_error_count = shares.len().checked_sub(threshold).ok_or(0_usize)? / 2;
+    let terms = compute_terms(shares);
+    let mut square_moments = Zeroizing::new(vec![FieldElement::ZERO]);
+    if decoding == Decoding::WithSquares && shares.len() > 3 * threshold {
+        let square_terms = terms
+            .iter()
+            .zip(shares)
+            .map(|(&term, share)| term * share.y());
+        square_moments = compute_moments(
+            shares,
+            Zeroizing::new(square_terms.collect()),
+            2 * threshold - 1,
+        );
+    }
+    let moments = compute_moments(shares, terms, threshold);
+    let locator = find_error_locator([&moments[1..], &square_moments[1..]]);
     let error_count = locator.len() - 1;
     if error_count > max_error_count {
-        return None;
+        return Err(error_count);
     }
     let correct_indices: Vec<_> = (0..shares.len())
         .filter(|&index| evaluate_polynomial(&locator, shares[index].x()) != FieldElement::ZERO)
         .collect();
     if correct_indices.len() + error_count != shares.len() {
-        return None;
+        return Err(max_error_count + 1);
     }
     let secret = sum_products(&locator, moments.iter()) * locator[0].invert();
-    Some((Zeroizing::new(secret), correct_indices))
+    Ok((Zeroizing::new(secret), correct_indices))
 }
 
-/// Returns moments `0..=shares.len() - threshold`.
-fn compute_moments(shares: &[Share], threshold: usize) -> Zeroizing<Vec<FieldElement>> {
+/// Returns each share's term of moment 0.
+fn compute_terms(shares: &[Share]) -> Zeroizing<Vec<FieldElement>> {
     // The Lagrange weight of share k at zero is product(x) / (x_k * product(x_l - x_k, l != k)).
     // With l in the outer loop, consecutive multiplications are independent.
     let xs: Vec<_> = shares.iter().map(Share::x).collect();
@@ -82,7 +107,16 @@ fn compute_moments(shares: &[Share], threshold: usize) -> Zeroizing<Vec<FieldEle
         .iter()
         .zip(denominators)
         .map(|(share, inverse)| share.y() * numerator * inverse);
-    let mut terms = Zeroizing::new(terms.collect::<Vec<_>>());
+    Zeroizing::new(terms.collect())
+}
+
+/// Returns moments `0..=shares.len() - threshold`, given the `terms` of moment 0.
+fn compute_moments(
+    shares: &[Share],
+    mut terms: Zeroizing<Vec<FieldElement>>,
+    threshold: usize,
+) -> Zeroizing<Vec<FieldElement>> {
+    let xs: Vec<_> = shares.iter().map(Share::x).collect();
     let moments = (threshold..=shares.len()).map(|_| {
         let mut moment = FieldElement::ZERO;
         for (term, &x) in terms.iter_mut().zip(&xs) {
@@ -94,34 +128,41 @@ fn compute_moments(shares: &[Share], threshold: usize) -> Zeroizing<Vec<FieldEle
     Zeroizing::new(moments.collect())
 }
 
-/// Berlekamp-Massey without inversions. Returns the coefficients, constant term first, of the
-/// polynomial whose roots are the `x` of the wrong shares, provided that they are few enough.
-fn find_error_locator(syndromes: &[FieldElement]) -> Vec<FieldElement> {
+/// Berlekamp-Massey without inversions, for two sequences of syndromes, the longer one first. Returns
+/// the coefficients, constant term first, of the shortest recurrence that generates both. Its roots
+/// are the `x` of the wrong shares, provided that they are few enough.
+fn find_error_locator(sequences: [&[FieldElement]; 2]) -> Vec<FieldElement> {
     let mut current = vec![FieldElement::ONE];
-    let mut previous = current.clone();
-    let mut previous_discrepancy = FieldElement::ONE;
-    let mut shift = 0;
-    for index in 0..syndromes.len() {
-        shift += 1;
-        let discrepancy = sum_products(&current, syndromes[..=index].iter().rev());
-        if discrepancy == FieldElement::ZERO {
-            continue;
+    // By sequence: the recurrence that it last lengthened, its discrepancy, and the steps since.
+    let mut states = sequences.map(|_| (vec![FieldElement::ZERO], FieldElement::ONE, 0));
+    // The result is the shortest only if the sequences are aligned at their ends.
+    for remaining_count in (1..=sequences[0].len()).rev() {
+        for (syndromes, state) in sequences.iter().zip(&mut states) {
+            let Some(index) = syndromes.len().checked_sub(remaining_count) else {
+                continue;
+            };
+            let (previous, previous_discrepancy, shift) = state;
+            *shift += 1;
+            let discrepancy = sum_products(&current, syndromes[..=index].iter().rev());
+            if index + 1 < current.len() || discrepancy == FieldElement::ZERO {
+                continue;
+            }
+            let mut next: Vec<_> = current
+                .iter()
+                .map(|&term| term * *previous_discrepancy)
+                .collect();
+            next.resize(
+                current.len().max(previous.len() + *shift),
+                FieldElement::ZERO,
+            );
+            for (term, &previous_term) in next[*shift..].iter_mut().zip(&*previous) {
+                *term = *term - discrepancy * previous_term;
+            }
+            if next.len() > current.len() {
+                *state = (current, discrepancy, 0);
+            }
+            current = next;
         }
-        let mut next: Vec<_> = current
-            .iter()
-            .map(|&term| term * previous_discrepancy)
-            .collect();
-        next.resize(
-            current.len().max(previous.len() + shift),
-            FieldElement::ZERO,
-        );
-        for (term, &previous_term) in next[shift..].iter_mut().zip(&previous) {
-            *term = *term - discrepancy * previous_term;
-        }
-        if next.len() > current.len() {
-            (previous, previous_discrepancy, shift) = (current, discrepancy, 0);
-        }
-        current = next;
     }
     current.reverse();
     current
@@ -136,4 +177,52 @@ fn sum_products<'a>(
         .fold(FieldElement::ZERO, |sum, (&left, &right)| {
             sum + left * right
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// A locator that is too long would postpone a decoding that can succeed.
+    #[test]
+    fn locator_is_the_shortest_recurrence_that_gaussian_elimination_finds() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for case in 0..20_000 {
+            let first_length = rng.random_range(0..12);
+            let density = rng.random_range(0.05..0.95);
+            let sequences = [first_length, rng.random_range(0..=first_length)].map(|length| {
+                let bits = (0..length).map(|_| rng.random_bool(density).into());
+                Vec::from_iter(bits.map(FieldElement::from_integer))
+            });
+            let locator = find_error_locator([&sequences[0], &sequences[1]]);
+            let list_windows = |size| sequences.iter().flat_map(move |terms| terms.windows(size));
+            let is_root =
+                |window: &[_]| sum_products(&locator, window.iter()) == FieldElement::ZERO;
+            assert!(list_windows(locator.len()).all(is_root), "case={case}");
+            let expected =
+                (1..).find(|&size| is_solvable(list_windows(size).map(Vec::from).collect()));
+            assert_eq!(Some(locator.len()), expected, "case={case}");
+        }
+    }
+
+    /// The last element of each of `equations` is its constant.
+    fn is_solvable(mut equations: Vec<Vec<FieldElement>>) -> bool {
+        while let Some(pivot) = equations.pop() {
+            let Some(column) = pivot.iter().position(|&term| term != FieldElement::ZERO) else {
+                continue;
+            };
+            if column == pivot.len() - 1 {
+                return false;
+            }
+            for equation in &mut equations {
+                let factor = equation[column];
+                for (term, &pivot_term) in equation.iter_mut().zip(&pivot) {
+                    *term = *term * pivot[column] - pivot_term * factor;
+                }
+            }
+        }
+        true
+    }
 }

@@ -10,6 +10,7 @@
 
 mod interpolation;
 mod opened_layers;
+mod repeated;
 mod solver;
 
 use std::fmt;
@@ -17,8 +18,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use self::interpolation::MAX_EXCLUDED_COUNT;
+use self::interpolation::{Decoding, MAX_EXCLUDED_COUNT};
 pub use self::opened_layers::OpenedLayers;
+pub use self::repeated::{RecoveryHint, RepeatedAttempt};
 use self::solver::Solver;
 use crate::layer::read_share;
 use crate::{Epoch, LAYER_CONTEXT_SIZE_BYTES, LayerKey, Metric, Share, Tag};
@@ -125,44 +127,30 @@ impl RecoveryAttempt {
         group: &GroupDescriptor<'_>,
         record: &[u8],
     ) -> Option<RecoveredGroup> {
-        let record_index = self.next_record_index;
-        self.next_record_index += 1;
-        self.work_ns += RECORD_SCAN_NS;
-        let share = read_share(record.get(LAYER_CONTEXT_SIZE_BYTES..)?)?;
-        if let Some(entry) = self.window.iter_mut().find(|entry| entry.share == share) {
-            if entry.repeats.len() < MAX_EXCLUDED_COUNT
-                || self.repeat_count < MAX_INVALID_SHARE_COUNT
-            {
-                entry.repeats.push(append_bytes(&mut self.records, record));
-                self.repeat_count += 1;
-            }
+        let entry_count = self.window.len();
+        if self.insert_record(group, record, true)? < entry_count {
             return None;
         }
-        if self.window.is_empty() {
-            self.window.reserve(group.threshold());
-            self.records.reserve(group.threshold() * record.len());
-        }
-        self.window.push(WindowEntry {
-            share,
-            record_index,
-            record: append_bytes(&mut self.records, record),
-            repeats: Vec::new(),
-        });
         if self.window.len() == group.threshold() {
-            return Solver::new(group, &self.records, &mut self.work_ns)
-                .solve_by_search(&self.window);
+            return self.interpolate_window(group);
         }
         if self.window.len() < self.get_window_capacity(group.threshold()) {
             return None;
         }
-        let recovered = self.solve_window(group);
+        let recovered = self.solve_window(group, Decoding::Plain, &mut 0, true);
         self.slide_window(group.threshold());
         recovered
     }
 
+    /// Returns whether the attempt has tried the first `threshold` distinct shares.
+    pub fn has_interpolated(&self, group: &GroupDescriptor<'_>) -> bool {
+        self.window.len() >= group.threshold()
+    }
+
     /// Ends the attempt after the group's last record.
     pub fn finish(mut self, group: &GroupDescriptor<'_>) -> Result<RecoveredGroup, RecoveryRetry> {
-        self.solve_window(group).ok_or_else(|| RecoveryRetry {
+        let recovered = self.solve_window(group, Decoding::Plain, &mut 0, true);
+        recovered.ok_or_else(|| RecoveryRetry {
             first_record_index: self.first_record_index,
             delay_ms: (self.work_us() * RETRY_DELAY_FACTOR / 1000).min(MAX_RETRY_DELAY_MS) as u32,
             work_us: self.work_us(),
@@ -187,19 +175,65 @@ impl RecoveryAttempt {
         }
     }
 
-    fn solve_window(&mut self, group: &GroupDescriptor<'_>) -> Option<RecoveredGroup> {
+    /// Returns the index of the window entry with the share of `record`, if it has one. Unless
+    /// `may_repeat`, the caller knows that the window lacks that share.
+    fn insert_record(
+        &mut self,
+        group: &GroupDescriptor<'_>,
+        record: &[u8],
+        may_repeat: bool,
+    ) -> Option<usize> {
+        let record_index = self.next_record_index;
+        self.next_record_index += 1;
+        self.work_ns += RECORD_SCAN_NS;
+        let share = read_share(record.get(LAYER_CONTEXT_SIZE_BYTES..)?)?;
+        if may_repeat && let Some(index) = self.window.iter().position(|entry| entry.share == share)
+        {
+            let repeats = &mut self.window[index].repeats;
+            if repeats.len() < MAX_EXCLUDED_COUNT || self.repeat_count < MAX_INVALID_SHARE_COUNT {
+                repeats.push(append_bytes(&mut self.records, record));
+                self.repeat_count += 1;
+            }
+            return Some(index);
+        }
+        if self.window.is_empty() {
+            self.window.reserve(group.threshold());
+            self.records.reserve(group.threshold() * record.len());
+        }
+        self.window.push(WindowEntry {
+            share,
+            record_index,
+            record: append_bytes(&mut self.records, record),
+            repeats: Vec::new(),
+        });
+        Some(self.window.len() - 1)
+    }
+
+    fn interpolate_window(&mut self, group: &GroupDescriptor<'_>) -> Option<RecoveredGroup> {
+        Solver::new(group, &self.records, &mut self.work_ns).solve_by_search(&self.window)
+    }
+
+    /// Decodes only a window of at least `min_decodable_count` shares, and raises that number after a
+    /// failure. `is_search_due` enables the subset search among the group's first shares.
+    fn solve_window(
+        &mut self,
+        group: &GroupDescriptor<'_>,
+        decoding: Decoding,
+        min_decodable_count: &mut usize,
+        is_search_due: bool,
+    ) -> Option<RecoveredGroup> {
         let (window, threshold) = (&self.window, group.threshold());
         if window.len() < threshold {
             return None;
         }
         let oldest_entries = match self.first_record_index {
-            0 => &window[..window.len().min(threshold + MAX_EXCLUDED_COUNT)],
+            0 if is_search_due => &window[..window.len().min(threshold + MAX_EXCLUDED_COUNT)],
             _ => &[],
         };
         let newest_entries = &window[window.len() - threshold..];
         let mut solver = Solver::new(group, &self.records, &mut self.work_ns);
         solver
-            .solve_by_decoding(window)
+            .solve_by_decoding(window, decoding, min_decodable_count)
             .or_else(|| solver.solve_by_search(newest_entries))
             .or_else(|| solver.solve_by_search(oldest_entries))
     }

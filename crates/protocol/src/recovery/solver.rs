@@ -2,7 +2,7 @@
 
 use zeroize::Zeroizing;
 
-use super::interpolation::{decode_reed_solomon, search_subsets};
+use super::interpolation::{Decoding, decode_reed_solomon, search_subsets};
 use super::{GroupDescriptor, OpenedLayers, RecoveredGroup, WindowEntry, get_record};
 use crate::field::FieldElement;
 use crate::secret::{derive_key, derive_tag};
@@ -50,7 +50,19 @@ impl<'a> Solver<'a> {
     }
 
     /// Succeeds if the valid entries outnumber the others by at least `threshold`.
-    pub(super) fn solve_by_decoding(&mut self, entries: &[WindowEntry]) -> Option<RecoveredGroup> {
+    ///
+    /// Does nothing with fewer than `min_entry_count` entries. A failure raises that number to the
+    /// size below which no extension of `entries` can succeed.
+    pub(super) fn solve_by_decoding(
+        &mut self,
+        entries: &[WindowEntry],
+        decoding: Decoding,
+        min_entry_count: &mut usize,
+    ) -> Option<RecoveredGroup> {
+        let (entry_count, threshold) = (entries.len(), self.group.threshold());
+        if entry_count < *min_entry_count {
+            return None;
+        }
         // Erasing all entries with a repeated x removes at least as many invalid as valid ones.
         let has_unique_x = |entry: &&WindowEntry| {
             entries
@@ -61,12 +73,16 @@ impl<'a> Solver<'a> {
         };
         *self.work_ns += entries.len().pow(2) as u64;
         let entries: Vec<_> = entries.iter().filter(has_unique_x).collect();
-        *self.work_ns += 3 * entries.len().pow(2) as u64 * MULTIPLICATION_NS;
-        let (secret, indices) =
-            decode_reed_solomon(&collect_shares(&entries), self.group.threshold())?;
+        let pass_count = if decoding == Decoding::Plain { 3 } else { 4 };
+        *self.work_ns += pass_count * entries.len().pow(2) as u64 * MULTIPLICATION_NS;
+        let (secret, indices) = decode_reed_solomon(&collect_shares(&entries), threshold, decoding)
+            .inspect_err(|min_error_count| {
+                // A further entry adds one correct share or erases one wrong share, at best.
+                *min_entry_count = entry_count - entries.len() + threshold + 2 * min_error_count;
+            })
+            .ok()?;
         let cipher = self.create_cipher(*secret);
         // A correct share in an invalid layer does not count toward the threshold.
-        let threshold = self.group.threshold();
         indices
             .into_iter()
             .filter(|&index| self.has_valid_layer(entries[index], *secret, &cipher))

@@ -163,7 +163,7 @@ mod tests {
     #[test]
     fn large_table_survives_incremental_checkpoints_and_count_log_rewrites() {
         let router = Router::new(&ShardIdentity {
-            has_metric_counters: true,
+            version: asterism_storage::FormatVersion::CURRENT,
             epoch: Epoch(1),
             shard: ShardId(0),
             shard_count: 1,

@@ -91,6 +91,12 @@ impl RowTable {
             .find(|&row_index| self.get_definition(row_index).group == *group)
     }
 
+    /// Returns whether the row at `row_index` exists and has the hash of `group`.
+    pub fn is_candidate(&self, row_index: usize, group: &TagGroupId) -> bool {
+        let hash = truncate_key(self.router.hash_group(group));
+        (self.group_index.list_candidates(hash)).any(|index| index == row_index)
+    }
+
     #[inline]
     pub fn get_definition(&self, row_index: usize) -> RowDefinition<'_> {
         RowDefinition::read(&mut self.locate_definition(row_index))

@@ -225,7 +225,7 @@ mod tests {
     #[test]
     fn query_of_many_unsorted_rows_sorts_only_its_range() {
         let identity = ShardIdentity {
-            has_metric_counters: true,
+            version: asterism_storage::FormatVersion::CURRENT,
             epoch: Epoch(0),
             shard: ShardId(0),
             shard_count: 1,

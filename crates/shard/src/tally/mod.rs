@@ -4,6 +4,7 @@
 //! reads it back from the store. No layer is stored after its group's row exists.
 
 mod opener;
+mod retry_queue;
 mod reveal;
 mod schedule;
 
@@ -12,6 +13,7 @@ use asterism_sealed_store::{GroupKey, RecordBuffer, SealedStore};
 use asterism_storage::Result;
 
 use self::opener::LayerOpener;
+pub(crate) use self::retry_queue::RetryQueue;
 pub(crate) use self::schedule::RevealSchedule;
 use crate::codec::Reader;
 use crate::layer_message::{LayerMessage, RecordUnpacker};
@@ -174,7 +176,7 @@ impl Tally {
             .insert_layer(key, share.is_present(), message.packed, threshold)?
         {
             Some(share_count) => {
-                self.request_reveal(key, message, share_count == threshold.into(), state)
+                self.request_reveal(key, message, share_count - u32::from(threshold), state)
             }
             None => Ok(()),
         }

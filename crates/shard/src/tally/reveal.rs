@@ -5,7 +5,8 @@ use asterism_sealed_store::GroupKey;
 use asterism_storage::{Result, StorageError};
 
 use super::Tally;
-use super::schedule::{RevealPhase, RevealTask};
+use super::retry_queue::{RetryQueue, RunningRetry};
+use super::schedule::{GroupKeyBytes, RevealPhase, RevealTask};
 use crate::layer_message::{LayerMessage, RecordUnpacker};
 use crate::routing::TagGroupId;
 use crate::shard::ShardState;
@@ -14,20 +15,29 @@ use crate::shard::ShardState;
 const CHUNK_BYTES: usize = 512 << 10;
 /// Nominal cost of reading one chunk.
 const CHUNK_READ_US: u64 = 20;
+/// Nominal rate at which a retry reads and copies records.
+const READ_BYTES_PER_US: u64 = 1024;
 /// Nominal number of records that are opened and counted per microsecond.
 const RECORDS_PER_US: u64 = 2;
 /// Nominal cost of a recovery that corrected invalid shares, which reports no estimate of its own.
 const ERROR_CORRECTION_US: u64 = 2_000;
 
 impl Tally {
-    /// Handles a share that leaves the group of `message` at or above its threshold.
+    /// Handles a share that leaves the group of `message` `surplus_share_count` above its threshold.
     pub(super) fn request_reveal(
         &mut self,
         key: GroupKey,
         message: &LayerMessage<'_>,
-        is_first_attempt: bool,
+        surplus_share_count: u32,
         state: &mut ShardState,
     ) -> Result<()> {
+        let is_first_attempt = surplus_share_count == 0;
+        if !is_first_attempt && let Some(retries) = &mut state.retries {
+            if !state.reveals.has_task(key.0) {
+                retries.request_retry(key.0, message.group, message.prefix, surplus_share_count);
+            }
+            return Ok(());
+        }
         let Some(task) = state.reveals.create_task(key.0, message) else {
             return Ok(());
         };
@@ -47,6 +57,69 @@ impl Tally {
         while let Some(task) = state.reveals.dequeue_task() {
             self.run_step(task, state)?;
         }
+        let Some(mut retries) = state.retries.take() else {
+            return Ok(());
+        };
+        while state.reveals.has_budget()
+            && let Some((class_index, retry)) = retries.dequeue_retry(state.is_intake_closed)
+        {
+            self.run_retry_step(class_index, retry, &mut retries, state)?;
+        }
+        state.retries = Some(retries);
+        Ok(())
+    }
+
+    /// Processes one chunk of the group's records, then ends `retry` or returns it to `retries`.
+    fn run_retry_step(
+        &mut self,
+        class_index: usize,
+        mut retry: RunningRetry,
+        retries: &mut RetryQueue,
+        state: &mut ShardState,
+    ) -> Result<()> {
+        let (key, group, attempt) = (retry.key, retry.group, &mut retry.attempt);
+        let chunk = self.read_chunk(
+            key,
+            group,
+            &retry.prefix,
+            attempt.next_record_index(),
+            state,
+        )?;
+        let descriptor = self.describe_group(&group, &state.metrics);
+        let (initial_work_us, initial_record_index) =
+            (attempt.work_us(), attempt.first_record_index());
+        let recovered = self
+            .find_in_chunk(&descriptor, |record| {
+                attempt.add_record(&descriptor, record)
+            })?
+            .or_else(|| (!chunk.has_more).then(|| attempt.finish(&descriptor))?);
+        let chunk_bytes: usize = self.stored_records.iter().map(<[u8]>::len).sum();
+        let work_us = attempt.work_us() - initial_work_us + chunk_bytes as u64 / READ_BYTES_PER_US;
+        state.reveals.charge_work(work_us);
+        if let Some(recovered) = recovered {
+            if let Some(phase) = self.publish_group(&chunk, &recovered, state)? {
+                let prefix = retry.prefix;
+                state.reveals.enqueue_task(RevealTask {
+                    key,
+                    group,
+                    prefix,
+                    phase,
+                });
+            }
+            return Ok(());
+        }
+        retries.charge_work(class_index, CHUNK_READ_US + work_us);
+        if chunk.has_more && attempt.first_record_index() == initial_record_index {
+            retries.suspend_retry(class_index, retry);
+            return Ok(());
+        }
+        retries.save_hint(key, attempt.hint());
+        if chunk.has_more {
+            // A group that grows faster than it is read must not occupy its class.
+            retries.request_retry(key, group, &retry.prefix, u32::MAX);
+        } else {
+            state.counters.failed_recoveries += 1;
+        }
         Ok(())
     }
 
@@ -64,20 +137,7 @@ impl Tally {
                 next_record_index, ..
             } => *next_record_index,
         };
-        let has_more = self.store.read_group(
-            GroupKey(key),
-            first_record_index,
-            CHUNK_BYTES,
-            &mut self.stored_records,
-        )?;
-        state.reveals.charge_work(CHUNK_READ_US);
-        let chunk = Chunk {
-            key: GroupKey(key),
-            group,
-            prefix: &prefix,
-            first_record_index,
-            has_more,
-        };
+        let chunk = self.read_chunk(key, group, &prefix, first_record_index, state)?;
         let next_phase = match phase {
             RevealPhase::Recovering(attempt) => self.recover_from_chunk(&chunk, attempt, state)?,
             RevealPhase::Counting { row_index, .. } => {
@@ -95,6 +155,26 @@ impl Tally {
         Ok(())
     }
 
+    fn read_chunk<'a>(
+        &mut self,
+        key: GroupKeyBytes,
+        group: TagGroupId,
+        prefix: &'a [u8],
+        first_record_index: u64,
+        state: &mut ShardState,
+    ) -> Result<Chunk<'a>> {
+        let (key, records) = (GroupKey(key), &mut self.stored_records);
+        let has_more = (self.store).read_group(key, first_record_index, CHUNK_BYTES, records)?;
+        state.reveals.charge_work(CHUNK_READ_US);
+        Ok(Chunk {
+            key,
+            group,
+            prefix,
+            first_record_index,
+            has_more,
+        })
+    }
+
     fn recover_from_chunk(
         &mut self,
         chunk: &Chunk<'_>,
@@ -103,13 +183,29 @@ impl Tally {
     ) -> Result<Option<RevealPhase>> {
         let descriptor = self.describe_group(&chunk.group, &state.metrics);
         let initial_work_us = attempt.work_us();
-        let recovered = self.feed_attempt(&mut attempt, &descriptor)?;
+        let recovered = self.find_in_chunk(&descriptor, |record| {
+            let recovered = attempt.add_record(&descriptor, record);
+            // A retry queue takes over everything after the first interpolation.
+            let has_failed = state.retries.is_some() && attempt.has_interpolated(&descriptor);
+            (recovered.is_some() || has_failed).then_some(recovered)
+        })?;
+        let is_finished = recovered.is_some() || !chunk.has_more;
         let work_us = attempt.work_us();
         state.reveals.charge_work(work_us - initial_work_us);
-        let recovered = match recovered {
-            Some(recovered) => recovered,
-            None if chunk.has_more => return Ok(Some(RevealPhase::Recovering(attempt))),
-            None => match attempt.finish(&descriptor) {
+        let recovered = match (recovered.flatten(), &mut state.retries) {
+            (Some(recovered), _) => recovered,
+            _ if !is_finished => return Ok(Some(RevealPhase::Recovering(attempt))),
+            (None, Some(retries)) => {
+                state.counters.failed_recoveries += 1;
+                state.reveals.complete_task(chunk.key.0);
+                let end_index = chunk.first_record_index + self.stored_records.len() as u64;
+                let unread_count = (end_index - attempt.next_record_index()) as u32;
+                if unread_count > 0 || chunk.has_more {
+                    retries.request_retry(chunk.key.0, chunk.group, chunk.prefix, unread_count);
+                }
+                return Ok(None);
+            }
+            (None, None) => match attempt.finish(&descriptor) {
                 Ok(recovered) => {
                     state.reveals.charge_work(ERROR_CORRECTION_US);
                     recovered
@@ -122,10 +218,18 @@ impl Tally {
                 }
             },
         };
+        self.publish_group(chunk, &recovered, state)
+    }
 
-        let row_index =
-            self.rows
-                .insert_row(&chunk.group, descriptor.metric, chunk.prefix, &recovered);
+    /// Creates the group's row, and starts counting its stored layers.
+    fn publish_group(
+        &mut self,
+        chunk: &Chunk<'_>,
+        recovered: &RecoveredGroup,
+        state: &mut ShardState,
+    ) -> Result<Option<RevealPhase>> {
+        let metric = &state.metrics[chunk.group.metric_index as usize];
+        let row_index = (self.rows).insert_row(&chunk.group, metric, chunk.prefix, recovered);
         state.counters.row_count += 1;
         match chunk.first_record_index {
             0 => self.count_chunk(chunk, &recovered.opened_layers, row_index, state),
@@ -136,18 +240,19 @@ impl Tally {
         }
     }
 
-    fn feed_attempt(
+    /// Passes the records of the chunk to `visit_record` until it returns a result.
+    fn find_in_chunk<T>(
         &mut self,
-        attempt: &mut RecoveryAttempt,
         descriptor: &GroupDescriptor<'_>,
-    ) -> Result<Option<RecoveredGroup>> {
+        mut visit_record: impl FnMut(&[u8]) -> Option<T>,
+    ) -> Result<Option<T>> {
         let unpacker = RecordUnpacker::new(descriptor);
         for packed in self.stored_records.iter() {
             unpacker
                 .unpack_record(packed, &mut self.record)
                 .ok_or_else(|| build_size_error(packed))?;
-            if let Some(recovered) = attempt.add_record(descriptor, &self.record) {
-                return Ok(Some(recovered));
+            if let Some(result) = visit_record(&self.record) {
+                return Ok(Some(result));
             }
         }
         Ok(None)

@@ -1,9 +1,12 @@
 //! Decides when each reveal runs. `Exchange` commands carry the time and work is an estimate, so
 //! every replica makes the same decisions.
+//!
+//! Retries and backoffs occur here only in the epochs of releases 0.1 and 0.2, which have no
+//! [`RetryQueue`](super::RetryQueue).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use asterism_protocol::{Metric, RecoveryAttempt, RecoveryRetry};
+use asterism_protocol::{RecoveryAttempt, RecoveryRetry};
 use serde::{Deserialize, Serialize};
 
 use crate::layer_message::LayerMessage;
@@ -11,7 +14,8 @@ use crate::routing::TagGroupId;
 use crate::rows::RowTable;
 
 /// The estimated CPU time of reveals that one refill allows.
-const BUDGET_US: i64 = 25_000;
+const MIN_BUDGET_US: i64 = 25_000;
+const MAX_BUDGET_US: i64 = 125_000;
 /// Each stored layer extends the budget by more than its part of a reveal. So the reveal rate
 /// follows the input rate, whatever the interval between `Exchange` commands.
 const STORED_LAYER_CREDIT_US: i64 = 4;
@@ -22,7 +26,7 @@ const REVEAL_BACKLOG_BYTES: usize = 16 << 10;
 const RETRY_BACKLOG_BYTES: usize = 1 << 10;
 
 /// The bytes of a `GroupKey`.
-type GroupKeyBytes = [u8; 16];
+pub(super) type GroupKeyBytes = [u8; 16];
 
 /// The reveal of a group that has at least `threshold` shares.
 #[derive(Serialize, Deserialize)]
@@ -72,8 +76,12 @@ struct Backoff {
 }
 
 impl RevealSchedule {
-    pub fn has_tasks(&self) -> bool {
-        !self.runnable.is_empty() || !self.delayed.is_empty()
+    pub fn iterate_groups(&self) -> impl Iterator<Item = &TagGroupId> {
+        self.iterate_tasks().map(|task| &task.group)
+    }
+
+    fn iterate_tasks(&self) -> impl Iterator<Item = &RevealTask> {
+        self.runnable.iter().chain(self.delayed.values())
     }
 
     pub fn get_backlog_bytes(&self) -> usize {
@@ -95,8 +103,9 @@ impl RevealSchedule {
         matches!(task.phase, RevealPhase::Recovering(_)) && self.backoffs.contains_key(&task.key)
     }
 
-    pub fn refill_budget(&mut self) {
-        self.budget_us = BUDGET_US;
+    /// Allows half of `elapsed_ms`, within limits.
+    pub fn refill_budget(&mut self, elapsed_ms: u64) {
+        self.budget_us = (500 * elapsed_ms as i64).clamp(MIN_BUDGET_US, MAX_BUDGET_US);
     }
 
     pub fn advance_clock(&mut self, elapsed_ms: u64) {
@@ -124,12 +133,11 @@ impl RevealSchedule {
         }
     }
 
-    /// Returns whether the tasks of a checkpoint reference only existing metrics and rows.
-    pub fn is_consistent(&self, metrics: &[Metric], rows: &RowTable) -> bool {
-        self.runnable.iter().chain(self.delayed.values()).all(|task| {
-            let metric = metrics.get(task.group.metric_index as usize);
-            metric.is_some_and(|metric| usize::from(task.group.layer_index) < metric.attributes().len())
-                && !matches!(task.phase, RevealPhase::Counting { row_index, .. } if row_index >= rows.len() || rows.get_definition(row_index).group != task.group)
+    /// Returns whether each task that counts layers names the row of its group.
+    pub fn matches_rows(&self, rows: &RowTable) -> bool {
+        self.iterate_tasks().all(|task| match task.phase {
+            RevealPhase::Counting { row_index, .. } => rows.is_candidate(row_index, &task.group),
+            RevealPhase::Recovering(_) => true,
         })
     }
 
@@ -144,6 +152,10 @@ impl RevealSchedule {
 
     pub(super) fn has_budget(&self) -> bool {
         self.budget_us > 0
+    }
+
+    pub(super) fn has_task(&self, key: GroupKeyBytes) -> bool {
+        self.active_groups.contains(&key)
     }
 
     /// Registers a new share of the group of `message`. Returns a task that the caller must run or

@@ -2,6 +2,7 @@
 
 use asterism_protocol::{Share, Tag};
 use asterism_shard::{Command, row_key};
+use asterism_storage::FormatVersion;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use sha2::{Digest, Sha256};
@@ -93,7 +94,7 @@ fn corrupt_shares_do_not_block_a_reveal_at_any_depth() {
 
 #[test]
 fn close_retries_a_group_that_is_in_backoff() {
-    let mut fixture = Fixture::new(1, 3);
+    let mut fixture = Fixture::new(1, 3).with_version(FormatVersion::V2);
     fixture.submit_edited(1000..1200, &VALUES, |layers, rng| {
         layers[0].share = Share(rng.random())
     });
@@ -223,9 +224,9 @@ fn million_invalid_shares_on_one_tag_do_not_delay_other_groups() {
 }
 
 #[test]
-fn queued_retry_counts_as_one_kib_of_backlog() {
+fn queued_retry_in_an_epoch_of_0_2_counts_as_one_kib_of_backlog() {
     const GROUP_COUNT: u64 = 500;
-    let mut fixture = Fixture::new(1, 1);
+    let mut fixture = Fixture::new(1, 1).with_version(FormatVersion::V2);
     let add_shares = |fixture: &mut Fixture, share_count| {
         for value in 0..GROUP_COUNT {
             let mut layers = build_layers(&fixture.metrics[0], 0, &[&value.to_string()]);

@@ -206,7 +206,7 @@ fn split_intake_keeps_every_report_and_logs_each_sealed_layer_once() {
         shard: ShardId(0),
         shard_count: 4,
         hash_key: HASH_KEY,
-        has_metric_counters: true,
+        version: asterism_storage::FormatVersion::CURRENT,
     };
     let mut fixture = Fixture::new(identity.shard_count, 8);
     for client in 0..200 {

@@ -22,7 +22,7 @@ const IDENTITY: ShardIdentity = ShardIdentity {
     shard: ShardId(0),
     shard_count: 2,
     hash_key: HASH_KEY,
-    has_metric_counters: true,
+    version: asterism_storage::FormatVersion::CURRENT,
 };
 const EMPTY_EXCHANGE: Command = Command::Exchange {
     elapsed_ms: None,

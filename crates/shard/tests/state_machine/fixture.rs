@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use asterism_protocol::{Attribute, Metric};
 use asterism_shard::{LocalShards, ShardCounters, ShardId, row_key};
-use asterism_storage::BlockReader;
+use asterism_storage::{BlockReader, FormatVersion};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -34,6 +34,14 @@ impl Fixture {
                 build_metric("second", 50, depth),
             ],
         )
+    }
+
+    /// Replaces the shards by those of an epoch that a cluster of `version` created.
+    pub fn with_version(mut self, version: FormatVersion) -> Self {
+        let shard_count = self.shards.replicas.len() as u16;
+        self.shards = LocalShards::with_version(EPOCH, shard_count, HASH_KEY, version);
+        self.shards.define_metrics(&self.metrics);
+        self
     }
 
     pub fn with_metrics(shard_count: u16, metrics: Vec<Metric>) -> Self {

@@ -8,4 +8,5 @@ mod fixture;
 mod reads;
 mod released_rules;
 mod replication;
+mod retries;
 mod sealing;

@@ -2,6 +2,7 @@
 
 use asterism_protocol::Share;
 use asterism_shard::ShardQuery;
+use asterism_storage::FormatVersion;
 use rand::RngExt;
 use sha2::{Digest, Sha256};
 
@@ -13,7 +14,7 @@ const EXPECTED_DIGEST: &str = "79a6e78ea9ef8e0180d65e8c5136b3a2";
 
 #[test]
 fn invalid_shares_cause_the_same_decisions_as_in_the_releases() {
-    let mut fixture = Fixture::new(2, 2);
+    let mut fixture = Fixture::new(2, 2).with_version(FormatVersion::V2);
     let mut digest = Sha256::new();
     for step in 0..400 {
         for group in (0..300).filter(|_| step % 10 == 0) {

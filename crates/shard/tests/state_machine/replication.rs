@@ -11,7 +11,7 @@ use asterism_shard::{
     AuditError, ChannelBatch, Command, LocalReplica, MetricCounters, ResultFile, ShardAudit,
     ShardCounters, ShardId, ShardIdentity, ShardProgress, ShardQuery, ShardResponse, row_key,
 };
-use asterism_storage::{MemoryBudget, MemoryDisk};
+use asterism_storage::{FormatVersion, MemoryBudget, MemoryDisk};
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -310,13 +310,13 @@ struct ReplicatedShard {
 
 impl ReplicatedShard {
     fn new(shard: ShardId, shard_count: u16, seed: u64) -> Self {
-        let has_metric_counters = seed % 4 != 3;
+        let version = FormatVersion(1 + (seed % 3) as u8);
         let identity = ShardIdentity {
             epoch: EPOCH,
             shard,
             shard_count,
             hash_key: HASH_KEY,
-            has_metric_counters,
+            version,
         };
         let follower_disk = Arc::new(MemoryDisk::new(seed));
         Self {
@@ -333,7 +333,7 @@ impl ReplicatedShard {
             follower_disk,
             log: Vec::new(),
             checkpoint_index: 0,
-            has_metric_counters,
+            has_metric_counters: version >= FormatVersion::V2,
             first_results: None,
         }
     }

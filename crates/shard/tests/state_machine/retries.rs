@@ -1,0 +1,135 @@
+//! Many groups of random shares. Time is counted in exchanges of 50 ms.
+
+use std::ops::Range;
+
+use asterism_protocol::{Share, Tag};
+use asterism_shard::{Command, row_key};
+use rand::RngExt;
+
+use crate::fixture::Fixture;
+use crate::sealing::build_layers;
+
+const GROUP_COUNT: u64 = 200;
+const EXCHANGES_PER_S: u64 = 20;
+
+#[test]
+fn random_shares_cause_no_backlog_and_do_not_delay_reveals() {
+    let mut fixture = create_flooded_fixture();
+    for invalid_count in [0, 1, 2, 3, 20, 100] {
+        let value = invalid_count.to_string();
+        submit_value(&mut fixture, &value, invalid_count);
+        for _ in 0..3 * EXCHANGES_PER_S {
+            add_random_shares(&mut fixture, 0..10, 1);
+            fixture.shards.run_exchange_round();
+            assert_eq!(
+                fixture.shards.replicas[0]
+                    .shard
+                    .get_progress()
+                    .backlog_bytes,
+                0
+            );
+        }
+        assert!(
+            is_published(&mut fixture, &value),
+            "invalid_count={invalid_count}"
+        );
+    }
+    assert!(
+        fixture.shards.run_exchange_round(),
+        "the flood was already processed"
+    );
+}
+
+#[test]
+fn further_share_takes_a_fraction_of_the_time_of_the_first_retry() {
+    let mut fixture = create_flooded_fixture();
+    let first_exchange_count = count_exchanges_until_idle(&mut fixture);
+    assert!(first_exchange_count > 20 * EXCHANGES_PER_S);
+    add_random_shares(&mut fixture, 0..GROUP_COUNT, 1);
+    assert!(count_exchanges_until_idle(&mut fixture) < first_exchange_count / 20);
+    assert_eq!(fixture.close_epoch().failed_recoveries, 3 * GROUP_COUNT);
+}
+
+#[test]
+fn close_and_long_wait_lift_the_rate_limit() {
+    let exchange = Command::Exchange {
+        elapsed_ms: Some(360_000),
+        deliveries: Vec::new(),
+        acknowledgements: Vec::new(),
+    };
+    for command in [Command::CloseIntake, exchange] {
+        let mut fixture = create_flooded_fixture();
+        submit_value(&mut fixture, "value", 256);
+        fixture.shards.run_exchange_round();
+        assert!(!is_published(&mut fixture, "value"));
+        fixture.shards.replicas[0].apply_command(command.encode());
+        assert!(count_exchanges_until_idle(&mut fixture) < 4 * EXCHANGES_PER_S);
+        assert!(is_published(&mut fixture, "value"));
+    }
+}
+
+#[test]
+fn restart_changes_no_decision() {
+    let [expected, restarted] = [false, true].map(|has_restarts| {
+        let mut fixture = Fixture::new(1, 1);
+        let mut history = Vec::new();
+        // The retry of this group takes several steps.
+        fixture.submit_edited(0..8000, &["value"], |layers, _| {
+            layers[0].share = Share::ABSENT
+        });
+        submit_value(&mut fixture, "value", 5);
+        for (groups, share_count) in [(0..20, 60), (0..5, 400), (0..1, 9000), (0..20, 1)] {
+            add_random_shares(&mut fixture, groups, share_count);
+            while fixture.shards.run_exchange_round() {
+                let replica = &mut fixture.shards.replicas[0];
+                if has_restarts {
+                    replica.commit_checkpoint();
+                    replica.reopen_checkpoint();
+                }
+                history.push(replica.shard.get_progress());
+            }
+        }
+        assert!(is_published(&mut fixture, "value"));
+        history
+    });
+    assert_eq!(restarted, expected);
+}
+
+fn create_flooded_fixture() -> Fixture {
+    let mut fixture = Fixture::new(1, 1);
+    add_random_shares(&mut fixture, 0..GROUP_COUNT, 540);
+    fixture.shards.run_exchange_round();
+    fixture
+}
+
+fn add_random_shares(fixture: &mut Fixture, groups: Range<u64>, share_count: usize) {
+    let mut layers = build_layers(&fixture.metrics[0], 0, &[""]);
+    for group in groups {
+        layers[0].tag = Tag(u128::from(group + 1).to_le_bytes());
+        for _ in 0..share_count {
+            layers[0].share = Share(fixture.rng.random());
+            fixture.append_layers(0, &layers);
+        }
+    }
+    fixture.flush_intake();
+}
+
+/// Submits `invalid_count` invalid shares, then the fewest valid ones that guarantee the reveal.
+fn submit_value(fixture: &mut Fixture, value: &str, invalid_count: u64) {
+    fixture.submit_edited(0..invalid_count, &[value], |layers, rng| {
+        layers[0].share = Share(rng.random())
+    });
+    let surplus_count = if invalid_count > 2 { invalid_count } else { 0 };
+    fixture.submit_clients(0..50 + surplus_count, &[value]);
+}
+
+fn is_published(fixture: &mut Fixture, value: &str) -> bool {
+    let key = row_key::build_key(0, &[value]);
+    fixture.shards.read_rows().contains_key(&key)
+}
+
+fn count_exchanges_until_idle(fixture: &mut Fixture) -> u64 {
+    (0..)
+        .take_while(|_| fixture.shards.run_exchange_round())
+        .count() as u64
+}
