@@ -41,18 +41,17 @@ export class Client {
    * A value above its attribute's `maxBytes` is refused, never truncated. Stores nothing while the
    * client is disabled, or once it knows that the metric is retired.
    */
-  async record(metricName: string, values: readonly string[]): Promise<void> {
+  async record(metricName: string, values: readonly (string | number)[]): Promise<void> {
     const metric = [...this.config.metricsById.values()].find(({ name }) => name === metricName);
     if (!metric)
       throw new ClientError("unknown_metric", `metric ${metricName} is not in options.metrics`);
-    metric.validateValues(values);
+    const encodedValues = metric.encodeValues(values);
     if (this.sender.isRetired(metric.id)) {
       this.config.onDrop({ metricName, reason: "metric_retired" });
       return;
     }
-    const copiedValues = [...values];
     const nowMs = this.config.readUnixMs();
-    await this.changeState((state) => state.pushMeasurement(metric, copiedValues, nowMs));
+    await this.changeState((state) => state.pushMeasurement(metric, encodedValues, nowMs));
   }
 
   /**

@@ -5,6 +5,7 @@ export { parseClientConfig } from "./config-document.js";
 export type { ClientOptions, DroppedMeasurement, DropReason } from "./config.js";
 export { ClientError, ConnectError, StatusError, type ErrorCode } from "./errors.js";
 export { ObliviousTransport } from "./oblivious.js";
+export type { BucketsDefinition } from "./protocol/buckets.js";
 export type { AttributeDefinition, MetricDefinition, Mode } from "./protocol/metric.js";
 export type { ScheduleDefinition } from "./protocol/schedule.js";
 export type { Progress } from "./sender.js";

@@ -8,7 +8,7 @@
 //! use std::sync::Arc;
 //!
 //! use asterism_client::{
-//!     Attribute, Client, ClientConfig, EpochSchedule, FileStore, HttpTransport, Metric,
+//!     Attribute, Buckets, Scale, Client, ClientConfig, EpochSchedule, FileStore, HttpTransport, Metric,
 //! };
 //!
 //! # async fn start_telemetry() -> Result<(), Box<dyn std::error::Error>> {

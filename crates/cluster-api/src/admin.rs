@@ -1,9 +1,11 @@
 //! Operator commands that change the cluster's metadata.
 
+use std::collections::BTreeMap;
+
 use asterism_protocol::{Epoch, Metric};
 use serde::{Deserialize, Serialize};
 
-use crate::{Acknowledgement, Member, NodeId, Unavailable};
+use crate::{Acknowledgement, Member, MetricAnnotations, NodeId, Unavailable};
 
 /// A change of the cluster's metadata. Repeating a command changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub enum AdminCommand {
     },
     /// Sets [`crate::ClusterSettings::drain_timeout_s`].
     SetDrainTimeout(u64),
+    /// Like [`Self::ApplyMetrics`], and replaces the annotations of the metrics with these names.
+    ApplyAnnotatedMetrics(Vec<Metric>, BTreeMap<String, MetricAnnotations>),
 }
 
 /// An error of [`crate::Cluster::execute_command`].

@@ -1,5 +1,6 @@
 //! Settings of one node, and the initial state of a cluster.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use asterism_protocol::{EpochSchedule, Metric};
@@ -57,7 +58,7 @@ impl ClusterSettings {
 }
 
 /// The initial state of a cluster. `init` writes the same value to every node's data directory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Genesis {
     /// The cluster's settings.
     pub settings: ClusterSettings,
@@ -65,6 +66,8 @@ pub struct Genesis {
     pub members: Vec<Member>,
     /// The initial metrics.
     pub metrics: Vec<Metric>,
+    /// The annotations of `metrics`, by name.
+    pub annotations: BTreeMap<String, crate::MetricAnnotations>,
 }
 
 /// The `[cluster]` section of a node's configuration.

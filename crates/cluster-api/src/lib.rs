@@ -7,6 +7,7 @@ mod admin;
 mod config;
 mod health;
 mod intake_rules;
+mod metric_record;
 mod node_health;
 mod status;
 mod stop_risks;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 pub use config::{ClusterConfig, ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId};
 pub use health::{Acknowledgement, Cause, CauseCode, Health, HealthState, Severity};
 pub use intake_rules::Refusal;
+pub use metric_record::{MetricAnnotations, MetricRecord};
 pub use node_health::{NodeFault, NodeHealth};
 pub use status::{
     Availability, ClusterStatus, Deletion, EpochStatus, GroupStatus, NodeStatus, RelayStatus,

@@ -1,12 +1,13 @@
 //! What one node knows of the cluster's metadata.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use asterism_envelope::EnvelopeSecret;
 use asterism_protocol::{Epoch, Metric, MetricId, PublicKeyBytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterSettings, NodeHealth, NodeId};
+use crate::{ClusterSettings, MetricRecord, NodeHealth, NodeId};
 
 /// One node's copy of the committed metadata. It may lag the metadata leader by a second.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +30,8 @@ pub struct ClusterView {
     pub revision: u32,
     /// The last epoch that accepts the reports of each retired metric. It stays in `metrics`.
     pub retired_metrics: BTreeMap<MetricId, Epoch>,
+    /// A metric without an entry has the default record.
+    pub metric_records: Arc<BTreeMap<MetricId, MetricRecord>>,
     /// Every epoch that has shards or results. The next epoch appears before it starts.
     pub epochs: BTreeMap<Epoch, EpochView>,
     /// The lowest epoch that may still be created. An epoch below it that is absent from `epochs`

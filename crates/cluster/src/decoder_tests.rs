@@ -240,6 +240,7 @@ fn create_disk(node_id: NodeId) -> MemoryDisk {
         is_storage: true,
     };
     let genesis = Genesis {
+        annotations: Default::default(),
         settings: ClusterSettings {
             schedule: SCHEDULE,
             minimum_threshold: 50,

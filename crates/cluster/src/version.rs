@@ -12,7 +12,7 @@ use asterism_shard::ShardQuery;
 use asterism_storage::FormatVersion;
 
 use crate::message::{Message, Request, Response};
-use crate::metadata::Change;
+use crate::metadata::{Change, RecoveryChanges};
 
 pub(crate) trait Versioned {
     fn get_required_version(&self) -> FormatVersion;
@@ -91,6 +91,9 @@ impl Versioned for AdminCommand {
             Self::ApplyMetrics(metrics) if metrics.iter().all(Metric::is_in_v1) => {
                 FormatVersion::V1
             }
+            Self::ApplyMetrics(metrics) if metrics.iter().any(Metric::has_buckets) => {
+                FormatVersion::V3
+            }
             Self::AddNode(_)
             | Self::RemoveNode(_)
             | Self::SetReplicationFactor(_)
@@ -102,9 +105,10 @@ impl Versioned for AdminCommand {
             | Self::Acknowledge(_)
             | Self::Recover { .. }
             | Self::RetireMetric(_) => FormatVersion::V2,
-            Self::AddRelay(_) | Self::RemoveRelay { .. } | Self::SetDrainTimeout(_) => {
-                FormatVersion::V3
-            }
+            Self::AddRelay(_)
+            | Self::RemoveRelay { .. }
+            | Self::SetDrainTimeout(_)
+            | Self::ApplyAnnotatedMetrics(..) => FormatVersion::V3,
         }
     }
 }
@@ -125,11 +129,21 @@ impl Versioned for Change {
             | Self::SetSeedGeneration(_)
             | Self::CommitPublicKey(..)
             | Self::RecordIncident(_)
-            | Self::MarkLostReports(_)
-            | Self::Recover(_) => FormatVersion::V2,
+            | Self::MarkLostReports(_) => FormatVersion::V2,
+            Self::Recover(changes) => changes.get_required_version(),
             Self::Relay(..) | Self::CountDrainTime(..) | Self::SetExpectedMetricCount(_) => {
                 FormatVersion::V3
             }
+        }
+    }
+}
+
+impl Versioned for RecoveryChanges {
+    /// A shard has a numeric metric only if the lost metadata had committed version 3.
+    fn get_required_version(&self) -> FormatVersion {
+        match self.new_metrics.iter().any(Metric::has_buckets) {
+            true => FormatVersion::V3,
+            false => FormatVersion::V2,
         }
     }
 }

@@ -48,10 +48,8 @@ pub(crate) fn get_threshold(metric_index: usize) -> u64 {
 impl Workload {
     pub fn new() -> Self {
         let create_metric = |(threshold, depth)| {
-            let attributes = (0..depth).map(|index| Attribute {
-                name: format!("attribute_{index}"),
-                max_bytes: 8,
-            });
+            let attributes =
+                (0..depth).map(|index| Attribute::new(format!("attribute_{index}"), 8));
             Metric::new(format!("metric_{depth}"), threshold, attributes.collect())
                 .expect("the shapes are valid")
         };

@@ -3,6 +3,7 @@
 #![cfg_attr(not(feature = "aws-lc"), forbid(unsafe_code))]
 
 mod batch;
+mod buckets;
 mod documents;
 mod epoch;
 mod field;
@@ -22,6 +23,7 @@ pub use batch::{
     BatchError, BatchReports, MAX_BATCH_SIZE_BYTES, ReportStatus, append_to_batch, decode_statuses,
     encode_statuses, parse_batch,
 };
+pub use buckets::{Boundaries, Buckets, BucketsError, Scale};
 pub use documents::{CollectorConfigDocument, KeysDocument, PublicKeyBytes};
 pub use epoch::{Epoch, EpochSchedule, SLOTS_PER_EPOCH, Slot};
 pub use hop::is_confidential_hop;

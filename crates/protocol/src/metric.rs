@@ -3,9 +3,11 @@
 use std::fmt;
 use std::sync::Arc;
 
+use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
+use crate::buckets::{Boundaries, Buckets, BucketsError};
 use crate::report::{copy_prefix, encode_length};
 use crate::{HEADER_SIZE_BYTES, LAYER_OVERHEAD_BYTES, MIN_PRIVATE_THRESHOLD, Mode};
 
@@ -47,6 +49,9 @@ pub struct Attribute {
     /// Maximum size of a value in UTF-8. Every value is padded to this size.
     #[serde(default = "get_default::<DEFAULT_MAX_BYTES>")]
     pub max_bytes: u16,
+    /// Makes the attribute numeric: a client reports the label of a number's bucket.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buckets: Option<Buckets>,
 }
 
 impl Attribute {
@@ -55,6 +60,33 @@ impl Attribute {
         Self {
             name: name.into(),
             max_bytes,
+            buckets: None,
+        }
+    }
+
+    /// Returns the boundaries of a numeric attribute.
+    pub fn compute_boundaries(&self) -> Option<Boundaries> {
+        self.buckets?.compute_boundaries().ok()
+    }
+
+    fn encode_value(&self, value: &str) -> Result<String, ValueError> {
+        let Some(boundaries) = self.compute_boundaries() else {
+            return Ok(value.to_owned());
+        };
+        let index = boundaries.find_bucket(value);
+        let index = index.ok_or_else(|| ValueError::NotNumeric(self.name.clone()))?;
+        Ok(boundaries.format_label(index))
+    }
+
+    fn validate_buckets(&self) -> Result<(), BucketsError> {
+        let Some(buckets) = self.buckets else {
+            return Ok(());
+        };
+        let boundaries = buckets.compute_boundaries()?;
+        let mut labels = (0..boundaries.bucket_count()).map(|index| boundaries.format_label(index));
+        match labels.find(|label| label.len() > usize::from(self.max_bytes)) {
+            Some(label) => Err(BucketsError::LabelSize(label, self.max_bytes)),
+            None => Ok(()),
         }
     }
 }
@@ -78,10 +110,12 @@ struct Definition {
     attributes: Vec<Attribute>,
 }
 
-/// A definition in a format that is not self-describing: the name, the threshold with the mode in its
-/// upper bits, and the attributes. So a definition of release 0.1 keeps its bytes.
-type PackedDefinition<Name, Attributes> = (Name, u16, Attributes);
+/// Reads a format that is not self-describing: the name, the threshold with the mode and
+/// [`BUCKETS_FLAG`] in its upper bits, each attribute's name and size, and with that flag each
+/// attribute's buckets. So a definition of an earlier release keeps its bytes.
+struct PackedDefinitionVisitor;
 
+const BUCKETS_FLAG: u16 = 1 << 15;
 const MODE_SHIFT: u32 = 12;
 
 impl Metric {
@@ -159,9 +193,15 @@ impl Metric {
         };
         is_v1_name(self.name())
             && self.mode() == Mode::AllValues
+            && !self.has_buckets()
             && self.attributes().iter().all(|attribute| {
                 is_v1_name(&attribute.name) && attribute.max_bytes <= V1_MAX_VALUE_SIZE_BYTES
             })
+    }
+
+    /// Returns whether an attribute is numeric, which release 0.2 cannot decode.
+    pub fn has_buckets(&self) -> bool {
+        (self.attributes().iter()).any(|attribute| attribute.buckets.is_some())
     }
 
     /// Returns the size of every report of this metric.
@@ -175,6 +215,18 @@ impl Metric {
         self.attributes()
             .get(layer_index..)
             .map_or(0, sum_layer_sizes)
+    }
+
+    /// Validates a measurement, and replaces each number with the label of its bucket.
+    pub fn encode_values(&self, values: &[impl AsRef<str>]) -> Result<Vec<String>, ValueError> {
+        if values.len() != self.attributes().len() {
+            return Err(self.build_count_error(values.len()));
+        }
+        let encoded: Vec<_> = (self.attributes().iter().zip(values))
+            .map(|(attribute, value)| attribute.encode_value(value.as_ref()))
+            .collect::<Result<_, _>>()?;
+        self.validate_values(&encoded)?;
+        Ok(encoded)
     }
 
     /// Checks that `values` has one value per attribute and that each fits in its `max_bytes`.
@@ -216,8 +268,13 @@ impl Serialize for Metric {
             return self.definition.serialize(serializer);
         }
         let bits = (self.mode() as u16) << MODE_SHIFT | self.threshold();
-        let packed: PackedDefinition<_, _> = (self.name(), bits, self.attributes());
-        packed.serialize(serializer)
+        let (sizes, buckets): (Vec<_>, Vec<_>) = (self.attributes().iter())
+            .map(|attribute| ((&attribute.name, attribute.max_bytes), attribute.buckets))
+            .unzip();
+        match self.has_buckets() {
+            true => (self.name(), bits | BUCKETS_FLAG, sizes, buckets).serialize(serializer),
+            false => (self.name(), bits, sizes).serialize(serializer),
+        }
     }
 }
 
@@ -226,19 +283,43 @@ impl<'de> Deserialize<'de> for Metric {
         let definition = if deserializer.is_human_readable() {
             Definition::deserialize(deserializer)?
         } else {
-            let (name, bits, attributes) = PackedDefinition::deserialize(deserializer)?;
-            let mode = Mode::ALL.get(usize::from(bits >> MODE_SHIFT));
-            Definition {
-                name,
-                threshold: bits % (1 << MODE_SHIFT),
-                mode: *mode
-                    .ok_or_else(|| serde::de::Error::custom("the metric's mode is unknown"))?,
-                attributes,
-            }
+            deserializer.deserialize_tuple(4, PackedDefinitionVisitor)?
         };
         let name = definition.name.clone();
         Self::from_definition(definition)
             .map_err(|error| serde::de::Error::custom(format_args!("metric {name:?}: {error}")))
+    }
+}
+
+impl<'de> Visitor<'de> for PackedDefinitionVisitor {
+    type Value = Definition;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a metric definition")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Definition, A::Error> {
+        let build_error =
+            || serde::de::Error::custom("the metric is truncated or has an unknown mode");
+        let (name, bits, sizes): (_, u16, Vec<(String, u16)>) =
+            fields.next_element()?.ok_or_else(build_error)?;
+        let buckets: Vec<Option<Buckets>> = match bits & BUCKETS_FLAG {
+            0 => Vec::new(),
+            _ => fields.next_element()?.ok_or_else(build_error)?,
+        };
+        let mut buckets = buckets.into_iter();
+        let attributes = sizes.into_iter().map(|(name, max_bytes)| Attribute {
+            name,
+            max_bytes,
+            buckets: buckets.next().flatten(),
+        });
+        let mode = Mode::ALL.get(usize::from((bits & !BUCKETS_FLAG) >> MODE_SHIFT));
+        Ok(Definition {
+            name,
+            threshold: bits % (1 << MODE_SHIFT),
+            mode: *mode.ok_or_else(build_error)?,
+            attributes: attributes.collect(),
+        })
     }
 }
 
@@ -254,7 +335,10 @@ impl Definition {
         if !(1..=MAX_ATTRIBUTE_COUNT).contains(&self.attributes.len()) {
             return Err(MetricError::AttributeCount(self.attributes.len()));
         }
-        for (index, Attribute { name, max_bytes }) in self.attributes.iter().enumerate() {
+        for (index, attribute) in self.attributes.iter().enumerate() {
+            let Attribute {
+                name, max_bytes, ..
+            } = attribute;
             validate_name(name)?;
             if !(1..=MAX_VALUE_SIZE_BYTES).contains(max_bytes) {
                 return Err(MetricError::MaxBytes {
@@ -262,6 +346,8 @@ impl Definition {
                     max_bytes: *max_bytes,
                 });
             }
+            (attribute.validate_buckets())
+                .map_err(|error| MetricError::Buckets(name.clone(), error))?;
             // Attribute names become column names, which SQL engines and CSV input match in any case.
             if self.attributes[..index]
                 .iter()
@@ -286,6 +372,14 @@ impl Definition {
         }
         if self.mode != Mode::AllValues {
             hasher.update([self.mode as u8]);
+        }
+        for (index, attribute) in self.attributes.iter().enumerate() {
+            if let Some(buckets) = attribute.buckets {
+                hasher.update([index as u8, buckets.scale as u8]);
+                hasher.update(buckets.min.to_be_bytes());
+                hasher.update(buckets.max.to_be_bytes());
+                hasher.update(buckets.step.to_be_bytes());
+            }
         }
         hasher.finalize().into()
     }
@@ -349,6 +443,9 @@ pub enum MetricError {
         /// The rejected limit.
         max_bytes: u16,
     },
+    /// An attribute's `buckets` are invalid.
+    #[error("buckets of attribute {0:?}: {1}")]
+    Buckets(String, BucketsError),
     /// The reports would be too large.
     #[error("report size is {0} bytes, expected at most {MAX_REPORT_SIZE_BYTES}")]
     ReportSize(usize),
@@ -365,6 +462,9 @@ pub enum ValueError {
         /// Number of attributes of the metric.
         attribute_count: usize,
     },
+    /// The value of a numeric attribute is not a number.
+    #[error("value of attribute {0:?} is not a decimal number such as 12 or -0.5")]
+    NotNumeric(String),
     /// A value exceeds its attribute's `max_bytes`.
     #[error("value of attribute {attribute:?} has {size_bytes} bytes, max_bytes is {max_bytes}")]
     TooLong {

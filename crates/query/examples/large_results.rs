@@ -168,8 +168,8 @@ async fn publish_rows(cluster: &Cluster, page_count: usize, row_count: usize) ->
     let attributes = ATTRIBUTE_NAMES.map(|name| Attribute::new(name, 16));
     let metric = Metric::new("large_results", THRESHOLD as u16, attributes.into())?;
     let metrics = MetricList {
-        retired: Default::default(),
         metrics: vec![metric.clone()],
+        ..Default::default()
     };
     let response = cluster
         .build_request(Method::POST, "metrics")

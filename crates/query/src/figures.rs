@@ -4,6 +4,7 @@
 
 use std::ops::RangeInclusive;
 
+use asterism_cluster_api::EpochState;
 use asterism_protocol::Estimate;
 
 use crate::documents::{Absence, Counts, Figures, Interval};
@@ -19,6 +20,8 @@ pub struct FigureContext {
     pub is_lower_bound: bool,
     /// Whether each value is one stored row that has lost no report.
     has_exact_rows: bool,
+    /// Until the close, a report that the parent has counted may be in transit to any child.
+    is_closed: bool,
     /// The bounds of the number of reports with the prefix. The upper one may be infinite.
     parent_reports: Option<Interval>,
     /// The reports of all published values.
@@ -42,14 +45,19 @@ impl FigureContext {
         let is_covered =
             (parent_reports.as_ref()).is_some_and(|bounds| *bounds.end() <= revealed_reports);
         let is_rollup = is_sampled && depth < source.metric().attributes().len();
+        let is_closed = source.epoch.summary.state == EpochState::Closed;
         Self {
+            is_closed,
             is_sampled,
             is_lower_bound: is_incomplete || is_rollup || (is_summed && !is_covered),
             has_exact_rows: has_totals && !is_summed,
             parent_reports: parent_reports.map(|bounds| Interval {
-                // In an open epoch, a child can be counted before its parent.
                 min: revealed_reports.max(*bounds.start()) as f64,
-                max: revealed_reports.max(*bounds.end()) as f64,
+                max: match revealed_reports > *bounds.end() {
+                    // A parent that lags its children is no upper bound.
+                    true => f64::INFINITY,
+                    false => *bounds.end() as f64,
+                },
             }),
             revealed_reports: revealed_reports as f64,
         }
@@ -69,12 +77,23 @@ impl FigureContext {
             counts,
             estimate: (self.is_sampled).then(|| Estimate::from_sample(counts.clients)),
             is_lower_bound: self.is_lower_bound,
-            share: self.compute_share(counts.reports as f64, self.is_lower_bound),
+            share: self.compute_share(counts.reports as f64, !self.has_final_counts()),
         }
+    }
+
+    /// Returns whether every report of the remainder has a value that is not published.
+    pub fn has_final_counts(&self) -> bool {
+        self.is_closed && !self.is_lower_bound
     }
 
     pub fn compute_unpublished_share(&self) -> Option<Interval> {
         self.compute_share(0.0, true)
+    }
+
+    /// Returns the upper bound of the number of reports with the prefix, if there is one.
+    pub fn get_max_report_count(&self) -> Option<u64> {
+        let max = self.parent_reports?.max;
+        max.is_finite().then_some(max as u64)
     }
 
     /// Returns the share of all published values together.

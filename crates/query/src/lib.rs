@@ -11,6 +11,7 @@ mod error;
 mod export;
 mod figures;
 mod health;
+mod histogram;
 mod metrics;
 mod ranking;
 mod retention;

@@ -154,6 +154,12 @@ impl MetricSource {
         last_epoch.is_some_and(|&last_epoch| last_epoch < self.epoch.summary.epoch)
     }
 
+    /// Returns whether the epoch had ended when the metric was registered.
+    pub fn precedes_registration(&self) -> bool {
+        let record = self.epoch.view.metric_records.get(&self.metric().id());
+        record.is_some_and(|record| self.epoch.summary.epoch < record.first_epoch)
+    }
+
     /// Returns `None` for a private metric, and if the epoch's shards do not count reports per metric.
     pub async fn read_reports(&self) -> Result<Option<MetricReports>, QueryError> {
         let EpochSource { view, summary, .. } = &self.epoch;

@@ -2,6 +2,7 @@
 
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ClientError, rejectUnknownKeys, validateInteger } from "../errors.js";
+import { Buckets, type BucketsDefinition } from "./buckets.js";
 import { encodeInteger, encodeText, hashParts } from "./encoding.js";
 
 export const DEFAULT_THRESHOLD = 50;
@@ -34,6 +35,14 @@ export interface AttributeDefinition {
   name: string;
   /** Limit on a value's length in UTF-8. Default: 30. */
   maxBytes?: number;
+  /** Makes the attribute numeric: a number, or its decimal text, is reported as its bucket. */
+  buckets?: BucketsDefinition;
+}
+
+interface Attribute {
+  name: string;
+  maxBytes: number;
+  buckets?: Buckets;
 }
 
 /** A validated {@link MetricDefinition}. */
@@ -41,7 +50,7 @@ export class Metric {
   readonly name: string;
   readonly threshold: number;
   readonly mode: Mode;
-  readonly attributes: Required<AttributeDefinition>[];
+  readonly attributes: Attribute[];
   readonly reportSizeBytes: number;
   readonly digest: Uint8Array;
   /** Hexadecimal. */
@@ -80,19 +89,24 @@ export class Metric {
         encodeInteger(maxBytes, 2),
       ]),
       mode === "all_values" ? new Uint8Array() : encodeInteger(MODES.indexOf(mode), 1),
+      ...this.attributes.flatMap(({ buckets }, index) =>
+        buckets ? [encodeInteger(index, 1), buckets.encoding] : [],
+      ),
     );
     this.id = bytesToHex(this.digest.subarray(0, 8));
   }
 
-  validateValues(values: unknown): void {
+  /** Validates a measurement, and replaces each number with the label of its bucket. */
+  encodeValues(values: unknown): string[] {
     if (!Array.isArray(values) || values.length !== this.attributes.length) {
       throw new ClientError(
         "value",
         `metric ${this.name} expects an array of ${this.attributes.length} values`,
       );
     }
-    for (const [index, { name, maxBytes }] of this.attributes.entries()) {
+    return this.attributes.map(({ name, maxBytes, buckets }, index) => {
       const value: unknown = values[index];
+      if (buckets) return buckets.findLabel(value);
       // TextEncoder would replace an unpaired surrogate, and so report another value.
       if (typeof value !== "string" || /\p{Surrogate}/u.test(value)) {
         throw new ClientError("value", `value of attribute ${name} is not a well-formed string`);
@@ -104,7 +118,8 @@ export class Metric {
           `value of attribute ${name} has ${sizeBytes} bytes, above maxBytes ${maxBytes}`,
         );
       }
-    }
+      return value;
+    });
   }
 
   buildContext(epoch: number): Uint8Array {
@@ -121,12 +136,14 @@ export class Metric {
 function resolveAttribute({
   name,
   maxBytes = DEFAULT_MAX_BYTES,
+  buckets,
   ...unknown
-}: AttributeDefinition): Required<AttributeDefinition> {
+}: AttributeDefinition): Attribute {
   rejectUnknownKeys(`attribute ${name}`, unknown);
   return {
     name: validateName(name),
     maxBytes: validateInteger(`maxBytes of attribute ${name}`, maxBytes, 1, 8192),
+    ...(buckets && { buckets: new Buckets(name, maxBytes, buckets) }),
   };
 }
 

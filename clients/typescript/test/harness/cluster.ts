@@ -68,9 +68,8 @@ export async function startCluster(
   };
   const basePort = await reservePorts(context);
   const metricTables = metrics.map(({ name, attributes }) => {
-    const tables = attributes.map(
-      ({ name, maxBytes = 30 }: AttributeDefinition) =>
-        `{ name = "${name}", max_bytes = ${maxBytes} }`,
+    const tables = attributes.map(({ name, maxBytes = 30, buckets }: AttributeDefinition) =>
+      JSON.stringify({ name, max_bytes: maxBytes, buckets }).replaceAll(":", "="),
     );
     return `[[metric]]\nname = "${name}"\nattributes = [${tables.join()}]\n`;
   });

@@ -25,6 +25,7 @@ pub async fn run_command(directory: &Path) -> Result<()> {
     let MetricList {
         mut metrics,
         retired,
+        ..
     } = client.list_metrics().await?;
     metrics.retain(|metric| !retired.contains_key(metric.name()));
     let select_urls = |public_urls: Vec<String>, own_urls| match public_urls.is_empty() {

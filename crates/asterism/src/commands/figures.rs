@@ -31,7 +31,11 @@ pub fn format_share(share: Option<Interval>) -> String {
 }
 
 pub fn format_change(change: Interval<Option<f64>>) -> String {
-    format_interval(change, |percent| format!("{percent:+.1}%"))
+    let format_percent = |percent| format!("{percent:+.1}%");
+    match change.min {
+        Some(exact) if change.min == change.max => format_percent(exact * 100.0),
+        _ => format_interval(change, format_percent),
+    }
 }
 
 pub fn describe_absence(absence: Absence) -> &'static str {
@@ -43,13 +47,38 @@ pub fn describe_absence(absence: Absence) -> &'static str {
 
 /// Rounds each bound outward, so that it stays true.
 fn format_interval(interval: Interval<Option<f64>>, format_percent: fn(f64) -> String) -> String {
-    let format_min = |min: f64| format_percent((min * 1000.0).floor() / 10.0);
-    let format_max = |max: f64| format_percent((max * 1000.0).ceil() / 10.0);
-    match (interval.min, interval.max) {
-        (Some(min), Some(max)) if min == max => format_percent(min * 100.0),
-        (Some(min), Some(max)) => format!("{} to {}", format_min(min), format_max(max)),
-        (Some(min), None) => format!("≥{}", format_min(min)),
-        (None, Some(max)) => format!("≤{}", format_max(max)),
+    let min = interval
+        .min
+        .map(|min| format_percent((min * 1000.0).floor() / 10.0));
+    let max = interval
+        .max
+        .map(|max| format_percent((max * 1000.0).ceil() / 10.0));
+    match (min, max) {
+        (Some(min), Some(max)) if min == max => min,
+        (Some(min), Some(max)) => format!("{min} to {max}"),
+        (Some(min), None) => format!("≥{min}"),
+        (None, Some(max)) => format!("≤{max}"),
         (None, None) => "-".to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn printed_share_contains_the_exact_share() {
+        let format_exact = |share: f64| {
+            format_share(Some(Interval {
+                min: share,
+                max: share,
+            }))
+        };
+        assert_eq!(format_exact(1.0 / 3.0), "33.3% to 33.4%");
+        assert_eq!(format_exact(0.0004), "0.0% to 0.1%");
+        for permille in 0..=1000 {
+            let expected = format!("{}.{}%", permille / 10, permille % 10);
+            assert_eq!(format_exact(f64::from(permille * 7) / 7000.0), expected);
+        }
     }
 }

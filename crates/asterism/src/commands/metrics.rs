@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use asterism_protocol::Attribute;
 use asterism_query::documents::MetricList;
 use clap::Subcommand;
 use reqwest::Method;
@@ -10,11 +11,11 @@ use reqwest::Method;
 use super::DirectoryArgument;
 use crate::input::read_metrics;
 use crate::operator_client::OperatorClient;
-use crate::terminal::{format_list, format_table, print_line};
+use crate::terminal::{format_list, format_table, format_time, print_line};
 
 #[derive(Subcommand)]
 pub enum Arguments {
-    /// Register all metrics of a file, or none. A registered definition cannot change.
+    /// Register all metrics of a file, or none. Only description, owner and expires can change later.
     Apply {
         #[command(flatten)]
         cluster: DirectoryArgument,
@@ -45,23 +46,33 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 async fn apply_metrics(directory: &Path, path: &Path) -> Result<()> {
-    let mut list = MetricList {
-        metrics: read_metrics(path)?,
-        retired: Default::default(),
-    };
+    let mut list = read_metrics(path)?;
     let client = OperatorClient::load(directory)?;
     let known = client.list_metrics().await?;
-    client.send_json(Method::POST, "/v1/metrics", &list).await?;
+    // A file without annotations also applies during an upgrade.
+    list.annotations
+        .retain(|name, entry| !entry.is_empty() || known.annotations.contains_key(name));
+    // A node of release 0.2 refuses PATCH, whereas it would ignore the annotations of a POST.
+    let method = if list.annotations.is_empty() {
+        Method::POST
+    } else {
+        Method::PATCH
+    };
+    client.send_json(method, "/v1/metrics", &list).await?;
     list.retired = known.retired;
     print_metrics(&list)?;
-    let known_count = list
-        .metrics
-        .iter()
-        .filter(|metric| known.metrics.contains(metric))
-        .count();
+    let (mut registered_count, mut updated_count, mut unchanged_count) = (0, 0, 0);
+    for metric in &list.metrics {
+        if !known.metrics.contains(metric) {
+            registered_count += 1;
+        } else if known.annotations.get(metric.name()) != list.annotations.get(metric.name()) {
+            updated_count += 1;
+        } else {
+            unchanged_count += 1;
+        }
+    }
     eprintln!(
-        "\n{} registered, {known_count} unchanged.",
-        list.metrics.len() - known_count
+        "\n{registered_count} registered, {unchanged_count} unchanged, {updated_count} updated."
     );
     Ok(())
 }
@@ -80,20 +91,22 @@ async fn retire_metric(directory: &Path, name: &str) -> Result<()> {
 
 fn print_metrics(list: &MetricList) -> Result<()> {
     let rows = list.metrics.iter().map(|metric| {
-        let attributes = metric
-            .attributes()
-            .iter()
-            .map(|attribute| format!("{} ({})", attribute.name, attribute.max_bytes));
+        let annotations = list.annotations.get(metric.name());
+        let annotations = annotations.cloned().unwrap_or_default();
+        let state = match (list.retired.get(metric.name()), annotations.expires_ms) {
+            (Some(epoch), _) => format!("retired, last epoch {epoch}"),
+            (None, Some(expires_ms)) => format!("active, expires {}", format_time(expires_ms)),
+            (None, None) => "active".into(),
+        };
         [
             metric.name().to_owned(),
             metric.threshold().to_string(),
             metric.mode().as_str().to_owned(),
             metric.report_size_bytes().to_string(),
-            format_list(attributes),
-            (list.retired.get(metric.name())).map_or_else(
-                || "active".into(),
-                |epoch| format!("retired, last epoch {epoch}"),
-            ),
+            format_list(metric.attributes().iter().map(describe_attribute)),
+            state,
+            annotations.owner,
+            annotations.description,
         ]
     });
     print_line(format_table(
@@ -104,7 +117,21 @@ fn print_metrics(list: &MetricList) -> Result<()> {
             "report bytes",
             "attributes (max_bytes)",
             "state",
+            "owner",
+            "description",
         ],
         rows,
     ))
+}
+
+fn describe_attribute(attribute: &Attribute) -> String {
+    let range = attribute
+        .buckets
+        .map(|buckets| format!(", numeric {} to {}", buckets.min, buckets.max));
+    format!(
+        "{} ({}{})",
+        attribute.name,
+        attribute.max_bytes,
+        range.unwrap_or_default()
+    )
 }

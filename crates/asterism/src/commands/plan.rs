@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use asterism_protocol::DEFAULT_THRESHOLD;
+use asterism_protocol::{DEFAULT_THRESHOLD, Metric, Mode};
 use asterism_simulator::plan::{Estimate, Planner, Sample, predict_share_widths};
 use clap::Args;
 use serde::Serialize;
 
-use crate::input::{MeasurementFile, parse_delimiter};
+use crate::input::{MeasurementFile, parse_delimiter, read_metrics};
 use crate::terminal::{create_spinner, format_table, print_json, print_line};
 
 /// Bounds memory and time. A tenth of this already gives errors below one percentage point.
@@ -29,6 +29,12 @@ pub struct Arguments {
     /// Distinct clients that reveal a value.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_THRESHOLD)]
     threshold: u16,
+    /// Take the attributes, their buckets and the threshold from this TOML file of metrics.
+    #[arg(long, value_name = "FILE", requires = "metric", conflicts_with_all = ["attributes", "threshold"])]
+    metrics: Option<PathBuf>,
+    /// Name of the metric in --metrics.
+    #[arg(long, value_name = "NAME", requires = "metrics")]
+    metric: Option<String>,
     /// Field delimiter [default: detected]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     delimiter: Option<u8>,
@@ -56,8 +62,14 @@ struct Layer<'a> {
     share_widths: Vec<f64>,
 }
 
-pub fn run_command(arguments: Arguments) -> Result<()> {
-    let (names, sample) = read_sample(&arguments)?;
+pub fn run_command(mut arguments: Arguments) -> Result<()> {
+    let metric = read_metric(&arguments)?;
+    if let Some(metric) = &metric {
+        let attributes = metric.attributes().iter();
+        arguments.attributes = attributes.map(|attribute| attribute.name.clone()).collect();
+        arguments.threshold = metric.threshold();
+    }
+    let (names, sample) = read_sample(&arguments, metric.as_ref())?;
     let spinner = create_spinner("comparing attribute orders, {elapsed}");
     let sample_client_count = sample.count_clients();
     let fleet_size = arguments.fleet_size.unwrap_or(sample_client_count);
@@ -91,8 +103,23 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     }
 }
 
+fn read_metric(arguments: &Arguments) -> Result<Option<Metric>> {
+    let (Some(path), Some(name)) = (&arguments.metrics, &arguments.metric) else {
+        return Ok(None);
+    };
+    let metric = (read_metrics(path)?.metrics.into_iter())
+        .find(|metric| metric.name() == name)
+        .with_context(|| format!("{} has no metric {name:?}", path.display()))?;
+    ensure!(
+        metric.mode() == Mode::AllValues,
+        "metric {name:?} has mode {}, but plan models only all_values",
+        metric.mode().as_str()
+    );
+    Ok(Some(metric))
+}
+
 /// Returns the attribute names and the reports.
-fn read_sample(arguments: &Arguments) -> Result<(Vec<String>, Sample)> {
+fn read_sample(arguments: &Arguments, metric: Option<&Metric>) -> Result<(Vec<String>, Sample)> {
     let selected_names: Vec<_> = arguments.attributes.iter().map(String::as_str).collect();
     let file = MeasurementFile::open(&arguments.path, &selected_names, arguments.delimiter)?;
     let names = file.attribute_names().to_vec();
@@ -102,7 +129,14 @@ fn read_sample(arguments: &Arguments) -> Result<(Vec<String>, Sample)> {
             sample.report_count() < MAX_ROW_COUNT,
             "the file has more than {MAX_ROW_COUNT} rows; sample fewer clients"
         );
-        let values = values.iter().copied();
+        let encoded = metric
+            .map(|metric| metric.encode_values(values))
+            .transpose()?;
+        let values = (0..values.len()).map(|index| {
+            encoded
+                .as_ref()
+                .map_or(values[index], |encoded| &encoded[index])
+        });
         match client_id {
             Some(client_id) => sample.add_report(client_id, values),
             None => sample.add_report(sample.report_count(), values),

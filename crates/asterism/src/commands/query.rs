@@ -1,7 +1,7 @@
-//! `query`: the values below a prefix, by descending client count.
+//! `query`: the values below a prefix, by descending client count, or in order if they are numeric.
 
 use anyhow::Result;
-use asterism_query::documents::{Absence, Finality, ValuesPage};
+use asterism_query::documents::{Absence, Figures, Finality, Quantile, ValuesPage};
 use clap::Args;
 
 use super::DirectoryArgument;
@@ -9,6 +9,8 @@ use super::figures::{SHARE_DEFINITION, format_counts, format_share, name_count_c
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
 use crate::terminal::{format_table, print_json, print_line};
+
+const MAX_BAR_WIDTH: u64 = 30;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -22,7 +24,7 @@ pub struct Arguments {
     /// List only the values that contain this text.
     #[arg(long, value_name = "TEXT")]
     search: Option<String>,
-    /// Maximum number of values.
+    /// Maximum number of values. A histogram always has all of its buckets.
     #[arg(long, value_name = "N", default_value_t = 100)]
     limit: u32,
     /// Continue after the page that printed this cursor.
@@ -41,6 +43,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "values"
     };
     let (epoch, path) = arguments.selection.resolve_path(&client, resource).await?;
+    let is_filtered = arguments.search.is_some() || arguments.cursor.is_some();
     let mut query = arguments.selection.build_query();
     query.push(("limit", arguments.limit.to_string()));
     query.extend(arguments.attribute.map(|name| ("attribute", name)));
@@ -51,25 +54,31 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         return print_json(&page);
     }
 
-    let rows = page.values.iter().map(|row| {
-        let [first, second] = format_counts(row.figures, page.is_lower_bound);
-        [
-            row.value.clone(),
-            first,
-            second,
-            format_share(row.figures.share),
-        ]
-    });
-    let is_sampled = page.values.iter().any(|row| row.figures.estimate.is_some());
-    let [first, second] = name_count_columns(is_sampled);
-    print_line(format_table(
-        [&page.attribute, first, second, "share"],
-        rows,
-    ))?;
+    let histogram = page
+        .histogram
+        .as_ref()
+        .filter(|_| !is_filtered && page.value_count > 0);
+    let rows = match histogram {
+        Some(histogram) => Vec::from_iter(
+            histogram
+                .buckets
+                .iter()
+                .map(|row| (&*row.value, row.figures)),
+        ),
+        None => Vec::from_iter(
+            page.values
+                .iter()
+                .map(|row| (&*row.value, Some(row.figures))),
+        ),
+    };
+    print_values(&page, &rows, histogram.is_some())?;
+    if let Some(histogram) = histogram.filter(|histogram| !histogram.quantiles.is_empty()) {
+        print_quantiles(&histogram.quantiles)?;
+    }
     let finality = Finality::new(page.state, page.is_incomplete);
     eprintln!(
         "\n{} of {} published values. The counts of epoch {epoch} are {finality}.",
-        page.values.len(),
+        rows.iter().filter(|(_, figures)| figures.is_some()).count(),
         page.match_count
     );
     if page.absence == Absence::NotCollected {
@@ -88,10 +97,46 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(text) = describe_coverage(&page) {
         eprintln!("{text}");
     }
-    if let Some(cursor) = page.next_cursor {
+    if let Some(cursor) = page.next_cursor.as_ref().filter(|_| histogram.is_none()) {
         eprintln!("Next page: --cursor {cursor}");
     }
     Ok(())
+}
+
+fn print_values(page: &ValuesPage, rows: &[(&str, Option<Figures>)], has_bars: bool) -> Result<()> {
+    let get_reports =
+        |figures: Option<Figures>| figures.map_or(0, |figures| figures.counts.reports);
+    let max_reports = rows.iter().map(|row| get_reports(row.1)).fold(1, u64::max);
+    let rows = rows.iter().map(|&(value, figures)| {
+        let [first, second] = match figures {
+            Some(figures) => format_counts(figures, page.is_lower_bound),
+            None => ["-", "-"].map(str::to_owned),
+        };
+        let share = format_share(figures.map_or(page.unpublished_share, |figures| figures.share));
+        let bar_width = (get_reports(figures) * MAX_BAR_WIDTH).div_ceil(max_reports);
+        let bar = "█".repeat(if has_bars { bar_width as usize } else { 0 });
+        [value.to_owned(), first, second, share, bar]
+    });
+    let is_sampled = page.values.iter().any(|row| row.figures.estimate.is_some());
+    let [first, second] = name_count_columns(is_sampled);
+    print_line(format_table(
+        [&page.attribute, first, second, "share", ""],
+        rows,
+    ))
+}
+
+fn print_quantiles(quantiles: &[Quantile]) -> Result<()> {
+    let format_bound =
+        |bound: Option<i64>| bound.map_or("unbounded".into(), |bound| bound.to_string());
+    let rows = quantiles.iter().map(|quantile| {
+        [
+            format!("p{}", quantile.percent),
+            format_bound(quantile.at_least),
+            format_bound(quantile.below),
+        ]
+    });
+    let table = format_table(["quantile", "at least", "below"], rows);
+    print_line(format_args!("\n{table}"))
 }
 
 fn describe_coverage(page: &ValuesPage) -> Option<String> {

@@ -2,6 +2,7 @@
 
 mod csv_file;
 mod measurement_file;
+mod metrics_file;
 mod toml_file;
 
 use std::fs::File;
@@ -12,7 +13,8 @@ use anyhow::{Context, Result};
 pub use csv_file::parse_delimiter;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 pub use measurement_file::MeasurementFile;
-pub use toml_file::{parse_toml, read_metrics, read_toml};
+pub use metrics_file::read_metrics;
+pub use toml_file::{parse_toml, read_toml};
 
 /// Opens a file in UTF-8, or in the encoding that its byte order mark declares.
 fn open_text(path: &Path) -> Result<impl Read + Send + use<>> {

@@ -22,10 +22,14 @@ use crate::input::read_metrics;
 
 /// Writes every file of a new cluster to `directory`, or none after an error.
 pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<ClusterFile> {
-    let metrics = match &options.metrics_path {
-        Some(path) => read_metrics(path)?,
-        None => get_reference_metrics(),
+    let (metrics, mut annotations) = match &options.metrics_path {
+        Some(path) => read_metrics(path).map(|list| (list.metrics, list.annotations))?,
+        None => (get_reference_metrics(), Default::default()),
     };
+    annotations.retain(|_, entry| !entry.is_empty());
+    for (name, entry) in &annotations {
+        (entry.validate_new_expiry(name)).map_err(anyhow::Error::msg)?;
+    }
     let mut ports = PortAllocator::new(options.base_port, options.tls)?;
     let plans = plan_nodes(options, &mut ports)?;
     populate_directory(directory, |directory| {
@@ -60,6 +64,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
             },
             members: plans.iter().map(NodePlan::to_member).collect(),
             metrics,
+            annotations,
         };
         let authority = Authority::generate("cluster")?;
         authority.save(&directory.join(layout::AUTHORITY_FILE))?;

@@ -18,6 +18,7 @@ mod maintenance;
 mod membership;
 mod metrics;
 mod modes;
+mod numeric;
 mod planning;
 mod processes;
 mod public_keys;

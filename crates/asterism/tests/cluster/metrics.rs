@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use asterism_client::{Client, ClientConfig, DropReason, HttpTransport, MemoryStore};
 use asterism_protocol::{Epoch, Header};
+use asterism_query::documents::format_time;
 use serde_json::json;
 
-use crate::harness::{Fleet, METRIC_NAME, TIMEOUT, TestCluster, build_rows, wait_until_equal};
+use crate::harness::{
+    Fleet, METRIC_NAME, TIMEOUT, TestCluster, build_rows, read_unix_ms, wait_until_equal,
+};
 
 const METRIC_PATH: &str = "/v1/epochs/0/metrics/extensions";
 
@@ -199,6 +202,69 @@ async fn retired_metric_keeps_its_results_and_outlives_the_epochs_that_listed_it
     };
     assert_eq!(find_row(epoch).unwrap()[3..6], ["50", "50", "final"]);
     assert_eq!(find_row(later_epoch).unwrap()[3..5], ["not", "collected"]);
+}
+
+#[tokio::test]
+async fn annotations_can_be_updated_and_an_expired_metric_is_retired() {
+    let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1").await;
+    let directory = &cluster.directory;
+    let write_annotations = |lines: &str| {
+        let text = format!("[[metric]]\nname = 'theme'\nattributes = [{{ name = 'a' }}]\n{lines}");
+        directory.write_file("new.toml", &text);
+    };
+    let apply = "metrics apply new.toml";
+    let has_notice = async || {
+        let causes = cluster.get_field("/v1/status", "/health/causes").await;
+        causes.to_string().contains("expire within 30 days: theme")
+    };
+    let format_expiry =
+        |delay_s: u64| format!("expires = {}", format_time(read_unix_ms() + delay_s * 1000));
+    write_annotations(&format_expiry(29 * 86_400));
+    directory.run_command(apply).await;
+    wait_until_equal("presence of the notice", has_notice, true).await;
+    let client_config = directory.run_command("client-config").await;
+
+    write_annotations("description = 'Dark or light'\nowner = 'UI team'\nexpires = 2999-01-02");
+    directory.run_command(apply).await;
+    wait_until_equal("presence of the notice", has_notice, false).await;
+    let listing = directory.run_command("metrics list").await;
+    assert!(
+        listing.contains("active, expires 2999-01-02T00:00:00Z  UI team  Dark or light"),
+        "{listing}"
+    );
+    assert_eq!(directory.run_command("client-config").await, client_config);
+
+    write_annotations("expires = '2020-01-02'");
+    directory
+        .assert_failure(apply, "expires is in the past")
+        .await;
+    write_annotations("");
+    directory.run_command(apply).await;
+    assert!(!directory.run_command("metrics list").await.contains("2999"));
+
+    // A loaded machine may need longer to apply the file.
+    for delay_s in [3, 10, 30] {
+        write_annotations(&format_expiry(delay_s));
+        if directory
+            .build_command(apply)
+            .output()
+            .await
+            .unwrap()
+            .status
+            .success()
+        {
+            break;
+        }
+    }
+    cluster
+        .wait_for_field("/v1/metrics", "/retired/theme", 0)
+        .await;
+    wait_until_equal("presence of the notice", has_notice, false).await;
+    directory.run_command(apply).await;
+    write_annotations("expires = 2999-01-02");
+    directory
+        .assert_failure(apply, "a later expiry cannot resume it")
+        .await;
 }
 
 /// Records three measurements in a new client, whose queue holds one.

@@ -13,6 +13,7 @@ use crate::harness::{
     ClientRelease, Fleet, METRIC_NAME, Rows, TestCluster, TestDirectory, build_rows, list_files,
     wait_until_equal,
 };
+use crate::numeric::TABS_DEFINITION;
 use crate::relay_setup::format_relay_options;
 
 const THRESHOLD: u64 = 50;
@@ -84,11 +85,22 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
     let config = ClientRelease::build(cluster).await.config;
     let fleets = [(); 2].map(|()| Fleet::from_config(cluster, config.clone()));
     let upgrade_processes = async |upgrade: &mut Upgrade, sender: &Sender| {
-        let new_command = "settings --drain-timeout 1h";
+        let directory = &upgrade.cluster.directory;
+        directory.write_file("tabs.toml", TABS_DEFINITION);
+        let definition = "[[metric]]\nname = 'a'\nowner = 'b'\nattributes = [{ name = 'c' }]";
+        directory.write_file("annotated.toml", definition);
+        let new_commands = [
+            "settings --drain-timeout 1h",
+            "metrics apply tabs.toml",
+            "metrics apply annotated.toml",
+        ];
         upgrade.upgrade_majority(sender).await;
-        check_command_is_refused(&upgrade.cluster, new_command).await;
+        let refusals = new_commands.map(|line| check_command_is_refused(&upgrade.cluster, line));
+        futures::future::join_all(refusals).await;
         upgrade.upgrade_remainder(sender).await;
-        upgrade.cluster.directory.run_command(new_command).await;
+        for line in new_commands {
+            upgrade.cluster.directory.run_command(line).await;
+        }
         upgrade.upgrade_relays(sender).await;
     };
     upgrade.run_under_load(fleets, upgrade_processes).await;

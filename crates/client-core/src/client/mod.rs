@@ -182,7 +182,7 @@ impl ClientCore {
         now_ms: u64,
     ) -> Result<()> {
         let metric = self.config.find_metric(metric_name)?;
-        metric.validate_values(values)?;
+        let values = metric.encode_values(values)?;
         if !self.state.is_enabled {
             return Ok(());
         }
@@ -201,7 +201,6 @@ impl ClientCore {
         if partition.count_pending(metric) >= max_count {
             return Err(ClientError::QueueFull(max_count));
         }
-        let values = values.iter().map(|value| value.as_ref().into()).collect();
         partition.push_measurement(metric, values, self.uptime_ms, now_ms);
         self.mixing.observe_measurement(now_ms);
         Ok(())

@@ -144,10 +144,16 @@ impl BulkSubmitter {
         measurements: &[Measurement],
     ) -> Result<Epoch> {
         let metric = self.config.find_metric(metric_name)?.clone();
+        let mut measurements = std::borrow::Cow::Borrowed(measurements);
+        if metric.has_buckets() {
+            for measurement in measurements.to_mut() {
+                measurement.values = metric.encode_values(&measurement.values)?;
+            }
+        }
         let mut retries = Retries::new();
         let (epoch, selected) = loop {
             let key = self.pin_epoch(&metric).await?;
-            let mut selected = self.select_measurements(&metric, measurements)?;
+            let mut selected = self.select_measurements(&metric, &measurements)?;
             // Sorted neighbors share prefixes, so each distinct prefix is derived once.
             selected.sort_unstable_by_key(|&measurement| &measurement.values);
             match self.fetch_randomness(key, &metric, &selected).await {

@@ -159,6 +159,9 @@ define_codes! {
     CollectorUnused = "collector_unused", Info Condition,
         "Send the file of `asterism relay export` to the relay operator, who applies it with \
          `asterism relay update` and restarts each relay.";
+    MetricExpiring = "metric_expiring", Info Condition,
+        "An expired metric is retired for good. To keep one, postpone or remove its `expires` with \
+         `asterism metrics apply`. `asterism metrics list` shows the dates and owners.";
     NodeDraining = "node_draining", Info Condition,
         "Do not stop it until it is no longer listed. The removal waits for every other node that \
          is down, so start or remove those too.";

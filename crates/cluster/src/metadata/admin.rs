@@ -3,12 +3,11 @@
 use asterism_cluster_api::{
     AdminCommand, EpochState, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId,
 };
-use asterism_protocol::{Epoch, Metric};
+use asterism_protocol::Epoch;
 
 use super::{MemberRecord, Metadata};
 
 const MAX_SHARD_COUNT: u16 = 1024;
-const MAX_METRIC_COUNT: usize = 16_384;
 /// Fewer storage nodes tolerate no failure.
 const MIN_REPLICATED_NODE_COUNT: u8 = 3;
 
@@ -29,18 +28,17 @@ impl Metadata {
             self.set_replication_factor(factor)?;
         }
         self.set_shard_count(self.settings.shard_count)?;
-        genesis
-            .metrics
-            .iter()
-            .cloned()
-            .try_for_each(|metric| self.add_metric(metric))
+        self.register_metrics(genesis.metrics.clone())?;
+        self.annotate_metrics(genesis.annotations.clone())
     }
 
     pub(super) fn apply_admin_command(&mut self, command: AdminCommand) -> Result<(), String> {
         match command {
-            AdminCommand::ApplyMetrics(metrics) => metrics
-                .into_iter()
-                .try_for_each(|metric| self.add_metric(metric)),
+            AdminCommand::ApplyMetrics(metrics) => self.register_metrics(metrics),
+            AdminCommand::ApplyAnnotatedMetrics(metrics, annotations) => {
+                self.register_metrics(metrics)?;
+                self.annotate_metrics(annotations)
+            }
             AdminCommand::RetireMetric(name) => self.retire_metric(&name),
             AdminCommand::AddNode(member) => self.add_node(member),
             AdminCommand::RemoveNode(node) => self.drain_node(node),
@@ -76,49 +74,6 @@ impl Metadata {
                 Ok(())
             }
         }
-    }
-
-    fn add_metric(&mut self, metric: Metric) -> Result<(), String> {
-        let (name, threshold) = (metric.name(), metric.threshold());
-        let minimum_threshold = self.settings.minimum_threshold;
-        // A name is a file name in an archive, whose file system may ignore letter case.
-        let is_same =
-            |known: &&Metric| known.name().eq_ignore_ascii_case(name) || known.id() == metric.id();
-        match self.metrics.iter().find(is_same) {
-            Some(known) if *known == metric => Ok(()),
-            Some(known) if known.name() != name && known.id() != metric.id() => Err(format!(
-                "metric \"{name}\" differs from the registered metric \"{}\" only in letter case",
-                known.name()
-            )),
-            Some(known) => Err(format!(
-                "metric \"{}\" is registered with another definition; definitions are immutable, \
-                 so a change needs a new name",
-                known.name()
-            )),
-            None if threshold < minimum_threshold => Err(format!(
-                "metric \"{name}\" has threshold {threshold}, below the cluster's \
-                 minimum_threshold {minimum_threshold}"
-            )),
-            None if self.metrics.len() >= MAX_METRIC_COUNT => Err(format!(
-                "metric \"{name}\" exceeds the limit of {MAX_METRIC_COUNT} metrics"
-            )),
-            None => {
-                self.metrics.push(metric);
-                Ok(())
-            }
-        }
-    }
-
-    /// A mixing relay confirms reports that it cannot read, so every epoch that may have listed the
-    /// metric still accepts it. A collector that lacks this change lists it in any epoch that exists.
-    fn retire_metric(&mut self, name: &str) -> Result<(), String> {
-        let metric = self.metrics.iter().find(|metric| metric.name() == name);
-        let metric = metric.ok_or_else(|| format!("metric {name:?} is not registered"))?;
-        let last_epoch = self.epochs.keys().next_back().copied().unwrap_or_default();
-        self.retired_metrics
-            .entry(metric.id())
-            .or_insert(last_epoch);
-        Ok(())
     }
 
     fn add_node(&mut self, member: Member) -> Result<(), String> {

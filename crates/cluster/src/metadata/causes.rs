@@ -45,6 +45,7 @@ pub(super) fn compute_health(
         causes.push(create_no_quorum_cause(up_count, status.nodes.len()));
     }
     causes.extend(find_zone_dependency(metadata));
+    causes.extend(metadata.find_expiry_notice(status.cluster_time_ms));
     causes.extend(status.nodes.iter().flat_map(list_node_causes));
     for entry in &status.epochs {
         causes.extend(list_epoch_causes(metadata, status, entry));

@@ -93,6 +93,7 @@ fn plan_epochs(
     {
         changes.push(Change::AdvanceTime(time));
     }
+    changes.extend(metadata.plan_retirements(time.confirmed_ms));
     changes
 }
 

@@ -5,6 +5,7 @@ mod causes;
 mod change;
 mod controller;
 mod incidents;
+mod metrics;
 mod observation;
 mod placement;
 mod public_keys;
@@ -16,9 +17,10 @@ mod tests;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use asterism_cluster_api::{
-    ClusterSettings, EpochState, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId,
+    ClusterSettings, EpochState, Genesis, MAX_FULL_REPLICA_COUNT, Member, MetricRecord, NodeId,
     find_zone_tolerant_count,
 };
 use asterism_protocol::{Epoch, Metric, MetricId, PublicKeyBytes};
@@ -83,6 +85,8 @@ pub(crate) struct Metadata {
     /// The length of `metrics` before a recovery that shortened it.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub expected_metric_count: u32,
+    #[serde(default, with = "asterism_storage::since_v3")]
+    pub metric_records: Arc<BTreeMap<MetricId, MetricRecord>>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,6 +201,7 @@ impl Metadata {
             incidents: Vec::new(),
             relays: BTreeMap::new(),
             expected_metric_count: 0,
+            metric_records: Arc::default(),
         };
         metadata.apply_genesis(genesis)?;
         for record in metadata.members.values_mut() {

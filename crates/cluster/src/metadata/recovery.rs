@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_cluster_api::{AdminCommand, EpochState, NodeId};
+use asterism_cluster_api::{EpochState, NodeId};
 use asterism_protocol::{Epoch, Metric};
-use asterism_storage::FormatVersion;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +13,7 @@ use super::placement::Planner;
 use super::{Change, Metadata, Observations, ResultId};
 use crate::ids::RaftGroupId;
 use crate::recovery::{Generation, NodeSurvey};
+use crate::version::Versioned;
 
 /// Any node plans these, possibly from an earlier version, so each applies to any state.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -35,9 +35,9 @@ pub(crate) struct RecoveryChanges {
 impl Metadata {
     pub(super) fn apply_recovery(&mut self, changes: RecoveryChanges) -> Result<(), String> {
         // Every member that is not lost has answered a request of this version.
-        self.cluster_version = self.cluster_version.max(FormatVersion::V2);
+        self.cluster_version = self.cluster_version.max(changes.get_required_version());
         self.remove_lost_nodes(&changes.lost_nodes)?;
-        self.apply_admin_command(AdminCommand::ApplyMetrics(changes.new_metrics))?;
+        (changes.new_metrics.into_iter()).try_for_each(|metric| self.add_metric(metric))?;
         if let Some(epoch) = changes.lossy_epoch {
             self.apply_change(Change::MarkLostReports(epoch))?;
         }

@@ -23,6 +23,7 @@ pub(super) fn create_metadata(
         grace_period_s: 10,
     };
     Metadata::from_genesis(&Genesis {
+        annotations: Default::default(),
         settings: ClusterSettings {
             schedule,
             minimum_threshold: 50,
@@ -96,6 +97,7 @@ fn groups_survive_any_zone_or_the_verdict_says_otherwise() {
             ..create_member(id)
         });
         let genesis = Genesis {
+            annotations: Default::default(),
             settings: create_metadata(5, factor).unwrap().settings,
             members: members.collect(),
             metrics: Vec::new(),
@@ -224,10 +226,7 @@ fn new_epoch_avoids_nodes_that_could_take_a_majority() {
 #[test]
 fn invalid_commands_name_their_cause() {
     let apply_metric = |threshold| {
-        let attribute = Attribute {
-            name: "locale".into(),
-            max_bytes: 30,
-        };
+        let attribute = Attribute::new("locale", 30);
         AdminCommand::ApplyMetrics(vec![
             Metric::new("usage", threshold, vec![attribute]).unwrap(),
         ])

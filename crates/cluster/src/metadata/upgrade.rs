@@ -44,8 +44,8 @@ impl Metadata {
             return Some(*version);
         }
         // A recovery removes the members that did not answer in this version, and raises it.
-        if let [Change::Recover(_)] = changes {
-            return Some(self.cluster_version.max(FormatVersion::V2));
+        if let [Change::Recover(recovery)] = changes {
+            return Some(self.cluster_version.max(recovery.get_required_version()));
         }
         let version = self.cluster_version;
         let is_supported = |change: &Change| change.is_supported_by(version);

@@ -46,6 +46,8 @@ impl Inspector<'_> {
             retired_metrics: metadata.map_or_else(Default::default, |metadata| {
                 metadata.retired_metrics.clone()
             }),
+            metric_records: metadata
+                .map_or_else(Default::default, |metadata| metadata.metric_records.clone()),
             revision: metadata.map_or(0, |metadata| metadata.get_revision()),
             epochs: epochs.collect(),
             next_epoch: metadata.map_or(Epoch(0), |metadata| metadata.next_epoch),

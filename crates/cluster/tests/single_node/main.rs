@@ -19,6 +19,7 @@ const SCHEDULE: EpochSchedule = EpochSchedule {
 
 fn initialize_node(disk: Arc<dyn Disk>, metrics: Vec<Metric>) {
     let genesis = Genesis {
+        annotations: Default::default(),
         settings: ClusterSettings {
             schedule: SCHEDULE,
             minimum_threshold: 50,

@@ -225,15 +225,7 @@ fn get_fixtures_directory() -> PathBuf {
 }
 
 fn create_metric() -> Metric {
-    Metric::new(
-        "usage",
-        50,
-        vec![Attribute {
-            name: "value".into(),
-            max_bytes: 30,
-        }],
-    )
-    .unwrap()
+    Metric::new("usage", 50, vec![Attribute::new("value", 30)]).unwrap()
 }
 
 fn create_row(value: &str, count: u64) -> (Vec<u8>, u64, u64) {

@@ -54,6 +54,7 @@ impl<S> MockCluster<S> {
         });
         let view = ClusterView {
             retired_metrics: Default::default(),
+            metric_records: Default::default(),
             node_id: NodeId(1),
             is_ready: true,
             revision: metrics.len() as u32,

@@ -77,6 +77,7 @@ impl Simulation {
         let workload = Workload::new();
         let storage_count = scenario.storage_node_count;
         let genesis = Genesis {
+            annotations: Default::default(),
             settings: ClusterSettings {
                 schedule: scenario.schedule,
                 minimum_threshold: 2,

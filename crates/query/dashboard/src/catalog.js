@@ -2,7 +2,7 @@
 
 import { fetchDocument } from "./api.js";
 
-/** @import { Metric, TokenScope } from "./types.js" */
+/** @import { Annotations, Metric, TokenScope } from "./types.js" */
 
 const LIFETIME_MS = 30_000;
 
@@ -27,12 +27,14 @@ export async function refreshCatalog(expectedName, signal) {
   if (hasMetric && performance.now() < catalog.expiryMs) return;
   // A node without a majority still answers this request, but not the next.
   catalog.scope = await fetchDocument("token", signal);
-  /** @type {{metrics: Metric[], retired?: Record<string, number>}} */
-  const { metrics, retired = {} } = await fetchDocument("metrics", signal);
+  /** @type {{metrics: Metric[], retired?: Record<string, number>, annotations?: Record<string, Annotations>}} */
+  const { metrics, retired = {}, annotations = {} } = await fetchDocument("metrics", signal);
   const lastEpochs = new Map(Object.entries(retired));
+  const annotationsByName = new Map(Object.entries(annotations));
   catalog.metrics = metrics.map((metric) => ({
     ...metric,
     lastEpoch: lastEpochs.get(metric.name),
+    annotations: annotationsByName.get(metric.name),
   }));
   catalog.expiryMs = performance.now() + LIFETIME_MS;
 }

@@ -6,6 +6,7 @@ import { isTokenUnlimited } from "./catalog.js";
 import { createElement, getElement, updateContent } from "./dom.js";
 import { formatInteger } from "./format.js";
 import { Freshness } from "./freshness.js";
+import { updateHistogram } from "./histogram.js";
 import { bindKeys, discardKeys, resumeKeys, runAfterLoad, suspendKeys } from "./keyboard.js";
 import { updateNextSteps } from "./next-steps.js";
 import { repeatEachSecond, repeatRefresh } from "./refresh.js";
@@ -103,6 +104,7 @@ export function openExplorePage(route, signal, loadMetrics) {
     updateContent("value-heading", "Values");
     if (!requestedView) updateHeader(undefined);
     updateNextSteps(undefined);
+    updateContent("histogram");
     updateContent("upload-status");
   };
   void repeatRefresh(signal, { refresh, handleError, isScan: true });
@@ -209,6 +211,7 @@ function displayPage(view, page, newValues, timeMs) {
   const isUnused = page.state === "open" && page.metric_reports?.accepted === 0;
   const isSubmittable = view.metric.lastEpoch === undefined && isTokenUnlimited();
   updateNextSteps(isUnused && isSubmittable ? view : undefined);
+  updateHistogram(page);
   updateValueTable(view, page, trendValues, newValues);
   const [first, last, total] = [offset + 1, offset + page.values.length, page.match_count].map(
     formatInteger,

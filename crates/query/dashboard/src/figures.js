@@ -42,6 +42,8 @@ export function formatShareInterval(share) {
 
 /** @param {Interval | undefined} change */
 export function formatChange(change) {
+  if (typeof change?.min === "number" && change.min === change.max)
+    return formatSignedPercent(change.min);
   return formatInterval(change, formatSignedPercent) ?? "?";
 }
 
@@ -52,9 +54,9 @@ export function formatChange(change) {
  */
 function formatInterval(interval, formatFraction) {
   const { min = null, max = null } = interval ?? {};
-  if (min === max) return min === null ? undefined : formatFraction(min);
+  if (min === null && max === null) return undefined;
   const low = min !== null && formatFraction(Math.floor(min * 1000) / 1000);
   const high = max !== null && formatFraction(Math.ceil(max * 1000) / 1000);
-  if (low && high) return `${low} to ${high}`;
+  if (low && high) return low === high ? low : `${low} to ${high}`;
   return low ? `≥${low}` : `≤${high}`;
 }

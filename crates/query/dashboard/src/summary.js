@@ -26,6 +26,7 @@ import { renderValue } from "./value.js";
 /** @import { View } from "./route.js" */
 /** @import { EpochSummary, ValuesPage } from "./types.js" */
 
+const EXPIRY_NOTICE_MS = 30 * 86_400_000;
 const OUTCOMES = /** @type {const} */ ([
   {
     key: "counted",
@@ -58,9 +59,26 @@ export function updateHeader(view) {
   }
   const { badge, note } = describeFinality(view.epoch);
   const isRetired = view.metric.lastEpoch !== undefined;
-  const badges = [badge, isRetired && renderBadge("neutral", "Retired")];
-  const retirement = isRetired ? " This metric is retired, so clients no longer send it." : "";
-  updateContent("metric-heading", renderHeading(view.metric.name, badges, note + retirement));
+  const { description, owner, expires_ms } = view.metric.annotations ?? {};
+  const expiryMs = !isRetired && expires_ms;
+  const badges = [
+    badge,
+    isRetired && renderBadge("neutral", "Retired"),
+    !!expiryMs &&
+      expiryMs <= Date.now() + EXPIRY_NOTICE_MS &&
+      renderBadge("warning", "Expires soon"),
+  ];
+  const notes = [
+    note,
+    isRetired && "This metric is retired, so clients no longer send it.",
+    expiryMs && `This metric expires at ${formatTime(expiryMs)}.`,
+    owner && `Owner: ${owner}`,
+  ];
+  updateContent(
+    "metric-heading",
+    renderHeading(view.metric.name, badges, notes.filter(Boolean).join(" ")),
+    !!description && createElement("p", { class: "description", dir: "auto" }, description),
+  );
   updateContent(
     "attribute-path",
     ...view.metric.attributes.map((_, index) => renderAttribute(view, index)),

@@ -1,11 +1,13 @@
 // The documents of the operator API. Only the type checker reads this file.
 
 /** @typedef {"open" | "grace" | "closing" | "closed"} EpochState */
-/** @typedef {{name: string, threshold: number, mode?: string, attributes: {name: string}[], lastEpoch?: number}} Metric */
+/** @typedef {{name: string, threshold: number, mode?: string, attributes: {name: string}[], lastEpoch?: number, annotations?: Annotations}} Metric */
 /** @typedef {{clients: number, reports: number}} Counts */
 /** @typedef {{min: number | null, max: number | null}} Interval */
 /** @typedef {Counts & {estimated_clients?: number, standard_error?: number, is_lower_bound: boolean, share: Interval | null}} Figures */
 /** @typedef {Figures & {value: string}} ValueCount */
+/** @typedef {{description: string, owner: string, expires_ms: number | null}} Annotations */
+/** @typedef {{percent: number, at_least: number | null, below: number | null}} Quantile */
 /** @typedef {"unknown" | "below_threshold" | "not_collected"} Absence */
 /** @typedef {{metric_names: string[] | null, is_closed_only: boolean}} TokenScope */
 
@@ -45,6 +47,7 @@
  * @property {number} value_count
  * @property {number} match_count
  * @property {ValueCount[]} values
+ * @property {{buckets: {value: string, figures: Figures | null}[], quantiles: Quantile[]}} [histogram]
  * @property {string | null} next_cursor
  */
 

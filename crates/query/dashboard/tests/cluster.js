@@ -137,6 +137,11 @@ export class Cluster {
     await this.runCommand("submit", `--metric=${metric}`, "reports.csv");
   }
 
+  async applyMetrics(definitions) {
+    await writeFile(join(this.#directory, "new.toml"), definitions);
+    await this.runCommand("metrics", "apply", "new.toml");
+  }
+
   runCommand(...parameters) {
     return promisify(execFile)(BINARY, [...parameters, "--directory=cluster"], {
       cwd: this.#directory,

@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
-use asterism_cluster_api::EpochState;
+use asterism_cluster_api::{EpochState, MetricAnnotations};
 use asterism_protocol::{Epoch, Metric};
 use serde::{Deserialize, Serialize};
 
@@ -169,13 +169,16 @@ pub struct MetricReports {
 }
 
 /// The response to `GET /v1/metrics`, and the body of `POST /v1/metrics`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetricList {
     /// The definitions, in order of registration.
     pub metrics: Vec<Metric>,
     /// By name, the last epoch that accepts the reports of each retired metric. A request's is ignored.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retired: BTreeMap<String, Epoch>,
+    /// By name. A request replaces the entries that it has, and a response omits empty ones.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub annotations: BTreeMap<String, MetricAnnotations>,
 }
 
 /// The body of `PUT /v1/settings/replication-factor`.

@@ -59,7 +59,8 @@ pub enum Absence {
     Unknown,
     /// It has fewer clients than the metric's threshold.
     BelowThreshold,
-    /// The epoch follows the metric's retirement, or has ended without a report of the metric.
+    /// The epoch precedes the metric's registration, follows its retirement, or has ended without a
+    /// report of it.
     NotCollected,
 }
 
@@ -114,6 +115,38 @@ pub struct ValuesPage {
     /// True if this node no longer has the snapshot of `cursor` and counts have changed. Values
     /// that have moved ahead of the cursor are then on no page.
     pub is_reordered: bool,
+    /// Only for a numeric attribute. It is independent of search and page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub histogram: Option<Histogram>,
+}
+
+/// The distribution of a numeric attribute over the reports with a prefix.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Histogram {
+    /// Every bucket, ascending.
+    pub buckets: Vec<Bucket>,
+    /// Empty if the number of reports with the prefix is 0 or unknown.
+    pub quantiles: Vec<Quantile>,
+}
+
+/// One bucket of a [`Histogram`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bucket {
+    /// Its label.
+    pub value: String,
+    /// `None` if it is not published.
+    pub figures: Option<Figures>,
+}
+
+/// The bounds of a nearest-rank quantile, whatever the sealed reports contain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quantile {
+    /// 50 for the median.
+    pub percent: u8,
+    /// The inclusive lower bound, if there is one.
+    pub at_least: Option<i64>,
+    /// The exclusive upper bound, if there is one.
+    pub below: Option<i64>,
 }
 
 /// One value of an attribute.

@@ -10,7 +10,7 @@ mod tree;
 use std::io::{self, Write};
 use std::str::FromStr;
 
-use asterism_shard::row_key::{self, RowKeyParts};
+use asterism_shard::row_key::RowKeyParts;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use serde::de::IntoDeserializer;
@@ -22,10 +22,10 @@ use self::columns::{Column, list_columns};
 pub use self::labels::Labels;
 use self::parquet::ParquetEncoder;
 use self::text::{CsvEncoder, JsonlEncoder};
-use self::tree::{ParentSource, encode_depth};
+use self::tree::encode_depth;
 use crate::documents::Figures;
 use crate::error::QueryError;
-use crate::scan::{RowMerger, ScanPool};
+use crate::scan::ScanPool;
 use crate::source::MetricSource;
 
 const CHUNK_SIZE_BYTES: usize = 256 << 10;
@@ -167,15 +167,15 @@ fn write_file(
     match options.format {
         ExportFormat::Jsonl => {
             let encoder = JsonlEncoder::new(&mut output, layout);
-            encode_rows(source, options, layout, encoder)
+            encode_rows(source, options, encoder)
         }
         ExportFormat::Csv => {
             let encoder = CsvEncoder::new(&mut output, layout, options)?;
-            encode_rows(source, options, layout, encoder)
+            encode_rows(source, options, encoder)
         }
         ExportFormat::Parquet => {
             let encoder = ParquetEncoder::new(&mut output, layout)?;
-            encode_rows(source, options, layout, encoder)
+            encode_rows(source, options, encoder)
         }
     }?;
     Ok(output.flush()?)
@@ -184,7 +184,6 @@ fn write_file(
 fn encode_rows(
     source: &MetricSource,
     options: &ExportOptions,
-    layout: &Layout,
     mut encoder: impl RowEncoder,
 ) -> Result<(), QueryError> {
     if let Some(breakdown) = &options.breakdown {
@@ -196,18 +195,9 @@ fn encode_rows(
         Some(depth) => depth..=depth,
         None => prefix.len().max(1)..=source.metric().attributes().len(),
     };
+    let has_shares = options.has_label_columns && !source.is_private();
     for depth in depths {
-        let parents = match depth - 1 {
-            _ if !options.has_label_columns || source.is_private() => ParentSource::Constant(None),
-            0 => ParentSource::Constant(layout.labels.metric_reports),
-            parent_depth => {
-                let prefix = &prefix[..prefix.len().min(parent_depth)];
-                let keys =
-                    row_key::build_descendant_range(source.metric_index, parent_depth, prefix);
-                ParentSource::Rows(RowMerger::open(&source.epoch, keys)?)
-            }
-        };
-        encode_depth(source, prefix, depth, parents, &mut encoder)?;
+        encode_depth(source, prefix, depth, has_shares, &mut encoder)?;
     }
     encoder.finish_file()
 }

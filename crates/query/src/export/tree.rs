@@ -1,48 +1,89 @@
 //! The rows of a metric at one depth, as the rows of an export.
 
-use asterism_shard::row_key::{self, RowKeyParts};
+use asterism_shard::row_key;
+use futures::executor::block_on;
 
 use super::RowEncoder;
+use crate::documents::Counts;
 use crate::error::QueryError;
 use crate::figures::FigureContext;
 use crate::scan::{RowMerger, scan_rows};
 use crate::source::MetricSource;
 
-/// Where the number of reports of a row's parent comes from.
-pub enum ParentSource<'a> {
-    /// All rows have this one, or none.
-    Constant(Option<u64>),
-    /// The rows one depth above, which are in the order of their children.
-    Rows(RowMerger<'a>),
-}
+const MAX_BATCH_BYTES: usize = 8 << 20;
 
-impl ParentSource<'_> {
-    fn find_reports(&mut self, child: RowKeyParts<'_>) -> Result<Option<u64>, QueryError> {
-        match self {
-            Self::Constant(reports) => Ok(*reports),
-            Self::Rows(rows) => {
-                let values = Vec::from_iter(child.values.take(usize::from(child.depth) - 1));
-                let parent = rows.seek_row(&row_key::build_key(child.metric_index, &values))?;
-                Ok(parent.map(|counts| counts.reports))
-            }
-        }
-    }
+/// Consecutive rows with one parent.
+struct Siblings {
+    parent_key: Vec<u8>,
+    rows: Vec<(Vec<u8>, Counts)>,
 }
 
 pub(super) fn encode_depth(
     source: &MetricSource,
     prefix: &[String],
     depth: usize,
-    mut parents: ParentSource<'_>,
+    has_shares: bool,
     encoder: &mut impl RowEncoder,
 ) -> Result<(), QueryError> {
     let keys = row_key::build_descendant_range(source.metric_index, depth, prefix);
+    if !has_shares {
+        let context = FigureContext::new(source, depth, false, None, 0);
+        return scan_rows(&source.epoch, keys, |key, counts| {
+            encoder.write_row(key, context.compute_figures(counts))
+        });
+    }
+    let (mut batch, mut batch_bytes) = (Vec::<Siblings>::new(), 0);
     scan_rows(&source.epoch, keys, |key, counts| {
-        let parent_reports = parents
-            .find_reports(key.clone())?
-            .map(|count| count..=count);
-        // The figures of a stored row do not depend on its siblings.
-        let context = FigureContext::new(source, depth, false, parent_reports, counts.reports);
-        encoder.write_row(key, context.compute_figures(counts))
-    })
+        let values = Vec::from_iter(key.values);
+        let parent_key = row_key::build_key(key.metric_index, &values[..depth - 1]);
+        let row = (row_key::build_key(key.metric_index, &values), counts);
+        batch_bytes += size_of_val(&row) + row.0.len();
+        match batch.last_mut() {
+            Some(siblings) if siblings.parent_key == parent_key => siblings.rows.push(row),
+            _ => batch.push(Siblings {
+                parent_key,
+                rows: vec![row],
+            }),
+        }
+        if batch_bytes >= MAX_BATCH_BYTES {
+            encode_batch(source, prefix, depth, &std::mem::take(&mut batch), encoder)?;
+            batch_bytes = 0;
+        }
+        Ok(())
+    })?;
+    encode_batch(source, prefix, depth, &batch, encoder)
+}
+
+/// Reads the parents after their children, so that they include the children's reports. In an open
+/// epoch, siblings outside of `batch` count as the remainder, which only widens the shares.
+fn encode_batch(
+    source: &MetricSource,
+    prefix: &[String],
+    depth: usize,
+    batch: &[Siblings],
+    encoder: &mut impl RowEncoder,
+) -> Result<(), QueryError> {
+    let Some(first) = batch.first() else {
+        return Ok(());
+    };
+    let parents = (depth > 1).then(|| {
+        let prefix = &prefix[..prefix.len().min(depth - 1)];
+        let keys = row_key::build_descendant_range(source.metric_index, depth - 1, prefix);
+        RowMerger::open(&source.epoch, &keys, &first.parent_key)
+    });
+    let mut parents = parents.transpose()?;
+    for Siblings { parent_key, rows } in batch {
+        let parent_reports = match &mut parents {
+            Some(parents) => parents.seek_row(parent_key)?.map(|counts| counts.reports),
+            None => block_on(source.read_reports())?.map(|reports| reports.accepted),
+        };
+        let parent_reports = parent_reports.map(|count| count..=count);
+        let revealed_reports = rows.iter().map(|(_, counts)| counts.reports).sum();
+        let context = FigureContext::new(source, depth, false, parent_reports, revealed_reports);
+        for (key, counts) in rows {
+            let key = row_key::split_key(key).expect("build_key returns a valid key");
+            encoder.write_row(key, context.compute_figures(*counts))?;
+        }
+    }
+    Ok(())
 }

@@ -75,9 +75,13 @@ impl Snapshot {
             ranking.total.reports,
         );
         let parent_context = FigureContext::new(source, prefix.len(), false, None, 0);
-        let has_ended_empty = accepted_count == Some(0)
-            && summary.state != EpochState::Open
-            && !summary.is_incomplete;
+        // Without counters, only published rows show reports from the grace period after a registration.
+        let is_empty = accepted_count.map_or(
+            source.precedes_registration() && parent.is_none() && ranking.total.reports == 0,
+            |count| count == 0,
+        );
+        let has_ended_empty =
+            is_empty && summary.state != EpochState::Open && !summary.is_incomplete;
         let is_collected = !source.is_retired() && !has_ended_empty;
         Ok(Self {
             absence: context.classify_absence(is_collected),

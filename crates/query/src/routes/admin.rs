@@ -12,6 +12,7 @@ use crate::documents::{
 };
 use crate::error::QueryError;
 use crate::retention::ExpiryError;
+use crate::source::get_ready_view;
 
 type AdminResponse = Result<StatusCode, Problem>;
 
@@ -19,7 +20,20 @@ pub async fn apply_metrics(
     State(services): ServiceState,
     JsonBody(body): JsonBody<MetricList>,
 ) -> AdminResponse {
-    execute_command(&services, AdminCommand::ApplyMetrics(body.metrics)).await
+    if body.annotations.is_empty() {
+        return execute_command(&services, AdminCommand::ApplyMetrics(body.metrics)).await;
+    }
+    let view = get_ready_view(services.cluster.as_ref())?;
+    for (name, annotations) in &body.annotations {
+        let metric = view.metrics.iter().find(|metric| metric.name() == name);
+        let record = metric.and_then(|metric| view.metric_records.get(&metric.id()));
+        if annotations.expires_ms != record.and_then(|record| record.annotations.expires_ms) {
+            (annotations.validate_new_expiry(name))
+                .map_err(|cause| build_problem(AdminError::Rejected(cause)))?;
+        }
+    }
+    let command = AdminCommand::ApplyAnnotatedMetrics(body.metrics, body.annotations);
+    execute_command(&services, command).await
 }
 
 pub async fn retire_metric(

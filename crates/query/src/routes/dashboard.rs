@@ -29,7 +29,7 @@ pub fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
             "dom.js", "explore.js", "figures.js", "format.js", "freshness.js", "health.js",
             "keyboard.js", "main.js", "next-steps.js", "rate.js", "refresh.js", "relays.js",
             "route.js", "shortcuts.js", "sidebar.js", "summary.js", "timeline.js", "trend.js",
-            "trend-search.js", "value.js", "value-table.js",
+            "histogram.js", "trend-search.js", "value.js", "value-table.js",
         ],
     };
     assets

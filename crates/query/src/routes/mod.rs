@@ -57,7 +57,9 @@ pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router 
     let scoped_routes = Router::new()
         .route(
             "/v1/metrics",
-            get(status::get_metrics).post(admin::apply_metrics),
+            get(status::get_metrics)
+                .post(admin::apply_metrics)
+                .patch(admin::apply_metrics),
         )
         .route("/v1/token", get(async |scope: TokenScope| Json(scope)))
         .route("/v1/epochs", get(status::get_epochs))

@@ -63,7 +63,12 @@ pub async fn get_metrics(
             *view.retired_metrics.get(&metric.id())?,
         ))
     });
+    let annotations = metrics.iter().filter_map(|metric| {
+        let annotations = &view.metric_records.get(&metric.id())?.annotations;
+        (!annotations.is_empty()).then(|| (metric.name().to_owned(), annotations.clone()))
+    });
     Ok(Json(MetricList {
+        annotations: annotations.collect(),
         retired: retired.collect(),
         metrics,
     }))

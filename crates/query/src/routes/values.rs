@@ -15,6 +15,7 @@ use super::{ServiceState, Services};
 use crate::TokenScope;
 use crate::documents::{ValueCount, ValuesPage};
 use crate::error::QueryError;
+use crate::histogram::build_histogram;
 use crate::ranking::{Cursor, Freshness, Selection, Snapshot};
 use crate::source::MetricSource;
 
@@ -135,12 +136,20 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         value,
         figures: context.compute_figures(counts),
     });
+    let attribute = &source.metric().attributes()[selection.depth - 1];
+    let histogram = attribute.compute_boundaries().map(|boundaries| {
+        build_histogram(
+            &boundaries,
+            |label| Some(context.compute_figures(snapshot.ranking.find_counts(label)?)),
+            context.get_max_report_count(),
+            context.has_final_counts(),
+        )
+    });
     Ok(ValuesPage {
+        histogram,
         state: snapshot.summary.state,
         is_incomplete: snapshot.summary.is_incomplete,
-        attribute: source.metric().attributes()[selection.depth - 1]
-            .name
-            .clone(),
+        attribute: attribute.name.clone(),
         prefix: selection.prefix,
         parent: snapshot.parent,
         parent_absence: snapshot.parent_absence,

@@ -31,7 +31,12 @@ pub struct ShardCursor<'a> {
 }
 
 impl<'a> ShardCursor<'a> {
-    pub fn new(source: &'a EpochSource, shard: ShardId, keys: &Range<Vec<u8>>) -> Self {
+    pub fn new(
+        source: &'a EpochSource,
+        shard: ShardId,
+        keys: &Range<Vec<u8>>,
+        start_key: &[u8],
+    ) -> Self {
         let mut cursor = Self {
             abbreviated_key: 0,
             counts: Counts::default(),
@@ -41,7 +46,7 @@ impl<'a> ShardCursor<'a> {
             shard,
             keys: keys.clone(),
         };
-        cursor.prefetch_page(keys.start.clone());
+        cursor.prefetch_page(start_key.to_vec());
         cursor
     }
 

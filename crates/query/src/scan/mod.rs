@@ -41,7 +41,7 @@ fn merge_rows(
     keys: Range<Vec<u8>>,
     mut visit_row: impl FnMut(RowKeyParts<'_>, Counts) -> Result<(), QueryError>,
 ) -> Result<(), QueryError> {
-    let mut rows = RowMerger::open(source, keys)?;
+    let mut rows = RowMerger::open(source, &keys, &keys.start)?;
     while let Some(counts) = rows.advance_row()? {
         let Some(parts) = row_key::split_key(&rows.key) else {
             return Err(INVALID_ROW_KEY);
@@ -62,16 +62,21 @@ pub struct RowMerger<'a> {
 }
 
 impl<'a> RowMerger<'a> {
-    pub fn open(source: &'a EpochSource, keys: Range<Vec<u8>>) -> Result<Self, QueryError> {
+    /// Starts before `start_key`, which must be in `keys`.
+    pub fn open(
+        source: &'a EpochSource,
+        keys: &Range<Vec<u8>>,
+        start_key: &[u8],
+    ) -> Result<Self, QueryError> {
         // Every first page is requested before any is awaited.
         let mut cursors: Vec<_> = (0..source.shard_count)
-            .map(|shard| ShardCursor::new(source, ShardId(shard), &keys))
+            .map(|shard| ShardCursor::new(source, ShardId(shard), keys, start_key))
             .collect();
         cursors.iter_mut().try_for_each(ShardCursor::advance_row)?;
         Ok(Self {
             tree: LoserTree::new(cursors),
             prefix_size_bytes: keys.start.len(),
-            key: keys.start,
+            key: keys.start.clone(),
             counts: None,
         })
     }

@@ -273,7 +273,7 @@ async fn export_names_its_metric_epoch_and_finality() {
             .get_text(&format!("{path}jsonl&labels=true"))
             .await
             .trim_end(),
-        r#"{"values":["a"],"clients":50,"reports":60,"metric":"usage","epoch":7,"counts":"provisional","epoch_start":"1970-01-01T00:11:40Z","epoch_end":"1970-01-01T00:13:20Z","metric_reports":80,"min_share":0.75,"max_share":0.75,"is_lower_bound":false}"#
+        r#"{"values":["a"],"clients":50,"reports":60,"metric":"usage","epoch":7,"counts":"provisional","epoch_start":"1970-01-01T00:11:40Z","epoch_end":"1970-01-01T00:13:20Z","metric_reports":80,"min_share":0.75,"max_share":1.0,"is_lower_bound":false}"#
     );
     fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
     assert_eq!(

@@ -133,6 +133,46 @@ async fn epoch_without_reports_or_after_the_retirement_is_not_collected() {
 }
 
 #[tokio::test]
+async fn private_metric_is_not_collected_before_its_registration() {
+    let fixture = start_with_private_metric().await;
+    for epoch in [5, 6] {
+        fixture.cluster.set_epoch_state(epoch, EpochState::Closed);
+    }
+    fixture.cluster.update_view(|view| {
+        let records = std::sync::Arc::make_mut(&mut view.metric_records);
+        records.entry(view.metrics[0].id()).or_default().first_epoch = Epoch(6);
+    });
+    let trend = get_document(&fixture, "trend?value=a").await;
+    assert_eq!(
+        [0, 1].map(|index| &trend["points"][index]["absence"]),
+        ["not_collected", "unknown"]
+    );
+}
+
+#[tokio::test]
+async fn shares_of_an_open_epoch_allow_for_reports_in_transit() {
+    let fixture = Fixture::start().await;
+    // Each prefix has 200 reports, of which 120 continue with "x". The child of "a" lags its
+    // parent, and that of "b" leads it.
+    for (parent, parent_count, child_count) in [("a", 200, 50), ("b", 60, 120)] {
+        fixture
+            .cluster
+            .add_row(EPOCH, 0, &[parent], (50, parent_count));
+        fixture
+            .cluster
+            .add_row(EPOCH, 1, &[parent, "x"], (50, child_count));
+        let page = get_document(&fixture, &format!("values?prefix={parent}")).await;
+        let share = &page["values"][0]["share"];
+        assert!(contains_number(share, 0.6), "{share}");
+        let rows = export_rows(&fixture, &format!("labels=true&prefix={parent}")).await;
+        assert_eq!(
+            json!({"min": rows[1]["min_share"], "max": rows[1]["max_share"]}),
+            *share
+        );
+    }
+}
+
+#[tokio::test]
 async fn epoch_that_becomes_incomplete_says_so_on_every_route_and_has_no_share() {
     let fixture = Fixture::start().await;
     fixture.cluster.add_row(EPOCH, 0, &["a"], (50, 50));
@@ -171,7 +211,11 @@ async fn every_share_interval_contains_the_plaintext_share() {
             let mut prefix = Vec::from_iter(values.map(|value| value.as_str().unwrap()));
             let value = prefix.pop().unwrap();
             let expected = compute_share(&reports, &prefix, prefix.len(), value);
-            assert_eq!([&row["min_share"], &row["max_share"]], [expected; 2]);
+            assert_eq!(row["min_share"], expected);
+            let query = String::from_iter(prefix.iter().flat_map(|value| ["&prefix=", value]));
+            let page = get_document(&fixture, &format!("values?search={value}{query}")).await;
+            assert_eq!(row["max_share"], page["values"][0]["share"]["max"]);
+            assert!(seed % 2 == 1 || row["max_share"] == expected);
         }
         for prefix in published_rows.into_iter().chain([&[][..]]) {
             for attribute_index in prefix.len()..ATTRIBUTES.len() {

@@ -33,6 +33,7 @@ impl MemoryCluster {
     pub fn new(metrics: Vec<Metric>, shard_count: u16) -> Self {
         let view = ClusterView {
             retired_metrics: Default::default(),
+            metric_records: Default::default(),
             public_keys: Default::default(),
             node_id: NodeId(1),
             is_ready: true,

@@ -97,15 +97,7 @@ impl Schema {
     fn new(metric_names: impl Iterator<Item = String>, domains: Vec<(&str, Domain)>) -> Self {
         let (attributes, domains): (Vec<_>, Vec<_>) = domains
             .into_iter()
-            .map(|(name, domain)| {
-                (
-                    Attribute {
-                        name: name.to_owned(),
-                        max_bytes: DEFAULT_MAX_BYTES,
-                    },
-                    domain,
-                )
-            })
+            .map(|(name, domain)| (Attribute::new(name, DEFAULT_MAX_BYTES), domain))
             .unzip();
         let metrics = metric_names
             .map(|name| Metric::new(name, DEFAULT_THRESHOLD, attributes.clone()))

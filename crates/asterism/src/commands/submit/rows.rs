@@ -23,7 +23,7 @@ impl Rows {
         file.require_client_ids()?;
         let mut fields = StringRecord::new();
         file.read_rows(|client_id, values| {
-            metric.validate_values(values)?;
+            metric.encode_values(values)?;
             fields.push_field(client_id.expect("the file has a client_id column"));
             fields.extend(values);
             Ok(())

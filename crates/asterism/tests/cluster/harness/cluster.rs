@@ -57,6 +57,16 @@ impl TestCluster {
         Self::start_in_directory(directory, options).await
     }
 
+    /// Like [`Self::start`], and also registers the metric in the TOML text `definition`.
+    pub async fn start_with_metric(options: &str, definition: &str) -> Self {
+        let directory = TestDirectory::new();
+        directory.write_file(
+            "metrics.toml",
+            &(directory.read_file("metrics.toml") + definition),
+        );
+        Self::start_in_directory(directory, options).await
+    }
+
     async fn start_in_directory(directory: TestDirectory, options: &str) -> Self {
         let mut cluster = Self::new(directory);
         cluster.directory.initialize_cluster(options).await;

@@ -1,0 +1,126 @@
+//! The TOML file of metric definitions and their annotations.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use asterism_cluster_api::MetricAnnotations;
+use asterism_protocol::{Attribute, DEFAULT_THRESHOLD, Metric, Mode};
+use asterism_query::documents::MetricList;
+use chrono::DateTime;
+use serde::{Deserialize, Deserializer};
+use toml::{Spanned, Value};
+
+use super::toml_file::{parse_toml, read_text};
+
+/// Reads the `[[metric]]` tables of `path`. Each metric gets an entry in `annotations`.
+pub fn read_metrics(path: &Path) -> Result<MetricList> {
+    let text = read_text(path)?;
+    let path = path.display();
+    let MetricsFile { tables } = parse_toml(&text).with_context(|| format!("{path} is invalid"))?;
+    ensure!(!tables.is_empty(), "{path} has no [[metric]] table");
+    let find_line = |offset: usize| text[..offset].matches('\n').count() + 1;
+    let (mut list, mut offsets) = (MetricList::default(), HashMap::new());
+    for table in tables {
+        let (offset, name) = (table.span().start, table.get_ref().name.clone());
+        if let Some(first_offset) = offsets.insert(name.to_ascii_lowercase(), offset) {
+            let [first_line, line] = [first_offset, offset].map(find_line);
+            bail!(
+                "{path} defines metric {name:?} more than once, at line {first_line} and at line {line}"
+            );
+        }
+        let (metric, annotations) = table.into_inner().into_metric().with_context(|| {
+            format!(
+                "{path} is invalid at line {}, in metric {name:?}",
+                find_line(offset)
+            )
+        })?;
+        list.metrics.push(metric);
+        list.annotations.insert(name, annotations);
+    }
+    Ok(list)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MetricsFile {
+    #[serde(default, rename = "metric", alias = "metrics")]
+    tables: Vec<Spanned<MetricTable>>,
+}
+
+/// Repeats the fields of [`Metric`], because `#[serde(flatten)]` loses the line of an error.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a metric definition")]
+struct MetricTable {
+    name: String,
+    threshold: Option<u16>,
+    #[serde(default)]
+    mode: Mode,
+    attributes: Vec<Attribute>,
+    #[serde(default)]
+    description: String,
+    #[serde(default)]
+    owner: String,
+    #[serde(default, deserialize_with = "parse_expiry_ms")]
+    expires: Option<u64>,
+}
+
+impl MetricTable {
+    fn into_metric(self) -> Result<(Metric, MetricAnnotations)> {
+        let threshold = self.threshold.unwrap_or(DEFAULT_THRESHOLD);
+        let metric = Metric::new(self.name, threshold, self.attributes)?.with_mode(self.mode)?;
+        let annotations = MetricAnnotations {
+            description: self.description.trim().replace("\r\n", "\n"),
+            owner: self.owner,
+            expires_ms: self.expires,
+        };
+        annotations.validate_fields().map_err(anyhow::Error::msg)?;
+        Ok((metric, annotations))
+    }
+}
+
+/// Reads an RFC 3339 time, or a date as its start in UTC. Either may be quoted.
+fn parse_expiry_ms<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    let text = match Value::deserialize(deserializer)? {
+        Value::String(text) => text,
+        Value::Datetime(time) => time.to_string(),
+        other => other.to_string(),
+    };
+    let time = DateTime::parse_from_rfc3339(&text)
+        .or_else(|_| DateTime::parse_from_rfc3339(&format!("{text}T00:00:00Z")))
+        .map_err(|_| {
+            serde::de::Error::custom(format!(
+                "expires is {text:?}, expected a date such as 2030-06-30 or a time such as \
+                 2030-06-30T12:00:00Z"
+            ))
+        })?;
+    Ok(Some(time.timestamp_millis().max(0) as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::read_metrics;
+
+    #[test]
+    fn error_in_third_table_cites_its_line() {
+        let build_table = |name: &str, line: &str| {
+            format!("[[metric]]\nname = '{name}'\nattributes = [{{ name = 'a' }}]\n{line}\n")
+        };
+        for (name, line, expected) in [
+            ("c", "threshold = 1", "line 9,"),
+            ("c d", "", "line 9,"),
+            ("c", "treshold = 50", "line 12,"),
+            ("c", "threshold = '50'", "line 12,"),
+            ("c", "expires = '01/02/2030'", "line 12,"),
+            ("c", "expires = 2030-01-02T03:04:05", "line 12,"),
+            ("c", &format!("owner = '{:257}'", ""), "owner has 257 bytes"),
+            ("B", "", "at line 5 and at line 9"),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let text = build_table("a", "") + &build_table("b", "") + &build_table(name, line);
+            std::fs::write(&file, text).unwrap();
+            let message = format!("{:#}", read_metrics(file.path()).unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

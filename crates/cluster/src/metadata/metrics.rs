@@ -1,0 +1,163 @@
+//! The registration, annotations, expiry and retirement of metrics.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use asterism_cluster_api::{AdminCommand, Cause, CauseCode, MetricAnnotations, MetricRecord};
+use asterism_protocol::{Epoch, Metric, MetricId};
+
+use super::{Change, Metadata};
+
+const MAX_METRIC_COUNT: usize = 16_384;
+const EXPIRY_NOTICE_DAYS: u64 = 30;
+const MAX_NOTICE_NAME_COUNT: usize = 5;
+
+impl Metadata {
+    pub(super) fn register_metrics(&mut self, metrics: Vec<Metric>) -> Result<(), String> {
+        let first_epoch = self.settings.schedule.epoch_at(self.time_ms);
+        for metric in metrics {
+            let (metric_id, old_count) = (metric.id(), self.metrics.len());
+            self.add_metric(metric)?;
+            if self.metrics.len() > old_count && first_epoch > Epoch(0) && self.supports_v3() {
+                self.get_metric_record_mut(metric_id).first_epoch = first_epoch;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn annotate_metrics(
+        &mut self,
+        entries: BTreeMap<String, MetricAnnotations>,
+    ) -> Result<(), String> {
+        for (name, annotations) in entries {
+            (annotations.validate_fields()).map_err(|error| format!("metric {name:?}: {error}"))?;
+            let metric_id = self.find_metric_id(&name)?;
+            let is_retired = self.retired_metrics.contains_key(&metric_id);
+            let record = self.get_metric_record_mut(metric_id);
+            if is_retired && annotations.expires_ms > record.annotations.expires_ms {
+                return Err(format!(
+                    "metric {name:?} is retired, so a later expiry cannot resume it; register it \
+                     under a new name"
+                ));
+            }
+            record.annotations = annotations;
+        }
+        Ok(())
+    }
+
+    /// A retirement is irreversible like a close, so it also follows the confirmed time.
+    pub(super) fn plan_retirements(&self, confirmed_ms: u64) -> impl Iterator<Item = Change> {
+        self.iterate_expired_names(confirmed_ms)
+            .map(|name| Change::Admin(AdminCommand::RetireMetric(name.into())))
+    }
+
+    pub(super) fn find_expiry_notice(&self, now_ms: u64) -> Option<Cause> {
+        let horizon_ms = now_ms.saturating_add(EXPIRY_NOTICE_DAYS * 86_400_000);
+        let mut names = self.iterate_expired_names(horizon_ms);
+        let list = Vec::from_iter(names.by_ref().take(MAX_NOTICE_NAME_COUNT)).join(", ");
+        let mut message = format!("These metrics expire within {EXPIRY_NOTICE_DAYS} days: {list}");
+        if let other_count @ 1.. = names.count() {
+            message += &format!(" and {other_count} more");
+        }
+        (!list.is_empty()).then(|| Cause::new(CauseCode::MetricExpiring, message))
+    }
+
+    /// Iterates over the metrics that expire by `unix_ms` and are not retired.
+    fn iterate_expired_names(&self, unix_ms: u64) -> impl Iterator<Item = &str> {
+        let records = self.metric_records.iter().filter(move |(id, record)| {
+            record.annotations.is_expired_at(unix_ms) && !self.retired_metrics.contains_key(id)
+        });
+        let records = BTreeMap::from_iter(records);
+        (self.metrics.iter())
+            .filter(move |metric| records.contains_key(&metric.id()))
+            .map(Metric::name)
+    }
+
+    pub(super) fn add_metric(&mut self, metric: Metric) -> Result<(), String> {
+        let (name, threshold) = (metric.name(), metric.threshold());
+        let minimum_threshold = self.settings.minimum_threshold;
+        // A name is a file name in an archive, whose file system may ignore letter case.
+        let is_same =
+            |known: &&Metric| known.name().eq_ignore_ascii_case(name) || known.id() == metric.id();
+        match self.metrics.iter().find(is_same) {
+            Some(known) if *known == metric => Ok(()),
+            Some(known) if known.name() != name && known.id() != metric.id() => Err(format!(
+                "metric \"{name}\" differs from the registered metric \"{}\" only in letter case",
+                known.name()
+            )),
+            Some(known) => Err(format!(
+                "metric \"{}\" is registered with another definition; definitions are immutable, \
+                 so a change needs a new name",
+                known.name()
+            )),
+            None if threshold < minimum_threshold => Err(format!(
+                "metric \"{name}\" has threshold {threshold}, below the cluster's \
+                 minimum_threshold {minimum_threshold}"
+            )),
+            None if self.metrics.len() >= MAX_METRIC_COUNT => Err(format!(
+                "metric \"{name}\" exceeds the limit of {MAX_METRIC_COUNT} metrics"
+            )),
+            None => {
+                self.metrics.push(metric);
+                Ok(())
+            }
+        }
+    }
+
+    /// A mixing relay confirms reports that it cannot read, so every epoch that may have listed the
+    /// metric still accepts it. A collector that lacks this change lists it in any epoch that exists.
+    pub(super) fn retire_metric(&mut self, name: &str) -> Result<(), String> {
+        let metric_id = self.find_metric_id(name)?;
+        let last_epoch = self.epochs.keys().next_back().copied().unwrap_or_default();
+        self.retired_metrics.entry(metric_id).or_insert(last_epoch);
+        Ok(())
+    }
+
+    fn find_metric_id(&self, name: &str) -> Result<MetricId, String> {
+        let metric = self.metrics.iter().find(|metric| metric.name() == name);
+        metric
+            .map(Metric::id)
+            .ok_or_else(|| format!("metric {name:?} is not registered"))
+    }
+
+    fn get_metric_record_mut(&mut self, metric_id: MetricId) -> &mut MetricRecord {
+        let records = Arc::make_mut(&mut self.metric_records);
+        records.entry(metric_id).or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_protocol::{Attribute, Buckets, Scale};
+    use asterism_storage::FormatVersion;
+
+    use super::super::RecoveryChanges;
+    use super::super::tests::create_metadata;
+    use super::*;
+
+    #[test]
+    fn numeric_metric_is_never_stored_in_version_2() {
+        let mut attribute = Attribute::new("tabs", 30);
+        attribute.buckets = Some(Buckets {
+            scale: Scale::Linear,
+            min: 0,
+            max: 9,
+            step: 1,
+        });
+        let new_metrics = vec![Metric::new("tabs", 50, vec![attribute]).unwrap()];
+        let mut metadata = create_metadata(3, None).unwrap();
+        metadata.cluster_version = FormatVersion::V2;
+        let registration = Change::Admin(AdminCommand::ApplyMetrics(new_metrics.clone()));
+        assert_eq!(metadata.select_entry_version(&[registration]), None);
+
+        let recovery = vec![Change::Recover(RecoveryChanges {
+            new_metrics,
+            ..Default::default()
+        })];
+        assert_eq!(
+            metadata.select_entry_version(&recovery),
+            Some(FormatVersion::V3)
+        );
+        assert!(metadata.apply_changes(recovery).unwrap().supports_v3());
+    }
+}
