@@ -61,8 +61,8 @@ export interface DroppedMeasurement {
 }
 
 /**
- * - `expired`: it was more than an epoch old before it could be sealed. With one value per epoch,
- *   it could not be sealed in its own epoch.
+ * - `expired`: it was too old before it could be sealed. With one value per epoch, it could
+ *   not be sealed in its own epoch.
  * - `already_recorded`: its metric takes one value per epoch, and an earlier measurement is that value.
  * - `epoch_closed`: its epoch closed before the report was acknowledged.
  * - `refused`: the collector found the report malformed.
@@ -89,8 +89,8 @@ export type Config = Required<
   metricsById: Map<string, Metric>;
   /** The longest backoff, and the time for which an announced epoch counts as current. */
   maxIntervalMs: number;
-  /** The application has set `maxSendDelayMs`. */
-  hasUploadInterval: boolean;
+  /** The application uses relays, and has not set `maxSendDelayMs`. */
+  hasSessionBudget: boolean;
   schedule: Schedule;
 };
 
@@ -136,7 +136,7 @@ export function resolveConfig(options: ClientOptions): Config {
     schedule: resolvedSchedule,
     maxIntervalMs: Math.min(Math.max(graceFractionMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS),
     maxSendDelayMs: Math.min(validateInteger("maxSendDelayMs", maxSendDelayMs, 0), graceFractionMs),
-    hasUploadInterval: options.maxSendDelayMs !== undefined,
+    hasSessionBudget: collectorUrls === undefined && options.maxSendDelayMs === undefined,
     maxPendingCount: validateInteger("maxPendingCount", maxPendingCount, 1),
     store,
     transport,

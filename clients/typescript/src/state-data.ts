@@ -13,14 +13,33 @@ export interface StateData {
   isDisabled: boolean;
   /** The standby key that has replaced the keys before it. */
   activeStandbyKey?: string;
-  /** The window after that of the last session with a relay. */
-  nextWindow?: SessionWindow;
+  /** By `Schedule.numbering`. */
+  sessionBudgets?: Partial<Record<string, SessionBudget>>;
 }
 
-/** On the local clock. */
-export interface SessionWindow {
-  startMs: number;
-  endMs: number;
+/** All times are on the local clock. Its errors affect the predictions, but not the count. */
+export interface SessionBudget {
+  latest?: LatestSession;
+  /** In the epoch of `latest`, like `visitCount`. */
+  sessionCount: number;
+  visitCount: number;
+  /** That of the previous epoch with a session. */
+  previousVisitCount?: number;
+  /** The first and the latest measurement or session of the current visit. */
+  visitStartMs: number;
+  visitEndMs: number;
+  previousDurationMs: number;
+  /** From the start of the previous visit to that of the current one. */
+  visitIntervalMs: number;
+}
+
+export interface LatestSession {
+  epoch: number;
+  timeMs: number;
+  /** The time of the next session for a starting application. */
+  earliestMs: number;
+  /** The same for a running one. */
+  dueMs: number;
 }
 
 /** An epoch and the public key of its randomness. */

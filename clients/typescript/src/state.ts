@@ -13,18 +13,27 @@ import { hashParts } from "./protocol/encoding.js";
 import type { Metric } from "./protocol/metric.js";
 import { parseNumbering } from "./protocol/schedule.js";
 import { isSampled, sealReport } from "./protocol/seal.js";
+import {
+  createSessionBudget,
+  observeActivity,
+  observeSession,
+  type LaterWindows,
+} from "./relay/session-budget.js";
 import type {
   Entry,
   EpochKey,
   EpochState,
+  LatestSession,
   SealedReport,
-  SessionWindow,
+  SessionBudget,
   StateData,
   UnansweredUpload,
 } from "./state-data.js";
 
 /** A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer. */
 const MAX_PLAUSIBLE_AGE_MS = 180 * 86_400_000;
+/** The maximum age of a measurement that the session budget may have deferred. It covers monthly use. */
+const DEFERRED_EPOCH_COUNT = 5;
 
 /** The state as a client with one schedule and one list of metrics sees it. */
 export class State {
@@ -47,7 +56,7 @@ export class State {
   disable(): void {
     this.data.isDisabled = true;
     this.data.entries = [];
-    delete this.data.nextWindow;
+    delete this.data.sessionBudgets;
     for (const epochs of Object.values(this.data.epochsByNumbering)) {
       epochs?.splice(0, epochs.length - 1);
       delete epochs?.[0].secrets;
@@ -76,6 +85,7 @@ export class State {
         `the queue of metric ${metric.name} has reached maxPendingCount ${maxPendingCount}`,
       );
     }
+    if (this.config.hasSessionBudget) observeActivity(this.getSessionBudget(), this.config, nowMs);
     const recordedEpoch = this.getPinnedEpoch();
     this.data.entries.push({
       id: bytesToHex(randomBytes(12)),
@@ -91,9 +101,8 @@ export class State {
   /** Whether a measurement, or the erasure of used secrets, depends on the current epoch. */
   needsCurrentEpoch(nowMs: number): boolean {
     const localEpoch = this.config.schedule.getEpoch(nowMs);
-    const isOutdated = ({ epoch, localCloseMs, secrets }: EpochState) =>
-      (epoch !== localEpoch || localCloseMs <= nowMs) &&
-      Object.keys(secrets?.randomness ?? {}).length > 0;
+    const isOutdated = (state: EpochState) =>
+      (state.epoch !== localEpoch || state.localCloseMs <= nowMs) && hasRandomness(state);
     const ageMs = nowMs - (this.getEpochs().at(-1)?.announcedMs ?? -Infinity);
     const isRecent = ageMs >= 0 && ageMs < this.config.maxIntervalMs;
     return (
@@ -111,6 +120,8 @@ export class State {
     const localCloseMs = schedule.estimateLocalCloseMs(epoch, nowMs);
     const observation = { localCloseMs, announcedMs: nowMs, isClockWrong };
     const pinned = epochs.at(-1);
+    // A relay can serve a signed key that a reseed has replaced. No evaluation passes under it.
+    if (signed && pinned?.epoch === epoch && !hasRandomness(pinned)) pinned.publicKey = publicKey;
     if (!pinned || epoch > pinned.epoch) {
       const secrets = this.mustSkipEpoch()
         ? undefined
@@ -181,14 +192,15 @@ export class State {
   }
 
   /** Sealed reports wait for no window, because they cannot move to a later epoch. */
-  getNextWindow(): SessionWindow | undefined {
+  getLatestSession(): LatestSession | undefined {
     return this.listPendingEntries().some(({ report }) => report)
       ? undefined
-      : this.data.nextWindow;
+      : this.data.sessionBudgets?.[this.numbering]?.latest;
   }
 
-  setNextWindow(window: SessionWindow): void {
-    if (!this.data.isDisabled) this.data.nextWindow = window;
+  countSession(windows: LaterWindows, isFlush: boolean): void {
+    if (!this.data.isDisabled)
+      observeSession(this.getSessionBudget(), this.config, windows, isFlush);
   }
 
   /** Returns the unanswered upload of an earlier session, if it has the first reports of `queue`. */
@@ -379,8 +391,17 @@ export class State {
   }
 
   private isExpired(entry: Entry): boolean {
-    const { lengthS } = parseNumbering(entry.numbering ?? this.numbering);
-    return entry.epoch === undefined && (this.getAgeMs(entry) ?? 0) > lengthS * 1000;
+    const schedule = parseNumbering(entry.numbering ?? this.numbering);
+    // The client had already had a session in the epoch of the recording.
+    const isDeferred =
+      this.config.hasSessionBudget &&
+      schedule.getEpoch(entry.recordedMs) <= (entry.recordedEpoch ?? -1);
+    const maxAgeMs = schedule.lengthS * 1000 * (isDeferred ? DEFERRED_EPOCH_COUNT : 1);
+    return entry.epoch === undefined && (this.getAgeMs(entry) ?? 0) > maxAgeMs;
+  }
+
+  private getSessionBudget(): SessionBudget {
+    return ((this.data.sessionBudgets ??= {})[this.numbering] ??= createSessionBudget());
   }
 
   /** Returns `undefined` if the clock must have been set since the recording. */
@@ -433,6 +454,10 @@ function interleaveMetrics(entries: Entry[]): Entry[] {
     return { entry, rank };
   });
   return rankedEntries.sort((left, right) => left.rank - right.rank).map(({ entry }) => entry);
+}
+
+function hasRandomness({ secrets }: EpochState): boolean {
+  return Object.keys(secrets?.randomness ?? {}).length > 0;
 }
 
 function hashInput(input: Uint8Array): string {

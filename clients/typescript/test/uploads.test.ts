@@ -41,59 +41,6 @@ test("one pass a day delivers a week's 175 reports, with one upload each", async
   assert.ok(mock.uploads.every(({ isRepeat }) => !isRepeat));
 });
 
-test("an epoch has 8 sessions, however often the application records and restarts", async () => {
-  for (const isRestarting of [false, true]) {
-    const mock = Object.assign(new MockRelays(), { trueMs: SCHEDULE.getStartMs(100) });
-    const options = { maxSendDelayMs: undefined, metrics: METRICS.slice(0, 1) };
-    let client = await mock.openClient(options);
-    while (mock.trueMs < SCHEDULE.getStartMs(101)) {
-      if (isRestarting) client = await mock.openClient(options);
-      await client.record("m0", ["es"]);
-      const { nextDelayMs } = await client.processPending();
-      mock.trueMs += nextDelayMs;
-    }
-    const slots = mock.uploads.map(({ timeMs }) => SCHEDULE.getSlot(100, timeMs));
-    const windowIndexes = slots.map((slot) => (slot < 162 ? Math.floor(slot / 24) : 7));
-    assert.deepEqual([windowIndexes, mock.urls.length], [[0, 1, 2, 3, 4, 5, 6, 7], 2 * 8 + 1]);
-    assert.equal(
-      slots.slice(0, 7).every((slot) => slot % 24 === 0),
-      isRestarting,
-    );
-  }
-});
-
-test("an expired backlog does not use the window of a rarely used client", async () => {
-  const mock = new MockRelays();
-  for (const runCount of [1, 2, 3]) {
-    const client = await mock.openClient({ maxSendDelayMs: undefined });
-    for (const value of ["es", "fr"]) {
-      await client.processPending();
-      mock.trueMs += 60_000;
-      await client.record("m0", [value]);
-    }
-    assert.equal(mock.reports.length, runCount);
-    mock.trueMs += 8 * DAY_MS;
-  }
-});
-
-test("a returning client uses the windows that it missed in the epoch", async () => {
-  for (const isRestarting of [false, true]) {
-    const mock = Object.assign(new MockRelays(), { trueMs: SCHEDULE.getStartMs(100) });
-    const options = { maxSendDelayMs: undefined, metrics: METRICS.slice(0, 1) };
-    let client = await mock.openClient(options);
-    await mock.deliverValue("es", client);
-    mock.trueMs = SCHEDULE.getStartMs(101) + 4 * DAY_MS;
-    for (let minutes = 0; minutes < 360; minutes += 5) {
-      if (isRestarting) client = await mock.openClient(options);
-      await client.record("m0", ["es"]);
-      await client.processPending();
-      mock.trueMs += 300_000;
-    }
-    // The four intervals add up to at least 150 minutes.
-    assert.deepEqual([mock.uploads.length, mock.reports.length > 30], [1 + 5, !isRestarting]);
-  }
-});
-
 test("a second tab does not hedge an upload that is in flight", async () => {
   const mock = new MockRelays();
   const sendRequest = async (request: Request) => {
@@ -550,4 +497,33 @@ test("overloaded replicas behind a relay get no direct request", async () => {
   assert.ok(
     mock.uploads[0].timeMs >= startMs + 20_000 && mock.urls.every((url) => url.includes("relay")),
   );
+});
+
+test("the randomness key is replaceable until an evaluation has passed", async () => {
+  const mock = Object.assign(new MockRelays(), { keySeeds: [1, 0, 0] });
+  const client = await mock.openClient();
+  await client.record("m0", ["es"]);
+  assert.equal((await client.processPending()).lastError?.code, "oprf");
+  mock.keySeeds = [1, 1, 1];
+  await mock.drainClient(client);
+  assert.deepEqual(mock.listEpochs(), [100]);
+});
+
+test("an upload with an unknown outcome moves to the next relay in the list", async () => {
+  for (let index = 0; index < 12; index++) {
+    const mock = Object.assign(new MockRelays(), { uploadResults: [0, 0] });
+    await mock.deliverValue("es", await mock.openClient(ALL_RELAYS));
+    const [first, , last] = mock.uploads.map(({ url }) => RELAY_URLS.indexOf(new URL(url).origin));
+    assert.equal(last, (first + 1) % 3);
+  }
+});
+
+test("a held report waits for an epoch that is announced early", async () => {
+  const mock = Object.assign(new MockRelays(), { clockErrorMs: -2000 });
+  const client = await mock.openClient({ holdUntilKeyDestroyed: true });
+  await client.record("m0", ["es"]);
+  await client.processPending();
+  mock.trueMs = SCHEDULE.getStartMs(101);
+  await mock.drainClient(client);
+  assert.equal(mock.uploads[0].timeMs, SCHEDULE.getStartMs(101) + 2000);
 });

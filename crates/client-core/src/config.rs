@@ -137,6 +137,10 @@ impl ClientConfig {
         self.verification_key.is_some()
     }
 
+    pub(crate) fn has_session_budget(&self) -> bool {
+        self.has_relays() && self.max_send_delay == Duration::MAX
+    }
+
     /// Returns the name and the value of the setting that says where reports go.
     pub(crate) fn select_report_urls(&self) -> (&'static str, &Vec<String>) {
         if self.has_relays() {

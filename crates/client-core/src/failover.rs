@@ -146,6 +146,15 @@ impl ServerPool {
         }
         let epoch = failure.is_epoch_refusal().then_some(upload.epoch);
         self.extend_backoff((index, epoch), failure, now_ms, generator);
+        if upload.may_be_stored() {
+            self.prefer_successor(index);
+        }
+    }
+
+    /// The collector sees which two relays delivered a duplicate. A random second relay would split
+    /// the duplicates into small sets, in which they are easier to link.
+    pub(crate) fn prefer_successor(&mut self, index: usize) {
+        self.prefer_server((index + 1) % self.indexes.len());
     }
 
     /// Returns whether to repeat a forwarded evaluation at the relay, after a backoff. Status 503

@@ -14,16 +14,20 @@ import { ClientError, convertError } from "../errors.js";
 import { SLOTS_PER_EPOCH } from "../protocol/schedule.js";
 import { UploadLayout } from "../protocol/upload.js";
 import { parseDocument, sendExchange, type Exchange } from "../requests.js";
-import type { Entry, SessionWindow, UnansweredUpload } from "../state-data.js";
+import type { Entry, LatestSession, UnansweredUpload } from "../state-data.js";
 import { startsWithIds, type State } from "../state.js";
 import type { StoredState } from "../stored-state.js";
 import type { Timers } from "../timers.js";
 import { REQUEST_TIMEOUT_MS } from "../transport.js";
 import { Relays, type PendingUpload } from "./relays.js";
 import { ServerPool, type Attempt } from "./server-pool.js";
-import { SessionSchedule } from "./session-schedule.js";
+import { computeLaterWindows, type LaterWindows } from "./session-budget.js";
 
 const MAX_SESSION_MS = 600_000;
+/** Browsers delay the timers of a hidden tab by up to a minute. */
+const SUSPENSION_TOLERANCE_MS = 120_000;
+/** Relays announce an epoch less than this before the previous one's key is destroyed. */
+const MAX_ANNOUNCEMENT_LEAD_MS = 5000;
 const RANDOMNESS_HEDGE_DELAY_MS = 1000;
 /** Outlasts an attempt, because a second tab must not hedge an upload. */
 const UPLOAD_LEASE_MS = REQUEST_TIMEOUT_MS + 5000;
@@ -44,9 +48,12 @@ interface Lease {
 export class RelayPath implements DeliveryPath {
   private readonly relays: Relays;
   private readonly randomness: ServerPool;
-  private readonly schedule: SessionSchedule;
-  /** Is stored if this pass succeeds. A session that only erases secrets uses no window. */
-  private nextWindow?: SessionWindow;
+  /** Present if this pass counts as a session once it succeeds. One that only erases secrets does not. */
+  private windows?: LaterWindows;
+  private isFlushing = false;
+  private previousPassMs = -Infinity;
+  /** When the application started or resumed. */
+  private resumeMs = -Infinity;
   private isNewEpoch = false;
   /** By epoch, this session's upload that has no receipt yet. */
   private readonly unconfirmed = new Map<number, { lease: Lease; upload: PendingUpload }>();
@@ -60,11 +67,13 @@ export class RelayPath implements DeliveryPath {
   ) {
     this.relays = new Relays(config, settings, timers);
     this.randomness = new ServerPool(config, "randomness", config.randomnessUrls, timers);
-    this.schedule = new SessionSchedule(config);
   }
 
   async startPass(nowMs: number, isFlushing: boolean): Promise<number> {
-    this.nextWindow = undefined;
+    [this.windows, this.isFlushing] = [undefined, isFlushing];
+    if (Math.abs(nowMs - this.previousPassMs) > this.config.maxIntervalMs + SUSPENSION_TOLERANCE_MS)
+      this.resumeMs = nowMs;
+    this.previousPassMs = nowMs;
     // Each pass fetches the configuration, for its slot and to find a relay that answers.
     this.timers.invalidateAnnouncement();
     if (nowMs < this.sessionStartMs || nowMs - this.sessionStartMs >= MAX_SESSION_MS) {
@@ -73,11 +82,18 @@ export class RelayPath implements DeliveryPath {
     }
     // The pass itself reports a store that is unreadable.
     const state = await this.stored.readState().catch(() => undefined);
-    const sessionMs = this.config.hasUploadInterval
-      ? this.timers.getPauseEndMs("upload_interval")
-      : this.schedule.planSession(state?.getNextWindow(), nowMs);
+    const sessionMs = this.config.hasSessionBudget
+      ? this.getNextSessionMs(state?.getLatestSession(), nowMs)
+      : this.timers.getPauseEndMs("upload_interval");
     const dueMs = Math.max(sessionMs, this.timers.getPauseEndMs("overload"));
     return Math.max(isFlushing ? -Infinity : dueMs, this.timers.getPauseEndMs("relay"));
+  }
+
+  private getNextSessionMs(latest: LatestSession | undefined, nowMs: number): number {
+    // A session in the future shows that the clock was set back.
+    if (!latest || nowMs < latest.timeMs) return -Infinity;
+    // An application that has started may be online for only a few seconds.
+    return latest.earliestMs <= this.resumeMs ? latest.earliestMs : latest.dueMs;
   }
 
   endSession(): void {
@@ -96,7 +112,7 @@ export class RelayPath implements DeliveryPath {
     const upload = state
       .listPendingEntries()
       .find((entry) => entry.unansweredUpload)?.unansweredUpload;
-    if (upload) this.relays.preferRelay(upload.relayUrl);
+    this.relays.setUnansweredUrl(upload?.relayUrl);
     const announcement = await this.relays.fetchAnnouncement(
       minimumEpoch,
       state.getActiveStandbyKey(),
@@ -104,12 +120,7 @@ export class RelayPath implements DeliveryPath {
     const { epoch, signed } = announcement;
     this.isNewEpoch = epoch !== state.getPinnedEpoch();
     if (signed && state.listPendingEntries().length > 0)
-      this.nextWindow = this.schedule.planNextWindow(
-        epoch,
-        signed.slot,
-        this.config.readUnixMs(),
-        state.getNextWindow(),
-      );
+      this.windows = computeLaterWindows(this.config, epoch, signed.slot);
     return announcement;
   }
 
@@ -134,18 +145,22 @@ export class RelayPath implements DeliveryPath {
   async sendDueReports(pass: Pass): Promise<number> {
     const state = await this.stored.readState();
     // Otherwise each rare visit would spend its only session on the previous one's expired backlog.
-    if (this.isNewEpoch && state.listPendingEntries().length === 0) this.nextWindow = undefined;
+    if (this.isNewEpoch && state.listPendingEntries().length === 0) this.windows = undefined;
     let dueMs = this.getNextDueMs(state);
     if (dueMs <= this.timers.observeTime()) dueMs = await this.sendUploads(pass);
-    const { nextWindow } = this;
+    const { windows } = this;
     const isComplete = dueMs === Infinity && !this.timers.hasFailedStep() && !pass.signal?.aborted;
-    if (nextWindow && isComplete && !this.config.hasUploadInterval)
-      await this.stored.updateState((state) => state.setNextWindow(nextWindow));
+    if (windows && isComplete && this.config.hasSessionBudget)
+      await this.stored.updateState((state) => state.countSession(windows, this.isFlushing));
     return dueMs;
   }
 
   private async sendUploads(pass: Pass): Promise<number> {
     const announcement = await pass.getAnnouncement();
+    const startMs = this.config.schedule.getStartMs(announcement.epoch);
+    const leadMs = startMs - this.config.readUnixMs();
+    if (this.config.holdUntilKeyDestroyed && leadMs > 0 && leadMs <= MAX_ANNOUNCEMENT_LEAD_MS)
+      return startMs;
     const failedEpochs = new Set<number>();
     let hasReceipt = false;
     while (!pass.signal?.aborted) {

@@ -37,8 +37,8 @@ export class Relays {
     this.pool.endSession();
   }
 
-  preferRelay(url: string): void {
-    this.pool.preferredUrl = url;
+  setUnansweredUrl(url?: string): void {
+    this.pool.unansweredUrl = url;
   }
 
   /** A configuration from before `minimumEpoch` is a failure of its relay. */

@@ -18,6 +18,12 @@ export class ServerPool {
   preferredUrl?: string;
   /** Is tried last. */
   unresponsiveUrl?: string;
+  /**
+   * A relay that may have stored the pending upload. It and its successor in `urls` precede the others:
+   * the collector sees which two relays delivered a duplicate, and a random second relay would split
+   * the duplicates into small sets, in which they are easier to link.
+   */
+  unansweredUrl?: string;
   /** The refusals since the last success or overload backoff. */
   private refusalCount = 0;
   private overloadCount = 0;
@@ -101,11 +107,13 @@ export class ServerPool {
   /** Returns the servers without a pause: the preferred one, and then the others in random order. */
   listAvailableUrls(): string[] {
     const nowMs = this.config.readUnixMs();
-    const getRank = (url: string) =>
-      url === this.unresponsiveUrl ? 2 : Number(url !== this.preferredUrl);
-    return shuffleItems(this.urls)
+    const { urls, preferredUrl, unresponsiveUrl, unansweredUrl = "" } = this;
+    const index = urls.indexOf(unansweredUrl);
+    const firstUrls = index < 0 ? [] : [unansweredUrl, urls[(index + 1) % urls.length]];
+    if (preferredUrl !== undefined) firstUrls.unshift(preferredUrl);
+    return [...new Set([...firstUrls, ...shuffleItems(urls)])]
       .filter((url) => this.getPauseEndMs(url) <= nowMs)
-      .sort((left, right) => getRank(left) - getRank(right))
+      .sort((left, right) => Number(left === unresponsiveUrl) - Number(right === unresponsiveUrl))
       .slice(0, MAX_REFUSAL_COUNT);
   }
 

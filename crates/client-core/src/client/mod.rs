@@ -98,8 +98,8 @@ pub struct DroppedMeasurement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum DropReason {
-    /// It was more than one epoch old before it could be sealed. With one value per epoch, it
-    /// could not be sealed in its own epoch.
+    /// It was more than one epoch old before it could be sealed, or five if the limit of sessions
+    /// deferred it. With one value per epoch, it could not be sealed in its own epoch.
     Expired,
     /// The epoch of its report closed before the report was acknowledged.
     EpochClosed,
@@ -144,9 +144,14 @@ impl ClientCore {
             StoredState::Lost => None,
         };
         let mut create_endpoints = |service, urls| Endpoints::new(service, urls, &mut *generator);
+        let mut collector = create_endpoints(Service::Collector, config.select_report_urls().1);
+        if config.has_relays() {
+            // Sessions shuffle the indexes, and all clients must agree on each relay's successor.
+            collector.urls.clone_from(&config.relay_urls);
+        }
         let timers = Timers::new(&config);
         Ok(Self {
-            collector: create_endpoints(Service::Collector, config.select_report_urls().1),
+            collector,
             randomness: create_endpoints(Service::Randomness, &config.randomness_urls),
             mixing: Mixing::new(&config, &timers, &mut *generator),
             timers,
@@ -187,6 +192,7 @@ impl ClientCore {
             return Ok(());
         }
         let (partition, max_count) = (&mut self.state.active, self.config.max_pending_count);
+        let has_budget = self.config.has_session_budget();
         if self.preparation.is_retired(metric) {
             if self.drops.len() >= MAX_QUEUED_DROP_COUNT {
                 return Err(ClientError::MetricRetired(metric_name.into()));
@@ -196,12 +202,15 @@ impl ClientCore {
         }
         if partition.count_pending(metric) >= max_count {
             let numbering = (&self.config.schedule).into();
-            partition.expire_measurements(numbering, None, now_ms, &mut self.drops);
+            partition.expire_measurements(numbering, has_budget, None, now_ms, &mut self.drops);
         }
         if partition.count_pending(metric) >= max_count {
             return Err(ClientError::QueueFull(max_count));
         }
         partition.push_measurement(metric, values, self.uptime_ms, now_ms);
+        if has_budget {
+            (partition.get_session_budget()).observe_activity(&self.config.schedule, now_ms);
+        }
         self.mixing.observe_measurement(now_ms);
         Ok(())
     }

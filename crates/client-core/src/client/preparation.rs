@@ -144,6 +144,12 @@ impl ClientCore {
         } else if error.has_status(KEY_DESTROYED_STATUS) {
             self.timers.invalidate_epoch();
             self.mixing.end_session();
+        } else if matches!(
+            (&error, server.0),
+            (ClientError::Oprf(_), Service::Randomness)
+        ) {
+            // The key may be outdated. Only a replica's failure has a backoff, which bounds this loop.
+            self.timers.invalidate_epoch();
         }
         if !is_session_evaluation {
             (self.timers).delay_preparation(&error, now_ms, &mut *self.generator);
@@ -197,7 +203,13 @@ impl ClientCore {
     pub(super) fn expire_by_local_clock(&mut self, now_ms: u64) {
         let (partition, schedule) = (&mut self.state.active, &self.config.schedule);
         partition.expire_secrets(now_ms);
-        partition.expire_measurements(schedule.into(), None, now_ms, &mut self.drops);
+        partition.expire_measurements(
+            schedule.into(),
+            self.config.has_session_budget(),
+            None,
+            now_ms,
+            &mut self.drops,
+        );
     }
 
     pub(super) fn apply_announcement(
@@ -216,7 +228,13 @@ impl ClientCore {
         partition.drop_retired_metrics(&retired_ids, &mut self.drops);
         partition.retire_ended_epochs(announcement, &self.config, now_ms, &mut self.drops);
         partition.expire_single_values(announcement, &self.config, now_ms, &mut self.drops);
-        partition.expire_measurements(schedule.into(), Some(epoch), now_ms, &mut self.drops);
+        partition.expire_measurements(
+            schedule.into(),
+            self.config.has_session_budget(),
+            Some(epoch),
+            now_ms,
+            &mut self.drops,
+        );
         self.timers.validate_epoch(schedule.end_ms(epoch), now_ms);
         if !is_pinned {
             self.timers.reset_preparation();

@@ -65,7 +65,15 @@ impl Partition {
         now_ms: u64,
         generator: &mut Generator,
     ) -> Result<()> {
-        let (key, pinned) = (announcement.key, self.get_pinned_key());
+        let key = announcement.key;
+        // A relay can serve a signed key that a reseed has replaced. No evaluation passes under it.
+        if let Some(state) = self.epochs.values_mut().next_back()
+            && (state.key.epoch == key.epoch && announcement.envelope_key.is_some())
+            && state.randomness.count_outputs() == 0
+        {
+            state.key = key;
+        }
+        let pinned = self.get_pinned_key();
         if pinned.map_or(Ok(true), |pinned| pinned.check_successor(key))? {
             let secret = (!std::mem::take(&mut self.has_lost_secret))
                 .then(|| Box::new(Zeroizing::new(generator.random())));
@@ -135,7 +143,7 @@ impl Partition {
 
     pub(super) fn erase_content(&mut self) {
         self.queues.clear();
-        self.next_window_ms = None;
+        self.session_budget = None;
         self.expire_secrets(u64::MAX);
         self.erase_unused_state();
     }

@@ -11,13 +11,16 @@ use crate::{CLOCK_TOLERANCE_MS, ClientConfig, DropReason};
 
 /// A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer.
 const MAX_PLAUSIBLE_AGE_MS: u64 = 180 * 86_400_000;
+/// The maximum age of a measurement that the session budget may have deferred. It covers monthly use.
+const DEFERRED_EPOCH_COUNT: u64 = 5;
 
 impl Partition {
-    /// Drops the unassigned measurements that are older than one epoch. If the services have just
-    /// announced the epoch in which one was recorded, only the local clock has jumped.
+    /// Drops the unassigned measurements that are older than one epoch, unless they were deferred. If the
+    /// services have just announced the epoch in which one was recorded, only the local clock has jumped.
     pub fn expire_measurements(
         &mut self,
         numbering: Numbering,
+        has_session_budget: bool,
         announced_epoch: Option<Epoch>,
         now_ms: u64,
         drops: &mut Drops,
@@ -27,8 +30,14 @@ impl Partition {
                 entry.recorded_ms = Some(now_ms);
                 return false;
             };
+            // The client had already had a session in the epoch of the recording.
+            let is_deferred = has_session_budget
+                && (entry.earliest_epoch).is_some_and(|epoch| {
+                    now_ms - age_ms < numbering.get_start_ms(Epoch(epoch.0.saturating_add(1)))
+                });
+            let epoch_count = if is_deferred { DEFERRED_EPOCH_COUNT } else { 1 };
             entry.epoch.is_none()
-                && age_ms > numbering.length_s.saturating_mul(1000)
+                && age_ms > numbering.length_s.saturating_mul(1000 * epoch_count)
                 && (announced_epoch.is_none() || entry.earliest_epoch != announced_epoch)
         });
     }

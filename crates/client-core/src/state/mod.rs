@@ -10,6 +10,7 @@ mod epochs;
 mod expiry;
 mod partition;
 mod retirement;
+mod session_budget;
 mod uploads;
 mod version_1;
 mod version_2;
@@ -23,6 +24,7 @@ use zeroize::Zeroizing;
 
 pub(crate) use self::epochs::{Announcement, get_slot_start_ms};
 pub(crate) use self::partition::{Drops, Partition};
+pub(crate) use self::session_budget::LaterWindows;
 pub(crate) use self::uploads::UnansweredUpload;
 use crate::encoding::{decode_state, encode_state, read_version};
 use crate::sealing::{RandomnessCache, SealedReport, SecretBytes, ShareSet};
@@ -144,7 +146,7 @@ impl State {
     pub fn expire_inactive_partitions(&mut self, now_ms: u64, drops: &mut Drops) {
         for (numbering, partition) in &mut self.inactive {
             partition.expire_secrets(now_ms);
-            partition.expire_measurements(*numbering, None, now_ms, drops);
+            partition.expire_measurements(*numbering, false, None, now_ms, drops);
         }
     }
 

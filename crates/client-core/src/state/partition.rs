@@ -1,13 +1,13 @@
 //! The state of one schedule, and the transitions of its measurements.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 
 use asterism_oprf::MAX_INPUT_COUNT;
 use asterism_protocol::{Epoch, EpochSchedule, Metric, MetricId, Mode, Slot};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::session_budget::SessionBudget;
 use super::{Entry, EpochState};
 use crate::sealing::{
     SealedReport, WRONG_CLOCK_SLOT, derive_mark, generate_header, is_sampled, select_slot,
@@ -25,8 +25,7 @@ pub(crate) struct Partition {
     pub(super) queues: BTreeMap<MetricId, VecDeque<Entry>>,
     /// A lost state may have held a secret for the next epoch to be pinned.
     pub(super) has_lost_secret: bool,
-    /// The window after that of the last session with a relay, on the local clock.
-    pub(super) next_window_ms: Option<Range<u64>>,
+    pub(super) session_budget: Option<SessionBudget>,
 }
 
 /// A measurement that can be uploaded.

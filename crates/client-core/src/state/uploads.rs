@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Partition;
+use super::session_budget::SessionBudget;
 
 /// It is saved before each attempt, because the application may exit before the answer.
 #[derive(Serialize, Deserialize)]
@@ -20,16 +21,16 @@ pub(crate) struct UnansweredUpload {
 
 impl Partition {
     /// Sealed reports wait for no window, because they cannot move to a later epoch.
-    pub fn get_next_window_ms(&self, metrics: &[Metric]) -> Option<Range<u64>> {
+    pub fn get_next_session_ms(&self, metrics: &[Metric], now_ms: u64) -> Option<Range<u64>> {
         let queues = metrics
             .iter()
             .filter_map(|metric| self.queues.get(&metric.id()));
         let has_report = queues.flatten().any(|entry| entry.report.is_some());
-        self.next_window_ms.clone().filter(|_| !has_report)
+        (self.session_budget.as_ref()?.get_next_session_ms(now_ms)).filter(|_| !has_report)
     }
 
-    pub fn set_next_window_ms(&mut self, window_ms: Range<u64>) {
-        self.next_window_ms = Some(window_ms);
+    pub fn get_session_budget(&mut self) -> &mut SessionBudget {
+        self.session_budget.get_or_insert_default()
     }
 
     pub fn set_unanswered_upload(&mut self, epoch: Epoch, upload: Option<UnansweredUpload>) {

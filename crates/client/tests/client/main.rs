@@ -10,4 +10,5 @@ mod oblivious;
 mod opt_out;
 mod persistence;
 mod random_use;
+mod sessions;
 mod uploads;

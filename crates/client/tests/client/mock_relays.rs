@@ -112,7 +112,11 @@ impl MockRelays {
             epoch,
             slot: schedule.slot_at(epoch, now_ms),
             revision: 25,
-            randomness_key: PublicKeyBytes(*derive_key(0, epoch).public_key().as_bytes()),
+            randomness_key: PublicKeyBytes(
+                *derive_key(self.mock.lock().key_seeds[2], epoch)
+                    .public_key()
+                    .as_bytes(),
+            ),
             envelope_key: derive_envelope_secret(epoch).to_public_key(),
             metric_ids: metrics.iter().map(Metric::id).collect(),
         };

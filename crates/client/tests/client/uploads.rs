@@ -12,16 +12,16 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::mock::{DAY_MS, VALUES, copy_fixture, create_config};
 use crate::mock_relays::{Fault, MockRelays, create_relay_config};
 
-const SECOND: Duration = Duration::from_secs(1);
-const DAY: Duration = Duration::from_secs(86_400);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const DAY: Duration = Duration::from_secs(86_400);
 
-fn create_client() -> (Arc<MockRelays>, Client) {
+pub fn create_client() -> (Arc<MockRelays>, Client) {
     let relays = MockRelays::new();
     let client = relays.open_client(create_relay_config(), &MemoryStore::default());
     (relays, client)
 }
 
-async fn run_session(client: &Client, duration: Duration) {
+pub async fn run_session(client: &Client, duration: Duration) {
     timeout(duration, client.run()).await.unwrap_err();
 }
 
@@ -72,120 +72,6 @@ async fn unused_wide_metric_adds_few_envelopes_unless_the_relay_is_of_release_0_
         assert_eq!(relays.mock.lock().reports.len(), 25);
         assert_eq!(relays.lock().uploads[0].1.len(), expected_bytes);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn epoch_has_8_sessions_however_often_the_application_records_and_restarts() {
-    for (run_minutes, error_hours) in [(20, 0), (10_080, 0), (20, 77), (10_080, -1000)] {
-        let (relays, store) = (MockRelays::new(), MemoryStore::default());
-        relays.mock.lock().client_clock_error_ms = error_hours * DAY_MS / 24;
-        sleep(6 * DAY).await;
-        for _ in 0..10_080 / run_minutes {
-            let client = relays.open_client(create_relay_config(), &store);
-            for _ in 0..run_minutes / 20 {
-                client.record("m0", &VALUES).unwrap();
-                run_session(&client, 1200 * SECOND).await;
-            }
-        }
-        let session_count = relays
-            .lock()
-            .urls
-            .iter()
-            .filter(|url| url.ends_with(CONFIGURATION_PATH))
-            .count();
-        // With a wrong clock, a session may be a slot late, and so skip a window.
-        let min_count = if error_hours == 0 { 8 } else { 4 };
-        assert!((min_count..=8).contains(&session_count), "{session_count}");
-        assert_eq!(relays.lock().uploads.len(), session_count);
-        assert!(relays.mock.lock().reports.len() >= 3 * 162);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn expired_backlog_does_not_use_the_window_of_a_rarely_used_client() {
-    let (relays, store) = (MockRelays::new(), MemoryStore::default());
-    for run_count in 1..=3 {
-        let client = relays.open_client(create_relay_config(), &store);
-        for _ in 0..2 {
-            run_session(&client, 60 * SECOND).await;
-            client.record("m0", &VALUES).unwrap();
-        }
-        assert_eq!(relays.mock.lock().reports.len(), run_count);
-        sleep(8 * DAY).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn returning_client_uses_the_windows_that_it_missed_in_the_epoch() {
-    for run_minutes in [5, 720] {
-        let (relays, store) = (MockRelays::new(), MemoryStore::default());
-        let run_application = async |run_minutes| {
-            let client = relays.open_client(create_relay_config(), &store);
-            for _ in 0..run_minutes / 5 {
-                client.record("m0", &VALUES).unwrap();
-                run_session(&client, 300 * SECOND).await;
-            }
-        };
-        run_application(5).await;
-        // To the fifth window of the next epoch.
-        sleep(10 * DAY).await;
-        for _ in 0..720 / run_minutes {
-            run_application(run_minutes).await;
-        }
-        assert_eq!(relays.lock().uploads.len(), 1 + 5);
-        // The four intervals add up to at least 150 minutes.
-        assert_eq!(relays.mock.lock().reports.len() > 30, run_minutes == 720);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn running_clients_spread_over_a_window_and_a_resumed_one_uploads_at_once() {
-    let mut slots = BTreeSet::new();
-    for _ in 0..40 {
-        let (relays, client) = create_client();
-        for duration in [10 * SECOND, 2 * DAY - 10 * SECOND] {
-            client.record("m0", &VALUES).unwrap();
-            run_session(&client, duration).await;
-        }
-        slots.insert(
-            Header::parse(&relays.mock.lock().reports[1])
-                .unwrap()
-                .slot
-                .0,
-        );
-        client.record("m0", &VALUES).unwrap();
-        sleep(DAY / 12).await;
-        run_session(&client, 10 * SECOND).await;
-        assert_eq!(client.count_pending(), 0);
-    }
-    assert!(
-        slots.len() > 8 && slots.iter().all(|slot| (48..72).contains(slot)),
-        "{slots:?}"
-    );
-}
-
-#[tokio::test(start_paused = true)]
-async fn continuous_recording_uploads_once_per_configured_interval() {
-    let (relays, mut config) = (MockRelays::new(), create_relay_config());
-    config.max_send_delay = 600 * SECOND;
-    let client = relays.open_client(config, &MemoryStore::default());
-    let record_continuously = async {
-        for _ in 0..1250 {
-            client.record("m0", &VALUES).unwrap();
-            sleep(SECOND).await;
-        }
-    };
-    tokio::join!(run_session(&client, 1250 * SECOND), record_continuously);
-    // After 6 s, and then every 600 s. A backlog takes consecutive uploads.
-    let counts = Vec::from_iter(
-        relays
-            .list_upload_shapes()
-            .into_iter()
-            .map(|(_, count)| count),
-    );
-    assert_eq!(counts, [8, 256, 256, 88, 256, 256, 88]);
-    let flags = relays.mock.extract_share_flags(VALUES);
-    assert_eq!(flags.iter().filter(|flags| flags[1]).count(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -517,4 +403,44 @@ async fn overloaded_replicas_behind_a_relay_get_no_direct_request() {
     client.flush().await;
     assert!((20..22).contains(&start_time.elapsed().as_secs()));
     assert!(relays.lock().urls.iter().all(|url| url.contains("relay")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn randomness_key_is_replaceable_until_an_evaluation_has_passed() {
+    let (relays, client) = create_client();
+    for (key_seeds, expected_count) in [([1, 0, 0], 0), ([1; 3], 2), ([2; 3], 2)] {
+        relays.mock.lock().key_seeds = key_seeds;
+        client
+            .record(&format!("m{}", key_seeds[2]), &VALUES)
+            .unwrap();
+        timeout(20 * SECOND, client.flush()).await.ok();
+        assert_eq!(relays.mock.lock().reports.len(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_with_an_unknown_outcome_moves_to_the_next_relay_in_the_list() {
+    for _ in 0..30 {
+        let (relays, _) = deliver_with_faults(&[(UPLOAD_PATH, Fault::LostResponse); 2]).await;
+        let (urls, uploads) = (create_relay_config().relay_urls, &relays.lock().uploads);
+        let [first, last] = [0, 2].map(|index| {
+            urls.iter()
+                .position(|url| uploads[index].0.starts_with(url))
+                .unwrap()
+        });
+        assert_eq!(last, (first + 1) % 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_report_waits_for_an_epoch_that_is_announced_early() {
+    let (relays, mut config) = (MockRelays::new(), create_relay_config());
+    config.hold_until_key_destroyed = true;
+    relays.mock.lock().client_clock_error_ms = -2000;
+    let client = relays.open_client(config, &MemoryStore::default());
+    client.record("m0", &VALUES).unwrap();
+    run_session(&client, 10 * SECOND).await;
+    sleep(6 * DAY - 10 * SECOND).await;
+    timeout(SECOND, client.flush()).await.unwrap_err();
+    timeout(2 * SECOND, client.flush()).await.unwrap();
 }

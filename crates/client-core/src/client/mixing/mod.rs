@@ -6,12 +6,12 @@ mod schedule;
 mod uploads;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use asterism_envelope::{CONFIGURATION_PATH, EpochConfiguration, FEATURES_QUERY, RelayFeatures};
 use asterism_protocol::{Epoch, EpochSchedule, Slot};
+use rand::RngExt;
 
-use self::schedule::{SpareWindow, UploadSchedule, compute_next_window_ms, find_spare_window};
+use self::schedule::{UploadSchedule, compute_later_windows};
 use self::uploads::PendingUpload;
 pub(super) use self::uploads::UploadStep;
 use super::preparation::{MAX_CLOCK_OFFSET_S, Plan, PreparationStep};
@@ -19,7 +19,7 @@ use super::timers::Timers;
 use super::{ClientCore, Event, PlannedRequest, Step};
 use crate::failover::{Attempt, CONFIGURATION_HEDGE_MS, EVALUATION_HEDGE_MS, Failure, ServerPool};
 use crate::services::{Destination, EpochKey, OK_STATUS, RequestResult};
-use crate::state::{Announcement, get_slot_start_ms};
+use crate::state::{Announcement, LaterWindows, get_slot_start_ms};
 use crate::{
     CLOCK_TOLERANCE_MS, ClientConfig, ClientError, Generator, HttpRequest, Result, Service,
 };
@@ -39,8 +39,7 @@ pub(super) struct Mixing {
 struct Session {
     end_ms: u64,
     slot: Slot,
-    next_window_ms: Range<u64>,
-    spare_window: Option<SpareWindow>,
+    windows: LaterWindows,
     /// Those of the relay that served the configuration.
     features: Option<RelayFeatures>,
     /// That relay, if it forwards evaluations and has failed none.
@@ -65,7 +64,11 @@ impl Mixing {
 
     pub fn request_flush(&mut self) {
         self.schedule.request_flush();
-        (self.relays.is_flushing, self.replicas.is_flushing) = (true, true);
+        self.set_flushing(true);
+    }
+
+    fn set_flushing(&mut self, is_flushing: bool) {
+        (self.relays.is_flushing, self.replicas.is_flushing) = (is_flushing, is_flushing);
     }
 
     pub fn expect_poll(&mut self, poll_ms: u64) {
@@ -86,8 +89,8 @@ impl ClientCore {
             self.cancel_requests();
         }
         if was_suspended || !self.mixing.schedule.has_started() {
-            let window_ms = self.state.active.get_next_window_ms(&self.config.metrics);
-            (self.mixing.schedule).observe_start(window_ms, now_ms, &mut *self.generator);
+            let session_ms = (self.state.active).get_next_session_ms(&self.config.metrics, now_ms);
+            self.mixing.schedule.observe_start(session_ms, now_ms);
         }
         if !self.in_flight.is_empty() {
             return self.plan_hedge(now_ms);
@@ -106,8 +109,7 @@ impl ClientCore {
     fn suspend_session(&mut self, retry_ms: u64, now_ms: u64) {
         let is_complete = retry_ms == u64::MAX && self.has_current_session(now_ms);
         if retry_ms == u64::MAX {
-            self.mixing.relays.is_flushing = false;
-            self.mixing.replicas.is_flushing = false;
+            self.mixing.set_flushing(false);
         }
         if is_complete {
             self.schedule_next_session(now_ms);
@@ -122,21 +124,19 @@ impl ClientCore {
         let (Some(session), schedule) = (&self.mixing.session, &mut self.mixing.schedule) else {
             return;
         };
-        let (mut window_ms, generator) = (session.next_window_ms.clone(), &mut *self.generator);
-        schedule.observe_success(window_ms.clone(), &self.timers, now_ms, generator);
-        if schedule.has_measurements() {
-            if let Some(spare) = &session.spare_window {
-                schedule.advance_session(spare, now_ms, generator);
-                window_ms = spare.start_ms..spare.start_ms + 1;
-            }
-            self.state.active.set_next_window_ms(window_ms);
-        }
+        let (windows, generator) = (&session.windows, &mut *self.generator);
+        let recheck_ms = generator.random_range(windows.next_ms.clone());
+        let budget = self.state.active.get_session_budget();
+        let is_flush = self.mixing.relays.is_flushing;
+        let count_session =
+            || budget.observe_session(&self.config.schedule, windows, is_flush, now_ms, generator);
+        schedule.observe_success(count_session, recheck_ms, &self.timers, now_ms);
     }
 
     fn has_current_session(&self, now_ms: u64) -> bool {
         self.timers.is_epoch_valid(now_ms)
             && (self.mixing.session.as_ref())
-                .is_some_and(|session| now_ms < session.next_window_ms.start)
+                .is_some_and(|session| now_ms < session.windows.next_ms.start)
     }
 
     /// Returns the time of the next hedge, or without a request in flight that of the next session.
@@ -335,14 +335,10 @@ impl ClientCore {
         if is_new_epoch && self.count_pending() == 0 {
             self.mixing.schedule.observe_expired_backlog();
         }
-        let spare_window = (self.state.active.get_next_window_ms(&self.config.metrics))
-            .filter(|_| is_plausible)
-            .and_then(|used_ms| find_spare_window(&own, (epoch, slot), used_ms));
         Ok(Session {
             end_ms: (now_ms.saturating_add(MAX_SESSION_MS)).min(self.timers.get_recheck_ms(now_ms)),
             slot,
-            next_window_ms: compute_next_window_ms(&self.config, (epoch, slot), now_ms),
-            spare_window,
+            windows: compute_later_windows(&self.config, (epoch, slot), now_ms),
             features,
             forwarder_index: None,
             uploads: BTreeMap::new(),

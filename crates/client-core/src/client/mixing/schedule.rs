@@ -1,20 +1,19 @@
 //! When the client contacts the relays.
 //!
 //! The relay supplies the random delay, so the client only batches. An epoch has 8 *windows*: its
-//! sevenths, of which the last hours are a window of their own. Each has at most one successful
-//! session: at once if the application starts or resumes in it, and otherwise at a random time.
-//! A window that the client has missed stays available until the epoch ends.
+//! sevenths, of which the last hours are a window of their own. A window's session is at once if the
+//! application starts or resumes in it, and otherwise at a random time. The stored session budget
+//! decides which windows get one, and adds spare sessions.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use asterism_protocol::{Epoch, EpochSchedule, SLOTS_PER_EPOCH, Slot};
-use rand::RngExt;
+use asterism_protocol::{Epoch, SLOTS_PER_EPOCH, Slot};
 
-use super::{MAX_SESSION_MS, get_latest_time_ms};
+use super::get_latest_time_ms;
+use crate::ClientConfig;
 use crate::client::timers::Timers;
-use crate::state::get_slot_start_ms;
-use crate::{ClientConfig, Generator};
+use crate::state::{LaterWindows, get_slot_start_ms};
 
 const MAX_DEBOUNCE_MS: u64 = 2000;
 /// A burst that never pauses ends after this many debounce delays.
@@ -22,19 +21,10 @@ const MAX_DEBOUNCE_COUNT: u64 = 3;
 /// The slots at which the windows end, through the first window of the next epoch.
 const WINDOW_END_SLOTS: [u16; 9] = [24, 48, 72, 96, 120, 144, 162, 168, 192];
 
-/// A window that has started, and that no session has used.
-pub(super) struct SpareWindow {
-    pub start_ms: u64,
-    /// It doubles with each window, so that a few sessions cover a run of unknown length.
-    min_delay_ms: u64,
-}
-
 pub(super) struct UploadSchedule {
     debounce_ms: u64,
     /// The application's own interval between uploads, which replaces the windows.
     interval_ms: Option<u64>,
-    /// The longest time from a session to the end of the next window.
-    max_wait_ms: u64,
     /// The times of the first and the last measurement since the client was last active.
     burst_ms: Option<(u64, u64)>,
     /// No measurement starts a session before this time.
@@ -45,6 +35,8 @@ pub(super) struct UploadSchedule {
     /// While the client is active, how many more reports it may deliver. Later ones wait for the
     /// next session, so that continuous recording does not cause continuous uploads.
     remaining_count: Option<usize>,
+    /// The budget has counted this period of activity, which may have several uploads.
+    is_counted: bool,
 }
 
 impl UploadSchedule {
@@ -58,12 +50,12 @@ impl UploadSchedule {
         Self {
             debounce_ms: max_debounce_ms.min(MAX_DEBOUNCE_MS),
             interval_ms: has_interval.then_some(timers.max_send_delay_ms),
-            max_wait_ms: length_ms / 3,
             burst_ms: None,
             earliest_ms: 0,
             recheck_ms: None,
             is_flush_requested: false,
             remaining_count: None,
+            is_counted: false,
         }
     }
 
@@ -80,22 +72,12 @@ impl UploadSchedule {
     }
 
     /// The application has started or resumed, and may be online for only a few seconds.
-    pub fn observe_start(
-        &mut self,
-        window_ms: Option<Range<u64>>,
-        now_ms: u64,
-        generator: &mut Generator,
-    ) {
-        // A window that ends later shows that the clock was set back.
-        let future_window_ms = window_ms.filter(|window_ms| {
-            self.interval_ms.is_none()
-                && now_ms < window_ms.start
-                && window_ms.end - now_ms <= self.max_wait_ms
-        });
+    pub fn observe_start(&mut self, session_ms: Option<Range<u64>>, now_ms: u64) {
+        let future_ms = session_ms.filter(|ms| self.interval_ms.is_none() && now_ms < ms.start);
         if !self.has_started() {
-            self.earliest_ms = future_window_ms.map_or(0, |ms| generator.random_range(ms));
+            self.earliest_ms = future_ms.map_or(0, |ms| ms.end);
             self.recheck_ms = Some(u64::MAX);
-        } else if future_window_ms.is_some() || self.interval_ms.is_some() {
+        } else if future_ms.is_some() || self.interval_ms.is_some() {
             return;
         } else {
             self.earliest_ms = 0;
@@ -109,11 +91,12 @@ impl UploadSchedule {
         let is_due = self.remaining_count.is_none() && self.get_due_ms() <= now_ms;
         if std::mem::take(&mut self.is_flush_requested) || is_due {
             (self.burst_ms, self.remaining_count) = (None, Some(pending_count));
+            self.is_counted = false;
         }
         self.remaining_count.is_some()
     }
 
-    /// The session uses no window. Otherwise a rarely used application would spend each run's only
+    /// The session is not counted. Otherwise a rarely used application would spend each run's only
     /// session on the expired measurements of the previous run.
     pub fn observe_expired_backlog(&mut self) {
         self.remaining_count = self.remaining_count.and(Some(0));
@@ -124,33 +107,23 @@ impl UploadSchedule {
         self.remaining_count > Some(0)
     }
 
-    /// Schedules the session that follows a successful one. `window_ms` is the next window.
+    /// Schedules the session that follows a successful one. `count_session` returns its time, and
+    /// `window_ms` is a time in the next window.
     pub fn observe_success(
         &mut self,
-        window_ms: Range<u64>,
+        count_session: impl FnOnce() -> u64,
+        window_ms: u64,
         timers: &Timers,
         now_ms: u64,
-        generator: &mut Generator,
     ) {
-        let (earliest_ms, recheck_ms) = match self.interval_ms {
-            Some(interval_ms) => (
-                now_ms.saturating_add(interval_ms),
-                timers.get_recheck_ms(now_ms),
-            ),
-            None => [generator.random_range(window_ms); 2].into(),
-        };
-        if self.has_measurements() {
-            self.earliest_ms = earliest_ms;
+        if self.has_measurements() && !std::mem::replace(&mut self.is_counted, true) {
+            self.earliest_ms =
+                (self.interval_ms).map_or_else(count_session, |ms| now_ms.saturating_add(ms));
         }
-        self.recheck_ms = Some(recheck_ms);
-    }
-
-    /// Lets the next session use `spare` instead of waiting for the next window.
-    pub fn advance_session(&mut self, spare: &SpareWindow, now_ms: u64, generator: &mut Generator) {
-        let delay_ms = generator.random_range(spare.min_delay_ms..2 * spare.min_delay_ms);
-        if self.interval_ms.is_none() {
-            self.earliest_ms = self.earliest_ms.min(now_ms.saturating_add(delay_ms));
-        }
+        self.recheck_ms = Some(match self.interval_ms {
+            Some(_) => timers.get_recheck_ms(now_ms),
+            None => window_ms.max(self.earliest_ms),
+        });
     }
 
     pub fn count_delivered(&mut self, report_count: usize) {
@@ -174,29 +147,12 @@ impl UploadSchedule {
     }
 }
 
-/// A session uses the window `used_ms`, or the first of `epoch` if that is later. Returns the
-/// following window if it has started by `slot`.
-pub(super) fn find_spare_window(
-    schedule: &EpochSchedule,
-    (epoch, slot): (Epoch, Slot),
-    used_ms: Range<u64>,
-) -> Option<SpareWindow> {
-    (WINDOW_END_SLOTS.into_iter().enumerate())
-        .take_while(|&(_, start_slot)| start_slot <= slot.0.min(SLOTS_PER_EPOCH - 1))
-        .map(|(index, start_slot)| SpareWindow {
-            start_ms: get_slot_start_ms(schedule, epoch, Slot(start_slot)),
-            min_delay_ms: MAX_SESSION_MS << index,
-        })
-        // The bounds of `used_ms` include the error of the local clock.
-        .find(|spare| spare.start_ms > used_ms.start.midpoint(used_ms.end))
-}
-
-/// Returns the window after the current one, on the local clock. It starts after `now_ms`.
-pub(super) fn compute_next_window_ms(
+/// Returns the windows on the local clock. Each starts after `now_ms`.
+pub(super) fn compute_later_windows(
     config: &ClientConfig,
     (epoch, slot): (Epoch, Slot),
     now_ms: u64,
-) -> Range<u64> {
+) -> LaterWindows {
     let schedule = &config.schedule;
     let get_start_ms = |slot| match slot {
         SLOTS_PER_EPOCH => schedule.end_ms(epoch),
@@ -210,18 +166,26 @@ pub(super) fn compute_next_window_ms(
     } else {
         slot_ms
     };
-    let mut ends_ms = WINDOW_END_SLOTS
-        .into_iter()
-        .map(get_start_ms)
-        .filter(|&ms| ms > time_ms);
-    let [start_ms, mut end_ms] = std::array::from_fn(|_| ends_ms.next().unwrap_or(u64::MAX));
-    if end_ms == schedule.end_ms(epoch) {
-        // Leaves time for retries before the epoch's key is destroyed.
-        end_ms = get_start_ms(SLOTS_PER_EPOCH - 1);
-    } else if config.hold_until_key_destroyed {
-        // Relays admit an epoch at least in the first half of its grace period.
-        end_ms = end_ms.min(schedule.end_ms(epoch).midpoint(schedule.close_ms(epoch)));
+    let get_window_ms = |index: usize| {
+        let [start_ms, mut end_ms] =
+            [index - 1, index].map(|index| get_start_ms(WINDOW_END_SLOTS[index]));
+        if end_ms == schedule.end_ms(epoch) {
+            // Leaves time for retries before the epoch's key is destroyed.
+            end_ms = get_start_ms(SLOTS_PER_EPOCH - 1);
+        } else if config.hold_until_key_destroyed {
+            // Relays admit an epoch at least in the first half of its grace period.
+            end_ms = end_ms.min(schedule.end_ms(epoch).midpoint(schedule.close_ms(epoch)));
+        }
+        let [start_ms, end_ms] = [start_ms, end_ms].map(|ms| now_ms.saturating_add(ms - time_ms));
+        start_ms.min(end_ms - 1)..end_ms
+    };
+    let last_index = WINDOW_END_SLOTS.len() - 1;
+    let next_index = 1 + WINDOW_END_SLOTS[..last_index - 1]
+        .partition_point(|&slot| get_start_ms(slot) <= time_ms);
+    LaterWindows {
+        epoch,
+        count: (last_index - next_index) as u8,
+        next_ms: get_window_ms(next_index),
+        next_epoch_ms: get_window_ms(last_index),
     }
-    let [start_ms, end_ms] = [start_ms, end_ms].map(|ms| now_ms.saturating_add(ms - time_ms));
-    start_ms.min(end_ms - 1)..end_ms
 }

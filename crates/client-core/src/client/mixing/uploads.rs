@@ -8,12 +8,12 @@ use asterism_envelope::{EnvelopeSize, Receipt, UPLOAD_PATH, Upload, UploadLayout
 use asterism_protocol::{Epoch, Metric, SLOTS_PER_EPOCH, Slot};
 use bytes::Bytes;
 
-use crate::HttpRequest;
 use crate::client::{ClientCore, Event, PlannedRequest, Step};
 use crate::failover::{Failure, UploadAttempts};
 use crate::sealing::hash_parts;
 use crate::services::{Destination, OK_STATUS, RequestResult};
 use crate::state::UnansweredUpload;
+use crate::{CLOCK_TOLERANCE_MS, HttpRequest};
 
 /// An upload without a receipt. Its envelopes stay the same for the rest of the session.
 pub(super) struct PendingUpload {
@@ -33,6 +33,14 @@ pub(in crate::client) struct UploadStep {
 impl ClientCore {
     /// Prepares the upload of the oldest epoch that is due, or returns when one will be.
     pub(super) fn plan_upload(&mut self, now_ms: u64) -> Result<PlannedRequest, u64> {
+        // Relays announce an epoch shortly before the previous one's key is destroyed.
+        if let Some(key) = self.state.active.get_pinned_key()
+            && let start_ms = self.config.schedule.start_ms(key.epoch)
+            && self.config.hold_until_key_destroyed
+            && (1..=CLOCK_TOLERANCE_MS).contains(&start_ms.saturating_sub(now_ms))
+        {
+            return Err(start_ms);
+        }
         let mut next_due_ms = u64::MAX;
         for epoch in self.state.active.list_epochs() {
             let mut attempt = (self.mixing.relays).plan_upload(&UploadAttempts::new(epoch), now_ms);
@@ -199,6 +207,9 @@ impl ClientCore {
         mixing.relays.prefer_server(relay_index);
         mixing.relays.reset_backoff(relay_index);
         mixing.schedule.count_delivered(report_count);
+        if !mixing.schedule.has_measurements() {
+            mixing.set_flushing(false);
+        }
         if let Some(session) = &mut mixing.session {
             session.uploads.remove(&step.epoch);
         }

@@ -1,0 +1,135 @@
+/**
+ * How a client spends its 8 sessions per epoch. `journal/session-budget.md` compares the options.
+ *
+ * An epoch has 8 windows: its sevenths, of which the last hours are a window of their own. One session
+ * is reserved for each window that has not started, so that every day's first run delivers. The others
+ * are spare, and are spread over the expected duration of the current visit: a period of use of up to
+ * 16 slots. What the epoch's last visit leaves behind misses the epoch, so the visit that is probably
+ * the last also gets the reserved sessions, except one.
+ */
+
+import type { Config } from "../config.js";
+import { SLOTS_PER_EPOCH } from "../protocol/schedule.js";
+import { drawInteger } from "../random.js";
+import type { SessionBudget } from "../state-data.js";
+
+const SESSIONS_PER_EPOCH = 8;
+/** The slots at which the windows end, through the first window of the next epoch. */
+const WINDOW_END_SLOTS = [24, 48, 72, 96, 120, 144, 162, 168, 192];
+/** Less than a day, so that daily use at varying hours is one visit per day. */
+const MAX_VISIT_SLOTS = 16;
+/** Before the jitter, unless the visit is expected to be too short for it. */
+const MIN_SPARE_DELAY_MS = 750_000;
+/** A visit is not the last while this many of the intervals before it fit in the rest of the epoch. */
+const MAX_REMAINING_INTERVAL_COUNT = 3;
+
+/** The windows after that of a session, on the local clock. */
+export interface LaterWindows {
+  epoch: number;
+  /** Their number in `epoch`. */
+  count: number;
+  nextMs: [number, number];
+  /** The first window of the next epoch. */
+  nextEpochMs: [number, number];
+}
+
+export function createSessionBudget(): SessionBudget {
+  return {
+    sessionCount: 0,
+    visitCount: 0,
+    visitStartMs: 0,
+    visitEndMs: 0,
+    previousDurationMs: 0,
+    visitIntervalMs: 0,
+  };
+}
+
+export function observeActivity(budget: SessionBudget, { schedule }: Config, nowMs: number): void {
+  const elapsedMs = Math.abs(nowMs - budget.visitStartMs);
+  if (elapsedMs >= (schedule.lengthS * 1000 * MAX_VISIT_SLOTS) / SLOTS_PER_EPOCH) {
+    budget.previousDurationMs = budget.visitEndMs - budget.visitStartMs;
+    budget.visitStartMs = budget.visitEndMs = nowMs;
+    budget.visitIntervalMs = elapsedMs;
+    budget.visitCount += 1;
+  }
+  budget.visitEndMs = Math.max(budget.visitEndMs, nowMs);
+}
+
+/** Counts a successful session, and plans the next one. */
+export function observeSession(
+  budget: SessionBudget,
+  config: Config,
+  windows: LaterWindows,
+  isFlush: boolean,
+): void {
+  const nowMs = config.readUnixMs();
+  observeActivity(budget, config, nowMs);
+  if (budget.latest && budget.latest.epoch !== windows.epoch)
+    Object.assign(budget, {
+      previousVisitCount: budget.visitCount - 1,
+      visitCount: 1,
+      sessionCount: 0,
+    });
+  budget.sessionCount += Number(!isFlush);
+  const unusedCount = SESSIONS_PER_EPOCH - budget.sessionCount;
+  const [startMs, endMs] = unusedCount > 0 ? windows.nextMs : windows.nextEpochMs;
+  let dueMs = startMs + drawInteger(endMs - startMs - 1);
+  const spareCount = unusedCount - countReserved(budget, windows, nowMs);
+  if (spareCount > 0) {
+    const delayMs = Math.floor(computeSpareDelayMs(budget, spareCount, nowMs));
+    dueMs = Math.min(dueMs, nowMs + delayMs - drawInteger(delayMs / 5));
+  }
+  budget.latest = {
+    epoch: windows.epoch,
+    timeMs: nowMs,
+    earliestMs: Math.min(startMs, dueMs),
+    dueMs,
+  };
+}
+
+function countReserved(budget: SessionBudget, windows: LaterWindows, nowMs: number): number {
+  const { previousVisitCount = Infinity, visitCount, visitIntervalMs } = budget;
+  // A client that runs all day has more visits than sessions.
+  const isLastVisit =
+    previousVisitCount <= Math.min(visitCount, SESSIONS_PER_EPOCH - 1) &&
+    windows.nextEpochMs[0] - nowMs < MAX_REMAINING_INTERVAL_COUNT * visitIntervalMs;
+  // The last two windows are on the same day.
+  return isLastVisit ? Number(windows.count > 1) : windows.count;
+}
+
+/** Beyond the expected duration, the delay grows with the visit. */
+function computeSpareDelayMs(
+  { visitStartMs, previousDurationMs }: SessionBudget,
+  spareCount: number,
+  nowMs: number,
+): number {
+  const elapsedMs = Math.max(0, nowMs - visitStartMs);
+  if (elapsedMs >= previousDurationMs) return Math.max(MIN_SPARE_DELAY_MS, elapsedMs / spareCount);
+  const minDelayMs = Math.min(MIN_SPARE_DELAY_MS, previousDurationMs / 2);
+  return Math.max(minDelayMs, (previousDurationMs - elapsedMs) / spareCount);
+}
+
+/** Returns the windows after that of the signed `epoch` and `slot`. */
+export function computeLaterWindows(config: Config, epoch: number, slot: number): LaterWindows {
+  const [{ schedule, holdUntilKeyDestroyed }, nowMs] = [config, config.readUnixMs()];
+  const getStartMs = (slot: number) => schedule.getSlotStartMs(epoch, slot);
+  // If the clock is wrong, the window must not start early.
+  const slotMs = getStartMs(Math.min(slot, SLOTS_PER_EPOCH - 1));
+  const epochEndMs = schedule.getStartMs(epoch + 1);
+  const isPlausible = schedule.estimateTimeMs(epoch, slot, nowMs) === nowMs && nowMs < epochEndMs;
+  const timeMs = isPlausible ? nowMs : slotMs;
+  const endsMs = WINDOW_END_SLOTS.map(getStartMs).filter((ms) => ms > timeMs);
+  const convertWindow = ([startMs, endMs]: number[]): [number, number] => {
+    // The last slot is left for retries. Relays admit an epoch for at least half its grace period.
+    let limitMs = getStartMs(SLOTS_PER_EPOCH - 1);
+    if (endMs > epochEndMs)
+      limitMs = holdUntilKeyDestroyed ? (epochEndMs + schedule.getCloseMs(epoch)) / 2 : Infinity;
+    return [nowMs + startMs - timeMs, nowMs + Math.min(endMs, limitMs) - timeMs];
+  };
+  return {
+    epoch,
+    count: endsMs.length - 2,
+    nextMs: convertWindow(endsMs),
+    nextEpochMs: convertWindow(endsMs.slice(-2)),
+  };
+}

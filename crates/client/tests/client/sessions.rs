@@ -1,0 +1,208 @@
+//! When a client with mixing relays has its sessions.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use asterism_client::*;
+use asterism_envelope::{CONFIGURATION_PATH, Upload};
+use asterism_protocol::Header;
+use tokio::time::sleep;
+
+use crate::mock::{DAY_MS, VALUES};
+use crate::mock_relays::{MockRelays, create_relay_config};
+use crate::uploads::{DAY, SECOND, create_client, run_session};
+
+const RECORDS_PER_RUN: u32 = 20;
+
+/// Runs for `duration` from 06:00 on each of `days`, which count from the start of epoch 101,
+/// and records throughout. Asserts that each run starts with an upload, and no epoch has over 8.
+async fn run_on_days(days: &[u32], duration: Duration) -> Arc<MockRelays> {
+    let (relays, store) = (MockRelays::new(), MemoryStore::default());
+    let start_time = tokio::time::Instant::now() + 6 * DAY + DAY / 4;
+    for &day in days {
+        tokio::time::sleep_until(start_time + day * DAY).await;
+        let client = (relays.open_client(create_relay_config(), &store))
+            .with_drop_handler(move |drop| panic!("day={day}: {drop:?}"));
+        for index in 0..RECORDS_PER_RUN {
+            client.record("m0", &VALUES).unwrap();
+            run_session(&client, 10 * SECOND).await;
+            assert!(index > 0 || client.count_pending() == 0, "day={day}");
+            run_session(&client, duration / RECORDS_PER_RUN - 10 * SECOND).await;
+        }
+    }
+    let get_epoch = |(_, body): &(_, Vec<u8>)| Upload::parse(body).unwrap().epoch;
+    let epochs = Vec::from_iter(relays.lock().uploads.iter().map(get_epoch));
+    assert!(epochs.chunk_by(Epoch::eq).all(|uploads| uploads.len() <= 8));
+    relays
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_run_of_an_epoch_delivers_most_of_its_measurements_and_none_expires() {
+    let weekdays = Vec::from_iter((0..14).filter(|day| day % 7 < 5));
+    for days in [
+        &[0, 7][..],
+        &[3, 10],
+        &[6, 13],
+        &[0, 15, 30],
+        &[0, 35],
+        &weekdays,
+    ] {
+        for minutes in [5, 120, 480] {
+            let relays = run_on_days(days, minutes * 60 * SECOND).await;
+            let missing_count =
+                days.len() * RECORDS_PER_RUN as usize - relays.mock.lock().reports.len();
+            assert!(
+                missing_count <= 4,
+                "{days:?}, {minutes} minutes: {missing_count}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unexpected_run_has_a_session() {
+    // After the usual last run, after a first run on Sunday, and after a vacation.
+    run_on_days(&[0, 7, 14, 17], DAY / 12).await;
+    run_on_days(&Vec::from_iter(6..11), DAY / 12).await;
+    run_on_days(&Vec::from_iter((0..2).chain(21..26)), DAY / 12).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn weekly_client_that_starts_to_run_all_day_still_has_8_sessions() {
+    let (relays, store) = (MockRelays::new(), MemoryStore::default());
+    sleep(6 * DAY).await;
+    for run_count in [6, 504] {
+        relays.lock().uploads.clear();
+        for _ in 0..run_count {
+            let client = relays.open_client(create_relay_config(), &store);
+            client.record("m0", &VALUES).unwrap();
+            run_session(&client, 1200 * SECOND).await;
+        }
+        sleep((504 - run_count) * 1200 * SECOND).await;
+    }
+    assert_eq!(relays.lock().uploads.len(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_deferred_measurement_is_kept_for_five_epochs() {
+    for (is_deferred, day_count, is_kept) in
+        [(false, 8, false), (true, 34, true), (true, 36, false)]
+    {
+        let relays = MockRelays::new();
+        let client = relays.open_client(create_relay_config(), &MemoryStore::default());
+        if is_deferred {
+            client.record("m0", &VALUES).unwrap();
+            run_session(&client, 10 * SECOND).await;
+        }
+        client.record("m0", &VALUES).unwrap();
+        sleep(day_count * DAY).await;
+        relays.mock.lock().reports.clear();
+        run_session(&client, 10 * SECOND).await;
+        assert_eq!(relays.mock.lock().reports.len(), usize::from(is_kept));
+        // An expired backlog uses no session.
+        client.record("m0", &VALUES).unwrap();
+        run_session(&client, 10 * SECOND).await;
+        assert!(is_kept || client.count_pending() == 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn epoch_has_8_sessions_however_often_the_application_records_and_restarts() {
+    for (run_minutes, error_hours) in [(20, 0), (10_080, 0), (20, 77), (10_080, -1000)] {
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        relays.mock.lock().client_clock_error_ms = error_hours * DAY_MS / 24;
+        sleep(6 * DAY).await;
+        for _ in 0..10_080 / run_minutes {
+            let client = relays.open_client(create_relay_config(), &store);
+            for _ in 0..run_minutes / 20 {
+                client.record("m0", &VALUES).unwrap();
+                run_session(&client, 1200 * SECOND).await;
+            }
+        }
+        let session_count = relays
+            .lock()
+            .urls
+            .iter()
+            .filter(|url| url.ends_with(CONFIGURATION_PATH))
+            .count();
+        // With a wrong clock, a session may be a slot late, and so skip a window.
+        let min_count = if error_hours == 0 { 8 } else { 4 };
+        assert!((min_count..=8).contains(&session_count), "{session_count}");
+        assert_eq!(relays.lock().uploads.len(), session_count);
+        assert!(relays.mock.lock().reports.len() >= 3 * 162);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_client_keeps_one_session_in_reserve() {
+    for run_minutes in [5, 720] {
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        let run_application = async |run_minutes| {
+            let client = relays.open_client(create_relay_config(), &store);
+            for _ in 0..run_minutes / 5 {
+                client.record("m0", &VALUES).unwrap();
+                run_session(&client, 300 * SECOND).await;
+            }
+        };
+        run_application(5).await;
+        // To the fifth window of the next epoch.
+        sleep(10 * DAY).await;
+        for _ in 0..720 / run_minutes {
+            run_application(run_minutes).await;
+        }
+        assert_eq!(relays.lock().uploads.len(), 1 + 7);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_clients_spread_over_a_window_and_a_resumed_one_uploads_at_once() {
+    let mut slots = BTreeSet::new();
+    for _ in 0..40 {
+        let (relays, client) = create_client();
+        // On the first day of an epoch, no session is spare.
+        sleep(6 * DAY).await;
+        for duration in [10 * SECOND, 2 * DAY - 10 * SECOND] {
+            client.record("m0", &VALUES).unwrap();
+            run_session(&client, duration).await;
+        }
+        slots.insert(
+            Header::parse(&relays.mock.lock().reports[1])
+                .unwrap()
+                .slot
+                .0,
+        );
+        client.record("m0", &VALUES).unwrap();
+        sleep(DAY / 12).await;
+        run_session(&client, 10 * SECOND).await;
+        assert_eq!(client.count_pending(), 0);
+    }
+    assert!(
+        slots.len() > 8 && slots.iter().all(|slot| (24..48).contains(slot)),
+        "{slots:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn continuous_recording_uploads_once_per_configured_interval() {
+    let (relays, mut config) = (MockRelays::new(), create_relay_config());
+    config.max_send_delay = 600 * SECOND;
+    let client = relays.open_client(config, &MemoryStore::default());
+    let record_continuously = async {
+        for _ in 0..1250 {
+            client.record("m0", &VALUES).unwrap();
+            sleep(SECOND).await;
+        }
+    };
+    tokio::join!(run_session(&client, 1250 * SECOND), record_continuously);
+    // After 6 s, and then every 600 s. A backlog takes consecutive uploads.
+    let counts = Vec::from_iter(
+        relays
+            .list_upload_shapes()
+            .into_iter()
+            .map(|(_, count)| count),
+    );
+    assert_eq!(counts, [8, 256, 256, 88, 256, 256, 88]);
+    let flags = relays.mock.extract_share_flags(VALUES);
+    assert_eq!(flags.iter().filter(|flags| flags[1]).count(), 1);
+}
