@@ -31,7 +31,7 @@ import type {
 } from "./state-data.js";
 
 /** A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer. */
-const MAX_PLAUSIBLE_AGE_MS = 180 * 86_400_000;
+const MAX_PLAUSIBLE_AGE_MS = 5 * 365 * 86_400_000;
 /** The maximum age of a measurement that the session budget may have deferred. It covers monthly use. */
 const DEFERRED_EPOCH_COUNT = 5;
 
@@ -412,8 +412,11 @@ export class State {
   }: Entry): number | undefined {
     const nowMs = this.config.readUnixMs();
     // That epoch had started at the recording, so a right clock cannot pass its start later.
-    const pinnedMs = parseNumbering(numbering).getStartMs(recordedEpoch);
-    const wasBehind = recordedMs < pinnedMs && pinnedMs <= nowMs;
+    // Only an error of over an epoch counts, because a smaller one may never have been corrected.
+    const schedule = parseNumbering(numbering);
+    const wasBehind =
+      recordedMs < schedule.getStartMs(Math.max(0, recordedEpoch - 1)) &&
+      schedule.getStartMs(recordedEpoch) <= nowMs;
     const ageMs = nowMs - recordedMs;
     return ageMs < 0 || ageMs > MAX_PLAUSIBLE_AGE_MS || wasBehind ? undefined : ageMs;
   }

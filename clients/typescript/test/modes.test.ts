@@ -43,6 +43,31 @@ test("a single value does not move to the next epoch", async () => {
   }
 });
 
+test("an old value is dropped even before a new one is recorded", async () => {
+  const weekMs = 7 * DAY_MS;
+  for (const [recordingMs, restartMs, clockErrorMs] of [
+    [60_000, weekMs + 60_000, 0],
+    [60_000, 30 * weekMs, 0],
+    [60_000, weekMs + DAY_MS, -120_000],
+    [weekMs - 600_000, weekMs, -2000],
+  ]) {
+    for (const mode of ["single_value", "differentially_private"] as const) {
+      const metrics = [METRICS[0], { ...METRICS[1], mode }];
+      const mock = Object.assign(new MockRelays(), { registeredMetrics: metrics, clockErrorMs });
+      mock.trueMs = SCHEDULE.getStartMs(100) + recordingMs;
+      let client = await mock.openClient({ metrics });
+      await mock.deliverValue("pin", client);
+      await client.record("m1", ["old"]);
+      mock.trueMs = SCHEDULE.getStartMs(100) + restartMs;
+      client = await mock.openClient({ metrics });
+      await mock.drainClient(client);
+      await client.record("m1", ["new"]);
+      await mock.drainClient(client);
+      assert.deepEqual(mock.drops, [{ metricName: "m1", reason: "expired" }], `${restartMs}`);
+    }
+  }
+});
+
 test("a client outside the sample sends nothing, and gets no second draw", async () => {
   const mock = new Mock();
   const metrics = METRICS.map((metric) => ({ ...metric, mode: "differentially_private" as const }));

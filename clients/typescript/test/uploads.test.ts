@@ -255,6 +255,18 @@ test("a store of release 0.2.0 opens with its queue and its shared tags", async 
   );
 });
 
+test("a store of release 0.3.0 resumes its upload and keeps its session count", async () => {
+  const state = await readFile(new URL("data/0.3.0/state.txt", import.meta.url), "utf8");
+  const mock = Object.assign(new MockRelays(), { state });
+  const client = await mock.openClient({ maxSendDelayMs: undefined });
+  await mock.drainClient(client);
+  await client.record("m0", ["es"]);
+  mock.trueMs += DAY_MS / 2;
+  await client.processPending();
+  assert.deepEqual(mock.listShareFlags(), [true, false, true]);
+  assert.ok(state.includes(bytesToHex(mock.uploads[0].envelopes)));
+});
+
 test("a signature by a standby key revokes the first key", async () => {
   const mock = new MockRelays();
   const createSeed = (byte: number) => new Uint8Array(32).fill(byte);

@@ -3,13 +3,14 @@
 
 use asterism_client_c::AsterismActionKind as Kind;
 use asterism_client_c::*;
-use asterism_client_core::{Attribute, Epoch, EpochSchedule, Metric};
+use asterism_client_core::{Attribute, Epoch, EpochSchedule, Metric, Mode};
 use asterism_envelope::{EnvelopeSecret, EpochConfiguration, SigningKey, Upload};
 use asterism_oprf::ServerKey;
 use asterism_protocol::{PublicKeyBytes, Slot};
 use parking_lot::Mutex;
 
-const NOW_MS: u64 = 345_601_000;
+/// One second into epoch 1.
+const NOW_MS: u64 = 950_401_000;
 /// A child process would inherit the locks that the threads of another test hold.
 static TEST_LOCK: Mutex<()> = Mutex::new(());
 
@@ -68,13 +69,27 @@ fn failed_save_yields_a_failure() {
     assert_eq!(asterism_poll_action(client, NOW_MS).kind, Kind::Wait);
 }
 
+#[test]
+fn value_of_an_earlier_epoch_is_dropped_and_the_new_one_is_not() {
+    let _guard = TEST_LOCK.lock();
+    for metric_name in ["single", "private"] {
+        let client = open_client();
+        record_measurement(client, metric_name, "old", NOW_MS - 2000);
+        record_measurement(client, metric_name, "new", NOW_MS);
+        let mut reasons = Vec::new();
+        let report_count = perform_actions(client, NOW_MS, |reason| reasons.push(reason.to_vec()));
+        assert_eq!(reasons, [b"Expired"]);
+        assert!(report_count == 1 || metric_name == "private");
+    }
+}
+
 fn open_client() -> &'static AsterismClient {
     let settings = serde_json::json!({
         "relay_urls": ["https://relay.invalid"],
         "verification_key": SigningKey::from_seed(&[0; 32]).to_verification_key(),
         "randomness_urls": ["https://randomness.invalid"],
         "schedule": EpochSchedule::default(),
-        "metrics": [create_metric()],
+        "metrics": create_metrics(),
     });
     let (settings, mut client) = (settings.to_string(), std::ptr::null_mut());
     // SAFETY: The ranges are valid, and the client is never closed.
@@ -86,14 +101,26 @@ fn open_client() -> &'static AsterismClient {
 }
 
 fn record_value(client: &AsterismClient, value: &str) {
-    let value = borrow_bytes(value.as_bytes());
+    record_measurement(client, "language", value, NOW_MS);
+}
+
+fn record_measurement(client: &AsterismClient, metric_name: &str, value: &str, now_ms: u64) {
+    let [name, value] = [metric_name, value].map(|text| borrow_bytes(text.as_bytes()));
     // SAFETY: The ranges are valid.
-    let error = unsafe { asterism_record(client, borrow_bytes(b"language"), &value, 1, NOW_MS) };
+    let error = unsafe { asterism_record(client, name, &value, 1, now_ms) };
     assert!(error.is_null());
 }
 
-/// Performs the actions until `WAIT`. Returns the acknowledged count.
 fn deliver_measurements(client: &AsterismClient, now_ms: u64) -> usize {
+    perform_actions(client, now_ms, |_| panic!("a measurement was dropped"))
+}
+
+/// Performs the actions until `WAIT`. Returns the acknowledged count.
+fn perform_actions(
+    client: &AsterismClient,
+    now_ms: u64,
+    mut handle_drop: impl FnMut(&[u8]),
+) -> usize {
     let mut acknowledged_count = 0;
     let randomness_key = ServerKey::derive(&[0; 32], b"");
     asterism_request_flush(client);
@@ -111,6 +138,10 @@ fn deliver_measurements(client: &AsterismClient, now_ms: u64) -> usize {
             }
             Kind::Acknowledged => {
                 acknowledged_count += action.report_count;
+                continue;
+            }
+            Kind::Dropped => {
+                handle_drop(body);
                 continue;
             }
             Kind::SendGet => sign_configuration(&randomness_key),
@@ -131,19 +162,27 @@ fn deliver_measurements(client: &AsterismClient, now_ms: u64) -> usize {
 fn sign_configuration(randomness_key: &ServerKey) -> Vec<u8> {
     let configuration = EpochConfiguration {
         schedule: EpochSchedule::default(),
-        epoch: Epoch(0),
+        epoch: Epoch(1),
         slot: Slot(0),
         revision: 1,
         randomness_key: PublicKeyBytes(*randomness_key.public_key().as_bytes()),
         envelope_key: EnvelopeSecret::derive(&[0; 32]).to_public_key(),
-        metric_ids: [create_metric().id()].into(),
+        metric_ids: create_metrics().map(|metric| metric.id()).into(),
         retired_metric_ids: [].into(),
     };
     configuration.sign(&[SigningKey::from_seed(&[0; 32])])
 }
 
-fn create_metric() -> Metric {
-    Metric::new("language", 50, vec![Attribute::new("locale", 8)]).unwrap()
+fn create_metrics() -> [Metric; 3] {
+    [
+        ("language", Mode::AllValues),
+        ("single", Mode::SingleValue),
+        ("private", Mode::DifferentiallyPrivate),
+    ]
+    .map(|(name, mode)| {
+        let metric = Metric::new(name, 50, vec![Attribute::new("locale", 8)]).unwrap();
+        metric.with_mode(mode).unwrap()
+    })
 }
 
 fn borrow_bytes(bytes: &[u8]) -> AsterismBytes {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use asterism_client_core::{Action, ClientCore, Event, RequestId, StoredState};
 use futures::future::{BoxFuture, select_all};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -22,7 +22,7 @@ pub struct Client {
     stored: Arc<Mutex<StoredCore>>,
     transport: Arc<dyn Transport>,
     clock: Arc<dyn Clock>,
-    drop_handler: Box<dyn Fn(DroppedMeasurement) + Send + Sync>,
+    drop_handler: Arc<dyn Fn(DroppedMeasurement) + Send + Sync>,
     /// Held for a whole pass, so that only one pass at a time sends.
     pass_lock: tokio::sync::Mutex<()>,
     state_changed: Notify,
@@ -64,7 +64,7 @@ impl Client {
             stored: Arc::new(Mutex::new(StoredCore { core, store })),
             transport,
             clock: Arc::new(SystemClock),
-            drop_handler: Box::new(drop),
+            drop_handler: Arc::new(drop),
             pass_lock: tokio::sync::Mutex::new(()),
             state_changed: Notify::new(),
             batching_delay,
@@ -77,12 +77,12 @@ impl Client {
         Self { clock, ..self }
     }
 
-    /// Calls `handler`, from the task that delivers, for each measurement that is dropped.
+    /// Calls `handler`, from a blocking task of the pass, for each measurement that is dropped.
     pub fn with_drop_handler(
         self,
         handler: impl Fn(DroppedMeasurement) + Send + Sync + 'static,
     ) -> Self {
-        let drop_handler = Box::new(handler);
+        let drop_handler = Arc::new(handler);
         Self {
             drop_handler,
             ..self
@@ -175,17 +175,13 @@ impl Client {
         let (mut requests, mut response, mut failure_count) = (Vec::new(), None, 0);
         while failure_count < self.max_failure_count {
             match self.poll_core(&mut requests, response.take()).await {
-                Action::SaveState(_) => unreachable!("StoredCore::poll_action saves the state"),
+                Action::SaveState(_) | Action::Notify(Event::Dropped(_)) => {
+                    unreachable!("poll_core performs these actions")
+                }
                 Action::SendRequest(id, request) => {
                     requests.push((id, self.transport.send_request(request)));
                 }
                 Action::Notify(Event::Acknowledged(count)) => progress.acknowledged_count += count,
-                Action::Notify(Event::Dropped(measurement)) => {
-                    if measurement.reason != DropReason::AlreadyRecorded {
-                        tracing::warn!(?measurement, "measurement dropped");
-                    }
-                    (self.drop_handler)(measurement);
-                }
                 Action::Notify(Event::Failed(error)) => {
                     progress.last_error = Some(error);
                     failure_count += 1;
@@ -211,6 +207,7 @@ impl Client {
         response: Option<(RequestId, TransportResult)>,
     ) -> Action {
         let (stored, clock) = (self.stored.clone(), self.clock.clone());
+        let drop_handler = self.drop_handler.clone();
         let running_ids: Vec<_> = requests.iter().map(|(id, _)| *id).collect();
         let (action, needed_ids) = run_blocking(move || {
             let mut stored = stored.lock();
@@ -224,7 +221,17 @@ impl Client {
                     stored.core.cancel_request(id);
                 }
             }
-            (stored.poll_action(&*clock), stored.core.list_requests())
+            // This closure finishes even if the pass is dropped, so no drop goes unreported.
+            loop {
+                let measurement = match stored.poll_action(&*clock) {
+                    Action::Notify(Event::Dropped(measurement)) => measurement,
+                    action => return (action, stored.core.list_requests()),
+                };
+                if measurement.reason != DropReason::AlreadyRecorded {
+                    tracing::warn!(?measurement, "measurement dropped");
+                }
+                MutexGuard::unlocked(&mut stored, || drop_handler(measurement));
+            }
         })
         .await;
         requests.retain(|(id, _)| needed_ids.contains(id));

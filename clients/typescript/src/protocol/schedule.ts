@@ -60,7 +60,8 @@ export class Schedule {
   /** Returns `Announcement.timeMs` for a signed `slot`, whose successor a relay may pass on late. */
   estimateTimeMs(epoch: number, slot: number, nowMs: number): number {
     const latestMs = this.getSlotStartMs(epoch, slot + 2) + MAX_CLOCK_ERROR_MS;
-    return this.getSlotStartMs(epoch, slot) <= nowMs && nowMs < latestMs ? nowMs : latestMs;
+    const earliestMs = this.getSlotStartMs(epoch, slot) - MAX_CLOCK_ERROR_MS;
+    return earliestMs <= nowMs && nowMs < latestMs ? nowMs : latestMs;
   }
 
   getCloseMs(epoch: number): number {

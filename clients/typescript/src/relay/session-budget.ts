@@ -117,7 +117,7 @@ export function computeLaterWindows(config: Config, epoch: number, slot: number)
   const slotMs = getStartMs(Math.min(slot, SLOTS_PER_EPOCH - 1));
   const epochEndMs = schedule.getStartMs(epoch + 1);
   const isPlausible = schedule.estimateTimeMs(epoch, slot, nowMs) === nowMs && nowMs < epochEndMs;
-  const timeMs = isPlausible ? nowMs : slotMs;
+  const timeMs = isPlausible ? Math.max(nowMs, slotMs) : slotMs;
   const endsMs = WINDOW_END_SLOTS.map(getStartMs).filter((ms) => ms > timeMs);
   const convertWindow = ([startMs, endMs]: number[]): [number, number] => {
     // The last slot is left for retries. Relays admit an epoch for at least half its grace period.

@@ -13,6 +13,7 @@ use std::io;
 use std::time::Duration;
 
 use asterism_protocol::Epoch;
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use self::mixing::{Mixing, UploadStep};
@@ -95,7 +96,8 @@ pub struct DroppedMeasurement {
 }
 
 /// Why a measurement was dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+// The stored state has the index of the variant, so add new ones at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum DropReason {
     /// It was more than one epoch old before it could be sealed, or five if the limit of sessions
@@ -137,9 +139,10 @@ impl ClientCore {
     ) -> Result<Self> {
         config.validate()?;
         let mut drops = Drops::new();
-        let (state, is_lost) = State::open(stored_state, &config, &mut drops)?;
+        let state = State::open(stored_state, &config, &mut drops)?;
+        let is_lost = state.active.has_lost_secret();
         let saved_state = match stored_state {
-            StoredState::New => Some(state.encode()),
+            StoredState::New => Some(state.encode(&drops)),
             StoredState::Saved(bytes) => Some(bytes.to_vec().into()),
             StoredState::Lost => None,
         };
@@ -242,6 +245,7 @@ impl ClientCore {
     pub fn disable(&mut self) {
         self.state.is_enabled = false;
         self.state.erase_partitions();
+        self.drops.clear();
         self.cancel_requests();
         self.mixing.end_session();
     }
@@ -277,6 +281,9 @@ impl ClientCore {
                 self.plan_separate_request(now_ms)
             };
         }
+        if let Some(measurement) = self.pop_drop() {
+            return Action::Notify(Event::Dropped(measurement));
+        }
         if let Some(delay) = self.timers.get_save_delay(now_ms) {
             return (self.pop_event()).map_or(Action::Wait(delay), Action::Notify);
         }
@@ -303,8 +310,8 @@ impl ClientCore {
         if self.saving_state.is_some() {
             return None;
         }
-        self.saving_state =
-            Some(self.state.encode()).filter(|state| Some(state) != self.saved_state.as_ref());
+        self.saving_state = Some(self.state.encode(&self.drops))
+            .filter(|state| Some(state) != self.saved_state.as_ref());
         self.saving_state.clone()
     }
 
@@ -421,15 +428,17 @@ impl ClientCore {
     }
 
     fn pop_event(&mut self) -> Option<Event> {
-        let Some((id, reason)) = self.drops.pop_front() else {
-            let save_error = self.save_error.take().map(ClientError::Store);
-            return (save_error.map(Event::Failed)).or_else(|| self.events.pop_front());
-        };
+        let save_error = self.save_error.take().map(ClientError::Store);
+        (save_error.map(Event::Failed)).or_else(|| self.events.pop_front())
+    }
+
+    fn pop_drop(&mut self) -> Option<DroppedMeasurement> {
+        let (id, reason) = self.drops.pop_front()?;
         let metric = self.config.metrics.iter().find(|metric| metric.id() == id);
-        Some(Event::Dropped(DroppedMeasurement {
+        Some(DroppedMeasurement {
             metric_name: metric.map_or_else(|| id.to_string(), |metric| metric.name().into()),
             reason,
-        }))
+        })
     }
 }
 

@@ -10,7 +10,7 @@ use crate::services::Numbering;
 use crate::{CLOCK_TOLERANCE_MS, ClientConfig, DropReason};
 
 /// A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer.
-const MAX_PLAUSIBLE_AGE_MS: u64 = 180 * 86_400_000;
+const MAX_PLAUSIBLE_AGE_MS: u64 = 5 * 365 * 86_400_000;
 /// The maximum age of a measurement that the session budget may have deferred. It covers monthly use.
 const DEFERRED_EPOCH_COUNT: u64 = 5;
 
@@ -93,8 +93,10 @@ impl Entry {
     fn get_age_ms(&self, numbering: Numbering, now_ms: u64) -> Option<u64> {
         let recorded_ms = self.recorded_ms?;
         // That epoch had started at the recording, so a right clock cannot pass its start later.
-        let pinned_ms = numbering.get_start_ms(self.earliest_epoch.unwrap_or_default());
-        let was_behind = recorded_ms < pinned_ms && pinned_ms <= now_ms;
+        // Only an error of over an epoch counts, because a smaller one may never have been corrected.
+        let epoch = self.earliest_epoch.unwrap_or_default();
+        let was_behind = recorded_ms < numbering.get_start_ms(Epoch(epoch.0.saturating_sub(1)))
+            && numbering.get_start_ms(epoch) <= now_ms;
         (now_ms.checked_sub(recorded_ms))
             .filter(|&age_ms| age_ms <= MAX_PLAUSIBLE_AGE_MS && !was_behind)
     }

@@ -106,32 +106,30 @@ pub(crate) struct Entry {
 }
 
 impl State {
-    /// Decodes the state and activates the partition of the configured schedule. Also returns whether
-    /// the stored state is lost.
-    pub fn open(
-        stored: StoredState,
-        config: &ClientConfig,
-        drops: &mut Drops,
-    ) -> Result<(Self, bool)> {
+    /// Decodes the state and activates the partition of the configured schedule.
+    pub fn open(stored: StoredState, config: &ClientConfig, drops: &mut Drops) -> Result<Self> {
         let numbering = Numbering::from(&config.schedule);
         let state = match stored {
             StoredState::New => Some(Self::new(numbering, false)),
             StoredState::Saved(bytes) => match read_version(bytes, STATE_VERSION)? {
                 Some(1) => decode_state(bytes).map(|old: version_1::State| old.migrate(numbering)),
                 Some(2) => decode_state(bytes).map(version_2::State::migrate),
-                _ => decode_state(bytes),
+                _ => decode_state(bytes).map(|(state, stored_drops)| {
+                    *drops = stored_drops;
+                    state
+                }),
             },
             StoredState::Lost => None,
         };
-        let is_lost = state.is_none();
         let mut state = state.unwrap_or_else(|| Self::new(numbering, true));
         state.activate_partition(numbering);
         state.active.apply_metrics(&config.metrics, drops);
-        Ok((state, is_lost))
+        Ok(state)
     }
 
-    pub fn encode(&self) -> Zeroizing<Vec<u8>> {
-        encode_state(STATE_VERSION, self)
+    /// Includes the `drops` of which the application has not been told, because it may exit first.
+    pub fn encode(&self, drops: &Drops) -> Zeroizing<Vec<u8>> {
+        encode_state(STATE_VERSION, &(self, drops))
     }
 
     /// Erases every value, report and secret. The pinned epochs remain.

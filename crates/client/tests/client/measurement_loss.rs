@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use asterism_client::*;
+use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use crate::mock::{DAY_MS, Mock, VALUES, create_config_with_mode};
 use crate::mock_relays::{MockRelays, create_relay_config};
@@ -77,18 +79,65 @@ async fn signed_slot_decides_the_epoch_of_a_single_value() {
             relays.mock.lock().mode = Mode::SingleValue;
             relays.mock.lock().client_clock_error_ms = error_days * DAY_MS;
             let store = MemoryStore::default();
-            tokio::time::sleep(Duration::from_secs(recording_hours * 3600)).await;
+            sleep(Duration::from_secs(recording_hours * 3600)).await;
             relays
                 .open_client(config.clone(), &store)
                 .record("m0", &VALUES)
                 .unwrap();
-            tokio::time::sleep(Duration::from_secs(86_400)).await;
+            sleep(Duration::from_secs(86_400)).await;
             let client = relays.open_client(config, &store);
             client.record("m0", &NEW_VALUES).unwrap();
             client.flush().await;
             assert_eq!(relays.mock.list_epochs(), [101]);
             let flags = relays.mock.extract_share_flags(expected_values);
             assert_eq!(flags, [[true; 2]], "error_days={error_days}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_value_is_dropped_even_before_a_new_one_is_recorded() {
+    const WEEK_S: u64 = 604_800;
+    // The times are from the start of epoch 101.
+    for (recording_s, restart_s, clock_error_s) in [
+        (60, WEEK_S + 60, 0),
+        (60, 30 * WEEK_S, 0),
+        (60, WEEK_S + 86_400, -120),
+        (WEEK_S - 600, WEEK_S, -2),
+    ] {
+        for mode in [Mode::SingleValue, Mode::DifferentiallyPrivate] {
+            let case = format!("{mode:?}, restart_s={restart_s}");
+            // Until a profile is in the sample.
+            for profile_count in 0.. {
+                assert!(profile_count < 300, "{case}");
+                let (relays, mut config) = (MockRelays::new(), create_relay_config());
+                config.metrics = create_config_with_mode(mode).metrics;
+                relays.mock.lock().mode = mode;
+                relays.mock.lock().client_clock_error_ms = clock_error_s * 1000;
+                let store = MemoryStore::default();
+                sleep(Duration::from_secs(6 * 86_400 + recording_s)).await;
+                let client = relays.open_client(config.clone(), &store);
+                client.record("m1", &["pin", "pin"]).unwrap();
+                client.flush().await;
+                client.record("m0", &VALUES).unwrap();
+                relays.mock.lock().reports.clear();
+                sleep(Duration::from_secs(restart_s - recording_s)).await;
+                let (sender, drop_reasons) = std::sync::mpsc::channel();
+                let client = (relays.open_client(config, &store))
+                    .with_drop_handler(move |drop| sender.send(drop.reason).unwrap());
+                client.flush().await;
+                client.record("m0", &NEW_VALUES).unwrap();
+                client.flush().await;
+                assert_eq!(
+                    Vec::from_iter(drop_reasons.try_iter()),
+                    [DropReason::Expired],
+                    "{case}"
+                );
+                if !relays.mock.list_epochs().is_empty() {
+                    assert_eq!(relays.mock.extract_share_flags(NEW_VALUES), [[true; 2]]);
+                    break;
+                }
+            }
         }
     }
 }
@@ -144,8 +193,26 @@ async fn measurement_of_a_removed_metric_is_reported_as_dropped() {
     let mut profile = Profile::new(Mode::AllValues);
     profile.open_client().record("m1", &VALUES).unwrap();
     profile.config.metrics.remove(1);
+    // This process saves the state without the measurement, and exits before its first pass.
+    profile.open_client().record("m2", &VALUES).unwrap();
+    profile.mock.drain_client(&profile.open_client()).await;
     profile.deliver_values(VALUES).await;
-    assert_eq!(profile.mock.list_epochs(), [100]);
+    assert_eq!(profile.mock.list_epochs(), [100; 2]);
+    assert_eq!(profile.drop_reasons.lock().len(), 1);
+}
+
+#[test]
+fn drop_is_reported_if_its_pass_is_cancelled() {
+    let mut profile = Profile::new(Mode::AllValues);
+    profile.open_client().record("m1", &VALUES).unwrap();
+    profile.config.metrics.remove(1);
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(1)
+        .build()
+        .unwrap();
+    runtime.block_on(async { profile.open_client().process_pending().now_or_never() });
+    // Waits for the blocking task of the pass.
+    runtime.block_on(runtime.spawn_blocking(|| ())).unwrap();
     assert_eq!(profile.drop_reasons.lock().len(), 1);
 }
 
@@ -153,6 +220,7 @@ async fn measurement_of_a_removed_metric_is_reported_as_dropped() {
 async fn lost_state_is_reported() {
     let mut profile = Profile::new(Mode::AllValues);
     profile.store.save_state(&[]).unwrap();
+    profile.open_client().record("m0", &VALUES).unwrap();
     let error = profile.open_client().process_pending().await.last_error;
     assert!(matches!(error, Some(ClientError::StateLost)), "{error:?}");
 }

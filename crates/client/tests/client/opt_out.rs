@@ -20,8 +20,9 @@ async fn disabling_erases_everything_and_stops_requests_across_restarts() {
     client.process_pending().await;
     client.disable().unwrap();
     let state = store.load_state().unwrap().unwrap();
-    // The public key takes 65 bytes, which leaves no room for a secret of 32.
-    assert!(state.len() < 65 + 32, "{} bytes remain", state.len());
+    // The public key takes 65 bytes, and the version, schedule and epoch 8, which leaves no room
+    // for a secret of 32.
+    assert!(state.len() < 65 + 8 + 32, "{} bytes remain", state.len());
     assert!(state.windows(5).all(|bytes| bytes != b"es-MX"));
 
     let request_count = mock.lock().request_count;
@@ -67,7 +68,7 @@ async fn response_that_arrives_after_disabling_is_not_stored() {
     client.record("m0", &VALUES).unwrap();
     client.process_pending().await;
     assert_eq!(mock.lock().evaluation_sizes, [2]);
-    assert!(store.load_state().unwrap().unwrap().len() < 65 + 32);
+    assert!(store.load_state().unwrap().unwrap().len() < 65 + 8 + 32);
 }
 
 #[tokio::test(start_paused = true)]

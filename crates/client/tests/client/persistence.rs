@@ -194,7 +194,11 @@ async fn deleting_any_one_file_yields_no_second_share() {
 
 #[tokio::test]
 async fn stores_of_earlier_releases_open_with_their_queue_and_share_marks() {
-    for name in ["released-client", "released-client-0.2"] {
+    for name in [
+        "released-client",
+        "released-client-0.2",
+        "released-client-0.3",
+    ] {
         let (mock, directory) = (Mock::new(), copy_fixture(name));
         let client = mock.open_client(create_config(), FileStore::open(&directory).unwrap());
         assert_eq!(client.count_pending(), 3);

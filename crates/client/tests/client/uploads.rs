@@ -444,3 +444,37 @@ async fn held_report_waits_for_an_epoch_that_is_announced_early() {
     timeout(SECOND, client.flush()).await.unwrap_err();
     timeout(2 * SECOND, client.flush()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_of_release_0_3_resumes_its_upload_and_keeps_its_session_count() {
+    let (relays, directory) = (MockRelays::new(), copy_fixture("released-client-0.3"));
+    sleep(60 * SECOND).await;
+    let store = FileStore::open(&directory).unwrap();
+    let client = Client::open(create_relay_config(), relays.clone(), store).unwrap();
+    let client = client.with_clock(relays.clone());
+    run_session(&client, 10 * SECOND).await;
+    client.record("m0", &VALUES).unwrap();
+    run_session(&client, DAY / 2).await;
+    assert_eq!(relays.list_upload_shapes(), [(true, 8), (false, 8)]);
+    assert_eq!(relays.mock.extract_share_flags(VALUES), [[false; 2]]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "replaces the fixture, which must not change after its release"]
+async fn write_client_fixture() {
+    let (relays, path) = (MockRelays::new(), "tests/data/released-client-0.3");
+    std::fs::remove_dir_all(path).ok();
+    let client = Client::open(
+        create_relay_config(),
+        relays.clone(),
+        FileStore::open(path).unwrap(),
+    );
+    let client = client.unwrap().with_clock(relays.clone());
+    client.record("m0", &VALUES).unwrap();
+    run_session(&client, 10 * SECOND).await;
+    relays.lock().faults = [(UPLOAD_PATH, Fault::Frozen)].into();
+    client.record("m0", &["8-30d", "de"]).unwrap();
+    timeout(SECOND, client.flush()).await.unwrap_err();
+    client.record("m0", &VALUES).unwrap();
+    client.record("m0", &["0-7d", "fr"]).unwrap();
+}

@@ -108,11 +108,11 @@ impl ClientCore {
     /// `retry_ms` is `u64::MAX` if no step has failed.
     fn suspend_session(&mut self, retry_ms: u64, now_ms: u64) {
         let is_complete = retry_ms == u64::MAX && self.has_current_session(now_ms);
-        if retry_ms == u64::MAX {
-            self.mixing.set_flushing(false);
-        }
         if is_complete {
             self.schedule_next_session(now_ms);
+        }
+        if retry_ms == u64::MAX {
+            self.mixing.set_flushing(false);
         }
         let retry_ms = retry_ms.min(self.timers.get_recheck_ms(now_ms));
         self.mixing
@@ -317,7 +317,9 @@ impl ClientCore {
         self.check_freshness(configuration.epoch)?;
         let (epoch, slot) = (configuration.epoch, configuration.slot);
         let latest_ms = get_latest_time_ms(&own, epoch, slot);
-        let is_plausible = (get_slot_start_ms(&own, epoch, slot)..latest_ms).contains(&now_ms);
+        let earliest_ms =
+            get_slot_start_ms(&own, epoch, slot).saturating_sub(MAX_CLOCK_OFFSET_S * 1000);
+        let is_plausible = (earliest_ms..latest_ms).contains(&now_ms);
         let announcement = Announcement {
             key: EpochKey::new(epoch, configuration.randomness_key)?,
             envelope_key: Some(configuration.envelope_key),
