@@ -58,8 +58,20 @@ The next epoch exists an hour ahead, and was marked too, because it may have sta
 
 ## Relays of 0.2
 
-The close does not wait for them. They delete an epoch by their own clock and report nothing per epoch, so a wait would save no envelope of theirs. Their loss
-report counts only if a second relay reports a loss too, or is down. That misses a loss whose other copy was on a disk that was replaced meanwhile.
+At first the close did not wait for them, and their loss report counted only if a second relay reported one too, or was down. That missed a loss whose other copy was on a
+replaced disk, and one on relays that were down at the close and returned upgraded.
+
+| Option | Flaw |
+|---|---|
+| Close nothing until all relays are upgraded | Another party runs them. A healthy fleet of 0.2 would get late and incomplete epochs. |
+| Make them members | They name no disk and copy to any peer, and a name can change in the upgrade. |
+| **Commit their `relay_count` per epoch, wait until that many report no backlog or are members, and believe every loss report** | One dead relay delays the close. One that returns after it can mark an epoch that lost nothing. |
+
+## Removals that a recovery loses
+
+A survivor's metadata can predate a removal, and the removed relay was then in the ring again. Comparing the versions of the relays' last directives would find only those
+that still run. So a recovery empties the ring. Each relay joins with its next report, unless its own disk says that it was removed. A stopped one stays outside the
+ring, and is listed as down until the operator repeats the removal. An epoch whose close was lost is marked, because that close may have been forced.
 
 ## The timeout
 

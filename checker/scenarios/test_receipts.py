@@ -114,7 +114,7 @@ def test_upload_after_the_loss_of_an_envelope_key_counts_or_is_refused(create_sc
     cluster, uploader = scenario.start_with_relays(max_delay_ms=20_000), scenario.uploader
     cluster.wait_until_replicated()
     cluster.kill_nodes(3)
-    epoch = max(each["epoch"] for each in cluster.wait_for_status()["epochs"]) + 1
+    epoch = max(each["epoch"] for each in cluster.wait_for_status()["epochs"]) + 2
     sleep_until(scenario.schedule.get_end_time(epoch - 1) + 1)
     uploader.seal_cohort(epoch, generate_values(), 1)
     recover_from_node_3(cluster)

@@ -83,7 +83,8 @@ impl ClusterView {
     }
 
     /// Returns what clients of a mixing relay need at the time `unix_ms`, or from the next epoch's
-    /// start if that is the `requested_epoch`. A reseed may still replace the next epoch's key.
+    /// start if that is the `requested_epoch`. A reseed may still replace the next epoch's key,
+    /// so its slot is always 0.
     pub fn build_configuration(
         &self,
         unix_ms: u64,
@@ -91,11 +92,14 @@ impl ClusterView {
         max_slot: Option<Slot>,
     ) -> Result<EpochConfiguration, Refusal> {
         let next_epoch = Epoch(self.current_epoch.0.saturating_add(1));
-        let (epoch, view) = match self.epochs.get(&next_epoch) {
+        let (epoch, view, max_slot) = match self.get_keyed_epoch(next_epoch) {
             Some(view) if self.is_ready && requested_epoch == Some(next_epoch) => {
-                (next_epoch, view)
+                (next_epoch, view, Some(Slot(0)))
             }
-            _ => (self.current_epoch, self.check_epoch(self.current_epoch)?),
+            _ => {
+                let epoch = self.current_epoch;
+                (epoch, self.check_epoch(epoch)?, max_slot)
+            }
         };
         let schedule = self.settings.schedule;
         let envelope_key = view.derive_envelope_secret().to_public_key();
@@ -112,6 +116,11 @@ impl ClusterView {
             metric_ids: self.iterate_active_metrics().map(Metric::id).collect(),
             retired_metric_ids: self.retired_metrics.keys().copied().collect(),
         })
+    }
+
+    /// Returns `epoch` if it is created or reserved.
+    pub fn get_keyed_epoch(&self, epoch: Epoch) -> Option<&EpochView> {
+        (self.epochs.get(&epoch)).or(self.reserved_epochs.get(&epoch))
     }
 
     /// Iterates over the metrics that are not retired.

@@ -34,6 +34,8 @@ pub struct ClusterView {
     pub metric_records: Arc<BTreeMap<MetricId, MetricRecord>>,
     /// Every epoch that has shards or results. The next epoch appears before it starts.
     pub epochs: BTreeMap<Epoch, EpochView>,
+    /// The future epochs that have a key for the relays' clients, but no shards yet.
+    pub reserved_epochs: BTreeMap<Epoch, EpochView>,
     /// The lowest epoch that may still be created. An epoch below it that is absent from `epochs`
     /// is closed without results (410).
     pub next_epoch: Epoch,

@@ -131,9 +131,11 @@ impl Versioned for Change {
             | Self::RecordIncident(_)
             | Self::MarkLostReports(_) => FormatVersion::V2,
             Self::Recover(changes) => changes.get_required_version(),
-            Self::Relay(..) | Self::CountDrainTime(..) | Self::SetExpectedMetricCount(_) => {
-                FormatVersion::V3
-            }
+            Self::Relay(..)
+            | Self::CountDrainTime(..)
+            | Self::SetExpectedMetricCount(_)
+            | Self::ReserveKey(..)
+            | Self::SetOldRelayCount(..) => FormatVersion::V3,
         }
     }
 }

@@ -54,6 +54,9 @@ pub struct SpoolReport {
     /// or the cluster lacks their key. Envelopes that a close deletes do not count, because a peer
     /// may have delivered them, and the cluster knows whether one has.
     pub lost_epochs: BTreeSet<Epoch>,
+    /// True if its role is [`RelayRole::Leaving`] or [`RelayRole::Removed`], which a recovery of the
+    /// cluster may have lost.
+    pub is_removed: bool,
     /// True if its role is [`RelayRole::Leaving`] and it has no file with envelopes.
     pub has_handed_over: bool,
     /// Its peers, once every envelope that it held when they last changed is delivered or has a copy

@@ -18,6 +18,17 @@ pub(crate) struct RandomnessService {
     pub replicas: [RandomnessReplica; 2],
     /// The first key of each epoch that any node published.
     pub published_keys: BTreeMap<Epoch, PublicKeyBytes>,
+    has_faults: bool,
+}
+
+impl RandomnessService {
+    /// Returns `None` while a fault may still change the key of `epoch`.
+    pub fn get_final_key(&mut self, epoch: Epoch) -> Option<PublicKeyBytes> {
+        if !self.has_faults {
+            (self.published_keys.entry(epoch)).or_insert(self.replicas[0].derive_key(epoch));
+        }
+        self.published_keys.get(&epoch).copied()
+    }
 }
 
 #[derive(Default)]
@@ -63,6 +74,7 @@ impl Simulation {
     /// Stops, restores and reseeds replicas and moves their clocks, beside the faults of the nodes.
     pub fn start_randomness_faults(&mut self) {
         if self.scenario.profile != Profile::Healthy {
+            self.randomness.has_faults = true;
             self.inject_randomness_fault(StdRng::seed_from_u64(self.scenario.seed));
         }
     }

@@ -81,6 +81,12 @@ impl EpochSchedule {
             .saturating_add(self.grace_period_s.saturating_mul(1000))
     }
 
+    /// Returns how long before an epoch's start relays announce it, so that the sessions of the
+    /// previous epoch are evaluated before its key is destroyed.
+    pub fn get_lead_ms(&self) -> u64 {
+        (self.length_ms() / 1000).min(2000)
+    }
+
     fn length_ms(&self) -> u64 {
         self.length_s.saturating_mul(1000).max(1)
     }

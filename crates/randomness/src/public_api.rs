@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use asterism_credentials::BearerToken;
 use asterism_http::{
@@ -24,8 +24,6 @@ use crate::replica::KeyError;
 use crate::server::SharedReplica;
 use crate::{RandomnessConfig, derive_forwarding_token};
 
-/// A relay whose clock is ahead announces an epoch early. Its clients wait this long for the key.
-const MAX_START_DELAY_MS: u64 = 1000;
 const RETRY_AFTER_S: u64 = 1;
 
 pub(crate) struct PublicApi {
@@ -97,11 +95,6 @@ impl PublicApi {
             elements: read_elements(request).await?,
         };
         let element_count = count_elements(&evaluation.elements).map_err(build_bad_request)?;
-        let delay_ms = self.replica.lock().get_start_delay_ms(epoch);
-        if (1..=MAX_START_DELAY_MS).contains(&delay_ms) {
-            // The clocks round down to milliseconds.
-            tokio::time::sleep(Duration::from_millis(delay_ms + 1)).await;
-        }
         // A 429 or 503 would make the client of an ended epoch retry.
         self.replica.lock().get_key(epoch)?;
         let body = match is_merged {

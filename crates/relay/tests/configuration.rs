@@ -61,6 +61,20 @@ impl TestCache {
         Ok((served.epoch.0, served.slot.0, served.revision, key_byte))
     }
 
+    /// Offers a document of epoch 8, and returns the byte of the randomness key that is served.
+    fn offer_randomness_key(
+        &mut self,
+        (slot, key_byte): (u16, u8),
+        elapsed_s: u64,
+    ) -> Result<u8, ConfigurationFault> {
+        let mut configuration = build_configuration((8, slot, 5, 1));
+        configuration.randomness_key.0[0] = key_byte;
+        self.offer_document(configuration, elapsed_s);
+        let document = self.0.serve_document(build_time(elapsed_s), drop)?.1;
+        let served = EpochConfiguration::parse_unverified(&document).unwrap();
+        Ok(served.randomness_key.0[0])
+    }
+
     fn offer_and_serve(
         &mut self,
         fields: Fields,
@@ -107,10 +121,14 @@ fn next_epoch_starts_by_the_relays_clock_also_after_a_restart_without_collectors
     assert_eq!(cache.offer_and_serve((8, 0, 5, 2), 1), Ok((7, 0, 5, 1)));
     cache.restart_relay(2);
     // No client has the keys of epoch 8 yet, so they may change.
-    let served = cache.offer_and_serve((8, 0, 5, 3), EPOCH_S - 1);
+    let served = cache.offer_and_serve((8, 0, 5, 3), EPOCH_S - 3);
     assert_eq!(served, Ok((7, 0, 5, 1)));
+    // No session starts with a key that is about to be destroyed.
+    let served = cache.serve_document(build_time(EPOCH_S - 2));
+    assert_eq!(served, Ok((8, 0, 5, 3)));
     cache.restart_relay(EPOCH_S);
-    assert_eq!(cache.serve_document(build_time(EPOCH_S)), Ok((8, 0, 5, 3)));
+    let served = cache.serve_document(build_time(EPOCH_S + 2));
+    assert_eq!(served, Ok((8, 0, 5, 3)));
     let served = cache.serve_document(build_time(2 * EPOCH_S));
     assert_eq!(served, Err(ConfigurationFault::Missing));
 }
@@ -149,4 +167,38 @@ fn changed_key_or_schedule_ends_the_epoch_for_good() {
         );
         assert_eq!(cache.0.check_keys(Epoch(7)), Err(conflict));
     }
+}
+
+#[test]
+fn missed_reseed_changes_the_randomness_key_once_and_only_with_the_slot() {
+    let mut cache = TestCache::new();
+    cache.offer_document(build_configuration((8, 0, 5, 1)), 1);
+    for (offered, elapsed_s, expected) in [
+        ((0, 1), 0, Ok(1)),
+        ((0, 2), SLOT_S - 1, Ok(1)),
+        ((1, 2), SLOT_S - 1, Ok(1)),
+        ((0, 2), SLOT_S, Ok(1)),
+        ((1, 2), SLOT_S, Ok(2)),
+        // A collector that lags still offers the provisional key.
+        ((0, 1), 2 * SLOT_S, Ok(2)),
+        (
+            (2, 3),
+            2 * SLOT_S,
+            Err(ConfigurationFault::Conflict(Epoch(8))),
+        ),
+    ] {
+        let served = cache.offer_randomness_key(offered, EPOCH_S + elapsed_s);
+        assert_eq!(served, expected, "{offered:?} at {elapsed_s} s");
+    }
+}
+
+#[test]
+fn relay_that_was_down_during_a_reseed_never_serves_the_outdated_key() {
+    let mut cache = TestCache::new();
+    cache.offer_document(build_configuration((8, 0, 5, 1)), 1);
+    cache.restart_relay(EPOCH_S + 60);
+    let served = cache.serve_document(build_time(EPOCH_S + 60));
+    assert_eq!(served, Err(ConfigurationFault::Missing));
+    assert_eq!(cache.offer_randomness_key((0, 2), EPOCH_S + 60), Ok(2));
+    assert_eq!(cache.offer_randomness_key((0, 3), EPOCH_S + 600), Ok(2));
 }

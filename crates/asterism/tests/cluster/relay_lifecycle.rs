@@ -48,8 +48,8 @@ async fn receipts_count_after_an_outage_of_the_cluster_across_an_epochs_start_an
     let release = ClientRelease::build(&cluster).await;
     let schedule = release.config.schedule;
     let epoch = cluster.wait_for_new_epoch().await;
-    // The next epoch is created in the middle of this one.
-    wait_for_time(schedule.end_ms(Epoch(epoch)) - 3500).await;
+    // The next epoch's shards are created only in the middle of this one.
+    wait_for_time(schedule.start_ms(Epoch(epoch)) + 5500).await;
     cluster.kill_processes(&["node-1"]).await;
     release.report_once("a/b/c", 50).await;
     wait_for_time(schedule.close_ms(Epoch(epoch)) + 1000).await;
@@ -146,7 +146,8 @@ async fn uploads_are_refused_after_a_recovery_has_replaced_the_epochs_key() {
     let release = ClientRelease::build(&cluster).await;
     cluster.kill_processes(&["node-3"]).await;
     let schedule = release.config.schedule;
-    let epoch = schedule.epoch_at(read_unix_ms() + 6500).0 + 1;
+    // Node 3 has the next epoch's key.
+    let epoch = schedule.epoch_at(read_unix_ms()).0 + 2;
     wait_for_time(schedule.start_ms(Epoch(epoch))).await;
     release.report_once("a/b/c", 1).await;
     cluster.kill_processes(&["node-1", "node-2"]).await;

@@ -34,6 +34,8 @@ pub(crate) enum Change {
     /// The cluster could take the batches of a draining epoch at this cluster time.
     CountDrainTime(Epoch, u64),
     SetExpectedMetricCount(u32),
+    ReserveKey(Epoch, [u8; 32]),
+    SetOldRelayCount(Epoch, u8),
 }
 
 impl Metadata {
@@ -85,7 +87,12 @@ impl Metadata {
                     epoch >= self.next_epoch && !self.epochs.contains_key(&epoch),
                     "epoch {epoch} was created or skipped before"
                 );
+                self.reserved_keys.remove(&epoch);
                 self.epochs.insert(epoch, record);
+            }
+            Change::ReserveKey(epoch, key) => _ = self.reserved_keys.insert(epoch, key),
+            Change::SetOldRelayCount(epoch, count) => {
+                self.get_epoch_mut(epoch)?.old_relay_count = count;
             }
             Change::CloseEpoch(epoch, digests) => {
                 let members = self.members.values().map(|record| &record.member);

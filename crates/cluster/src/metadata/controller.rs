@@ -10,7 +10,7 @@ use rand::{RngExt, rngs::StdRng};
 use super::incidents::{plan_incidents, plan_unerased_removal};
 use super::placement::Planner;
 use super::public_keys::plan_public_keys;
-use super::relays::{plan_drain_times, plan_relay_changes};
+use super::relays::{plan_drain_times, plan_old_relay_counts, plan_relay_changes};
 use super::upgrade::plan_upgrade;
 use super::{
     Change, ClusterTime, Digest, EpochRecord, Metadata, Observations, Placement, ShardRecord,
@@ -47,6 +47,7 @@ pub(crate) fn plan_changes(
         changes.extend(plan_deletion_confirmations(metadata, observations));
         changes.extend(plan_removals(metadata, observations));
         changes.extend(plan_relay_changes(metadata, observations));
+        changes.extend(plan_old_relay_counts(metadata, observations));
         changes.extend(plan_drain_times(metadata, observations));
     }
     changes
@@ -69,11 +70,11 @@ fn plan_epochs(
     time: ClusterTime,
     rng: &mut StdRng,
 ) -> Vec<Change> {
-    let grace_period_s = metadata.settings.schedule.grace_period_s;
+    let schedule = &metadata.settings.schedule;
     // While the two times differ, either may be the clients'.
     let due_epochs: BTreeSet<_> = [time.confirmed_ms, time.wall_ms]
         .into_iter()
-        .flat_map(|time_ms| iterate_due_epochs(metadata, time_ms, grace_period_s))
+        .flat_map(|time_ms| iterate_due_epochs(metadata, time_ms, schedule.grace_period_s))
         .filter(|epoch| !metadata.epochs.contains_key(epoch))
         .collect();
     let mut changes: Vec<_> = due_epochs
@@ -82,7 +83,7 @@ fn plan_epochs(
         .collect();
     let mut live_epochs = metadata.iterate_live_epochs();
     if !changes.is_empty()
-        || metadata.next_epoch <= metadata.settings.schedule.epoch_at(time.confirmed_ms)
+        || metadata.next_epoch <= schedule.epoch_at(time.confirmed_ms)
         || live_epochs.any(|(epoch, record)| {
             let state = metadata.compute_state(epoch, time);
             record.state != state
@@ -94,11 +95,21 @@ fn plan_epochs(
         changes.push(Change::AdvanceTime(time));
     }
     changes.extend(metadata.plan_retirements(time.confirmed_ms));
+    // With the next epoch's key, relays serve it even if the cluster is down from now on.
+    let next_epoch = Epoch(schedule.epoch_at(time.wall_ms).0.saturating_add(1));
+    if changes.is_empty()
+        && !metadata.relays.is_empty()
+        && next_epoch >= metadata.next_epoch
+        && !metadata.epochs.contains_key(&next_epoch)
+        && !metadata.reserved_keys.contains_key(&next_epoch)
+    {
+        changes.push(Change::ReserveKey(next_epoch, rng.random()));
+    }
     changes
 }
 
 /// Iterates over the epochs that should exist at `time_ms` and may still be created, except those
-/// that ended over `max_age_s` ago.
+/// without a reserved key that ended over `max_age_s` ago. An epoch may occur twice.
 pub(super) fn iterate_due_epochs(
     metadata: &Metadata,
     time_ms: u64,
@@ -120,7 +131,10 @@ pub(super) fn iterate_due_epochs(
         .length_s
         .saturating_mul(500)
         .clamp(CREATION_LEAD_MS.0, CREATION_LEAD_MS.1);
-    (first..=schedule.epoch_at(time_ms + lead_ms).0).map(Epoch)
+    let reserved_keys = metadata.reserved_keys.range(..current);
+    (first..=schedule.epoch_at(time_ms + lead_ms).0)
+        .map(Epoch)
+        .chain(reserved_keys.map(|(&epoch, _)| epoch))
 }
 
 pub(super) fn create_epoch(
@@ -160,13 +174,14 @@ pub(super) fn create_epoch(
     EpochRecord {
         state: EpochState::Open,
         created_version: metadata.version + 1,
-        hash_key: rng.random(),
+        hash_key: *metadata.reserved_keys.get(&epoch).unwrap_or(&rng.random()),
         is_incomplete: false,
         has_lost_reports: false,
         shards: shards.collect(),
         initial_disks,
         pending_deletions: Default::default(),
         public_key: None,
+        old_relay_count: 0,
         drain: None,
         has_metric_counters: metadata.supports_v2(),
         has_retry_queue: metadata.supports_v3(),

@@ -126,7 +126,8 @@ pub(super) fn plan_unerased_removal(
     let undeleted = epochs.filter(|(_, record)| record.pending_deletions.contains(&node));
     let epochs = undeleted
         .map(|(&epoch, _)| epoch)
-        .chain(metadata.iterate_live_epochs().map(|(epoch, _)| epoch));
+        .chain(metadata.iterate_live_epochs().map(|(epoch, _)| epoch))
+        .chain(metadata.reserved_keys.keys().copied());
     let message = "A node was removed while it was down, so its disk may still hold sealed reports";
     let cause = Cause::new(CauseCode::RemovedNodeNotErased, message);
     Some(Change::RecordIncident(

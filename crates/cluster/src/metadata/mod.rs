@@ -87,6 +87,9 @@ pub(crate) struct Metadata {
     pub expected_metric_count: u32,
     #[serde(default, with = "asterism_storage::since_v3")]
     pub metric_records: Arc<BTreeMap<MetricId, MetricRecord>>,
+    /// The `hash_key` of each epoch that relays may serve although it is not created yet.
+    #[serde(default, with = "asterism_storage::since_v3")]
+    pub reserved_keys: BTreeMap<Epoch, [u8; 32]>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +136,9 @@ pub(crate) struct EpochRecord {
     /// Whether the shards limit the work of failed recoveries. It is fixed at the creation too.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub has_retry_queue: bool,
+    /// The number of relays according to those of release 0.2, until all of them have drained.
+    #[serde(default, with = "asterism_storage::since_v3")]
+    pub old_relay_count: u8,
     /// Set while the grace period is over and the close waits for relays.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub drain: Option<relays::Drain>,
@@ -202,6 +208,7 @@ impl Metadata {
             relays: BTreeMap::new(),
             expected_metric_count: 0,
             metric_records: Arc::default(),
+            reserved_keys: BTreeMap::new(),
         };
         metadata.apply_genesis(genesis)?;
         for record in metadata.members.values_mut() {

@@ -116,8 +116,11 @@ impl Metadata {
         metadata.apply_recovery(changes).expect(INVARIANT);
         let mut changes = metadata.plan_lost_closes(surveys);
         changes.extend(metadata.plan_lost_epochs(surveys, rng));
-        let metadata = metadata.apply_changes(changes).expect(INVARIANT);
-        // Relays may have confirmed reports under a lost metric or a lost ring.
+        let mut metadata = metadata.apply_changes(changes).expect(INVARIANT);
+        (metadata.reserved_keys).retain(|&epoch, _| !is_deleted(surveys, epoch));
+        metadata.clear_ring();
+        // Relays may have confirmed reports under a lost metric or a lost ring, and a lost close may
+        // not have waited for them.
         let clocks = surveys.values().map(|node| node.unix_ms);
         let last_epoch = self
             .settings
@@ -127,8 +130,10 @@ impl Metadata {
             .epochs
             .range(..=last_epoch)
             .map(|(&epoch, _)| epoch);
-        let lossy_epochs =
-            epochs.filter(|&epoch| !metadata.relays.is_empty() && metadata.takes_batches(epoch));
+        let lossy_epochs = epochs.filter(|&epoch| {
+            !metadata.relays.is_empty()
+                && (self.takes_batches(epoch) || metadata.takes_batches(epoch))
+        });
         let changes = lossy_epochs.map(Change::MarkLostReports).collect();
         metadata.apply_changes(changes).expect(INVARIANT)
     }
@@ -163,9 +168,8 @@ impl Metadata {
         let current_epoch = self.settings.schedule.epoch_at(unix_ms);
         let groups = surveys.values().flat_map(|node| node.replicas.keys());
         // No node creates a replica of an epoch that it has deleted.
-        let is_deleted = |epoch| surveys.values().any(|node| node.tombstone.contains(epoch));
         let epochs: BTreeSet<_> = iterate_due_epochs(self, unix_ms, u64::MAX)
-            .filter(|&epoch| epoch <= current_epoch && !is_deleted(epoch))
+            .filter(|&epoch| epoch <= current_epoch && !is_deleted(surveys, epoch))
             .chain(groups.copied().filter_map(RaftGroupId::epoch))
             .filter(|epoch| *epoch >= self.next_epoch && !self.epochs.contains_key(epoch))
             .collect();
@@ -176,4 +180,8 @@ impl Metadata {
         });
         changes.collect()
     }
+}
+
+fn is_deleted(surveys: &BTreeMap<NodeId, NodeSurvey>, epoch: Epoch) -> bool {
+    surveys.values().any(|node| node.tombstone.contains(epoch))
 }

@@ -38,7 +38,11 @@ pub(super) fn create_metadata(
 
 pub(super) fn run_controller(mut metadata: Metadata, observations: &Observations) -> Metadata {
     for _ in 0..10 {
-        let changes = plan_changes(&metadata, observations, &mut StdRng::seed_from_u64(0));
+        let changes = plan_changes(
+            &metadata,
+            observations,
+            &mut StdRng::seed_from_u64(metadata.version),
+        );
         if changes.is_empty() {
             return metadata;
         }

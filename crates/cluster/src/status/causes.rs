@@ -38,11 +38,7 @@ impl Inspector<'_> {
                 .chain(self.list_shard_causes())
                 .chain(self.results.list_divergence_causes(self.node_id()))
                 .chain(self.rollback.list_causes(&self.state.current))
-                .chain(
-                    self.sync.metadata().into_iter().flat_map(|metadata| {
-                        self.health.relays().list_causes(metadata, self.now_ms())
-                    }),
-                )
+                .chain(self.health.relays().list_causes())
                 .collect(),
             has_collector: services.contains_key(COLLECTOR_SERVICE),
             is_starting: !self.sync.is_ready(),

@@ -1,6 +1,6 @@
 //! What the HTTP services see of the cluster: readiness, the current epoch and the metadata.
 
-use asterism_cluster_api::{ClusterSettings, ClusterView, EpochView};
+use asterism_cluster_api::{ClusterSettings, ClusterView, EpochState, EpochView};
 use asterism_envelope::{RelayDirective, RelaySync};
 use asterism_protocol::Epoch;
 
@@ -29,6 +29,18 @@ impl Inspector<'_> {
                 };
                 (epoch, view)
             });
+        let reserved_keys = metadata.iter().flat_map(|metadata| &metadata.reserved_keys);
+        let reserved_epochs = reserved_keys.map(|(&epoch, &hash_key)| {
+            let view = EpochView {
+                state: EpochState::Open,
+                shard_count: 0,
+                hash_key,
+                is_incomplete: false,
+                has_metric_counters: true,
+                is_draining: false,
+            };
+            (epoch, view)
+        });
         let unknown_settings = ClusterSettings {
             schedule: Default::default(),
             minimum_threshold: u16::MAX,
@@ -50,6 +62,7 @@ impl Inspector<'_> {
                 .map_or_else(Default::default, |metadata| metadata.metric_records.clone()),
             revision: metadata.map_or(0, |metadata| metadata.get_revision()),
             epochs: epochs.collect(),
+            reserved_epochs: reserved_epochs.collect(),
             next_epoch: metadata.map_or(Epoch(0), |metadata| metadata.next_epoch),
             public_keys: self.randomness.list_public_keys(self.sync),
         }

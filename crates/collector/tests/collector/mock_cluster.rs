@@ -75,6 +75,7 @@ impl<S> MockCluster<S> {
             epochs: BTreeMap::from_iter((EPOCH.0 - 3..).map(Epoch).zip(views)),
             next_epoch: Epoch(EPOCH.0 + 2),
             public_keys: BTreeMap::new(),
+            reserved_epochs: BTreeMap::new(),
         };
         Arc::new(Self {
             shards,

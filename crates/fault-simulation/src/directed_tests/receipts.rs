@@ -122,6 +122,18 @@ fn outage_of_all_nodes_across_a_close_loses_nothing() {
 }
 
 #[test]
+fn outage_of_all_nodes_for_a_whole_epoch_loses_nothing() {
+    let mut simulation = start_loaded_fleet(None);
+    let schedule = simulation.scenario.schedule;
+    assert_eq!(simulation.fetch_status().unwrap().epochs.len(), 1);
+    simulation.stop_nodes(schedule.close_ms(Epoch(1)) + 5000 - simulation.now_ms);
+    simulation.run_for(schedule.start_ms(Epoch(1)) + 15_000 - simulation.now_ms);
+    assert_eq!(simulation.run_sessions(60, 50), 60);
+    simulation.run_for(MINUTE_MS);
+    assert_eq!(simulation.finish_relay_run(), []);
+}
+
+#[test]
 fn outage_of_all_relays_across_a_close_loses_nothing_or_exceeds_the_drain_timeout() {
     for data_loss in [None, Some(DataLoss::RelayDisks)] {
         let mut simulation = start_loaded_fleet(data_loss);
@@ -245,7 +257,7 @@ fn short_grace_period_admits_uploads_until_the_end_of_the_epoch_and_closes_on_ti
     });
     let mut simulation = Simulation::new(scenario);
     simulation.start_relays();
-    simulation.run_for(simulation.scenario.schedule.end_ms(EPOCH) - 1000 - simulation.now_ms);
+    simulation.run_for(simulation.scenario.schedule.end_ms(EPOCH) - 3000 - simulation.now_ms);
     assert_eq!(simulation.run_sessions(60, 10), 60);
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);

@@ -183,11 +183,13 @@ impl Simulation {
     }
 
     fn evaluate_elements(&mut self, request: &HttpRequest) -> Option<HttpResponse> {
-        let epoch = self.scenario.schedule.epoch_at(self.now_ms);
-        if !request.url.contains(&format!("/epochs/{epoch}/evaluate")) {
+        let schedule = self.scenario.schedule;
+        let epochs = [0, schedule.get_lead_ms()].map(|ms| schedule.epoch_at(self.now_ms + ms));
+        let is_requested = |epoch: &_| request.url.contains(&format!("/epochs/{epoch}/evaluate"));
+        let Some(epoch) = epochs.into_iter().find(is_requested) else {
             return Some(build_response(410, []));
-        }
-        let model_key = *self.randomness.published_keys.get(&epoch)?;
+        };
+        let model_key = self.randomness.get_final_key(epoch)?;
         let key = self.relays.ledger.get_randomness_key(model_key);
         let body = key.evaluate_batch(request.body.as_ref()?, &mut self.rng);
         Some(build_response(200, body.expect("the elements are valid")))

@@ -36,9 +36,10 @@ impl Simulation {
         let ledger = &mut self.relays.ledger;
         let key = ledger.get_randomness_key(configuration.randomness_key);
         configuration.randomness_key = PublicKeyBytes(*key.public_key().as_bytes());
+        let epoch_view = view.get_keyed_epoch(configuration.epoch)?;
         (ledger.envelope_secrets)
             .entry((configuration.epoch, configuration.envelope_key.0))
-            .or_insert_with(|| view.epochs[&configuration.epoch].derive_envelope_secret());
+            .or_insert_with(|| epoch_view.derive_envelope_secret());
         Some((unix_ms, configuration.sign(&[create_signing_key()]).into()))
     }
 

@@ -35,6 +35,7 @@ impl MemoryCluster {
             retired_metrics: Default::default(),
             metric_records: Default::default(),
             public_keys: Default::default(),
+            reserved_epochs: Default::default(),
             node_id: NodeId(1),
             is_ready: true,
             revision: metrics.len() as u32,

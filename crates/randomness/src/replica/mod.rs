@@ -27,6 +27,8 @@ use crate::{RandomnessConfig, RandomnessError, ReplicaStatus, Result, erase_stac
 
 /// Number of future epochs whose public keys are published.
 const FUTURE_KEY_COUNT: u32 = 4;
+/// A relay whose clock is ahead announces an epoch that much earlier.
+const MAX_RELAY_CLOCK_OFFSET_MS: u64 = 1000;
 const MAX_SAVE_INTERVAL_MS: u64 = 10_000;
 const OPERATOR_CLOCK_TOLERANCE_MS: u64 = 60_000;
 /// Time for peers and collectors to learn a new key before its epoch starts.
@@ -158,24 +160,20 @@ impl Replica {
         self.refresh_keys(false);
     }
 
+    /// The next epoch's key is available shortly before its start, when relays announce it.
     pub fn get_key(&self, epoch: Epoch) -> Result<Arc<ServerKey>, KeyError> {
         // Clients that hold their reports rely on `Destroyed`, so it must be true of the file too.
-        if epoch < self.get_saved_keys()?.state.keyring.epoch() {
-            return Err(KeyError::Destroyed(epoch));
-        }
-        let keys = self.get_current_keys()?;
-        let time = self.clock.get_time();
-        if epoch > keys.state.keyring.epoch()
-            || time.confirmed_ms.max(time.wall_ms) < self.schedule.start_ms(epoch)
-        {
-            return Err(KeyError::NotStarted(epoch));
-        }
-        Ok(keys.current_key.clone())
-    }
-
-    /// Returns the confirmed time until `epoch` starts, or 0 if it has started.
-    pub fn get_start_delay_ms(&self, epoch: Epoch) -> u64 {
-        (self.schedule.start_ms(epoch)).saturating_sub(self.clock.get_time().confirmed_ms)
+        let key_epoch = self.get_saved_keys()?.state.keyring.epoch();
+        let index = (epoch.0.checked_sub(key_epoch.0)).ok_or(KeyError::Destroyed(epoch))?;
+        let (keys, time) = (self.get_current_keys()?, self.clock.get_time());
+        let lead_ms = self.schedule.get_lead_ms()
+            + MAX_RELAY_CLOCK_OFFSET_MS.min(self.get_epoch_length_ms() / 10);
+        let first_ms = self.schedule.start_ms(epoch).saturating_sub(lead_ms);
+        let key = (keys.server_keys.get(index as usize))
+            .filter(|_| time.confirmed_ms.max(time.wall_ms) >= first_ms)
+            .ok_or(KeyError::NotStarted(epoch))?;
+        keys.check_verified(epoch)?;
+        Ok(key.clone())
     }
 
     pub fn get_keys_document(&self) -> Result<KeysDocument, KeyError> {
@@ -352,10 +350,8 @@ impl Replica {
                 wall_epoch,
             });
         }
-        match keys.state.last_verified_epoch {
-            Some(epoch) if epoch < key_epoch => Err(KeyError::Unverified(epoch)),
-            _ => Ok(keys),
-        }
+        keys.check_verified(key_epoch)?;
+        Ok(keys)
     }
 
     fn get_saved_keys(&self) -> Result<&Keys, KeyError> {
@@ -389,7 +385,8 @@ impl Replica {
 /// The stored state and what is derived from it.
 struct Keys {
     state: StoredState,
-    current_key: Arc<ServerKey>,
+    /// Of the current epoch and the next one.
+    server_keys: [Arc<ServerKey>; 2],
     document: KeysDocument,
 }
 
@@ -407,7 +404,8 @@ impl Keys {
             })
             .collect();
         Self {
-            current_key: Arc::new(keyring.derive_key(current_epoch)),
+            server_keys: [current_epoch, Epoch(current_epoch.0.saturating_add(1))]
+                .map(|epoch| Arc::new(keyring.derive_key(epoch))),
             document: KeysDocument {
                 current_epoch,
                 public_keys,
@@ -415,6 +413,13 @@ impl Keys {
                 seed_generation: Some(keyring.generation()),
             },
             state,
+        }
+    }
+
+    fn check_verified(&self, epoch: Epoch) -> Result<(), KeyError> {
+        match self.state.last_verified_epoch {
+            Some(last_epoch) if last_epoch < epoch => Err(KeyError::Unverified(last_epoch)),
+            _ => Ok(()),
         }
     }
 }

@@ -151,12 +151,15 @@ fn is_unconfirmed(result: Result<PublicKeyBytes, KeyError>) -> bool {
 fn key_is_destroyed_in_memory_and_on_disk_exactly_when_its_epoch_ends() {
     let mut simulation = Simulation::new(1, 0);
     let [key, next_key] = [100, 101].map(|epoch| simulation.get_published_key(0, epoch));
-    simulation.advance_time(6 * DAY_MS - 1);
-    assert_eq!(simulation.get_key(0, 100), Ok(key));
+    simulation.advance_time(6 * DAY_MS - 3001);
     assert_eq!(
         simulation.get_key(0, 101),
         Err(KeyError::NotStarted(Epoch(101)))
     );
+    simulation.advance_time(1);
+    assert_eq!(simulation.get_key(0, 101), Ok(next_key));
+    simulation.advance_time(2999);
+    assert_eq!(simulation.get_key(0, 100), Ok(key));
     assert!(simulation.can_recover_key(0, 100, key));
     simulation.advance_time(1);
     assert_eq!(
@@ -288,7 +291,9 @@ fn replica_restored_from_before_a_reseed_serves_no_later_epoch_until_a_peer_answ
     assert_eq!(simulation.get_key(0, 100), Ok(key));
 
     let refusal = Err(KeyError::Unverified(Epoch(100)));
-    simulation.advance_time(WEEK_MS);
+    simulation.advance_time(5 * DAY_MS - 1);
+    assert_eq!(simulation.get_key(0, 101), refusal);
+    simulation.advance_time(2 * DAY_MS + 1);
     assert_eq!(simulation.get_key(0, 101), refusal);
     simulation.restart_replica(0).unwrap();
     assert_eq!(simulation.get_key(0, 101), refusal);

@@ -101,8 +101,8 @@ async fn merged_request_needs_the_token_has_no_quota_and_marks_invalid_elements(
 }
 
 #[tokio::test]
-async fn request_just_before_its_epoch_waits_for_the_key() {
-    for (lead_ms, expected_status) in [(900, 200), (60_000, 425)] {
+async fn request_just_before_its_epoch_is_evaluated() {
+    for (lead_ms, expected_status) in [(2900, 200), (60_000, 425)] {
         let [mut replica] = create_replicas();
         let request = replica.build_evaluation(101, &build_request(1));
         replica.set_clock(replica.config.epochs.start_ms(Epoch(101)) - lead_ms);

@@ -5,7 +5,9 @@
 //! keys never change, its slot lasts at least a slot's duration, and the rest at least `max_delay`.
 //!
 //! The relay's own clock selects the epoch. The cache also holds the next epoch's document, so that
-//! an outage of the cluster across that epoch's start stops no client.
+//! an outage of the cluster across that epoch's start stops no client. A reseed can outdate the
+//! randomness key of that document, so the key may change once: when slot 0 ends. Every report
+//! carries its slot, so that change separates no further clients.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,19 +17,25 @@ use asterism_protocol::{Epoch, EpochSchedule, SLOTS_PER_EPOCH, Slot};
 use asterism_spool::Now;
 use bytes::Bytes;
 
+use crate::gateways::POLL_TIMEOUT;
+
 /// The documents that one relay serves.
 pub struct ConfigurationCache {
     min_lifetime_ms: u64,
     entries: BTreeMap<Epoch, Entry>,
     /// The highest difference between a collector's clock and the monotonic clock.
     collector_offset_ms: Option<u64>,
+    /// Until this monotonic time or a collector's answer, no stored provisional key is served.
+    first_poll_deadline_ms: u64,
     conflict_count: u64,
 }
 
 struct Entry {
     configuration: EpochConfiguration,
     document: Bytes,
-    /// `None` until a client may have the document.
+    /// True once a client may have a document of this epoch.
+    is_pinned: bool,
+    /// `None` while the document can be replaced at once.
     start_times: Option<StartTimes>,
     is_known_to_spool: bool,
     has_conflict: bool,
@@ -60,15 +68,18 @@ impl ConfigurationCache {
         let parse_entry = |document: Bytes| {
             let configuration = EpochConfiguration::parse_unverified(&document).ok()?;
             let epoch = configuration.epoch;
-            let has_started = configuration.schedule.start_ms(epoch) <= now.unix_ms;
+            let has_started = epoch <= get_announced_epoch(configuration.schedule, now.unix_ms);
+            let is_final = has_started && !has_provisional_key(&configuration);
             let mut entry = Entry::new(configuration, document);
-            entry.start_times = has_started.then(|| StartTimes::new(now));
+            entry.is_pinned = has_started;
+            entry.start_times = is_final.then(|| StartTimes::new(now));
             Some((epoch, entry))
         };
         Self {
             min_lifetime_ms: max_delay.as_millis() as u64,
             entries: documents.into_iter().filter_map(parse_entry).collect(),
             collector_offset_ms: None,
+            first_poll_deadline_ms: now.monotonic_ms + POLL_TIMEOUT.as_millis() as u64,
             conflict_count: 0,
         }
     }
@@ -94,6 +105,10 @@ impl ConfigurationCache {
         let epoch = epoch.ok_or(ConfigurationFault::Missing)?;
         self.check_keys(epoch)?;
         let entry = (self.entries.get_mut(&epoch)).ok_or(ConfigurationFault::Missing)?;
+        if entry.start_times.is_none() && now.monotonic_ms < self.first_poll_deadline_ms {
+            return Err(ConfigurationFault::Missing);
+        }
+        entry.is_pinned = true;
         entry.start_times.get_or_insert(StartTimes::new(now));
         if !std::mem::replace(&mut entry.is_known_to_spool, true) {
             notify_spool(entry.configuration.clone());
@@ -160,11 +175,15 @@ impl ConfigurationCache {
             return Err(ConfigurationFault::Clock(current_epoch, epoch));
         }
         (self.entries).retain(|_, entry| is_needed(&entry.configuration));
+        if epoch == current_epoch {
+            self.first_poll_deadline_ms = 0;
+        }
         let mut new_entry = Entry::new(offered, document);
         if let Some(entry) = self.entries.get(&epoch) {
             if !entry.is_replaceable_by(&new_entry, self.min_lifetime_ms, now) {
                 return Ok(false);
             }
+            new_entry.is_pinned = entry.is_pinned;
             let is_same_slot = entry.configuration.slot == new_entry.configuration.slot;
             new_entry.start_times = entry.start_times.map(|times| match is_same_slot {
                 true => StartTimes {
@@ -187,8 +206,18 @@ impl ConfigurationCache {
     /// collectors' time only advances, so they can delay an epoch's start but not alternate epochs.
     fn select_epoch(&self, schedule: EpochSchedule, now: Now) -> Epoch {
         let offset_ms = self.collector_offset_ms.unwrap_or(u64::MAX);
-        schedule.epoch_at(now.unix_ms.min(offset_ms.saturating_add(now.monotonic_ms)))
+        let collector_ms = offset_ms.saturating_add(now.monotonic_ms);
+        get_announced_epoch(schedule, now.unix_ms.min(collector_ms))
     }
+}
+
+fn get_announced_epoch(schedule: EpochSchedule, unix_ms: u64) -> Epoch {
+    schedule.epoch_at(unix_ms.saturating_add(schedule.get_lead_ms()))
+}
+
+/// Returns whether `configuration` may be older than the cluster's commit of its randomness key.
+fn has_provisional_key(configuration: &EpochConfiguration) -> bool {
+    configuration.slot == Slot(0)
 }
 
 impl Entry {
@@ -196,6 +225,7 @@ impl Entry {
         Self {
             configuration,
             document,
+            is_pinned: false,
             start_times: None,
             is_known_to_spool: false,
             has_conflict: false,
@@ -204,9 +234,11 @@ impl Entry {
 
     fn conflicts_with(&self, offered: &EpochConfiguration) -> bool {
         let known = &self.configuration;
-        let has_other_keys = known.randomness_key != offered.randomness_key
-            || known.envelope_key != offered.envelope_key;
-        self.start_times.is_some()
+        let has_other_keys = known.envelope_key != offered.envelope_key
+            || (known.randomness_key != offered.randomness_key
+                && !has_provisional_key(known)
+                && !has_provisional_key(offered));
+        self.is_pinned
             && (known.schedule != offered.schedule
                 || (known.epoch == offered.epoch && has_other_keys))
     }
@@ -227,6 +259,7 @@ impl Entry {
             && self.start_times.is_none_or(|times| {
                 now.monotonic_ms >= times.document_ms + min_lifetime_ms
                     && slots.contains(&offered.slot)
+                    && (offered.slot > known.slot || offered.randomness_key == known.randomness_key)
             })
     }
 }

@@ -83,11 +83,14 @@ impl SessionClient<'_> {
                 served_epoch >= epoch,
                 "the configuration is of epoch {served_epoch}, expected {epoch}"
             );
-            Ok(())
+            Ok(served_epoch)
         };
         let request_configuration = |_| Ok((Request(path, None), check_epoch));
         let policy = RetryPolicy::Failover(Some(CONFIGURATION_HEDGE_MS));
-        (self.relays.send_request(policy, request_configuration)).await?;
+        let served_epoch = (self.relays.send_request(policy, request_configuration)).await?;
+        // Like a real client, it evaluates in the served epoch, but its reports are sealed already.
+        self.epoch_index =
+            (self.fleet.epochs).partition_point(|each| each.epoch <= served_epoch) - 1;
         let configuration_duration = start_time.elapsed();
         (self.evaluate_prefixes(evaluation, Some(EVALUATION_HEDGE_MS))).await?;
 

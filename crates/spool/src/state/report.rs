@@ -105,6 +105,7 @@ impl SpoolState {
                 files.has_files(epoch) || (record.cluster_state.is_some() && !record.is_closed)
             }),
             lost_epochs: self.list_lost_epochs(),
+            is_removed: matches!(record.get_role(), RelayRole::Leaving | RelayRole::Removed),
             has_handed_over: record.get_role() == RelayRole::Leaving
                 && files.iter().next().is_none(),
             copy_holders: self.find_copy_holders(),

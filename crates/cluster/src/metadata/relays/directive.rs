@@ -23,19 +23,16 @@ impl Metadata {
         tracker: &RelayTracker,
         now_ms: u64,
     ) -> RelayDirective {
-        let open_epochs = (self.epochs.iter()).filter(|&(&epoch, _)| self.takes_batches(epoch));
-        let open_epochs = open_epochs.map(|(&epoch, record)| {
-            let material = derive_envelope_key_material(&record.hash_key);
+        let open_epochs = self.iterate_open_keys().map(|(epoch, hash_key)| {
+            let material = derive_envelope_key_material(hash_key);
             let key = EnvelopeSecret::derive(&material).to_public_key();
-            match record.drain {
-                Some(_) => (epoch, RelayEpochState::Draining(key)),
-                None => (epoch, RelayEpochState::Open(key)),
+            match self.is_draining(epoch) {
+                true => (epoch, RelayEpochState::Draining(key)),
+                false => (epoch, RelayEpochState::Open(key)),
             }
         });
-        let closed_epochs = spool.stored_epochs.iter().filter(|&&epoch| {
-            !self.takes_batches(epoch)
-                && (epoch < self.next_epoch || self.epochs.contains_key(&epoch))
-        });
+        let closed_epochs =
+            (spool.stored_epochs.iter()).filter(|&&epoch| self.is_closed_to_relays(epoch));
         let closed_epochs = closed_epochs.map(|&epoch| (epoch, RelayEpochState::Closed));
         let record = self.relays.get(&report.name);
         let peers = record.iter().flat_map(|record| record.peers.keys());
@@ -45,7 +42,11 @@ impl Metadata {
         let ring = self.list_ring();
         RelayDirective {
             version: self.version,
-            role: self.get_relay_role(&report.name, spool.disk_id),
+            role: match self.get_relay_role(&report.name, spool.disk_id) {
+                // After a recovery, the relay may have the only record of its removal.
+                RelayRole::Joining if spool.is_removed => RelayRole::Removed,
+                role => role,
+            },
             is_synchronized: record.is_some_and(|record| record.is_synchronized),
             outage_ids: record.map_or_else(Default::default, |record| record.outage_ids.clone()),
             successors: iterate_successors(&ring, &report.name)

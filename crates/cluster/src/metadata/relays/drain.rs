@@ -1,9 +1,12 @@
 //! The time from the end of an epoch's grace period until the relays have delivered it.
 
+use std::collections::BTreeSet;
+
 use asterism_cluster_api::EpochState;
 use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::MAX_REPORT_AGE_MS;
 use crate::ids::RaftGroupId;
 use crate::metadata::causes::find_missing_collector;
 use crate::metadata::status::describe_group;
@@ -41,7 +44,48 @@ pub(crate) fn plan_drain_times(metadata: &Metadata, observations: &Observations)
     changes.collect()
 }
 
+/// Relays of release 0.2 are no members, and report nothing per epoch except what they have deleted
+/// undelivered. So an epoch that they have served waits until each reports no backlog, or is a member.
+pub(crate) fn plan_old_relay_counts(
+    metadata: &Metadata,
+    observations: &Observations,
+) -> Vec<Change> {
+    let mut reported_count = None;
+    let mut drained_names = BTreeSet::from_iter(metadata.relays.keys());
+    for relay in observations.iterate_relays() {
+        if relay.spool.is_none() && relay.last_seen_age_ms < MAX_REPORT_AGE_MS {
+            reported_count = reported_count.max(Some(relay.report.relay_count));
+            drained_names.extend((!relay.report.has_backlog).then_some(&relay.report.name));
+        }
+    }
+    let changes = metadata
+        .iterate_live_epochs()
+        .filter_map(|(epoch, record)| {
+            let mut count = reported_count.unwrap_or(record.old_relay_count);
+            if record.drain.is_some() && drained_names.len() >= usize::from(count) {
+                count = 0;
+            }
+            (count != record.old_relay_count
+                && metadata.takes_batches(epoch)
+                && metadata.supports_v3())
+            .then_some(Change::SetOldRelayCount(epoch, count))
+        });
+    changes.collect()
+}
+
 impl Metadata {
+    /// Iterates over the epochs whose uploads relays may confirm, with their hash keys.
+    pub(super) fn iterate_open_keys(&self) -> impl Iterator<Item = (Epoch, &[u8; 32])> {
+        let records = (self.epochs.iter()).filter(|&(&epoch, _)| self.takes_batches(epoch));
+        let keys = records.map(|(epoch, record)| (epoch, &record.hash_key));
+        (keys.chain(&self.reserved_keys)).map(|(&epoch, key)| (epoch, key))
+    }
+
+    /// Returns whether `epoch` will never take a batch again.
+    pub(super) fn is_closed_to_relays(&self, epoch: Epoch) -> bool {
+        !self.takes_batches(epoch) && (epoch < self.next_epoch || self.epochs.contains_key(&epoch))
+    }
+
     /// Returns whether `epoch` refuses direct reports, and still takes the relays' batches.
     pub fn is_draining(&self, epoch: Epoch) -> bool {
         self.takes_batches(epoch) && self.epochs[&epoch].drain.is_some()
@@ -60,7 +104,9 @@ impl Metadata {
         let is_missing = |name| self.relays[name].is_missing(epoch);
         // The first upgraded relay has no peer, but may have envelopes from release 0.2.
         self.takes_batches(epoch)
-            && missing.any(|record| record.peers.is_empty() || record.peers.keys().any(is_missing))
+            && (self.epochs[&epoch].old_relay_count > 0
+                || missing
+                    .any(|record| record.peers.is_empty() || record.peers.keys().any(is_missing)))
     }
 
     pub(crate) fn count_drain_time(&mut self, epoch: Epoch, wall_ms: u64) -> Result<(), String> {

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use asterism_cluster_api::{Cause, CauseCode, EpochState};
 use asterism_envelope::{RelayRole, SUCCESSOR_COUNT, SpoolReport};
 use asterism_protocol::Epoch;
-pub(super) use drain::{Drain, plan_drain_times};
+pub(super) use drain::{Drain, plan_drain_times, plan_old_relay_counts};
 use serde::{Deserialize, Serialize};
 pub(super) use status::{can_upload, describe_relays, list_relay_causes};
 pub(crate) use tracker::{RelayObservations, RelayTracker};
@@ -55,6 +55,7 @@ pub(crate) enum RelayChange {
     ConfirmDrain(Epoch),
     ConfirmDeletion(Epoch),
     ConfirmHandover,
+    SetRole(RelayRole),
 }
 
 /// The epochs' states must be current, because a lost disk concerns only those that have started.
@@ -90,7 +91,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     changes.extend(tracker::plan_lost_metrics(metadata, observations));
     let mut relay_count = metadata.iterate_relays().count();
     for (name, spool, _) in reports {
-        let facts = match metadata.relays.get(name) {
+        let mut facts = match metadata.relays.get(name) {
             Some(record) if record.disk_id == spool.disk_id => record.list_changes(metadata, spool),
             None if relay_count >= MAX_RELAY_COUNT => continue,
             record => {
@@ -98,6 +99,12 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
                 vec![RelayChange::SetDisk(spool.disk_id)]
             }
         };
+        if (metadata.relays.get(name)).is_none_or(|record| record.role == RelayRole::Joining) {
+            facts.push(RelayChange::SetRole(match spool.is_removed {
+                true => RelayRole::Leaving,
+                false => RelayRole::Member,
+            }));
+        }
         changes.extend(
             facts
                 .into_iter()
@@ -110,7 +117,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
 impl RelayRecord {
     fn list_changes(&self, metadata: &Metadata, spool: &SpoolReport) -> Vec<RelayChange> {
         let deleted = self.stored_epochs.difference(&spool.stored_epochs).copied();
-        let deleted = deleted.filter(|&epoch| !metadata.takes_batches(epoch));
+        let deleted = deleted.filter(|&epoch| metadata.is_closed_to_relays(epoch));
         let mut changes = Vec::from_iter(deleted.map(RelayChange::ConfirmDeletion));
         // The last report of a relay that was removed by force may be older than its disk's loss.
         if self.is_synchronized != spool.is_synchronized && self.role != RelayRole::Removed {
@@ -165,12 +172,10 @@ impl Metadata {
         match change {
             RelayChange::SetDisk(disk_id) => {
                 record.disk_id = disk_id;
-                if record.role == RelayRole::Joining {
-                    record.role = RelayRole::Member;
-                }
                 record.record_disk_loss();
                 (record.unrestored_epochs).retain(|&epoch| epoch <= current_epoch);
             }
+            RelayChange::SetRole(role) => record.role = role,
             RelayChange::SetOutageIds(outage_ids) => record.outage_ids = outage_ids,
             RelayChange::SetSynchronized(is_synchronized) => {
                 (record.is_synchronized, record.may_be_old_copy) =
@@ -187,6 +192,13 @@ impl Metadata {
         }
     }
 
+    /// A recovery may have lost a removal, so each member joins again with its next report.
+    pub(super) fn clear_ring(&mut self) {
+        for record in (self.relays.values_mut()).filter(|record| record.role == RelayRole::Member) {
+            record.role = RelayRole::Joining;
+        }
+    }
+
     /// Reverses a removal. Any other relay joins with its first report.
     pub(super) fn add_relay(&mut self, name: &str) {
         if let Some(record) = self.relays.get_mut(name) {
@@ -200,7 +212,7 @@ impl Metadata {
         if is_forced && record.role != RelayRole::Removed {
             record.role = RelayRole::Removed;
             record.record_disk_loss();
-        } else if record.role == RelayRole::Member {
+        } else if record.role != RelayRole::Removed {
             record.role = RelayRole::Leaving;
         }
         Ok(())
@@ -208,8 +220,7 @@ impl Metadata {
 
     /// Extends the records to the current ring and epochs, and drops what concerns only closed ones.
     pub(super) fn reconcile_relays(&mut self) {
-        let epochs = self.epochs.keys().copied();
-        let open_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| self.takes_batches(epoch)));
+        let open_epochs = BTreeSet::from_iter(self.iterate_open_keys().map(|(epoch, _)| epoch));
         let last_epoch = open_epochs.last().copied().unwrap_or_default();
         let ring = self.list_ring();
         let mut pairs = BTreeMap::<String, Vec<(String, Epoch)>>::new();
@@ -230,7 +241,7 @@ impl Metadata {
                 RelayRole::Removed => stored.retain(|epoch| open_epochs.contains(epoch)),
                 RelayRole::Joining | RelayRole::Leaving => {}
             }
-            stored.retain(|epoch| self.epochs.contains_key(epoch));
+            stored.retain(|epoch| self.epochs.contains_key(epoch) || open_epochs.contains(epoch));
             for epochs in [&mut record.drained_epochs, &mut record.unrestored_epochs] {
                 epochs.retain(|epoch| open_epochs.contains(epoch));
             }
@@ -244,7 +255,9 @@ impl Metadata {
         let pending = self.relays.iter().filter(|(_, record)| {
             (is_closed || self.is_draining(epoch)) && record.is_missing(epoch)
         });
-        pending.map(|(name, _)| name.clone()).collect()
+        let awaits_old_relays = self.is_draining(epoch) && self.epochs[&epoch].old_relay_count > 0;
+        let names = pending.map(|(name, _)| name.clone());
+        (names.chain(awaits_old_relays.then(|| "(release 0.2)".into()))).collect()
     }
 
     /// Marks the epochs in which two peers may both lack their copy of an envelope.

@@ -32,7 +32,10 @@ pub(crate) fn describe_relays(
     let (up_count, old_count) = count_relays(&relays);
     relays.retain(|relay| match relay.role {
         RelayRole::Member | RelayRole::Leaving => true,
-        RelayRole::Joining => relay.is_up || up_count < old_count.max(1),
+        RelayRole::Joining => {
+            let has_record = metadata.relays.contains_key(&relay.report.name);
+            has_record || relay.is_up || up_count < old_count.max(1)
+        }
         RelayRole::Removed => false,
     });
     relays

@@ -69,7 +69,7 @@ impl Fixture {
         }
         let mut report = NodeReport::default();
         report.health.relays = self.tracker.create_observations(false, now_ms);
-        report.health.causes = self.tracker.list_causes(&self.metadata, now_ms);
+        report.health.causes = self.tracker.list_causes();
         for (group, _) in self
             .metadata
             .iterate_placements()
@@ -102,6 +102,26 @@ impl Fixture {
     fn remove_relay(&mut self, name: char, is_forced: bool) {
         let name = name.into();
         self.apply_change(Change::Admin(AdminCommand::RemoveRelay { name, is_forced }));
+    }
+
+    fn recover_metadata(&mut self) {
+        self.metadata = self.metadata.create_recovered(
+            crate::recovery::Generation::default().get_next(),
+            NodeId(1),
+            &BTreeSet::new(),
+            &BTreeMap::new(),
+            &mut rand::SeedableRng::seed_from_u64(0),
+        );
+    }
+
+    /// Like `run_at`, for relays of release 0.2 in a fleet of three.
+    fn run_old_relays_at(&mut self, time_s: u64, names: &str) -> ClusterStatus {
+        for name in names.chars() {
+            let mut report = self.get_relay(name).report.clone();
+            report.relay_count = 3;
+            self.tracker.record_report(report, None, time_s * 1000);
+        }
+        self.run_at(time_s, "")
     }
 
     fn get_directive(&mut self, name: char) -> RelayDirective {
@@ -182,6 +202,10 @@ fn neighbors_of_an_earlier_ring_still_share_copies() {
     assert_eq!(fixture.describe_epoch(), "draining");
     fixture.run_at(CLOSE_S + 5, "d");
     assert_eq!(fixture.describe_epoch(), "complete");
+    // The next epoch had its key while they were neighbors.
+    assert!(fixture.get_directive('a').peers.contains("d"));
+    (fixture.relays.values_mut()).for_each(|sync| sync.spool.drained_epochs = [Epoch(2)].into());
+    fixture.run_at(CLOSE_S + 100, "abcdef");
     assert!(!fixture.get_directive('a').peers.contains("d"));
 }
 
@@ -259,25 +283,68 @@ fn boot_during_the_outage_of_a_peer_is_no_loss_if_the_disk_has_the_id_of_that_ou
 }
 
 #[test]
-fn loss_report_of_release_0_2_counts_unless_the_other_relays_refute_it() {
-    for (names, lossy_names, is_lost) in
-        [("abc", "a", false), ("abc", "ab", true), ("ab", "a", true)]
-    {
+fn any_loss_report_of_release_0_2_marks_the_epoch() {
+    let mut fixture = Fixture::new("");
+    fixture.get_relay('a').report.lost_envelope_counts = vec![(EPOCH, 9)];
+    let status = fixture.run_old_relays_at(CLOSE_S, "abc");
+    assert_eq!(list_relay_codes(&status), ["relay_envelopes_lost"]);
+    assert_eq!(fixture.describe_epoch(), "incomplete");
+}
+
+#[test]
+fn close_waits_until_each_relay_of_release_0_2_reports_no_backlog_or_is_a_member() {
+    for (old_names, new_names, has_backlog, expected) in [
+        ("", "", false, "draining"),
+        ("ab", "", false, "draining"),
+        ("", "ab", false, "draining"),
+        ("abc", "", true, "draining"),
+        ("abc", "", false, "complete"),
+        ("a", "bc", false, "complete"),
+        ("", "abc", false, "complete"),
+    ] {
         let mut fixture = Fixture::new("");
-        for name in names.chars() {
-            let loss = lossy_names.contains(name).then_some((EPOCH, 9));
-            let report = RelayReport {
-                name: name.into(),
-                relay_count: 3,
-                lost_envelope_counts: Vec::from_iter(loss),
-                ..RelayReport::default()
-            };
-            fixture.tracker.record_report(report, None, CLOSE_S * 1000);
-        }
-        let status = fixture.run_at(CLOSE_S, "");
-        let has_incident = list_relay_codes(&status).contains(&"relay_envelopes_lost");
-        assert_eq!([status.epochs[0].is_incomplete, has_incident], [is_lost; 2]);
+        fixture.run_old_relays_at(110, "abc");
+        fixture.tracker = RelayTracker::default();
+        fixture.get_relay('a').report.has_backlog = has_backlog;
+        fixture.run_at(CLOSE_S, new_names);
+        fixture.run_old_relays_at(CLOSE_S + 1, old_names);
+        assert_eq!(
+            fixture.describe_epoch(),
+            expected,
+            "{old_names}/{new_names}"
+        );
     }
+}
+
+#[test]
+fn next_epoch_keeps_its_key_and_waits_for_the_relays_after_an_outage_of_any_length() {
+    const NEXT_EPOCH: Epoch = Epoch(2);
+    let mut fixture = Fixture::new("abc");
+    assert!(!fixture.metadata.epochs.contains_key(&NEXT_EPOCH));
+    let RelayEpochState::Open(key) = fixture.get_directive('a').epochs[&NEXT_EPOCH] else {
+        panic!("the next epoch is not open");
+    };
+    fixture.run_at(5000, "");
+    let state = fixture.get_directive('a').epochs[&NEXT_EPOCH];
+    assert_eq!(state, RelayEpochState::Draining(key));
+    let hash_key = fixture.metadata.epochs[&NEXT_EPOCH].hash_key;
+    fixture.apply_change(Change::CloseEpoch(NEXT_EPOCH, Vec::new()));
+    let bytes = crate::stored::encode_replicated(FormatVersion::CURRENT, &fixture.metadata);
+    assert!(bytes.windows(32).all(|window| window != hash_key));
+}
+
+#[test]
+fn recovery_from_before_a_removal_does_not_return_the_relay_to_the_ring() {
+    // The recovered state lacks the removals of d, e and f, and the join of f. Relay d is stopped.
+    let mut fixture = Fixture::new("abcde");
+    fixture.recover_metadata();
+    for name in ['e', 'f'] {
+        fixture.get_relay(name).spool.is_removed = true;
+        assert_eq!(fixture.get_directive(name).role, RelayRole::Removed);
+    }
+    let status = fixture.run_at(120, "abcef");
+    assert_eq!(fixture.metadata.list_ring(), ["a", "b", "c"]);
+    assert_eq!(list_relay_codes(&status), ["relay_silent"]);
 }
 
 #[test]
@@ -421,7 +488,10 @@ fn stopped_epoch_closes_no_other_epoch() {
     fixture.get_relay('a').spool.stored_epochs = [0, 1, 2, 9].map(Epoch).into();
     let epochs = fixture.get_directive('a').epochs.into_iter();
     let states = epochs.map(|(epoch, state)| (epoch.0, state == RelayEpochState::Closed));
-    assert_eq!(Vec::from_iter(states), [(0, true), (1, false), (2, true)]);
+    assert_eq!(
+        Vec::from_iter(states),
+        [(0, true), (1, false), (2, true), (3, false)]
+    );
 }
 
 #[test]
@@ -531,13 +601,7 @@ fn revision_from_before_a_recovery_blocks_no_batch_and_names_the_lost_metrics() 
     let has_cause =
         |status: ClusterStatus| status.health.find_cause(CauseCode::MetricsLost).is_some();
     assert!(!has_cause(fixture.run_at(101, "abc")));
-    fixture.metadata = fixture.metadata.create_recovered(
-        crate::recovery::Generation::default().get_next(),
-        NodeId(1),
-        &BTreeSet::new(),
-        &BTreeMap::new(),
-        &mut rand::SeedableRng::seed_from_u64(0),
-    );
+    fixture.recover_metadata();
     let revision = fixture.metadata.get_revision();
     assert!(revision > 1);
     fixture.get_relay('a').spool.revision = revision;

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use asterism_cluster_api::{Cause, RelayReport, RelayStatus};
 use asterism_envelope::{RelayRole, SpoolReport};
-use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::directive::METRIC_COUNT_BITS;
@@ -90,14 +89,13 @@ impl RelayTracker {
         }
     }
 
-    pub fn list_causes(&self, metadata: &Metadata, now_ms: u64) -> Vec<Cause> {
+    pub fn list_causes(&self) -> Vec<Cause> {
         let losses = self
             .entries
             .values()
             .flat_map(|Entry { report, spool, .. }| {
+                // A peer of release 0.2 may have delivered these, but it may also have lost its disk.
                 let old_epochs = report.lost_envelope_counts.iter().map(|(epoch, _)| epoch);
-                let old_epochs = old_epochs
-                    .filter(|&&epoch| self.has_second_loss(metadata, report, epoch, now_ms));
                 let reason = format!("Relay {:?} could not deliver envelopes", report.name);
                 let epochs = spool.iter().flat_map(|spool| &spool.lost_epochs);
                 (epochs.chain(old_epochs)).map(move |&epoch| create_loss_cause(epoch, &reason))
@@ -128,25 +126,6 @@ impl RelayTracker {
 
     fn is_complete(&self, now_ms: u64) -> bool {
         (self.start_ms).is_some_and(|time_ms| now_ms - time_ms >= IDLE_TIMEOUT_MS)
-    }
-
-    /// A relay of release 0.2 also reports the envelopes that its peer has delivered. They are lost
-    /// only if a second relay reports a loss of `epoch`, or is down.
-    fn has_second_loss(
-        &self,
-        metadata: &Metadata,
-        report: &RelayReport,
-        epoch: Epoch,
-        now_ms: u64,
-    ) -> bool {
-        let entries = self.entries.values();
-        let up_entries = entries.filter(|entry| now_ms - entry.time_ms < IDLE_TIMEOUT_MS);
-        let losses = (up_entries.clone()).flat_map(|entry| &entry.report.lost_envelope_counts);
-        // An outage says nothing about an incident from before the nodes' upgrade.
-        losses.filter(|loss| loss.0 == epoch).count() > 1
-            || (self.is_complete(now_ms)
-                && up_entries.count() < usize::from(report.relay_count)
-                && !metadata.has_incident(&create_loss_cause(epoch, "")))
     }
 }
 
