@@ -101,6 +101,10 @@ After each fsync the writer puts the position into a 12-byte marker file, withou
 ends before the marker is damaged. The marker survives a crash at once and a power loss after at most a
 second. Fsyncing it each time would double the fsyncs on the acknowledgement path.
 
+The replacement of a damaged log starts at a higher position, which at first was only in memory. After a restart before its first write, witnesses
+saw a rollback. In seed 8988 the node then blamed an earlier unwitnessed start, in which no witness found a fork, so none admitted it again. The new
+segment is now durable before the damaged ones move, and a start is blamed only if the logs have not shrunk since.
+
 ## Failed fsync
 
 Treating it as damage was rejected: a full disk or a storage outage hits all nodes together, and they

@@ -67,8 +67,9 @@ pub(crate) fn recover_log(
     ))
 }
 
-/// Renames a damaged log with the unique `suffix`, and returns an empty one. Its positions are
-/// above all earlier ones, so peers do not take it for a rollback of the whole disk.
+/// Moves the files of a damaged log to a directory with the unique `suffix`, and returns an empty
+/// log. Its positions are above all earlier ones, also after a crash at any point, so peers do not
+/// take it for a rollback of the whole disk.
 pub(crate) fn replace_damaged_log(
     disk: &dyn Disk,
     directory: PathBuf,
@@ -78,18 +79,21 @@ pub(crate) fn replace_damaged_log(
     let last_position = list_segments(disk, &directory)?
         .back()
         .map_or(0, |last| last.start_position);
-    disk.rename(
-        &directory,
-        &directory.with_extension(format!("damaged-{suffix:016x}")),
-    )
-    .with_path(&directory)?;
-    let start_position = last_position + REPLACED_LOG_GAP_BYTES;
-    Ok(SharedLog::from_segments(
-        directory,
-        segment_bytes,
-        VecDeque::new(),
-        start_position,
-    ))
+    let segment = Segment::new(&directory, last_position + REPLACED_LOG_GAP_BYTES);
+    let damaged_directory = directory.with_extension(format!("damaged-{suffix:016x}"));
+    let replace_files = || {
+        let names = disk.list_directory(&directory)?;
+        disk.create_file(&segment.path)?;
+        rewrite_tail(disk, &segment.path, 0, SEGMENT_HEADER)?;
+        disk.sync_directory(&directory)?;
+        disk.create_directory(&damaged_directory)?;
+        for name in names {
+            disk.rename(&directory.join(&name), &damaged_directory.join(&name))?;
+        }
+        disk.sync_directory(&damaged_directory)
+    };
+    replace_files().with_path(&directory)?;
+    recover_log(disk, directory, segment_bytes, &mut RecoveredLogs::new())
 }
 
 fn list_segments(disk: &dyn Disk, directory: &Path) -> Result<VecDeque<Arc<Segment>>> {

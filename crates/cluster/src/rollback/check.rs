@@ -108,7 +108,8 @@ impl RollbackScope<'_> {
             disk.log_positions.clear();
         }
         let is_intact = disk.boot_id == boot_id
-            || list_shorter_logs(disk, &ping.boot_positions, &ping.tombstone).is_empty();
+            || list_shorter_logs(&disk.log_positions, &ping.boot_positions, &ping.tombstone)
+                .is_empty();
         if is_intact {
             disk.log_positions
                 .retain(|&log, _| !is_closed(log, &ping.tombstone));
@@ -123,16 +124,16 @@ impl RollbackScope<'_> {
     }
 }
 
-/// Returns the logs that this node has seen longer than a start on `disk` found them.
+/// Returns the logs that a start found shorter than `earlier_positions`.
 pub(super) fn list_shorter_logs(
-    disk: &PeerDisk,
+    earlier_positions: &LogPositions,
     boot_positions: &LogPositions,
     tombstone: &Tombstone,
 ) -> Vec<LogId> {
     let is_shorter = |&(&log, seen): &(&LogId, &u64)| {
         boot_positions.get(&log).unwrap_or(&0) < seen && !is_closed(log, tombstone)
     };
-    let logs = disk.log_positions.iter().filter(is_shorter);
+    let logs = earlier_positions.iter().filter(is_shorter);
     logs.map(|(&log, _)| log).collect()
 }
 

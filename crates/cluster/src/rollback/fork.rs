@@ -76,7 +76,20 @@ impl RollbackDetector {
         if self.has_resolved_fork {
             return true;
         }
-        let starts = scope.state.current.rollback.unwitnessed_starts.iter_mut();
+        let state = &mut scope.state.current;
+        // Records that were lost after a start do not make that start a fork.
+        let starts = state
+            .rollback
+            .unwitnessed_starts
+            .iter_mut()
+            .filter(|start| {
+                list_shorter_logs(
+                    &start.boot_positions,
+                    &self.boot_positions,
+                    &state.tombstone,
+                )
+                .is_empty()
+            });
         let mut forked_groups = BTreeSet::<RaftGroupId>::new();
         for start in starts.filter(|start| start.is_after(ping.admitted_start_ms)) {
             start.is_resolved = true;
@@ -156,7 +169,11 @@ impl RollbackDetector {
         else {
             return;
         };
-        let mut lossy_logs = list_shorter_logs(disk, &start.boot_positions, &start.boot_tombstone);
+        let mut lossy_logs = list_shorter_logs(
+            &disk.log_positions,
+            &start.boot_positions,
+            &start.boot_tombstone,
+        );
         // Once this node has followed the voters, its logs are longer for a good reason.
         let inspected_start = &mut disk.starts.inspected_start;
         if start.start_ms > inspected_start.0 {

@@ -1,6 +1,9 @@
 //! Old copies of a disk whose witnesses are down, and restarts that must not be taken for one.
 
+use std::path::Path;
+
 use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, NodeId};
+use asterism_storage::Disk;
 use rayon::prelude::*;
 
 use super::create_scenario;
@@ -14,6 +17,7 @@ const RESTORED_NODE: NodeId = NodeId(2);
 const LAGGING_NODE: NodeId = NodeId(3);
 const COLLECTOR: NodeId = NodeId(4);
 const MINUTE_MS: u64 = 60_000;
+const LOG_DIRECTORY: &str = "epochs/0/0000000000000000/log";
 /// A restart that does not wait serves within this time.
 const RESTART_TIMEOUT_MS: u64 = 15_000;
 
@@ -333,4 +337,40 @@ fn random_sequences_of_copies_and_restores_lose_nothing() {
         };
         std::panic::catch_unwind(run_seed).unwrap_or_else(|_| panic!("seed={seed}"));
     });
+}
+
+#[test]
+fn restart_after_the_replacement_of_a_damaged_log_is_no_rollback() {
+    let mut simulation = start_without_readers(create_outage_scenario(100));
+    simulation.run_for(5000);
+    for id in [WITNESS, LAGGING_NODE, COLLECTOR] {
+        simulation.inject_pause(id, 5000);
+    }
+    simulation.inject_crash(RESTORED_NODE, 100);
+    simulation.faults.damaged_nodes.push(RESTORED_NODE);
+    let disk = &simulation.hosts[&RESTORED_NODE].disk;
+    let paths = disk.list_files(Path::new(LOG_DIRECTORY)).unwrap();
+    disk.flip_bit(&paths[0], 0).unwrap();
+    simulation.run_for(1000);
+    simulation.inject_crash(RESTORED_NODE, 100);
+    simulation.run_for(RESTART_TIMEOUT_MS);
+    let process = simulation.hosts[&RESTORED_NODE].process.as_ref().unwrap();
+    assert_eq!(process.node.collect_gauges().repair_count, 0);
+    finish_without_loss(simulation);
+}
+
+#[test]
+fn log_that_is_lost_after_an_unwitnessed_start_is_no_fork() {
+    let mut simulation = start_without_readers(create_outage_scenario(100));
+    simulation.run_for(5000);
+    simulation.inject_crash(WITNESS, 12_000);
+    simulation.inject_crash(RESTORED_NODE, 100);
+    simulation.run_for(10_000);
+    simulation.inject_crash(LAGGING_NODE, 6000);
+    simulation.inject_crash(COLLECTOR, 6000);
+    let disk = simulation.hosts[&RESTORED_NODE].disk.create_deep_copy();
+    disk.remove_directory(Path::new(LOG_DIRECTORY)).unwrap();
+    simulation.replace_disk(RESTORED_NODE, disk, 100);
+    simulation.run_for(10_000);
+    finish_without_loss(simulation);
 }
