@@ -7,6 +7,9 @@ use asterism_fault_simulation::{Scenario, Summary, run_scenario};
 use clap::Parser;
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// The first seed.

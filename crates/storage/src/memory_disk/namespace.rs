@@ -90,12 +90,21 @@ impl Namespace {
     }
 
     pub(super) fn sync_directory(&mut self, directory: &Path) {
+        let prefix = directory.components().as_path().as_os_str();
+        // Comparing bytes first is several times faster than parsing each path.
+        let is_child = |path: &PathBuf| {
+            (path.as_os_str().as_encoded_bytes()).starts_with(prefix.as_encoded_bytes())
+                && get_parent(path) == directory
+        };
         for transaction in std::mem::take(&mut self.unsynced) {
-            if !transaction.keys().any(|path| get_parent(path) == directory) {
+            if !transaction.keys().any(is_child) {
                 self.unsynced.push(transaction);
                 continue;
             }
             apply_transaction(&mut self.durable, &transaction);
+            if transaction.keys().all(is_child) {
+                continue;
+            }
             // An older change to the same path must not be replayed over a durable one.
             self.unsynced.retain_mut(|older| {
                 older.retain(|path, _| !transaction.contains_key(path));
