@@ -62,6 +62,9 @@ pub struct SpoolReport {
     /// Its peers, once every envelope that it held when they last changed is delivered or has a copy
     /// on one of them. This completes the handover of a relay that was removed by force.
     pub copy_holders: Option<BTreeSet<String>>,
+    /// Whether it can deliver the files that it shares with any peer. Only such a report delays a
+    /// takeover, because a relay that gets no answers still sends requests.
+    pub is_forwarding: bool,
     /// Whether it would confirm an upload now.
     pub accepts_uploads: bool,
     /// True while envelopes wait because it has fewer than `min_sources` sources.
@@ -102,8 +105,8 @@ pub struct RelayDirective {
     /// The relays with which it may share copies of an epoch that is not closed: its successors, its
     /// predecessors, and those of earlier rings unless removed. It takes copies only from these.
     pub peers: BTreeSet<String>,
-    /// For each of `peers`, the time since the answering node last heard from it, or started. It is
-    /// not committed, and changes within a `version`.
+    /// For each of `peers`, the time since the answering node started or last got a report with
+    /// [`SpoolReport::is_forwarding`]. It is not committed, and changes within a `version`.
     pub peer_idle_ms: BTreeMap<String, u64>,
     /// Every epoch that takes batches, and each of [`SpoolReport::stored_epochs`] that is closed.
     /// Any other epoch is unknown: the relay neither admits nor deletes it.

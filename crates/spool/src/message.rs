@@ -19,6 +19,8 @@ pub(crate) const VERSION: u8 = 2;
 pub(crate) struct Request {
     pub sender: String,
     pub receiver: String,
+    /// See [`asterism_envelope::SpoolReport::is_forwarding`].
+    pub is_forwarding: bool,
     pub operation: Operation,
 }
 

@@ -31,6 +31,8 @@ pub(super) struct Context {
     pub lease: Option<ClusterLease>,
     /// Whether collectors and the disk worked at the last tick.
     pub can_deliver: bool,
+    /// The result of [`Arbiter::is_forwarding`] at the last tick.
+    pub is_forwarding: bool,
     pub calls: BTreeMap<u64, Call>,
     pub actions: VecDeque<Action>,
     pub instance_id: u64,
@@ -66,6 +68,7 @@ impl Context {
             disk: DiskHealth::default(),
             lease: None,
             can_deliver: false,
+is_forwarding: false,
             calls: BTreeMap::new(),
             actions: VecDeque::new(),
             instance_id: rng.random(),
@@ -262,6 +265,7 @@ impl Context {
         let mut request = vec![encode_message(&Request {
             sender,
             receiver,
+is_forwarding: self.is_forwarding,
             operation,
         })];
         request.extend_from_slice(payload);

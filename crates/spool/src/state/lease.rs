@@ -4,8 +4,8 @@
 //! later poll shows no other claim. That answer also carries the last owner's progress.
 //!
 //! Two relays alone cannot tell a failure from a partition. The collectors can, because a relay that
-//! delivers also reports to them. So a relay takes over only from a peer that they do not hear
-//! either, and continues without its peer only while they have heard it without a gap.
+//! delivers also reports to them. So a relay takes over only from a peer that has not told them that
+//! it forwards, and continues without its peer only while they have heard it without a gap.
 
 use std::cmp::Reverse;
 
@@ -113,6 +113,13 @@ impl<'a> Arbiter<'a> {
             can_deliver,
             now_ms,
         }
+    }
+
+    /// Returns false if an unreachable peer must take over, because this relay delivers none of their
+    /// shared files.
+    pub fn is_forwarding(&self) -> bool {
+        let mut contacts = self.contacts.iter();
+        self.can_deliver && !contacts.any(|(_, contact)| matches!(contact, Contact::Unknown))
     }
 
     /// Returns whether this relay may start to mix or deliver envelopes of `file` now.

@@ -139,10 +139,11 @@ impl SpoolState {
             .is_some_and(|lease| lease.is_valid(settings, now_ms))
             && context.disk.find_failure(now_ms).is_none()
             // Reclaiming files between two retries would keep a peer from ever owning them.
- && !context.disk.has_error_since(now_ms - settings.get_takeover_delay_ms())
+            && !context.disk.has_error_since(now_ms - settings.get_takeover_delay_ms())
             && !self
                 .sender
                 .is_stalled(settings.get_takeover_delay_ms(), now_ms);
+        context.is_forwarding = context.create_arbiter().is_forwarding();
         context
             .sources
             .expire_sources(now_ms - settings.get_max_delay_ms());
@@ -242,7 +243,9 @@ impl SpoolState {
                     file.state = FileState::Complete;
                 }
             }
-            file.ownership = ownership;
+            if std::mem::replace(&mut file.ownership, ownership) != ownership {
+                tracing::debug!(file = %id, ?ownership, file.is_segment, ?file.state, "the ownership of a file changes");
+            }
         }
     }
 
@@ -272,6 +275,7 @@ impl SpoolState {
             Request {
                 sender,
                 receiver,
+                is_forwarding,
                 operation,
             },
             payload,
@@ -283,7 +287,12 @@ impl SpoolState {
             });
         }
         let sender_index = context.peers.find_neighbor(&sender);
-        context.peers.record_activity(&sender, now_ms);
+        if let Some(index) = sender_index {
+            context.peers[index].requested_ms = now_ms;
+        }
+        if is_forwarding {
+            context.peers.record_activity(&sender, now_ms);
+        }
         match operation {
             Operation::Poll { instance_id, ids } => {
                 let response = polls::answer_poll(context, sender_index, instance_id, &ids);

@@ -28,7 +28,9 @@ pub(super) struct Peer {
     pub is_responsive: Option<bool>,
     /// When its last answered poll was sent, or else when it became a neighbor.
     pub answered_ms: i64,
-    /// When it last sent a request to this relay or to a collector.
+    /// When its last request arrived.
+    pub requested_ms: i64,
+    /// When it last told this relay or a collector that it forwards its files.
     pub active_ms: i64,
     /// `None` while a poll is in progress.
     pub next_poll_ms: Option<i64>,

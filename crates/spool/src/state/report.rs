@@ -109,6 +109,7 @@ impl SpoolState {
             has_handed_over: record.get_role() == RelayRole::Leaving
                 && files.iter().next().is_none(),
             copy_holders: self.find_copy_holders(),
+            is_forwarding: self.context.is_forwarding,
             accepts_uploads: current_epoch
                 .is_some_and(|epoch| self.check_admission(epoch, now).is_ok()),
             is_below_min_sources: self.summary.is_below_min_sources,
@@ -200,7 +201,7 @@ impl SpoolState {
         let outage_ids = &mut context.record.outage_ids;
         for peer in context.peers.iterate_neighbors() {
             // A peer that answers no poll may still send copies.
-            let is_idle = now_ms - peer.active_ms >= 3 * context.settings.get_poll_interval_ms();
+            let is_idle = now_ms - peer.requested_ms >= 3 * context.settings.get_poll_interval_ms();
             if peer.is_responsive != Some(false) || !is_idle {
                 outage_ids.remove(&peer.name);
             } else if !outage_ids.contains_key(&peer.name) {

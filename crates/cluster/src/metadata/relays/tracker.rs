@@ -31,6 +31,8 @@ struct Entry {
     time_ms: u64,
     /// When it last reported that it accepts uploads.
     acceptance_time_ms: Option<u64>,
+    /// When it last reported that it forwards its files.
+    forwarding_time_ms: Option<u64>,
 }
 
 /// The part of a node's report that concerns the relays.
@@ -61,11 +63,11 @@ impl RelayTracker {
             report.name.clone(),
             spool.as_ref().map(|spool| spool.disk_id),
         );
-        let mut acceptance_time_ms = self
-            .entries
-            .get(&key)
-            .and_then(|old| old.acceptance_time_ms);
+        let previous = self.entries.get(&key);
+        let mut acceptance_time_ms = previous.and_then(|old| old.acceptance_time_ms);
+        let mut forwarding_time_ms = previous.and_then(|old| old.forwarding_time_ms);
         if let Some(spool) = &mut spool {
+            forwarding_time_ms = forwarding_time_ms.max(spool.is_forwarding.then_some(now_ms));
             acceptance_time_ms = acceptance_time_ms.max(spool.accepts_uploads.then_some(now_ms));
             spool.accepts_uploads = acceptance_time_ms
                 .is_some_and(|time_ms| now_ms < time_ms + MIN_REFUSAL_DURATION_MS);
@@ -80,6 +82,7 @@ impl RelayTracker {
             spool,
             time_ms: now_ms,
             acceptance_time_ms,
+forwarding_time_ms,
         };
         self.entries.insert(key, entry);
         if self.entries.len() > 2 * MAX_RELAY_COUNT
@@ -121,7 +124,7 @@ impl RelayTracker {
 
     pub(super) fn get_idle_ms(&self, name: &str, disk_id: u64, now_ms: u64) -> u64 {
         let entry = self.entries.get(&(name.to_owned(), Some(disk_id)));
-        now_ms - (entry.map(|entry| entry.time_ms).or(self.start_ms)).unwrap_or(now_ms)
+        now_ms - (entry.and_then(|entry| entry.forwarding_time_ms).or(self.start_ms)).unwrap_or(now_ms)
     }
 
     fn is_complete(&self, now_ms: u64) -> bool {
