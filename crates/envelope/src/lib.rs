@@ -23,7 +23,7 @@ pub use features::{FEATURES_QUERY, RelayFeatures};
 pub use layout::UploadLayout;
 pub use relay_report::RelayReport;
 pub use relay_sync::{
-    BatchQuery, DeliveryResult, RelayDirective, RelayEpochState, RelayRole, RelaySync,
+    BatchQuery, DeliveryResult, DiskVersion, RelayDirective, RelayEpochState, RelayRole, RelaySync,
     SUCCESSOR_COUNT, SpoolReport,
 };
 pub use upload::{MAX_ENVELOPE_COUNT, MAX_UPLOAD_SIZE_BYTES, Receipt, Upload, UploadError};

@@ -35,8 +35,10 @@ impl RelaySync {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct SpoolReport {
-    /// Random. It is replaced when the disk is empty or is known to have lost files.
+    /// Random. It is replaced when the disk is empty, or is found to be damaged or old.
     pub disk_id: u64,
+    /// See [`DiskVersion::version`].
+    pub disk_version: u64,
     /// False from the start of a new or possibly restored disk until each of
     /// [`RelayDirective::peers`] has answered, and has copied again or delivered every envelope
     /// whose other copy was on this relay. The relay counts as missing meanwhile.
@@ -50,8 +52,8 @@ pub struct SpoolReport {
     /// The epochs of which it has a file or may still write one. Leaving out a closed epoch confirms
     /// its deletion.
     pub stored_epochs: BTreeSet<Epoch>,
-    /// The stored epochs with confirmed envelopes that no relay can deliver: every copy is damaged,
-    /// or the cluster lacks their key. Envelopes that a close deletes do not count, because a peer
+    /// The stored epochs with confirmed envelopes that no relay can deliver, because the
+    /// cluster lacks their key. Envelopes that a close deletes do not count, because a peer
     /// may have delivered them, and the cluster knows whether one has.
     pub lost_epochs: BTreeSet<Epoch>,
     /// True if its role is [`RelayRole::Leaving`] or [`RelayRole::Removed`], which a recovery of the
@@ -86,12 +88,30 @@ impl SpoolReport {
     }
 }
 
+/// How far a relay's disk had advanced. A disk that is behind it was restored from a snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskVersion {
+    /// See [`SpoolReport::disk_id`].
+    pub disk_id: u64,
+    /// It grows once per second, and not with writes, which would show the times of uploads.
+    pub version: u64,
+}
+
+impl DiskVersion {
+    /// Returns whether it is a later version of the same disk as `other`.
+    pub fn is_after(self, other: Self) -> bool {
+        self.disk_id == other.disk_id && self.version > other.version
+    }
+}
+
 /// The cluster's committed state, as far as it concerns one relay. A relay stores and uses it as a
 /// unit: `successors` is valid only for the listed `epochs`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayDirective {
     /// The version of the cluster's metadata. A lower one comes from a collector that lags.
     pub version: u64,
+    /// The reported disk, with its highest version that the answering node has seen.
+    pub disk: Option<DiskVersion>,
     /// The role of the reported name and disk.
     pub role: RelayRole,
     /// The committed value of [`SpoolReport::is_synchronized`].
@@ -111,6 +131,9 @@ pub struct RelayDirective {
     /// Every epoch that takes batches, and each of [`SpoolReport::stored_epochs`] that is closed.
     /// Any other epoch is unknown: the relay neither admits nor deletes it.
     pub epochs: BTreeMap<Epoch, RelayEpochState>,
+    /// The epochs that take batches, and of which both copies of an envelope may be lost.
+    #[serde(default)]
+    pub incomplete_epochs: BTreeSet<Epoch>,
 }
 
 /// A relay's membership in the cluster.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use asterism_envelope::DiskVersion;
 use asterism_protocol::Epoch;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -27,7 +28,7 @@ pub(crate) struct Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Operation {
     /// Asks for a [`PollResponse`] about the sender's files.
-    Poll { instance_id: u64, ids: Vec<FileId> },
+    Poll(Vec<FileId>),
     /// The file bytes start at `offset`, and end with the last envelope of `prefix`.
     AppendJournal { prefix: FilePrefix, offset: u64 },
     /// The file bytes are a whole segment. The sender of a new one has not stored it yet.
@@ -39,16 +40,19 @@ pub(crate) enum Operation {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollResponse {
     pub status: PeerStatus,
-    /// Whether all that the peer held when it first saw the sender's process ready has a copy.
-    pub is_replicated: bool,
+    /// The sender's instance, if all that the peer held when it first saw it ready has a copy.
+    pub replicated_instance_id: Option<u64>,
+    /// The latest version of the sender's disk that the peer has seen.
+    pub sender_disk: Option<DiskVersion>,
     pub files: Vec<FileStatus>,
 }
 
 /// What a relay tells another about itself.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PeerStatus {
-    /// Random for each start.
+    /// Random for each start, and for each loss of data.
     pub instance_id: u64,
+    pub disk: DiskVersion,
     /// Whether the cluster has committed its disk, and it has read the files of earlier processes.
     pub is_ready: bool,
     pub is_leaving: bool,

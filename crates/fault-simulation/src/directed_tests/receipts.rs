@@ -2,7 +2,7 @@
 
 use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId};
 use asterism_protocol::{Epoch, Metric};
-use asterism_storage::MemoryDisk;
+use asterism_storage::{Disk, MemoryDisk};
 
 use super::create_scenario;
 use crate::relays::{Address, RelayId};
@@ -107,6 +107,90 @@ fn value_appears_within_ten_minutes_although_relays_restart_and_fail() {
         simulation.run_for(deadline_ms - simulation.now_ms);
         let process = simulation.select_ready_process().unwrap();
         assert_eq!(simulation.read_results(process, EPOCH).1.len(), 2);
+    }
+}
+
+#[test]
+fn relay_that_reports_without_delivering_is_taken_over() {
+    let faults: [fn(&mut Simulation); 2] = [
+        // It sends, but receives nothing.
+        |simulation| simulation.block_relay_links(RELAYS[0], MINUTE_MS, |_| [0.0, 1.0]),
+        // All leases lapse, so it cannot know whether its unreachable peers have taken over.
+        |simulation| {
+            simulation.block_relay_links(RELAYS[0], MINUTE_MS, |other| {
+                [f64::from(matches!(other, Address::Relay(_))); 2]
+            });
+            simulation.stop_nodes(5000);
+        },
+    ];
+    for inject_fault in faults {
+        let max_delay_ms = 30_000;
+        let mut simulation = start_fleet(
+            WEEK_S,
+            3600,
+            RelayScenario {
+                max_delay_ms,
+                ..FLEET
+            },
+        );
+        assert_eq!(simulation.run_sessions(30, 10), 30);
+        inject_fault(&mut simulation);
+        simulation.run_for(max_delay_ms + 5000);
+        assert_eq!(simulation.count_waiting_reports(), 0);
+    }
+}
+
+#[test]
+fn snapshot_beside_an_empty_disk_is_a_loss_but_a_boot_is_not() {
+    // The collectors and the third relay each know the version of the restored disk.
+    let remove_witnesses: [fn(&mut Simulation); 2] = [
+        |simulation| simulation.stop_nodes(8000),
+        |simulation| simulation.kill_relay(RELAYS[2], 20_000),
+    ];
+    for (remove_witness, is_snapshot) in [(0, true), (1, true), (0, false)] {
+        let mut simulation = start_fleet(
+            50,
+            10,
+            RelayScenario {
+                data_loss: is_snapshot.then_some(DataLoss::RelayDisks),
+                ..FLEET
+            },
+        );
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        remove_witnesses[remove_witness](&mut simulation);
+        assert!(simulation.run_sessions(30, 50) > 20);
+        if is_snapshot {
+            let host = simulation.get_relay_host(RELAYS[1]);
+            (host.disk, host.has_lost_data) = (snapshot, true);
+        }
+        simulation.cut_relay_power(RELAYS[1], 100);
+        simulation.erase_relay_disk(RELAYS[0], 100);
+        assert_eq!(
+            simulation.finish_relay_run(),
+            Vec::from_iter(is_snapshot.then_some(EPOCH))
+        );
+    }
+}
+
+#[test]
+fn damage_in_the_last_commit_of_a_journal_is_a_loss_only_in_both_copies() {
+    for damaged_count in [1, 2] {
+        let data_loss = Some(DataLoss::RelayDisks);
+        let mut simulation = start_fleet(30, 10, RelayScenario { data_loss, ..FLEET });
+        simulation.start_session(99, vec![(0, vec!["x".into(); 2])], 2000);
+        simulation.run_for(500);
+        assert_eq!(simulation.count_waiting_reports(), 1);
+        let disks = simulation.relays.hosts.values().map(|host| &host.disk);
+        let copies =
+            disks.filter_map(|disk| Some((disk, disk.list_files("spool".as_ref()).ok()?.pop()?)));
+        for (disk, path) in copies.take(damaged_count) {
+            disk.flip_bit(&path, 8 * 500).unwrap();
+        }
+        for id in RELAYS {
+            simulation.cut_relay_power(id, 100);
+        }
+        let expected = Vec::from_iter((damaged_count == 2).then_some(EPOCH));
+        assert_eq!(simulation.finish_relay_run(), expected);
     }
 }
 

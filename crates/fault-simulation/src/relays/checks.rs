@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::{CauseCode, ClusterStatus, ClusterView, Deletion, EpochState};
+use asterism_envelope::SpoolReport;
 use asterism_protocol::Epoch;
 
+use super::RelayId;
 use super::host::RelayHost;
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
@@ -29,12 +31,7 @@ impl Simulation {
                 || delay_ms <= CLOSE_MARGIN_MS,
             "P4: epoch {epoch} closes {delay_ms} ms late without a fault"
         );
-        let is_undetectable = self
-            .relays
-            .faults
-            .epochs_with_double_damage
-            .contains(&epoch);
-        if !view.epochs[&epoch].is_incomplete && !is_undetectable {
+        if !view.epochs[&epoch].is_incomplete {
             self.check_commits(epoch);
         }
     }
@@ -71,13 +68,6 @@ impl Simulation {
                     && stored.all(|epoch| epoch > last_epoch)
             },
         );
-        marks.extend(
-            self.relays
-                .faults
-                .epochs_with_double_damage
-                .iter()
-                .map(|&epoch| (epoch, true)),
-        );
         for epoch in (self.model.reports[0].report.epoch.0..=last_epoch.0).map(Epoch) {
             match marks.get(&epoch).unwrap_or(&false) {
                 true => drop(self.model.stopped_epochs.insert(epoch)),
@@ -98,6 +88,18 @@ impl Simulation {
             self.summary.redelivery_count == 0 || self.get_profiles() != [Profile::Healthy; 2],
             "{} envelopes are delivered twice without a fault",
             self.summary.redelivery_count
+        );
+    }
+
+    /// Two needless changes of the ID would mark an epoch as incomplete.
+    pub(super) fn check_disk_id(&mut self, id: RelayId, report: &SpoolReport) {
+        let host = self.get_relay_host(id);
+        host.disk_id = host
+            .disk_id
+            .or(report.is_synchronized.then_some(report.disk_id));
+        assert!(
+            host.has_lost_data || host.disk_id.is_none_or(|disk_id| disk_id == report.disk_id),
+            "{id} reports a loss of data, but its disk is intact"
         );
     }
 

@@ -1,17 +1,16 @@
 //! The faults of relays, and the schedule that draws them beside those of the nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::path::Path;
 
 use asterism_cluster::Event;
 use asterism_cluster_api::{AdminCommand, ClusterStatus};
-use asterism_protocol::Epoch;
 use asterism_storage::MemoryDisk;
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::host::{RelayHost, parse_epoch};
+use super::host::RelayHost;
 use super::{Address, RelayId};
 use crate::scenario::{DataLoss, Profile};
 use crate::simulation::{Host, Simulation};
@@ -122,10 +121,6 @@ pub(super) struct RelayFaults {
     /// disk could have shown that, so the cluster must assume a loss.
     pub is_loss_undecidable: bool,
     active_count: usize,
-    /// The epochs with a file that is damaged on two relays. In a journal's last commit, both may take
-    /// the damage for an append that a power loss has torn before its receipt.
-    pub epochs_with_double_damage: BTreeSet<Epoch>,
-    damaged_files: BTreeMap<PathBuf, RelayId>,
     removed_ids: BTreeSet<RelayId>,
     pub used_ids: BTreeSet<RelayId>,
 }
@@ -312,15 +307,10 @@ impl Simulation {
 
     fn flip_relay_bits(&mut self, id: RelayId, duration_ms: u64) {
         self.relays.faults.has_hidden_damage = true;
+        self.get_relay_host(id).has_lost_data = true;
         for _ in 0..self.rng.random_range(1..4) {
             let path = self.relays.hosts[&id].disk.flip_random_bit(Path::new(""));
             tracing::warn!(%id, ?path, "flipped a bit");
-            let faults = &mut self.relays.faults;
-            if let Some(path) = path
-                && *faults.damaged_files.entry(path.clone()).or_insert(id) != id
-            {
-                faults.epochs_with_double_damage.extend(parse_epoch(&path));
-            }
         }
         if self.rng.random() {
             self.kill_relay(id, duration_ms);
@@ -341,6 +331,7 @@ impl Simulation {
         self.kill_relay(id, duration_ms);
         let host = self.get_relay_host(id);
         (host.disk, host.documents) = content;
+        host.has_lost_data = true;
         host.restored_epochs = host.list_stored_epochs();
     }
 

@@ -43,6 +43,7 @@ impl Simulation {
             spool: process.spool.create_report(now),
         };
         tracing::debug!(time_ms = self.get_log_time_ms(), %id, ?sync.spool, ?status);
+        self.check_disk_id(id, &sync.spool);
         for node in Vec::from_iter(self.hosts.keys().copied()) {
             let (sync, requested_ms) = (sync.clone(), now.monotonic_ms);
             self.send_request(

@@ -36,6 +36,10 @@ pub(crate) struct RelayHost {
     pub job_duration_ms: u64,
     /// The epochs whose files came back with an old disk, which the cluster cannot foresee.
     pub restored_epochs: BTreeSet<Epoch>,
+    /// Whether a fault has replaced or damaged the disk.
+    pub has_lost_data: bool,
+    /// The first disk ID with which it was synchronized.
+    pub disk_id: Option<u64>,
 }
 
 pub(crate) struct RelayProcess {
@@ -59,7 +63,7 @@ impl RelayHost {
     }
 }
 
-pub(super) fn parse_epoch(path: &Path) -> Option<Epoch> {
+fn parse_epoch(path: &Path) -> Option<Epoch> {
     let (number, _) = path.file_name()?.to_str()?.split_once('-')?;
     number.parse().ok().map(Epoch)
 }
@@ -74,6 +78,8 @@ impl Simulation {
             paused_until_ms: 0,
             job_duration_ms: Host::JOB_DURATION_MS,
             restored_epochs: BTreeSet::new(),
+            has_lost_data: false,
+            disk_id: None,
         };
         self.relays.hosts.insert(id, host);
         self.relays.faults.used_ids.insert(id);

@@ -15,8 +15,6 @@ const BATCH_SIZE_BYTES: usize = (1 << 20) - DIRECT_IO_ALIGNMENT_BYTES;
 /// The due envelopes of one segment.
 pub(crate) struct SegmentRead {
     pub range: FileRange,
-    /// Whether to leave out unreadable envelopes instead of failing.
-    pub skips_damage: bool,
     /// The reader of the preceding range, and afterwards that of this one.
     pub reader: Option<SegmentReader>,
     /// Why the batches have no envelope of `range`.
@@ -31,13 +29,9 @@ pub(crate) fn read_batches(
     let mut envelopes = Vec::new();
     for read in reads {
         let length = envelopes.len();
-        match read.append_envelopes(disk, &mut envelopes) {
-            Ok(()) => {}
-            Err(ReadError::Damaged) if read.skips_damage => {}
-            Err(error) => {
-                envelopes.truncate(length);
-                read.error = Some(error);
-            }
+        if let Err(error) = read.append_envelopes(disk, &mut envelopes) {
+            envelopes.truncate(length);
+            read.error = Some(error);
         }
     }
     envelopes.shuffle(rng);
@@ -67,11 +61,6 @@ impl SegmentRead {
                 .reader
                 .insert(SegmentReader::new(FileDecoder::open(&*file)?)),
         };
-        reader.read_envelopes(
-            &*file,
-            self.range.indexes.clone(),
-            self.skips_damage,
-            output,
-        )
+        reader.read_envelopes(&*file, self.range.indexes.clone(), false, output)
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File, StorageError, erase_file};
 
 use super::format::{DIRECTORY, KEY_END_OFFSET, Source, split_batch};
-use super::journal::{count_unreadable_envelopes, read_journal};
+use super::journal::{Tail, classify_tail, read_journal};
 use super::segment::read_trim_mark;
 use super::{FileDecoder, FileId, Header, Layout, ReadError};
 
@@ -19,10 +19,7 @@ pub(crate) struct LoadedFile {
     pub envelope_count: u32,
     pub trimmed_count: u32,
     pub size_bytes: u64,
-    /// Whether a journal ends in bytes that a crash has torn, or that are damaged.
-    pub has_unreadable_tail: bool,
-    /// Whether that tail certainly has confirmed envelopes, which `envelope_count` then includes.
-    pub is_damaged: bool,
+    pub tail: Tail,
 }
 
 /// Passes each file to `add_file`, and returns the paths of those with a damaged header. It reads
@@ -85,15 +82,13 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
             )
         }
     };
-    let unreadable_count = count_unreadable_envelopes(&decoder, &*file, end_offset..size_bytes)?;
     Ok(Some(LoadedFile {
         id,
         header: decoder.header,
-        envelope_count: envelope_count + unreadable_count,
+        envelope_count,
         trimmed_count,
         size_bytes,
-        has_unreadable_tail: end_offset < size_bytes,
-        is_damaged: unreadable_count > 0,
+        tail: classify_tail(&*file, end_offset..size_bytes)?,
     }))
 }
 

@@ -167,7 +167,7 @@ impl Header {
 pub(crate) enum ReadError {
     #[error("{0}")]
     Io(io::Error),
-    #[error("the file is missing, truncated or fails a checksum")]
+    #[error("the file is missing, truncated or unreadable, or fails a checksum")]
     Damaged,
     #[error("its format version is {0}, expected at most {FORMAT_VERSION}")]
     Version(u32),
@@ -179,6 +179,22 @@ impl From<io::Error> for ReadError {
             io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => Self::Damaged,
             _ => Self::Io(error),
         }
+    }
+}
+
+/// Returns whether a read has failed with `EIO`, as that of a bad sector does.
+pub(super) fn is_media_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(5)
+}
+
+pub(super) fn read_exactly(
+    file: &dyn File,
+    offset: u64,
+    buffer: &mut [u8],
+) -> Result<(), ReadError> {
+    match file.read_at(offset, buffer) {
+        Err(error) if is_media_error(&error) => Err(ReadError::Damaged),
+        result => Ok(result?),
     }
 }
 
@@ -223,10 +239,12 @@ impl<'a> PageEncoder<'a> {
         memory[index..index + 4].copy_from_slice(&length.to_le_bytes());
     }
 
-    pub fn into_pages(mut self) -> Bytes {
-        let size_bytes = self.buffer.as_ref().len();
+    /// Pads the last page with `padding_byte`, and ends it with `suffix`.
+    pub fn into_pages(mut self, padding_byte: u8, suffix: &[u8]) -> Bytes {
+        let size_bytes = self.buffer.as_ref().len() + suffix.len();
         let padding_bytes = size_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES) - size_bytes;
-        self.buffer.append_zeros(padding_bytes);
+        self.buffer.append_zeros(padding_bytes).fill(padding_byte);
+        self.buffer.extend_from_slice(suffix);
         self.buffer.into()
     }
 }
@@ -250,7 +268,7 @@ impl Source for dyn File {
             return Err(ReadError::Damaged);
         }
         let mut buffer = vec![0; size_bytes];
-        self.read_at(offset, &mut buffer)?;
+        read_exactly(self, offset, &mut buffer)?;
         Ok(buffer.into())
     }
 }

@@ -8,8 +8,23 @@ use aws_lc_rs::aead::LessSafeKey;
 use bytes::Bytes;
 
 use super::directory::{create_file, write_uncached};
-use super::format::{BLOCK_OVERHEAD_BYTES, PageEncoder, Source, create_cipher, split_batch};
+use super::format::{BLOCK_OVERHEAD_BYTES, PageEncoder, Source, create_cipher};
 use super::{FileDecoder, FileId, Header, Layout, ReadError};
+
+/// The last bytes of each commit. With nonzero padding, they show that all of it was written.
+const END_MARKER: &[u8] = b"ASTS-END";
+/// The smallest unit that a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
+
+/// What follows the readable blocks of a file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Tail {
+    Intact,
+    /// A commit that lacks its end or a sector, as after a power loss before its confirmation.
+    Torn,
+    /// A commit that was written completely, and may be confirmed.
+    Damaged,
+}
 
 pub(crate) struct JournalEncoder {
     cipher: LessSafeKey,
@@ -35,9 +50,14 @@ impl JournalEncoder {
     pub fn encode_commit<'a>(&mut self, batches: impl Iterator<Item = &'a Bytes> + Clone) -> Bytes {
         let block_bytes = BLOCK_OVERHEAD_BYTES + batches.clone().map(Bytes::len).sum::<usize>();
         let header = std::mem::take(&mut self.header);
-        let mut encoder = PageEncoder::new(&self.cipher, self.size_bytes, &header, block_bytes);
+        let mut encoder = PageEncoder::new(
+            &self.cipher,
+            self.size_bytes,
+            &header,
+            block_bytes + END_MARKER.len(),
+        );
         encoder.append_block(|block| batches.for_each(|batch| block.extend_from_slice(batch)));
-        let pages = encoder.into_pages();
+        let pages = encoder.into_pages(0xff, END_MARKER);
         self.size_bytes += pages.len() as u64;
         pages
     }
@@ -79,22 +99,27 @@ pub(super) fn read_journal(
     }
 }
 
-/// Returns a lower bound on the confirmed envelopes in `offsets`, which start with an unreadable
-/// block. A commit starts only after the previous one is confirmed, so only the last one can be torn.
-pub(super) fn count_unreadable_envelopes(
-    decoder: &FileDecoder,
+/// Classifies `offsets`, which reach from the first unreadable block to the end of the journal.
+pub(super) fn classify_tail(
     source: &(impl Source + ?Sized),
     offsets: Range<u64>,
-) -> Result<u32, ReadError> {
-    let (mut confirmed_count, mut last_block_count) = (0, 1);
-    let start_offset = (offsets.start + 1).next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES as u64);
-    for offset in (start_offset..offsets.end).step_by(DIRECT_IO_ALIGNMENT_BYTES) {
-        let batch = match decoder.read_block(source, offset) {
-            Err(ReadError::Damaged) => continue,
-            result => result?,
-        };
-        confirmed_count += last_block_count;
-        last_block_count = split_batch(&batch).count() as u32;
+) -> Result<Tail, ReadError> {
+    if offsets.is_empty() {
+        return Ok(Tail::Intact);
     }
-    Ok(confirmed_count)
+    let start_offset = offsets.start - offsets.start % DIRECT_IO_ALIGNMENT_BYTES as u64;
+    let bytes = match source.read_range(start_offset, (offsets.end - start_offset) as usize) {
+        Err(ReadError::Damaged) => return Ok(Tail::Damaged),
+        result => result?,
+    };
+    // A commit starts only after the previous one is durable, so only the last one can be torn.
+    let mut pages = bytes.chunks(DIRECT_IO_ALIGNMENT_BYTES).rev();
+    let is_complete = pages.next().is_some_and(|page| page.ends_with(END_MARKER))
+        && !bytes.as_chunks().0.contains(&[0; SECTOR_BYTES]);
+    Ok(
+        match is_complete || pages.any(|page| page.ends_with(END_MARKER)) {
+            true => Tail::Damaged,
+            false => Tail::Torn,
+        },
+    )
 }

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
-use asterism_envelope::{EnvelopeKey, RelayEpochState, RelayRole};
+use asterism_envelope::{DiskVersion, EnvelopeKey, RelayEpochState, RelayRole};
 use asterism_protocol::{Epoch, EpochSchedule};
 use asterism_storage::{Disk, StorageError, read_atomic, write_atomic};
 use serde::{Deserialize, Serialize};
 
 use super::FilePrefix;
+use super::format::is_media_error;
 
 const FILE_NAME: &str = "spool-state";
 /// An empty file that exists while the saved `min_file_count` is valid.
@@ -20,7 +21,8 @@ const ANCHOR_FILE_NAME: &str = "spool-anchor";
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
-    pub disk_id: u64,
+    pub disk: DiskVersion,
+    pub peer_disks: BTreeMap<String, DiskVersion>,
     pub origin: Option<Origin>,
     /// The directory has at least this many files, unless something else has removed some.
     pub min_file_count: usize,
@@ -35,11 +37,20 @@ pub(crate) struct Record {
     pub epochs: BTreeMap<Epoch, EpochRecord>,
 }
 
+/// The counts that change too often to be saved at once.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub released: Vec<FilePrefix>,
+    /// The durable part of each journal.
+    pub journals: Vec<FilePrefix>,
+}
+
 /// The fields of the last directive.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
     pub version: u64,
     pub role: RelayRole,
+    pub is_synchronized: bool,
     pub successors: Vec<String>,
     pub peers: BTreeSet<String>,
     pub outage_ids: BTreeMap<String, u32>,
@@ -54,8 +65,8 @@ pub(crate) struct EpochRecord {
     /// Whether uploads and copies are refused for good.
     pub is_refused: bool,
     pub is_closed: bool,
-    /// Whether confirmed envelopes were unreadable in every copy.
-    pub has_damage_loss: bool,
+    /// Whether the cluster has recorded that both copies of an envelope may be lost.
+    pub is_incomplete: bool,
     /// The number of reports that must still say that the close has deleted envelopes of release 0.2.
     /// The cluster did not know their relay, so it did not wait for them.
     pub loss_report_count: u8,
@@ -85,19 +96,20 @@ impl Origin {
 }
 
 impl Record {
-    /// Returns the record and the released prefixes. A damaged file is like that of a new disk,
+    /// Returns the record and the progress. A damaged file is like that of a new disk,
     /// because the cluster and the peers can replace its content.
-    pub fn load(disk: &dyn Disk) -> Result<(Self, Vec<FilePrefix>), StorageError> {
+    pub fn load(disk: &dyn Disk) -> Result<(Self, Progress), StorageError> {
         let bytes = match read_atomic(disk, Path::new(FILE_NAME), FORMAT_VERSION) {
             Err(error) if error.is_corrupt() => None,
+            Err(StorageError::Io { source, .. }) if is_media_error(&source) => None,
             result => result?,
         };
         let content = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        let (mut record, released): (Self, _) = content.unwrap_or_default();
+        let (mut record, progress): (Self, _) = content.unwrap_or_default();
         if disk.get_file_status(Path::new(COUNT_MARKER_NAME)).is_err() {
             record.min_file_count = 0;
         }
-        Ok((record, released))
+        Ok((record, progress))
     }
 
     /// Returns whether a program such as `cp -a` or `tar` has created the file.
@@ -105,8 +117,8 @@ impl Record {
         (disk.get_file_status(Path::new(FILE_NAME))).is_ok_and(|status| status.is_backdated)
     }
 
-    pub fn save(&self, disk: &dyn Disk, released: &[FilePrefix]) -> io::Result<()> {
-        let payload = postcard::to_stdvec(&(self, released)).expect("a record has an encoding");
+    pub fn save(&self, disk: &dyn Disk, progress: &Progress) -> io::Result<()> {
+        let payload = postcard::to_stdvec(&(self, progress)).expect("a record has an encoding");
         write_atomic(disk, Path::new(FILE_NAME), FORMAT_VERSION, &payload)
             .map_err(io::Error::other)?;
         let path = Path::new(COUNT_MARKER_NAME);

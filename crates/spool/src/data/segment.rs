@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::format::{
-    BLOCK_OVERHEAD_BYTES, BlockSize, PageEncoder, Source, create_cipher, split_batch,
+    BLOCK_OVERHEAD_BYTES, BlockSize, PageEncoder, Source, create_cipher, read_exactly, split_batch,
 };
 use super::journal::read_journal;
 use super::{FileDecoder, FileId, FilePrefix, FileRange, Header, Layout, PooledBuffer, ReadError};
@@ -31,7 +31,7 @@ pub(crate) struct MixInput {
     pub range: FileRange,
     /// The confirmed uploads of a journal, if they are still in memory.
     pub batches: Option<Vec<Bytes>>,
-    /// Whether to leave out unreadable envelopes instead of failing.
+    /// Whether to leave out unreadable envelopes instead of failing. Such an input is not released.
     pub skips_damage: bool,
 }
 
@@ -49,7 +49,7 @@ pub(crate) fn build_segment(
 ) -> Result<Segment, (FileId, ReadError)> {
     let mut loaded_envelopes = Vec::new();
     for input in inputs.iter().filter(|input| input.batches.is_none()) {
-        match load_input(disk, &input.range, &mut loaded_envelopes) {
+        match load_input(disk, input, &mut loaded_envelopes) {
             Err(ReadError::Damaged) if input.skips_damage => {}
             result => result.map_err(|error| (input.range.id, error))?,
         }
@@ -64,7 +64,11 @@ pub(crate) fn build_segment(
     let blocks = plan_blocks(&envelopes);
     header.layout = Layout::Segment {
         blocks: blocks.clone(),
-        inputs: inputs.iter().map(|input| input.range.clone()).collect(),
+        inputs: inputs
+            .iter()
+            .filter(|input| !input.skips_damage)
+            .map(|input| input.range.clone())
+            .collect(),
     };
     let key: [u8; 16] = rng.random();
     let (cipher, prefix) = (
@@ -79,21 +83,22 @@ pub(crate) fn build_segment(
     }
     Ok(Segment {
         header,
-        pages: encoder.into_pages(),
+        pages: encoder.into_pages(0, &[]),
     })
 }
 
-/// Appends the envelopes of `range` to `output`, up to any damage.
-fn load_input(
-    disk: &dyn Disk,
-    range: &FileRange,
-    output: &mut Vec<Bytes>,
-) -> Result<(), ReadError> {
-    let FileRange { id, indexes } = range.clone();
+/// Appends the envelopes of `input` to `output`, up to any damage.
+fn load_input(disk: &dyn Disk, input: &MixInput, output: &mut Vec<Bytes>) -> Result<(), ReadError> {
+    let FileRange { id, indexes } = input.range.clone();
     let file = disk.open_file(&id.to_path())?;
     let decoder = FileDecoder::open(&*file)?;
     if let Layout::Segment { .. } = decoder.header.layout {
-        return SegmentReader::new(decoder).read_envelopes(&*file, indexes, false, output);
+        return SegmentReader::new(decoder).read_envelopes(
+            &*file,
+            indexes,
+            input.skips_damage,
+            output,
+        );
     }
     let (batches, _) = read_journal(&decoder, &*file)?;
     let expected_length = output.len() + indexes.len();
@@ -272,7 +277,12 @@ impl SegmentReader {
 
 impl ReadBuffer {
     /// Also reads the preceding pages, because the next blocks are there.
-    fn read_range(&mut self, file: &dyn File, offset: u64, size_bytes: usize) -> io::Result<&[u8]> {
+    fn read_range(
+        &mut self,
+        file: &dyn File,
+        offset: u64,
+        size_bytes: usize,
+    ) -> Result<&[u8], ReadError> {
         let end_offset = (offset + size_bytes as u64).next_multiple_of(PAGE_BYTES);
         if offset < self.offset || end_offset > self.offset + self.pages.len() as u64 {
             let start_offset =
@@ -280,7 +290,7 @@ impl ReadBuffer {
             let read_bytes = (end_offset - start_offset) as usize;
             let mut buffer = PooledBuffer::new(read_bytes, 0);
             file.enable_direct_io();
-            file.read_at(start_offset, buffer.append_zeros(read_bytes))?;
+            read_exactly(file, start_offset, buffer.append_zeros(read_bytes))?;
             (self.offset, self.pages) = (start_offset, buffer.into());
         }
         Ok(&self.pages[(offset - self.offset) as usize..][..size_bytes])

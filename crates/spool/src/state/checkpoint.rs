@@ -1,4 +1,4 @@
-//! Saves the record when it changes, and the progress of deliveries periodically.
+//! Saves the record when it changes, and at least once per second.
 
 use std::io;
 
@@ -23,11 +23,7 @@ impl Checkpoint {
     /// `record` is derived from the disk alone, so the first report may rest on it.
     pub fn new(record: &Record) -> Self {
         Self {
-            // This count forces a save, because that at startup may have failed.
-            saved_record: Record {
-                min_file_count: usize::MAX,
-                ..record.clone()
-            },
+            saved_record: record.clone(),
             ..Self::default()
         }
     }
@@ -60,18 +56,19 @@ impl Checkpoint {
             .min_file_count
             .max(previous_count)
             .max(context.record.min_file_count);
-        // On a slow disk that gets no uploads, only this write can show a recovery.
-        let is_due = context.now_ms() >= self.next_save_ms
-            && (context.files.has_unsaved_release || context.disk.is_slow());
-        let can_write = !self.is_saving && context.disk.find_failure(context.now_ms()).is_none();
+        let now_ms = context.now_ms();
+        let is_due = now_ms >= self.next_save_ms;
+        let can_write = !self.is_saving && context.disk.find_failure(now_ms).is_none();
         if can_write && (is_due || context.record != self.saved_record) {
-            (self.is_saving, self.next_save_ms) = (true, context.now_ms() + SAVE_INTERVAL_MS);
-            let (record, released) = (
-                Box::new(context.record.clone()),
-                context.files.take_released_prefixes(),
-            );
+            if is_due {
+                self.next_save_ms = now_ms + SAVE_INTERVAL_MS;
+                context.record.disk.version += u64::from(super::polls::is_disk_checked(context));
+            }
+            self.is_saving = true;
+            let record = Box::new(context.record.clone());
+            let progress = context.files.create_progress();
             context.run_timed_job(move |disk| {
-                Output::RecordSaved(record.save(disk, &released).map(|()| record))
+                Output::RecordSaved(record.save(disk, &progress).map(|()| record))
             });
         }
     }
@@ -80,12 +77,10 @@ impl Checkpoint {
         self.is_saving = false;
         match result {
             Ok(record) => {
+                context.saved_disk_version = record.disk.version;
                 (self.min_file_count, self.saved_record) = (record.min_file_count, *record)
             }
-            Err(error) => {
-                context.files.has_unsaved_release = true;
-                context.disk.record_error(&error, context.now_ms());
-            }
+            Err(error) => context.disk.record_error(&error, context.now_ms()),
         }
     }
 }

@@ -2,10 +2,13 @@
 
 use std::io;
 
+use asterism_envelope::RelayRole;
+
 use super::checkpoint::Checkpoint;
 use super::context::Context;
 use super::files::{File, FileState};
 use crate::data::directory::{erase_spool_file, sync_directory};
+use crate::data::receipts::append_fingerprints;
 use crate::data::record::Record;
 use crate::data::segment::{BLOCK_SIZE_BYTES, trim_segment};
 use crate::data::{FileId, FilePrefix, Output};
@@ -23,10 +26,16 @@ pub(super) struct Cleanup {
 
 /// Schedules the erasure of the files that are released, or whose epoch the cluster has closed.
 pub(super) fn discard_finished_files(context: &mut Context) {
+    // Unless the cluster has recorded a loss by then, other files have all that a damaged one had.
+    let is_restored = (context.record.membership.as_ref()).is_some_and(|membership| {
+        membership.is_synchronized && membership.role != RelayRole::Joining
+    });
     for (&epoch, record) in &mut context.record.epochs {
         let files = context.files.iterate_epoch(epoch).filter(|(_, file)| {
+            let is_redundant = file.count_pending() == 0
+                || (file.state == FileState::Damaged && is_restored && !record.is_incomplete);
             file.state != FileState::Obsolete
-                && (record.is_closed || (!file.is_locked && file.count_pending() == 0))
+                && (record.is_closed || (!file.is_locked && is_redundant))
         });
         for id in Vec::from_iter(files.map(|(id, _)| id)) {
             let file = &context.files[id];
@@ -39,7 +48,7 @@ pub(super) fn discard_finished_files(context: &mut Context) {
 }
 
 impl Cleanup {
-    /// Erases and truncates files, and measures the free space, unless the last job still runs.
+    /// Saves receipts, erases and truncates files, and measures the free space, in one job at a time.
     pub fn start_job(&mut self, context: &mut Context, checkpoint: &Checkpoint) {
         if self.is_running {
             return;
@@ -68,7 +77,12 @@ impl Cleanup {
         }
         self.is_running = true;
         self.next_measurement_ms = context.now_ms() + context.settings.get_poll_interval_ms();
+        let fingerprints = std::mem::take(&mut context.receipts.unsaved_fingerprints);
+        let unix_ms = context.now.unix_ms;
         context.run_job(move |disk| {
+            if let Err(error) = append_fingerprints(disk, unix_ms, &fingerprints) {
+                tracing::warn!(%error, "cannot save receipts");
+            }
             if permits.end == usize::MAX && !erasures.is_empty() {
                 // A failure can only make the next start assume that files were lost.
                 _ = Record::invalidate_file_count(disk);

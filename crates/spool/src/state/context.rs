@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use asterism_envelope::DiskVersion;
 use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use super::disk_health::DiskHealth;
 use super::files::{File, FileState, Files};
 use super::lease::{Arbiter, ClusterLease, Ownership};
 use super::peers::Peers;
+use super::receipts::Receipts;
 use super::sources::Sources;
 use crate::data::record::Record;
 use crate::data::{FileId, FilePrefix, FileRange, Header, Layout, Output, Pool, ReadError};
@@ -24,9 +26,12 @@ pub(super) struct Context {
     /// The time of the current event.
     pub now: Now,
     pub record: Record,
+    /// The highest version of the disk that this process has made durable.
+    pub saved_disk_version: u64,
     pub files: Files,
     pub peers: Peers,
     pub sources: Sources,
+    pub receipts: Receipts,
     pub disk: DiskHealth,
     pub lease: Option<ClusterLease>,
     /// Whether collectors and the disk worked at the last tick.
@@ -63,12 +68,14 @@ impl Context {
             settings,
             now,
             record,
+            saved_disk_version: 0,
             files: Files::default(),
+            receipts: Receipts::default(),
             sources: Sources::default(),
             disk: DiskHealth::default(),
             lease: None,
             can_deliver: false,
-is_forwarding: false,
+            is_forwarding: false,
             calls: BTreeMap::new(),
             actions: VecDeque::new(),
             instance_id: rng.random(),
@@ -196,8 +203,6 @@ is_forwarding: false,
                 Layout::Segment { inputs, .. } => inputs,
                 _ => Vec::new(),
             },
-            former_inputs: Vec::new(),
-            has_input_holder: false,
             views: Vec::new(),
         };
         self.record.pin_key(id.epoch);
@@ -218,16 +223,27 @@ is_forwarding: false,
     pub fn handle_read_error(&mut self, id: FileId, error: &ReadError) {
         match error {
             ReadError::Io(error) => self.disk.record_error(error, self.now_ms()),
-            ReadError::Damaged | ReadError::Version(_) => self.files.mark_damaged(id),
+            _ if self.files.mark_damaged(id) => self.replace_disk_id(),
+            _ => {}
         }
     }
 
-    /// Records that the relay forwards a damaged file, because no peer has a better copy.
-    pub fn record_loss(&mut self, epoch: Epoch) {
-        let record = self.record.epochs.entry(epoch).or_default();
-        if !std::mem::replace(&mut record.has_damage_loss, true) {
-            tracing::error!(%epoch, "confirmed envelopes are lost, because every copy is damaged");
+    /// Compares the disk with the version that a peer or a collector has seen.
+    pub fn check_disk_version(&mut self, known_disk: Option<DiskVersion>) {
+        if known_disk.is_some_and(|disk| disk.is_after(self.record.disk)) {
+            tracing::error!(
+                "the spool is an old copy; the peers' copies replace the missing files"
+            );
+            self.replace_disk_id();
         }
+    }
+
+    /// Handles every loss of data. The relay counts as missing until its peers have restored their
+    /// copies, and the cluster marks the epochs as incomplete if one of them loses data meanwhile.
+    pub fn replace_disk_id(&mut self) {
+        (self.record.disk.disk_id, self.instance_id) = self.rng.random();
+        (self.record.is_synchronized, self.record.membership) = (false, None);
+        self.record.outage_ids.clear();
     }
 
     pub fn fork_rng(&mut self) -> StdRng {
@@ -265,7 +281,7 @@ is_forwarding: false,
         let mut request = vec![encode_message(&Request {
             sender,
             receiver,
-is_forwarding: self.is_forwarding,
+            is_forwarding: self.is_forwarding,
             operation,
         })];
         request.extend_from_slice(payload);

@@ -59,13 +59,17 @@ impl Record {
             let record = self.epochs.entry(epoch).or_default();
             record.cluster_state = Some(state);
             record.is_closed |= state == RelayEpochState::Closed;
+            record.is_incomplete |= directive.incomplete_epochs.contains(&epoch);
             // A new or restored disk may have forgotten its refusal.
             record.is_refused |= record.is_draining() && !self.is_synchronized;
         }
         self.outage_ids.retain(|name, _| {
             directive.peers.contains(name) || directive.outage_ids.contains_key(name)
         });
+        self.peer_disks
+            .retain(|name, _| directive.peers.contains(name));
         self.membership = Some(Membership {
+            is_synchronized: directive.is_synchronized,
             version: directive.version,
             role: directive.role,
             successors: directive.successors,

@@ -6,6 +6,7 @@ use asterism_protocol::Epoch;
 
 use super::lease::Ownership;
 use super::peers::Peers;
+use crate::data::record::Progress;
 use crate::data::{FileId, FilePrefix, FileRange};
 use crate::message::FileStatus;
 use crate::window::Window;
@@ -23,8 +24,6 @@ pub(super) struct Files {
     /// The union of the `inputs` of the segments on the disk.
     replaced: BTreeSet<FileId>,
     size_bytes: u64,
-    /// Whether a released count has changed since [`Self::take_released_prefixes`].
-    pub has_unsaved_release: bool,
     pub damaged_file_total: u64,
 }
 
@@ -50,10 +49,6 @@ pub(super) struct File {
     pub size_bytes: u64,
     /// The files that stay unreleased until this segment is on two relays, or is delivered.
     pub inputs: Vec<FileRange>,
-    /// The value of `inputs` when it was found damaged.
-    pub former_inputs: Vec<FileRange>,
-    /// Whether a peer has held one of `former_inputs` since.
-    pub has_input_holder: bool,
     /// The peer indexes of the relays that may hold it, in order of preference. Empty if any may.
     pub replicas: Vec<usize>,
     pub views: Vec<View>,
@@ -68,7 +63,7 @@ pub(super) enum FileState {
     /// A segment of an earlier process, whose blocks have not been read yet.
     Unverified,
     Complete,
-    /// Some envelopes are unreadable. It counts as no copy.
+    /// Some envelopes are unreadable. It counts as no copy, and releases nothing.
     Damaged,
     /// It waits for its erasure.
     Obsolete,
@@ -285,11 +280,26 @@ impl Files {
         {
             let stored_ms = file.stored_ms;
             for input in self.take_inputs(id) {
-                self.release_prefix(input.to_prefix(), now_ms);
-                if self.get(input.id).is_none() {
-                    self.add_tombstone(input.to_prefix(), stored_ms, now_ms);
-                }
+                self.record_release(input.to_prefix(), stored_ms, now_ms);
             }
+        }
+    }
+
+    /// Like [`Self::release_prefix`], but adds a tombstone for a file that has existed since
+    /// `stored_ms`, and that this relay does not hold.
+    pub fn record_release(&mut self, prefix: FilePrefix, stored_ms: i64, now_ms: i64) {
+        if self.entries.contains_key(&prefix.id) {
+            return self.release_prefix(prefix, now_ms);
+        }
+        let tombstone = self.tombstones.entry(prefix.id).or_insert(Tombstone {
+            released_count: 0,
+            stored_ms,
+            removed_ms: now_ms,
+        });
+        tombstone.released_count = tombstone.released_count.max(prefix.envelope_count);
+        tombstone.removed_ms = now_ms;
+        if self.tombstones.len() > MAX_TOMBSTONE_COUNT {
+            self.tombstones.pop_first();
         }
     }
 
@@ -299,23 +309,22 @@ impl Files {
             && prefix.envelope_count > file.released_count
         {
             file.released_count = prefix.envelope_count;
-            self.has_unsaved_release = true;
             self.release_inputs(prefix.id, now_ms);
         }
     }
 
-    pub fn mark_damaged(&mut self, id: FileId) {
-        if let Some(file) = self.get_mut(id)
-            && matches!(file.state, FileState::Unverified | FileState::Complete)
-        {
-            tracing::error!(file = %id, "a spool file is damaged; a peer's copy replaces it");
-            (file.state, file.ownership) = (FileState::Damaged, Ownership::Backup);
-            self.damaged_file_total += 1;
-            self[id].former_inputs = self.take_inputs(id);
-            if !self[id].former_inputs.is_empty() {
-                self[id].views.clear();
-            }
-        }
+    /// Returns whether the damage is new.
+    pub fn mark_damaged(&mut self, id: FileId) -> bool {
+        let is_intact =
+            |file: &&mut File| matches!(file.state, FileState::Unverified | FileState::Complete);
+        let Some(file) = self.get_mut(id).filter(is_intact) else {
+            return false;
+        };
+        tracing::error!(file = %id, "a spool file is damaged; a peer's copy replaces it");
+        (file.state, file.ownership) = (FileState::Damaged, Ownership::Backup);
+        self.damaged_file_total += 1;
+        self.take_inputs(id);
+        true
     }
 
     /// Schedules the erasure of a file, without releasing anything.
@@ -336,7 +345,7 @@ impl Files {
                 id,
                 envelope_count: file.released_count,
             };
-            self.add_tombstone(prefix, file.stored_ms, now_ms);
+            self.record_release(prefix, file.stored_ms, now_ms);
         }
     }
 
@@ -349,31 +358,21 @@ impl Files {
         });
     }
 
-    /// Returns the progress that a restart must not forget.
-    pub fn take_released_prefixes(&mut self) -> Vec<FilePrefix> {
-        self.has_unsaved_release = false;
+    pub fn create_progress(&self) -> Progress {
+        let to_prefix = |(id, envelope_count)| {
+            (envelope_count > 0).then_some(FilePrefix { id, envelope_count })
+        };
         let tombstones =
             (self.tombstones.iter()).map(|(&id, tombstone)| (id, tombstone.released_count));
-        let counts = self.iter().map(|(id, file)| (id, file.released_count));
-        let counts = counts.chain(tombstones).filter(|&(_, count)| count > 0);
-        Vec::from_iter(counts.map(|(id, envelope_count)| FilePrefix { id, envelope_count }))
-    }
-
-    pub fn add_tombstone(&mut self, released: FilePrefix, stored_ms: i64, removed_ms: i64) {
-        if self.tombstones.len() == MAX_TOMBSTONE_COUNT {
-            self.tombstones.pop_first();
+        let released = self.iter().map(|(id, file)| (id, file.released_count));
+        let journals = self
+            .iter()
+            .filter(|(_, file)| !file.is_segment && file.count_pending() > 0);
+        let journals = journals.map(|(id, file)| (id, file.envelope_count));
+        Progress {
+            released: released.chain(tombstones).filter_map(to_prefix).collect(),
+            journals: journals.filter_map(to_prefix).collect(),
         }
-        let released_count =
-            (released.envelope_count).max(self.describe_file(released.id).released_count);
-        self.tombstones.insert(
-            released.id,
-            Tombstone {
-                released_count,
-                stored_ms,
-                removed_ms,
-            },
-        );
-        self.has_unsaved_release = true;
     }
 
     fn take_inputs(&mut self, id: FileId) -> Vec<FileRange> {

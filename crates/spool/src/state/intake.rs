@@ -7,7 +7,6 @@ use asterism_envelope::Receipt;
 use super::context::Context;
 use super::journal::Journal;
 use super::mixer::Mixer;
-use super::receipts::Receipts;
 use crate::data::{FileId, Pool};
 use crate::{Action, PreparedUpload, Refusal, UploadFailure};
 
@@ -34,7 +33,6 @@ struct Writer {
 
 #[derive(Default)]
 pub(super) struct Requests {
-    pub receipts: Receipts,
     pub stored_envelope_total: u64,
     /// The IDs of the requests for each unanswered upload.
     waiters: BTreeMap<Receipt, Vec<u64>>,
@@ -46,7 +44,7 @@ impl Intake {
             &mut self.requests,
             self.writers.entry(upload.pool).or_default(),
         );
-        let result = if requests.receipts.contains(upload.receipt) {
+        let result = if context.receipts.contains(upload.receipt) {
             Ok(upload.receipt)
         } else if let Some(waiters) = requests.waiters.get_mut(&upload.receipt) {
             return waiters.push(id);
@@ -156,7 +154,7 @@ impl Requests {
     ) {
         for upload in uploads {
             if result.is_ok() {
-                self.receipts.insert(upload.receipt);
+                context.receipts.insert(upload.receipt);
                 self.stored_envelope_total += u64::from(upload.envelope_count);
             }
             let result = result.map(|()| upload.receipt);

@@ -132,6 +132,7 @@ impl<'a> Arbiter<'a> {
             Ownership::Claimed { since_ms } => (false, since_ms),
             ownership => (ownership == Ownership::Owner, self.now_ms),
         };
+        let is_overdue = self.can_deliver && self.now_ms >= file.window.end_ms;
         let mut is_confirmed = true;
         for &(index, contact) in &self.contacts {
             let view = file.get_view(index);
@@ -147,8 +148,7 @@ impl<'a> Arbiter<'a> {
                 (_, Contact::Unknown) => true,
                 // Neither side may own it, so its writer ends the wait when the envelopes are overdue.
                 (_, Contact::Partitioned)
-                    if file.replicas.first() == Some(&OWN_INDEX)
-                        && self.now_ms >= file.window.end_ms =>
+                    if file.replicas.first() == Some(&OWN_INDEX) && is_overdue =>
                 {
                     false
                 }
@@ -165,7 +165,9 @@ impl<'a> Arbiter<'a> {
                 }
                 (Some(status), Contact::Current) => {
                     is_confirmed &= (is_owner || view.time_ms > since_ms) && !status.is_claimed;
-                    self.has_higher_priority(file, index, status.held_count)
+                    // A peer without a claim may be waiting for a relay that only it cannot reach.
+                    (status.is_claimed || !is_overdue)
+                        && self.has_higher_priority(file, index, status.held_count)
                 }
             };
             if must_yield {

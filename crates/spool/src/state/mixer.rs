@@ -71,10 +71,16 @@ impl Mixer {
         }
         let mut pools = BTreeMap::<Pool, Vec<_>>::new();
         let arbiter = context.create_arbiter();
-        for (id, file) in files
-            .iter()
-            .filter(|(_, file)| !file.is_segment && !file.is_locked)
-        {
+        for (id, file) in files.iter().filter(|(id, file)| {
+            !file.is_locked
+                && match file.state {
+                    // Its readable envelopes matter only if the other copy may be lost too.
+                    FileState::Damaged => {
+                        context.record.get_epoch(id.epoch).is_incomplete && context.can_deliver
+                    }
+                    _ => !file.is_segment,
+                }
+        }) {
             if file.count_pending() > 0 && !files.is_replaced(id) && arbiter.may_forward(file) {
                 let pool = Pool {
                     epoch: id.epoch,
@@ -149,9 +155,6 @@ impl Mixer {
                 skips_damage: file.state == FileState::Damaged,
             }
         }));
-        if inputs.iter().any(|input| input.skips_damage) {
-            context.record_loss(pool.epoch);
-        }
         let mix = Mix {
             pool,
             inputs: inputs.iter().map(|input| input.range.clone()).collect(),
@@ -178,9 +181,12 @@ impl Mixer {
             Ok(_) if !context.may_forward_ranges(&mix.inputs) => {}
             Ok(segment) if segment.header.count_envelopes() == Some(0) => {
                 for input in &mix.inputs {
-                    context
-                        .files
-                        .release_prefix(input.to_prefix(), context.now_ms());
+                    match context.files[input.id].state {
+                        FileState::Damaged => context.files.discard_file(input.id),
+                        _ => context
+                            .files
+                            .release_prefix(input.to_prefix(), context.now_ms()),
+                    }
                 }
             }
             Ok(segment) => {
@@ -250,6 +256,11 @@ impl Mixer {
             return self.abandon_segment(context, id);
         }
         let mix = self.end_mix(context, id);
+        for input in &mix.inputs {
+            if context.files[input.id].state == FileState::Damaged {
+                context.files.discard_file(input.id);
+            }
+        }
         let size_bytes = mix.pages.len() as u64;
         context.files.set_size(id, size_bytes);
         context.files.complete_segment(id, now_ms);

@@ -152,7 +152,7 @@ impl SpoolState {
             .advance_epochs(settings, context.now.unix_ms, |epoch| {
                 context.files.has_files(epoch)
             });
-        self.intake.requests.receipts.expire_receipts(now_ms);
+        context.receipts.expire_receipts(now_ms);
         cleanup::discard_finished_files(context);
         self.update_windows();
         // A joining relay does not know yet which peers share its files.
@@ -258,7 +258,10 @@ impl SpoolState {
             requested_ms,
             now_ms,
         ));
-        context.record.apply_directive(directive);
+        context.check_disk_version(directive.disk);
+        if (directive.disk).is_none_or(|disk| disk.disk_id == context.record.disk.disk_id) {
+            context.record.apply_directive(directive);
+        }
         if let Some(membership) = &context.record.membership {
             context.peers.apply_membership(membership, now_ms);
         }
@@ -294,8 +297,8 @@ impl SpoolState {
             context.peers.record_activity(&sender, now_ms);
         }
         match operation {
-            Operation::Poll { instance_id, ids } => {
-                let response = polls::answer_poll(context, sender_index, instance_id, &ids);
+            Operation::Poll(ids) => {
+                let response = polls::answer_poll(context, sender_index, &ids);
                 Ok(Some(encode_message(&response)))
             }
             Operation::Release(prefixes) => {

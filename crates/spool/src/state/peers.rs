@@ -36,8 +36,8 @@ pub(super) struct Peer {
     pub next_poll_ms: Option<i64>,
     /// When its current process first answered with `is_ready`.
     pub ready_ms: Option<i64>,
-    /// Whether it has once answered this process with `is_replicated`.
-    pub has_replicated: bool,
+    /// The last value of [`PollResponse::replicated_instance_id`] that was present.
+    pub replicated_instance_id: Option<u64>,
 }
 
 impl Peer {
@@ -57,7 +57,9 @@ impl Peer {
         let is_same_process = self.status.instance_id == response.status.instance_id;
         self.ready_ms = (self.ready_ms.filter(|_| is_same_process))
             .or(response.status.is_ready.then_some(now_ms));
-        self.has_replicated |= response.is_replicated;
+        self.replicated_instance_id = response
+            .replicated_instance_id
+            .or(self.replicated_instance_id);
         (self.status, self.answered_ms) = (response.status, sent_ms);
     }
 }

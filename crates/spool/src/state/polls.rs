@@ -1,12 +1,12 @@
 //! Asks each neighbor what it knows of this relay's files, and answers the same question.
 
-use asterism_envelope::RelayRole;
+use asterism_envelope::{DiskVersion, RelayRole};
 
 use super::context::{Context, Purpose};
-use super::files::{FileState, Files};
+use super::files::FileState;
 use super::peers::{OWN_INDEX, Peer};
 use crate::data::{FileId, FilePrefix};
-use crate::message::{FileStatus, Operation, PeerStatus, PollResponse};
+use crate::message::{Operation, PeerStatus, PollResponse};
 
 pub(super) fn send_polls(context: &mut Context) {
     let now_ms = context.now_ms();
@@ -20,14 +20,8 @@ pub(super) fn send_polls(context: &mut Context) {
                 .files
                 .iter()
                 .filter(|(_, file)| file.state != FileState::Obsolete);
-            let ids = Vec::from_iter(files.flat_map(|(id, file)| {
-                std::iter::once(id).chain(file.former_inputs.iter().map(|input| input.id))
-            }));
-            let operation = Operation::Poll {
-                instance_id: context.instance_id,
-                ids: ids.clone(),
-            };
-            context.call_peer(index, Purpose::Poll(ids), operation, &[]);
+            let ids = Vec::from_iter(files.map(|(id, _)| id));
+            context.call_peer(index, Purpose::Poll(ids.clone()), Operation::Poll(ids), &[]);
         }
     }
 }
@@ -35,7 +29,6 @@ pub(super) fn send_polls(context: &mut Context) {
 pub(super) fn answer_poll(
     context: &Context,
     sender_index: Option<usize>,
-    instance_id: u64,
     ids: &[FileId],
 ) -> PollResponse {
     let Context {
@@ -46,8 +39,6 @@ pub(super) fn answer_poll(
     } = context;
     let is_ready = is_ready(context);
     let sender = sender_index.map(|index| &peers[index]);
-    let ready_ms = (sender.filter(|peer| peer.status.instance_id == instance_id))
-        .and_then(|peer| peer.ready_ms);
     // No peer takes a copy of an epoch whose key is lost, and that epoch is already marked.
     let has_copies = |time_ms| {
         !files
@@ -59,6 +50,10 @@ pub(super) fn answer_poll(
     PollResponse {
         status: PeerStatus {
             instance_id: context.instance_id,
+            disk: DiskVersion {
+                disk_id: record.disk.disk_id,
+                version: context.saved_disk_version,
+            },
             is_ready,
             is_leaving: peers[OWN_INDEX].status.is_leaving,
             can_deliver: context.can_deliver,
@@ -69,7 +64,12 @@ pub(super) fn answer_poll(
                 .filter(|&epoch| sender.is_some() && record.check_copy(epoch).is_ok())
                 .collect(),
         },
-        is_replicated: is_ready && ready_ms.is_some_and(has_copies),
+        replicated_instance_id: sender
+            .filter(|peer| {
+                is_ready && is_disk_checked(context) && peer.ready_ms.is_some_and(has_copies)
+            })
+            .map(|peer| peer.status.instance_id),
+        sender_disk: sender.and_then(|peer| record.peer_disks.get(&peer.name).copied()),
         files: ids.iter().map(|&id| files.describe_file(id)).collect(),
     }
 }
@@ -89,13 +89,9 @@ pub(super) fn handle_response(
     let Some(response) = response else {
         return;
     };
-    for (index, (&id, &status)) in ids.iter().zip(&response.files).enumerate() {
+    for (&id, &status) in ids.iter().zip(&response.files) {
         if let Some(file) = context.files.get_mut(id) {
             file.record_answer(peer_index, status, sent_ms);
-            if file.state == FileState::Damaged && status.held_count == 0 && !status.is_claimed {
-                let answers = ids.iter().zip(&response.files).skip(index + 1);
-                check_former_inputs(&mut context.files, id, peer_index, answers);
-            }
         }
         context.files.release_prefix(
             FilePrefix {
@@ -106,39 +102,17 @@ pub(super) fn handle_response(
         );
         context.files.release_inputs(id, now_ms);
     }
+    let known_disk = context
+        .record
+        .peer_disks
+        .entry(peer.name.clone())
+        .or_default();
+    if !known_disk.is_after(response.status.disk) {
+        *known_disk = response.status.disk;
+    }
+    let own_disk = response.sender_disk;
     peer.record_answer(response, sent_ms, now_ms);
-}
-
-/// A segment that is damaged before it has a copy loses nothing if a peer forwards its inputs. The
-/// peer's `answers` about those follow that about the segment `id`.
-fn check_former_inputs<'a>(
-    files: &mut Files,
-    id: FileId,
-    peer_index: usize,
-    mut answers: impl Iterator<Item = (&'a FileId, &'a FileStatus)>,
-) {
-    let file = &mut files[id];
-    let mut is_released = true;
-    for input in file.former_inputs.clone() {
-        let status = answers
-            .next()
-            .filter(|(id, _)| **id == input.id)
-            .map(|(_, status)| status);
-        file.has_input_holder |=
-            status.is_some_and(|status| status.held_count > status.released_count);
-        let Some(status) = status.filter(|status| status.held_count == 0 && !status.is_claimed)
-        else {
-            return file.set_view(peer_index, None, i64::MIN);
-        };
-        is_released &= status.released_count >= input.indexes.end;
-    }
-    let mut other_replicas = file.replicas.iter().filter(|&&index| index != OWN_INDEX);
-    if is_released
-        && file.has_input_holder
-        && other_replicas.all(|&index| file.is_held_by(index) == Some(false))
-    {
-        files.discard_file(id);
-    }
+    context.check_disk_version(own_disk);
 }
 
 /// Returns whether the peers can rely on this relay's answers about its files.
@@ -148,4 +122,12 @@ pub(super) fn is_ready(context: &Context) -> bool {
             .files
             .iter()
             .all(|(_, file)| file.state != FileState::Unverified)
+}
+
+/// Returns whether a collector and every reachable peer could have shown that the disk is old.
+pub(super) fn is_disk_checked(context: &Context) -> bool {
+    let mut neighbors = context.peers.iterate_neighbors();
+    context.record.is_synchronized
+        || (context.record.membership.is_some()
+            && neighbors.all(|peer| peer.is_responsive.is_some()))
 }

@@ -5,8 +5,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use asterism_envelope::Receipt;
+use asterism_storage::Disk;
 
-const LIFETIME_HOURS: u8 = 48;
+use crate::Now;
+use crate::data::receipts::{Fingerprint, HOUR_MS, LIFETIME_HOURS, read_fingerprints};
+
 /// With 65,536 buckets, the limit is 33 million receipts in 256 MiB. Beyond it the oldest go early.
 const MAX_BUCKET_LENGTH: usize = 512;
 
@@ -17,17 +20,35 @@ pub(super) struct Receipts {
     /// The low byte of each entry is the hour of its insertion.
     buckets: BTreeMap<u16, VecDeque<u64>>,
     hour: u8,
+    pub unsaved_fingerprints: Vec<Fingerprint>,
 }
 
 impl Receipts {
+    pub fn load(disk: &dyn Disk, now: Now) -> Self {
+        let mut receipts = Self::default();
+        for age_hours in (0..=LIFETIME_HOURS).rev() {
+            receipts.hour = ((now.monotonic_ms / HOUR_MS) as u8).wrapping_sub(age_hours);
+            let unix_ms = now.unix_ms.wrapping_sub(u64::from(age_hours) * HOUR_MS);
+            for fingerprint in read_fingerprints(disk, unix_ms).unwrap_or_default() {
+                receipts.insert_fingerprint(fingerprint);
+            }
+        }
+        receipts
+    }
+
     pub fn contains(&self, receipt: Receipt) -> bool {
-        let (bucket_index, fingerprint) = split_receipt(receipt);
+        let (bucket_index, fingerprint) = split_fingerprint(truncate_receipt(receipt));
         let bucket = self.buckets.get(&bucket_index);
         bucket.is_some_and(|bucket| bucket.iter().any(|entry| entry & !0xff == fingerprint))
     }
 
     pub fn insert(&mut self, receipt: Receipt) {
-        let (bucket_index, fingerprint) = split_receipt(receipt);
+        self.unsaved_fingerprints.push(truncate_receipt(receipt));
+        self.insert_fingerprint(truncate_receipt(receipt));
+    }
+
+    fn insert_fingerprint(&mut self, fingerprint: Fingerprint) {
+        let (bucket_index, fingerprint) = split_fingerprint(fingerprint);
         let bucket = self.buckets.entry(bucket_index).or_default();
         if bucket.len() == MAX_BUCKET_LENGTH {
             bucket.pop_front();
@@ -36,7 +57,7 @@ impl Receipts {
     }
 
     pub fn expire_receipts(&mut self, now_ms: i64) {
-        let hour = (now_ms / 3_600_000) as u8;
+        let hour = (now_ms / HOUR_MS as i64) as u8;
         if std::mem::replace(&mut self.hour, hour) == hour {
             return;
         }
@@ -48,9 +69,15 @@ impl Receipts {
     }
 }
 
-fn split_receipt(receipt: Receipt) -> (u16, u64) {
-    let bits = u128::from_le_bytes(*receipt.0.first_chunk().expect("a receipt has 32 bytes"));
-    (bits as u16, ((bits >> 16) as u64) << 8)
+fn truncate_receipt(receipt: Receipt) -> Fingerprint {
+    *receipt.0.first_chunk().expect("a receipt has 32 bytes")
+}
+
+fn split_fingerprint([low, rest @ ..]: Fingerprint) -> (u16, u64) {
+    (
+        u16::from_le_bytes([low, rest[0]]),
+        u64::from_le_bytes(rest) & !0xff,
+    )
 }
 
 #[cfg(test)]

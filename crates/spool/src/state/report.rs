@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::files::File;
 use super::lease::Ownership;
-use super::peers::OWN_INDEX;
+use super::peers::{OWN_INDEX, Peer};
 use super::{SpoolState, polls};
 use crate::data::record::EpochRecord;
 use crate::{Now, Refusal};
@@ -63,7 +63,7 @@ pub(super) struct Summary {
 impl SpoolState {
     /// Returns whether the relay remembers that it has confirmed the upload with `receipt`.
     pub fn has_receipt(&self, receipt: Receipt) -> bool {
-        self.intake.requests.receipts.contains(receipt)
+        self.context.receipts.contains(receipt)
     }
 
     /// Returns the reason why a new upload of `epoch` would be refused now, if there is one.
@@ -92,8 +92,10 @@ impl SpoolState {
         let has_envelopes =
             |epoch, record: EpochRecord| files.has_envelopes(epoch) && !record.has_unknown_key();
         SpoolReport {
-            disk_id: record.disk_id,
-            is_synchronized: saved_record.is_synchronized,
+            disk_id: record.disk.disk_id,
+            disk_version: self.context.saved_disk_version,
+            is_synchronized: saved_record.is_synchronized
+                && saved_record.disk.disk_id == record.disk.disk_id,
             outage_ids: saved_record.outage_ids.clone(),
             drained_epochs: self.select_epochs(|epoch, record| {
                 record.is_draining()
@@ -161,18 +163,16 @@ impl SpoolState {
             let committed_id = membership.and_then(|membership| membership.outage_ids.get(name));
             committed_id.is_some() && committed_id == context.record.outage_ids.get(name)
         };
+        let has_replicated = |peer: &Peer| peer.replicated_instance_id == Some(context.instance_id);
         let mut pending_peers = context
             .peers
             .iterate_neighbors()
-            .filter(|peer| !peer.has_replicated && !has_same_outage(&peer.name))
+            .filter(|peer| !has_replicated(peer) && !has_same_outage(&peer.name))
             .peekable();
         context.record.is_synchronized = context.record.is_synchronized
             || (pending_peers.peek().is_none() && polls::is_ready(context));
         self.summary.is_caught_up = pending_peers.all(|peer| peer.is_responsive == Some(false))
-            && context
-                .peers
-                .iterate_neighbors()
-                .any(|peer| peer.has_replicated)
+            && context.peers.iterate_neighbors().any(has_replicated)
             && context.record.is_synchronized == self.checkpoint.saved_record.is_synchronized;
         drop(pending_peers);
         if self.summary.peer_indexes != context.peers.neighbors() {
@@ -233,8 +233,7 @@ impl SpoolState {
     fn list_lost_epochs(&self) -> BTreeSet<Epoch> {
         self.select_epochs(|epoch, record| {
             let has_key_loss = record.has_unknown_key() && self.context.files.has_envelopes(epoch);
-            record.loss_report_count > 0
-                || (!record.is_closed && (record.has_damage_loss || has_key_loss))
+            record.loss_report_count > 0 || (!record.is_closed && has_key_loss)
         })
     }
 

@@ -92,16 +92,12 @@ impl Sender {
         }
         let ranges = draw_due_envelopes(context, epoch, due_ms);
         let mut reads = Vec::from_iter(ranges.into_iter().map(|range| SegmentRead {
-            skips_damage: context.files[range.id].state == FileState::Damaged,
             reader: self.readers.remove(&range.id),
             error: None,
             range,
         }));
         if reads.is_empty() {
             return;
-        }
-        if reads.iter().any(|read| read.skips_damage) {
-            context.record_loss(epoch);
         }
         self.steps.insert(epoch, None);
         let mut rng = context.fork_rng();
@@ -230,6 +226,7 @@ fn draw_due_envelopes(context: &mut Context, epoch: Epoch, due_ms: i64) -> Vec<F
     let arbiter = context.create_arbiter();
     let mut segments = Vec::from_iter(context.files.iterate_epoch(epoch).filter(|(_, file)| {
         file.is_segment
+            && file.state != FileState::Damaged
             && !file.is_locked
             && file.count_pending() > 0
             && compute_due_probability(file, due_ms) > 0.0

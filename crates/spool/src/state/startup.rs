@@ -1,11 +1,12 @@
 //! Restores the state of an earlier process, and decides how far it can be trusted.
 
 use asterism_storage::{Disk, StorageError};
-use rand::RngExt;
 
 use super::context::Context;
 use super::files::FileState;
+use super::receipts::Receipts;
 use crate::data::directory::{erase_path, load_files};
+use crate::data::journal::Tail;
 use crate::data::record::{Origin, Record};
 use crate::data::{FilePrefix, Layout};
 use crate::{Now, SpoolSettings};
@@ -17,9 +18,10 @@ pub(super) fn load_context(
     seed: [u8; 32],
     now: Now,
 ) -> Result<Context, StorageError> {
-    let (record, mut released) = Record::load(disk)?;
+    let (record, mut progress) = Record::load(disk)?;
     let mut context = Context::new(settings, record, seed, now);
-    let (now_ms, mut has_unreadable_tail) = (context.now_ms(), false);
+    let (now_ms, mut worst_tail) = (context.now_ms(), Tail::Intact);
+    context.receipts = Receipts::load(disk, now);
     let damaged_paths = load_files(disk, |loaded| {
         let state = match loaded.header.layout {
             Layout::Segment { .. } => FileState::Unverified,
@@ -28,56 +30,59 @@ pub(super) fn load_context(
         let file = context.add_file(loaded.id, loaded.header, state);
         (file.envelope_count, file.trimmed_count) = (loaded.envelope_count, loaded.trimmed_count);
         context.files.set_size(loaded.id, loaded.size_bytes);
-        released.push(FilePrefix {
+        progress.released.push(FilePrefix {
             id: loaded.id,
             envelope_count: loaded.trimmed_count,
         });
-        has_unreadable_tail |= loaded.has_unreadable_tail;
-        if loaded.is_damaged {
-            context.files.mark_damaged(loaded.id);
+        worst_tail = worst_tail.max(loaded.tail);
+        if loaded.tail == Tail::Damaged {
+            tracing::error!(file = %loaded.id, "a spool file is damaged; a peer's copy replaces it");
+            context.files.damaged_file_total += 1;
         }
     })?;
-    for prefix in released {
-        match context.files.get(prefix.id) {
-            Some(_) => context.files.release_prefix(prefix, now_ms),
-            None => context.files.add_tombstone(prefix, now_ms, now_ms),
-        }
+    for prefix in progress.released {
+        context.files.record_release(prefix, now_ms, now_ms);
     }
 
     let record = &mut context.record;
     let previous_origin = std::mem::replace(&mut record.origin, Origin::read(disk).ok());
     let origins = previous_origin.as_ref().zip(record.origin.as_ref());
-    let is_missing_files = context.files.iter().count() < record.min_file_count;
+    let is_missing_files = context.files.iter().count() < record.min_file_count
+        || progress.journals.iter().any(|saved| {
+            (context.files.get(saved.id))
+                .is_some_and(|file| file.envelope_count < saved.envelope_count)
+        });
     if is_missing_files {
-        tracing::error!("spool files are missing; the peers' copies replace them");
+        tracing::error!("spool files are missing or truncated; the peers' copies replace them");
     }
     let has_lost_files = origins.is_none_or(|(old, new)| old.anchor_inode != new.anchor_inode)
         || Record::is_copied(disk)
         || is_missing_files
+        || worst_tail == Tail::Damaged
         || !damaged_paths.is_empty();
-    if has_lost_files {
-        (record.disk_id, record.min_file_count) = (context.rng.random(), 0);
-    }
-    if has_lost_files || has_unreadable_tail {
+    if worst_tail == Tail::Torn {
         record.outage_ids.clear();
     }
-    if has_lost_files || has_unreadable_tail || previous_origin != record.origin {
+    if worst_tail == Tail::Torn || previous_origin != record.origin {
         (record.is_synchronized, record.membership) = (false, None);
     }
+    if has_lost_files {
+        record.min_file_count = 0;
+        context.replace_disk_id();
+    }
+    let record = &context.record;
     if let Some(membership) = &record.membership {
         context.peers.apply_membership(membership, now_ms);
     }
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new
     // `disk_id` is saved, so that no crash hides them.
-    let is_saved = record
-        .save(disk, &context.files.take_released_prefixes())
-        .is_ok();
+    let is_saved = record.save(disk, &context.files.create_progress()).is_ok();
     for path in damaged_paths {
         tracing::error!(path = %path.display(), "a spool file is damaged; a peer's copy replaces it");
         context.files.damaged_file_total += 1;
-        if is_saved {
-            erase_path(disk, &path).map_err(|error| StorageError::io(path, error))?;
+        if is_saved && let Err(error) = erase_path(disk, &path) {
+            tracing::warn!(path = %path.display(), %error, "cannot erase a damaged spool file");
         }
     }
     context.disk.available_bytes = disk.get_available_bytes().unwrap_or(0);

@@ -2,6 +2,7 @@
 
 use asterism_envelope::{EnvelopeKey, RelayEpochState, RelayRole};
 use asterism_spool::{Refusal, UploadFailure};
+use asterism_storage::Disk;
 
 use crate::harness::*;
 
@@ -45,6 +46,30 @@ fn upload_that_is_sent_again_gets_its_receipt_and_is_dropped() {
     assert_eq!(world.await_answer(1), Ok(()));
     world.run_for(DELAY_MS);
     assert_eq!(world.count_duplicates(), 0);
+}
+
+#[test]
+fn receipt_survives_restarts_for_two_days_and_is_then_erased() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..1);
+    for (age_hours, is_remembered) in [(0, true), (48, true), (49, false)] {
+        world.run_for(1000);
+        world.relays[0].clock_offset_ms = age_hours * 3_600_000;
+        world.relays[0].disk.lose_power();
+        world.restart_relay(0);
+        // A new upload would be refused, because the relay has not reached a collector.
+        world.relays[0].reaches_cluster = false;
+        assert_eq!(world.send_upload(0, 0).is_ok(), is_remembered);
+    }
+    world.run_for(1000);
+    assert_eq!(
+        world.relays[0]
+            .disk
+            .list_files("receipts-v1".as_ref())
+            .unwrap()
+            .len(),
+        2
+    );
 }
 
 #[test]

@@ -60,11 +60,7 @@ fn disks_can_be_replaced_or_damaged_in_turn_once_each_relay_has_caught_up() {
         world.kill_relay(0);
         world.run_for(20 * DELAY_MS);
         world.count_duplicates();
-        assert_eq!(
-            world.get_status(1).lost_epoch_count + world.get_status(2).lost_epoch_count,
-            0,
-            "seed={seed}"
-        );
+        assert!(!world.has_double_loss, "seed={seed}");
     }
 }
 
@@ -138,14 +134,13 @@ fn damage_is_a_loss_only_if_every_copy_is_damaged() {
         assert_eq!(
             (
                 world.get_status(0).damaged_file_total,
-                world.get_status(0).lost_epoch_count
+                world.has_double_loss
             ),
-            (1, 0)
+            (1, false)
         );
         world.restart_relay(1);
         world.run_for(DELAY_MS);
         (0..2).for_each(|index| world.restart_relay(index));
-        let is_lost = (0..2).any(|index| world.get_report(index).lost_epochs == [EPOCH].into());
         let ids = std::collections::BTreeSet::from_iter(
             world.deliveries.iter().map(|delivery| delivery.id),
         );
@@ -155,7 +150,10 @@ fn damage_is_a_loss_only_if_every_copy_is_damaged() {
         } else {
             (false, 800)
         };
-        assert_eq!(((is_lost, ids.len()), world.count_files()), (expected, 0));
+        assert_eq!(
+            ((world.has_double_loss, ids.len()), world.count_files()),
+            (expected, 0)
+        );
     }
 }
 
@@ -180,8 +178,8 @@ fn booted_relay_skips_a_dead_peer_only_if_its_disk_has_the_committed_outage_id()
 }
 
 #[test]
-fn journal_damage_before_the_last_commit_is_a_loss_only_if_every_copy_is_damaged() {
-    for (damaged_count, commit_index) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+fn journal_damage_is_a_loss_only_if_every_copy_is_damaged() {
+    for (damaged_count, commit_index) in [(1, 0), (1, 1), (1, 2), (2, 0), (2, 1), (2, 2)] {
         let mut world = World::start();
         (0..3).for_each(|number| world.send_uploads(0, number..number + 1));
         (0..2).for_each(|index| world.kill_relay(index));
@@ -194,7 +192,6 @@ fn journal_damage_before_the_last_commit_is_a_loss_only_if_every_copy_is_damaged
         }
         (0..2).for_each(|index| world.restart_relay(index));
         world.run_for(2 * DELAY_MS);
-        let is_lost = (0..2).any(|index| world.get_report(index).lost_epochs == [EPOCH].into());
         let ids = std::collections::BTreeSet::from_iter(
             world.deliveries.iter().map(|delivery| delivery.id),
         );
@@ -202,14 +199,80 @@ fn journal_damage_before_the_last_commit_is_a_loss_only_if_every_copy_is_damaged
             1 => (false, 24),
             _ => (true, 8 * commit_index as usize),
         };
-        assert_eq!(((is_lost, ids.len()), world.count_files()), (expected, 0));
+        assert_eq!(
+            ((world.has_double_loss, ids.len()), world.count_files()),
+            (expected, 0)
+        );
     }
+}
+
+#[test]
+fn incomplete_last_commit_is_a_loss_only_if_a_save_has_counted_it() {
+    type Damage = fn(&dyn asterism_storage::File) -> std::io::Result<()>;
+    let damages: [Damage; 3] = [
+        |file| file.set_size(4096),
+        |file| file.set_size(4096 + 512),
+        |file| file.write_at(4096 + 512, &[0; 512]),
+    ];
+    for (damage_file, age_ms) in damages
+        .into_iter()
+        .flat_map(|damage| [(damage, 0), (damage, 1500)])
+    {
+        let mut world = World::start();
+        (0..2).for_each(|number| world.send_uploads(0, number..number + 1));
+        world.run_for(age_ms);
+        for index in 0..2 {
+            let file = world.relays[index]
+                .disk
+                .open_file(&world.list_files(index)[0]);
+            damage_file(&*file.unwrap()).unwrap();
+            world.restart_relay(index);
+        }
+        world.run_for(TAKEOVER_MS);
+        assert_eq!(world.has_double_loss, age_ms > 0);
+    }
+}
+
+#[test]
+fn relay_with_an_unreadable_file_starts_and_gets_a_new_copy() {
+    for is_state_file in [false, true] {
+        let mut world = World::start_with(1, 2, create_settings());
+        world.send_uploads(0, 0..50);
+        world.run_for(3000);
+        let path = if is_state_file {
+            "spool-state".into()
+        } else {
+            world.list_files(1).remove(0)
+        };
+        world.relays[1].disk.fail_reads(&path).unwrap();
+        world.restart_relay(1);
+        world.wait_until(5000, |world| world.get_report(1).is_synchronized);
+        world.kill_relay(0);
+        world.run_for(DELAY_MS);
+        world.count_duplicates();
+    }
+}
+
+#[test]
+fn damaged_file_that_the_peers_have_delivered_and_forgotten_is_no_loss() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..100);
+    world.run_for(3000);
+    let old_disk = world.relays[0].disk.create_deep_copy();
+    old_disk
+        .flip_bit(&world.list_files(0)[0], 8 * 90_000)
+        .unwrap();
+    world.run_for(5 * DELAY_MS);
+    world.replace_disk(0, old_disk);
+    world.run_for(DELAY_MS);
+    assert!(!world.has_double_loss && world.get_report(0).lost_epochs.is_empty());
+    assert_eq!((world.count_duplicates(), world.count_files()), (0, 0));
 }
 
 #[test]
 fn relay_with_a_damaged_journal_counts_as_missing() {
     // The first bit is in the header, and the second in the first block.
-    for (bit_index, keeps_disk_id) in [(8 * 30, false), (8 * 500, true)] {
+    for bit_index in [8 * 30, 8 * 500] {
         let mut world = World::start();
         let disk_id = world.get_report(1).disk_id;
         world.send_uploads(0, 0..1);
@@ -223,7 +286,7 @@ fn relay_with_a_damaged_journal_counts_as_missing() {
         let report = world.get_report(1);
         assert_eq!(
             (report.is_synchronized, report.disk_id == disk_id),
-            (false, keeps_disk_id)
+            (false, false)
         );
     }
 }
@@ -254,7 +317,7 @@ fn damaged_segment_without_a_copy_is_no_loss_while_a_peer_has_its_journal() {
     world.restart_relay(0);
     (1..3).for_each(|index| world.relays[index].disk.set_sync_failure(false));
     world.run_for(DELAY_MS);
-    assert_eq!(world.get_report(0).lost_epochs, [].into());
+    assert!(!world.has_double_loss);
     assert_eq!((world.count_duplicates(), world.count_files()), (0, 0));
 }
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use asterism_envelope::{
-    BatchQuery, DeliveryResult, EnvelopeKey, EnvelopeSize, EpochConfiguration, RelayDirective,
-    RelayEpochState, RelayRole, SpoolReport, Upload,
+    BatchQuery, DeliveryResult, DiskVersion, EnvelopeKey, EnvelopeSize, EpochConfiguration,
+    RelayDirective, RelayEpochState, RelayRole, SpoolReport, Upload,
 };
 use asterism_protocol::{Epoch, EpochSchedule, PublicKeyBytes, Slot, parse_batch};
 use asterism_spool::{
@@ -47,6 +47,8 @@ pub struct World {
     pub batch_permit_count: u64,
     pub epochs: BTreeMap<Epoch, RelayEpochState>,
     pub version: u64,
+    /// Whether two relays have had a new disk ID without being synchronized.
+    pub has_double_loss: bool,
     pub deliveries: Vec<Delivery>,
     /// The latest answer to each upload number.
     pub answers: BTreeMap<u32, Result<(), UploadFailure>>,
@@ -70,7 +72,9 @@ pub struct Relay {
     state: Option<SpoolState>,
     process_id: u64,
     start_ms: u64,
-    synced_ms: u64,
+    forwarding_ms: u64,
+    last_report: Option<SpoolReport>,
+    has_lost_data: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +119,7 @@ impl World {
                 .map(|epoch| (epoch, RelayEpochState::Open(KEY)))
                 .into(),
             version: 1,
+            has_double_loss: false,
             deliveries: Vec::new(),
             answers: BTreeMap::new(),
             settings,
@@ -140,7 +145,9 @@ impl World {
             state: None,
             process_id: 0,
             start_ms: 0,
-            synced_ms: 0,
+            forwarding_ms: 0,
+            last_report: None,
+            has_lost_data: false,
         });
         self.restart_relay(self.relays.len() - 1);
     }
@@ -309,7 +316,7 @@ impl World {
             }
             Input::SyncTimer => {
                 if self.is_cluster_up && relay.reaches_cluster {
-                    self.relays[index].synced_ms = self.now_ms;
+                    self.record_report(index);
                     let directive = self.create_directive(index);
                     let requested_ms = self.read_clocks(index).monotonic_ms;
                     self.schedule_input(
@@ -403,6 +410,24 @@ impl World {
         }
     }
 
+    fn record_report(&mut self, index: usize) {
+        let report = self.get_report(index);
+        let relay = &mut self.relays[index];
+        if report.is_forwarding {
+            relay.forwarding_ms = self.now_ms;
+        }
+        relay.has_lost_data &= !report.is_synchronized;
+        relay.has_lost_data |=
+            (relay.last_report.take()).is_some_and(|last| last.disk_id != report.disk_id);
+        relay.last_report = Some(report);
+        self.has_double_loss |= self
+            .relays
+            .iter()
+            .filter(|relay| relay.has_lost_data)
+            .count()
+            > 1;
+    }
+
     fn create_directive(&self, index: usize) -> RelayDirective {
         let ring = (index + 1..self.relays.len()).chain(0..index);
         let ring = ring.filter(|&other| {
@@ -418,8 +443,13 @@ impl World {
             .chain(successors.clone().take(2));
         RelayDirective {
             version: self.version,
+            disk: Some(DiskVersion {
+                disk_id: self.get_report(index).disk_id,
+                version: 0,
+            }),
+            incomplete_epochs: self.has_double_loss.then_some(EPOCH).into_iter().collect(),
             role: self.relays[index].role,
-            is_synchronized: true,
+            is_synchronized: self.get_report(index).is_synchronized,
             outage_ids: self.relays[index].committed_outage_ids.clone(),
             successors: successors.take(2).map(|other| other.to_string()).collect(),
             peers: peers.clone().map(|other| other.to_string()).collect(),
@@ -427,7 +457,7 @@ impl World {
                 .map(|other| {
                     (
                         other.to_string(),
-                        self.now_ms - self.relays[other].synced_ms,
+                        self.now_ms - self.relays[other].forwarding_ms,
                     )
                 })
                 .collect(),

@@ -1,5 +1,8 @@
 //! A change of a file's owner repeats few envelopes, and never a whole upload.
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
 use crate::harness::*;
 
 /// Times after a receipt: while the journal is open, at each step of its replacement, and later.
@@ -89,6 +92,19 @@ fn file_without_an_owner_is_delivered_in_a_lasting_partition() {
 }
 
 #[test]
+fn holder_does_not_wait_for_a_preferred_one_that_a_partition_blocks() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    // Relay 1 gets the segment, but never learns whether its writer has it.
+    world.run_for(1900);
+    world.broken_links.insert((1, 0));
+    world.run_for(TAKEOVER_MS);
+    world.replace_disk(0, asterism_storage::MemoryDisk::new(0));
+    world.run_for(DELAY_MS);
+    world.count_duplicates();
+}
+
+#[test]
 fn repeated_partitions_and_pauses_repeat_under_one_percent() {
     let mut world = World::start();
     let mut numbers = 0..;
@@ -117,6 +133,44 @@ fn repeated_partitions_and_pauses_repeat_under_one_percent() {
     println!("{duplicate_count} duplicates in {total_count} deliveries");
     assert!(duplicate_count * 100 < total_count && total_count > 50_000);
     assert_eq!(world.count_files(), 0);
+}
+
+/// Each relay is paused, or cut off from its peers, the collectors or both, for a fifth of the time.
+#[test]
+fn overlapping_partitions_and_pauses_repeat_under_one_percent() {
+    let (mut duplicate_count, mut total_count) = (0, 0);
+    for seed in 0..30 {
+        let (mut settings, mut rng) = (create_settings(), StdRng::seed_from_u64(seed));
+        settings.max_delay = std::time::Duration::from_secs([1, 8, 32][seed as usize % 3]);
+        let relay_count = 2 + seed as usize % 5;
+        let mut world = World::start_with(seed, relay_count, settings);
+        // The kind of each relay's last fault, and its end.
+        let mut faults = vec![(0, 0); relay_count];
+        for number in 0..2000 {
+            world.broken_links.clear();
+            for (index, (kind, end_ms)) in faults.iter_mut().enumerate() {
+                if world.now_ms >= *end_ms && number < 1850 && rng.random_ratio(1, 240) {
+                    (*kind, *end_ms) = (
+                        rng.random_range(0..4),
+                        world.now_ms + rng.random_range(2000..10_000),
+                    );
+                    world.relays[index].paused_until_ms = if *kind == 0 { *end_ms } else { 0 };
+                }
+                let is_active = world.now_ms < *end_ms;
+                world.relays[index].reaches_cluster = !is_active || *kind & 1 == 0;
+                if is_active && *kind & 2 != 0 {
+                    world.isolate_relay(index);
+                }
+            }
+            world.submit_upload(number as usize % relay_count, number, EPOCH, false);
+            world.run_for(100);
+        }
+        world.run_for(DELAY_MS + 2000);
+        duplicate_count += world.count_duplicates();
+        total_count += world.deliveries.len();
+    }
+    println!("{duplicate_count} duplicates in {total_count} deliveries");
+    assert!(duplicate_count * 100 < total_count);
 }
 
 #[test]

@@ -13,6 +13,7 @@ const SECTOR_BYTES: usize = 512;
 pub(super) struct Inode {
     content: Vec<u8>,
     synced_size: usize,
+    pub(super) is_unreadable: bool,
     /// The durable content of each modified sector, by offset. It ends at `synced_size`.
     synced_sectors: BTreeMap<usize, Vec<u8>>,
     /// Modified sectors that a failed fsync marked clean. No fsync writes them until they change.

@@ -84,6 +84,17 @@ impl MemoryDisk {
             .ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
     }
 
+    /// Makes every read of a file fail with `EIO`, until another file replaces it.
+    pub fn fail_reads(&self, path: &Path) -> io::Result<()> {
+        self.state
+            .lock()
+            .namespace
+            .get_file(path)?
+            .lock()
+            .is_unreadable = true;
+        Ok(())
+    }
+
     /// Inverts a random bit of a random non-empty file at or below `path`, and returns that file.
     pub fn flip_random_bit(&self, path: &Path) -> Option<PathBuf> {
         let state = &mut *self.state.lock();
@@ -317,6 +328,9 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.check_handle()?;
         let inode = self.inode.lock();
+        if inode.is_unreadable {
+            return Err(io::Error::from_raw_os_error(5));
+        }
         let mut source = inode.content().get(offset as usize..).unwrap_or_default();
         io::Read::read_exact(&mut source, buffer)
     }

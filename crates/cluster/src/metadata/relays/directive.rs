@@ -47,6 +47,11 @@ impl Metadata {
                 RelayRole::Joining if spool.is_removed => RelayRole::Removed,
                 role => role,
             },
+            disk: Some(tracker.get_disk_version(&report.name, spool.disk_id)),
+            incomplete_epochs: (self.epochs.iter())
+                .filter(|&(&epoch, record)| record.has_lost_reports && self.takes_batches(epoch))
+                .map(|(&epoch, _)| epoch)
+                .collect(),
             is_synchronized: record.is_some_and(|record| record.is_synchronized),
             outage_ids: record.map_or_else(Default::default, |record| record.outage_ids.clone()),
             successors: iterate_successors(&ring, &report.name)

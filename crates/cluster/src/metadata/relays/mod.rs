@@ -151,7 +151,7 @@ impl RelayRecord {
     }
 
     /// Returns whether it may lack envelopes of `epoch` whose other copy was on `peer`. A boot next to
-    /// a replaced disk does not count, because it is far more common than a restored snapshot.
+    /// a replaced disk does not count, because a restored snapshot is detected, and gets a new ID.
     fn may_lack_copies(&self, peer: &str, peer_role: RelayRole, epoch: Epoch) -> bool {
         let may_be_old_copy = self.may_be_old_copy
             && peer_role == RelayRole::Removed

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::{Cause, RelayReport, RelayStatus};
-use asterism_envelope::{RelayRole, SpoolReport};
+use asterism_envelope::{DiskVersion, RelayRole, SpoolReport};
 use serde::{Deserialize, Serialize};
 
 use super::directive::METRIC_COUNT_BITS;
@@ -67,6 +67,8 @@ impl RelayTracker {
         let mut acceptance_time_ms = previous.and_then(|old| old.acceptance_time_ms);
         let mut forwarding_time_ms = previous.and_then(|old| old.forwarding_time_ms);
         if let Some(spool) = &mut spool {
+            let known_version = self.get_disk_version(&report.name, spool.disk_id).version;
+            spool.disk_version = spool.disk_version.max(known_version);
             forwarding_time_ms = forwarding_time_ms.max(spool.is_forwarding.then_some(now_ms));
             acceptance_time_ms = acceptance_time_ms.max(spool.accepts_uploads.then_some(now_ms));
             spool.accepts_uploads = acceptance_time_ms
@@ -82,7 +84,7 @@ impl RelayTracker {
             spool,
             time_ms: now_ms,
             acceptance_time_ms,
-forwarding_time_ms,
+            forwarding_time_ms,
         };
         self.entries.insert(key, entry);
         if self.entries.len() > 2 * MAX_RELAY_COUNT
@@ -124,7 +126,18 @@ forwarding_time_ms,
 
     pub(super) fn get_idle_ms(&self, name: &str, disk_id: u64, now_ms: u64) -> u64 {
         let entry = self.entries.get(&(name.to_owned(), Some(disk_id)));
-        now_ms - (entry.and_then(|entry| entry.forwarding_time_ms).or(self.start_ms)).unwrap_or(now_ms)
+        now_ms
+            - (entry
+                .and_then(|entry| entry.forwarding_time_ms)
+                .or(self.start_ms))
+            .unwrap_or(now_ms)
+    }
+
+    pub(super) fn get_disk_version(&self, name: &str, disk_id: u64) -> DiskVersion {
+        let entry = self.entries.get(&(name.to_owned(), Some(disk_id)));
+        let spool = entry.and_then(|entry| entry.spool.as_ref());
+        let version = spool.map_or(0, |spool| spool.disk_version);
+        DiskVersion { disk_id, version }
     }
 
     fn is_complete(&self, now_ms: u64) -> bool {
