@@ -79,12 +79,6 @@ impl Context {
         self.now.monotonic_ms
     }
 
-    /// Only published rows can exceed the memory budget, because they never spill.
-    pub fn get_row_limit_bytes(&self) -> usize {
-        let limit_bytes = self.budget.limit_bytes().saturating_mul(4);
-        limit_bytes.max(self.tuning.min_row_limit_bytes)
-    }
-
     pub fn send_signal(&mut self, signal: Signal) {
         self.signals.push_back(signal);
     }

@@ -30,8 +30,6 @@ pub struct Tuning {
     pub transfer_chunk_bytes: u64,
     /// The shortest time between two scrubs of a file.
     pub scrub_interval_ms: u64,
-    /// Published rows may use this much memory, however small the memory budget is.
-    pub min_row_limit_bytes: usize,
 }
 
 impl Tuning {
@@ -80,7 +78,6 @@ impl Default for Tuning {
             intake_part_bytes: 16 << 10,
             transfer_chunk_bytes: 4 * MIB,
             scrub_interval_ms: 20_000,
-            min_row_limit_bytes: 1 << 30,
         }
     }
 }

@@ -15,8 +15,6 @@ pub struct ShardProgress {
     pub trimmed_sequences: Vec<u64>,
     /// The size of unacknowledged output and withheld layers, plus an estimate for deferred reveals.
     pub backlog_bytes: u64,
-    /// The memory of the revealed rows, without their index.
-    pub row_bytes: u64,
     /// Whether an `Exchange` without deliveries would make progress.
     pub needs_exchange: bool,
     /// Whether all barrier rounds are complete. Rows and counters no longer change.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
+use asterism_storage::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::row_key;
@@ -64,27 +65,35 @@ impl UncountedReports {
     }
 
     /// Takes time proportional to the metric's rows at depth 1.
-    pub fn compute_counters(&self, metric_index: u32, rows: &mut RowTable) -> MetricCounters {
+    pub fn compute_counters(
+        &self,
+        metric_index: u32,
+        rows: &mut RowTable,
+    ) -> Result<MetricCounters> {
         let entry = self
             .0
             .get(metric_index as usize)
             .copied()
             .unwrap_or_default();
         let keys = row_key::build_descendant_range(metric_index, 1, &[""; 0]);
-        let first_rows = rows.scan_key_range(&keys.start, Some(&keys.end));
-        MetricCounters {
-            counted: first_rows.map(|(_, counts)| counts.reports).sum(),
+        let first_rows = rows.scan_key_range(&keys.start, Some(&keys.end))?;
+        Ok(MetricCounters {
+            counted: first_rows
+                .map(|row| Ok(row?.counts.reports))
+                .sum::<Result<_>>()?,
             sealed: entry.sealed_count,
             invalid: entry.invalid_count,
-        }
+        })
     }
 
     /// Omits the metrics without reports: a final shard still learns new metrics, and its replicas
     /// write their results at different log positions.
-    pub fn compute_results(&self, rows: &mut RowTable) -> BTreeMap<u32, MetricCounters> {
-        (0..self.0.len() as u32)
-            .map(|index| (index, self.compute_counters(index, rows)))
-            .filter(|(_, counters)| *counters != MetricCounters::default())
-            .collect()
+    pub fn compute_results(&self, rows: &mut RowTable) -> Result<BTreeMap<u32, MetricCounters>> {
+        let mut results = BTreeMap::new();
+        for index in 0..self.0.len() as u32 {
+            results.insert(index, self.compute_counters(index, rows)?);
+        }
+        results.retain(|_, counters| *counters != MetricCounters::default());
+        Ok(results)
     }
 }

@@ -9,6 +9,8 @@
 
 use std::ops::Range;
 
+use asterism_storage::Result;
+
 use crate::codec::Reader;
 
 /// The fields of a row key.
@@ -99,6 +101,28 @@ pub(crate) fn encode_header(metric_index: u32, depth: u8) -> [u8; 5] {
     let mut header = [depth; 5];
     header[..4].copy_from_slice(&metric_index.to_be_bytes());
     header
+}
+
+/// Returns the length of the longest common prefix.
+#[inline]
+pub(crate) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+    fn count_equal<T: PartialEq>(left: &[T], right: &[T]) -> usize {
+        let pairs = left.iter().zip(right);
+        pairs.take_while(|(left, right)| left == right).count()
+    }
+    let offset = 16 * count_equal(left.as_chunks::<16>().0, right.as_chunks().0);
+    offset + count_equal(&left[offset..], &right[offset..])
+}
+
+/// Like [`slice::partition_point`], for a predicate that reads keys from a file.
+pub(crate) fn find_partition_point<T>(
+    items: &[T],
+    mut is_below: impl FnMut(&T) -> Result<bool>,
+) -> Result<usize> {
+    let mut result = Ok(());
+    let index = items
+        .partition_point(|item| is_below(item).map_err(|error| result = Err(error)) == Ok(true));
+    result.map(|()| index)
 }
 
 fn build_key_prefix(metric_index: u32, depth: usize, values: &[impl AsRef<[u8]>]) -> Vec<u8> {

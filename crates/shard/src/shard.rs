@@ -15,7 +15,7 @@ use crate::combiner::Combiner;
 use crate::deduplicator::Deduplicator;
 use crate::message::Sections;
 use crate::metric_counters::UncountedReports;
-use crate::result_file::ResultWriter;
+use crate::result_file::write_result_file;
 use crate::routing::{Router, TagGroupId};
 use crate::rows::RowTable;
 use crate::tally::{RetryQueue, RevealSchedule, Tally};
@@ -78,13 +78,13 @@ impl Shard {
             "shard is out of range in {identity:?}"
         );
         let router = Router::new(&identity);
-        let mut rows = RowTable::new(router, budget);
+        let mut rows = RowTable::new(router, &files, budget);
         let (state, dedup_index, sealed_store) = match root {
             None => (ShardState::new(&identity), None, None),
             Some(id) => {
                 let mut root = read_root(&files, id, &identity)?;
                 root.state.reveals.count_retries();
-                rows.load_checkpoint(&files, root.rows)?;
+                rows.load_checkpoint(root.rows)?;
                 if !root.state.has_valid_reveals(&rows) {
                     return Err(StorageError::corrupt(
                         files.directory(),
@@ -171,7 +171,6 @@ impl Shard {
                 + state.channels.get_outbox_bytes()
                 + withheld_bytes
                 + reveal_bytes) as u64,
-            row_bytes: self.tally.rows.get_size_bytes() as u64,
             needs_exchange: pending_bytes > 0
                 || !state.combiner.is_empty()
                 || state.has_reveals()
@@ -202,17 +201,20 @@ impl Shard {
                 end_key,
                 *omitted_key_bytes,
                 *max_bytes,
-            )),
+            )?),
             ShardQuery::KeyFeed { cursor, max_bytes } => {
-                ShardResponse::KeyFeed(rows.read_key_page(*cursor, *max_bytes))
+                ShardResponse::KeyFeed(rows.read_key_page(*cursor, *max_bytes)?)
             }
-            ShardQuery::MetricCounters(metric_index) => {
-                ShardResponse::MetricCounters(self.identity.has_metric_counters().then(|| {
-                    self.state
-                        .uncounted_reports
-                        .compute_counters(*metric_index, rows)
-                }))
-            }
+            ShardQuery::MetricCounters(metric_index) => ShardResponse::MetricCounters(
+                self.identity
+                    .has_metric_counters()
+                    .then(|| {
+                        self.state
+                            .uncounted_reports
+                            .compute_counters(*metric_index, rows)
+                    })
+                    .transpose()?,
+            ),
         })
     }
 
@@ -230,7 +232,7 @@ impl Shard {
             state: &self.state,
             dedup_index: dedup_index.into(),
             sealed_store: sealed_store.into(),
-            rows: self.tally.rows.write_checkpoint(&self.files)?,
+            rows: self.tally.rows.write_checkpoint()?,
         };
         let root_id = write_root(&self.files, &root, &self.identity)?;
         if let Some(previous_id) = self.root.replace(root_id) {
@@ -249,22 +251,17 @@ impl Shard {
     pub fn run_maintenance(&mut self) -> Result<bool> {
         Ok(self.deduplicator.index.run_maintenance()?
             | self.tally.store.run_maintenance()?
-            | self.tally.rows.run_maintenance())
+            | self.tally.rows.run_maintenance()?)
     }
 
     /// Writes the published rows and the counters for [`ResultFile`](crate::ResultFile) to the empty
     /// `writer`. All final replicas of a shard write identical bytes.
     pub fn write_results(&mut self, writer: &mut BlockWriter) -> Result<()> {
-        let metric_counters = self.identity.has_metric_counters().then(|| {
-            self.state
-                .uncounted_reports
-                .compute_results(&mut self.tally.rows)
-        });
-        let mut results = ResultWriter::new(writer, metric_counters)?;
-        for (key, counts) in self.tally.rows.scan_published_rows(&[]) {
-            results.append_row(key, counts)?;
-        }
-        results.finish(self.state.counters.clone())
+        let (state, rows) = (&self.state, &mut self.tally.rows);
+        let metric_counters = (self.identity.has_metric_counters())
+            .then(|| state.uncounted_reports.compute_results(rows))
+            .transpose()?;
+        write_result_file(writer, rows, &state.counters, metric_counters)
     }
 
     fn define_metrics(&mut self, first_index: u32, metrics: Vec<Metric>) {

@@ -14,6 +14,8 @@ mod embedding;
 mod examples;
 mod exchanged_files;
 mod harness;
+#[cfg(target_os = "linux")]
+mod isolation;
 mod maintenance;
 mod membership;
 mod metrics;

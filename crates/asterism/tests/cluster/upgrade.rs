@@ -7,11 +7,11 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use asterism_protocol::{Header, Slot, TAG_SIZE_BYTES};
+use asterism_protocol::Tag;
 
 use crate::harness::{
-    ClientRelease, Fleet, METRIC_NAME, Rows, TestCluster, TestDirectory, build_rows, list_files,
-    wait_until_equal,
+    ClientRelease, Fleet, METRIC_NAME, Rows, TestCluster, TestDirectory, build_random_report,
+    build_rows, list_files, wait_until_equal,
 };
 use crate::numeric::TABS_DEFINITION;
 use crate::relay_setup::format_relay_options;
@@ -144,25 +144,13 @@ impl Sender {
             .unwrap();
         let (url, epoch) = (&cluster.load_file().collector_urls[0], config.current_epoch);
         let send_report = async |_| {
-            let header = Header {
-                metric_id: metric.id(),
-                epoch,
-                slot: Slot(0),
-                nonce: rand::random(),
-            };
-            let mut layer = vec![1; metric.layer_size_bytes(0)];
-            rand::fill(&mut layer[TAG_SIZE_BYTES..]);
-            assert_eq!(
-                cluster
-                    .post_report(url, &[&header.encode(), &layer[..]].concat())
-                    .await,
-                204
-            );
+            let report = build_random_report(metric, epoch, Tag([1; 16]));
+            assert_eq!(cluster.post_report(url, &report).await, 204);
             let mut model = self.model.borrow_mut();
             model
                 .entry(epoch.0)
                 .or_default()
-                .insert(hex::encode(header.nonce), 1);
+                .insert(hex::encode(report), 1);
         };
         for _ in 0..3 {
             futures::future::join_all((0..20).map(send_report)).await;

@@ -67,8 +67,6 @@ define_codes! {
         "Register them again with `asterism metrics apply`.";
     DiskFull = "disk_full", Critical Condition,
         "Grow the volumes, add nodes, or run `asterism epoch expire`.";
-    RowLimitReached = "row_limit_reached", Critical Condition,
-        "Raise cluster.memory_budget_mib and restart one node at a time.";
     RandomnessUnavailable = "randomness_unavailable", Critical Condition,
         "Start a randomness replica. If one runs, `asterism randomness status` prints why it does \
          not serve.";

@@ -50,8 +50,6 @@ pub(crate) struct Replica {
     is_active: bool,
     is_reopen_requested: bool,
     is_fetching: bool,
-    /// True while the rows of the replica's epoch exceed their share of this node's memory.
-    is_epoch_full: bool,
     idle_since_ms: Option<u64>,
     consensus: consensus::ConsensusState,
     apply_queue: apply::ApplyQueue,
@@ -106,7 +104,6 @@ impl Replica {
             is_active: false,
             is_reopen_requested: false,
             is_fetching: false,
-            is_epoch_full: false,
             idle_since_ms: None,
             consensus: consensus::ConsensusState::default(),
             apply_queue: apply::ApplyQueue::new(identity, &checkpoint),

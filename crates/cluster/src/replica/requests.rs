@@ -59,7 +59,7 @@ impl Replica {
     }
 
     pub fn has_intake_credit(&self, tuning: &Tuning) -> bool {
-        self.get_credit(tuning).permits_intake && !self.is_epoch_full
+        self.get_credit(tuning).permits_intake
     }
 
     /// Proposes metadata changes. `caller` is answered when they are applied.

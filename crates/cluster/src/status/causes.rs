@@ -7,7 +7,6 @@ use crate::ids::RaftGroupId;
 use crate::metadata::{
     HealthReport, Metadata, ObserverState, compute_status, create_no_quorum_cause,
 };
-use crate::tuning::MIB;
 
 const MAX_PIPELINE_LAG_MS: u64 = 120_000;
 
@@ -76,16 +75,6 @@ impl Inspector<'_> {
                 CauseCode::IntakeRefused,
                 &format!("A collector refuses reports: {reason}"),
             );
-        }
-        let full_epochs = self.replicas.full_epochs();
-        if !full_epochs.is_empty() {
-            let limit_mib = self.context.get_row_limit_bytes() as u64 / MIB;
-            let message = format!(
-                "Published rows exceed their limit of {limit_mib} MiB of memory, so the shards \
-                 that the node leads refuse the reports of the largest epochs"
-            );
-            let cause = Cause::new(CauseCode::RowLimitReached, message);
-            causes.push(cause.with_epochs(full_epochs.iter().copied()));
         }
         causes
     }

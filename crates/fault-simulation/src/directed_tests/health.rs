@@ -10,7 +10,6 @@ use asterism_shard::{IntakeBuilder, ReportIdHasher};
 use bytes::Bytes;
 
 use super::create_scenario;
-use super::reveal_retry::send_reports;
 use crate::simulation::{ProcessId, Simulation};
 use crate::{Profile, Scenario, start_simulation};
 
@@ -143,46 +142,6 @@ fn one_full_disk_degrades_the_cluster_and_a_majority_is_critical() {
         STORAGE_NODES
     );
     simulation.wait_until_healthy();
-}
-
-#[test]
-fn row_limit_is_critical_until_the_memory_budget_is_raised() {
-    let mut simulation = start_cluster(create_scenario(600, 1));
-    simulation.run_for(5000);
-    simulation.scenario.tuning.min_row_limit_bytes = 0;
-
-    simulation.restart_with_budget(0);
-    simulation.wait_for_cause(CauseCode::RowLimitReached, 2000);
-    assert_eq!(
-        simulation.submit_raw_intake(COLLECTOR_NODE, &[]),
-        IntakeOutcome::Unavailable(Unavailable::Overloaded)
-    );
-    simulation.restart_with_budget(64);
-    simulation.wait_until_healthy();
-}
-
-#[test]
-fn rows_of_a_full_epoch_do_not_block_the_next_one() {
-    let mut simulation = Simulation::new(create_scenario(20, 600));
-    simulation.wait_until_healthy();
-    send_reports(&mut simulation, 0..100, true);
-    simulation.run_for(2000);
-    simulation.scenario.tuning.min_row_limit_bytes = 64;
-    simulation.restart_with_budget(0);
-    simulation.wait_for_status("epoch 1 has begun", TIMEOUT_MS, |status| {
-        status.current_epoch == Epoch(1)
-    });
-    let cause = simulation.wait_for_cause(CauseCode::RowLimitReached, 2000);
-    assert_eq!(cause.epochs, [Epoch(0)]);
-    let outcomes =
-        [Epoch(0), Epoch(1)].map(|epoch| simulation.submit_to_epoch(COLLECTOR_NODE, epoch, &[]));
-    assert_eq!(
-        outcomes,
-        [
-            IntakeOutcome::Unavailable(Unavailable::Overloaded),
-            IntakeOutcome::Accepted
-        ]
-    );
 }
 
 #[test]

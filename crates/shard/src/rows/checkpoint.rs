@@ -4,99 +4,85 @@
 //! a log of the rows that changed, which is rewritten when it outgrows the table. A remainder that is
 //! too small for a file of its own goes into the root file.
 
-use asterism_storage::{FileId, FileSet, Result, StorageError};
+use asterism_storage::{FileId, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::RowTable;
-use super::definition::RowDefinition;
+use super::definition_store::{CHUNK_BYTES, DefinitionStore};
 use crate::checkpoint::{read_versioned_file, write_versioned_file};
 use crate::codec::Reader;
 use crate::message::RowCounts;
 
-const DEFINITION_CHUNK_BYTES: usize = 2 << 20;
 const MIN_COUNT_FILE_BYTES: usize = 256 << 10;
 /// The count log is rewritten when it has this many entries per row.
 const MAX_COUNT_ENTRIES_PER_ROW: u64 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RowCheckpoint {
-    files: RowFiles,
+    definition_files: Vec<FileId>,
+    count_log: CountLog,
     remaining_definitions: Bytes,
     remaining_counts: Bytes,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct RowFiles {
-    definition_files: Vec<FileId>,
+pub(super) struct CountLog {
     /// Oldest first. A later entry of a row replaces an earlier one.
-    count_files: Vec<FileId>,
-    count_entry_count: u64,
+    files: Vec<FileId>,
+    entry_count: u64,
 }
 
 impl RowCheckpoint {
     pub fn list_files(&self) -> impl Iterator<Item = FileId> {
-        self.files
-            .definition_files
-            .iter()
-            .chain(&self.files.count_files)
-            .copied()
+        (self.definition_files.iter().chain(&self.count_log.files)).copied()
     }
 }
 
 impl RowTable {
-    pub fn write_checkpoint(&mut self, files: &FileSet) -> Result<RowCheckpoint> {
-        let written_bytes = self.files.definition_files.len() * DEFINITION_CHUNK_BYTES;
-        let chunks = self.definitions[written_bytes..].chunks_exact(DEFINITION_CHUNK_BYTES);
-        let remaining_definitions = Bytes::copy_from_slice(chunks.remainder());
-        for chunk in chunks {
-            self.files
-                .definition_files
-                .push(write_versioned_file(files, chunk)?);
-        }
-        let remaining_counts = self.write_counts(files)?;
+    pub fn write_checkpoint(&mut self) -> Result<RowCheckpoint> {
+        let remaining_counts = self.write_counts()?;
+        let (definition_files, remaining_definitions) = self.definitions.write_checkpoint()?;
         Ok(RowCheckpoint {
-            files: self.files.clone(),
-            remaining_definitions,
+            definition_files: definition_files.to_vec(),
+            count_log: self.count_log.clone(),
+            remaining_definitions: Bytes::copy_from_slice(remaining_definitions),
             remaining_counts,
         })
     }
 
     /// Fills the empty table from `checkpoint`.
-    pub fn load_checkpoint(&mut self, files: &FileSet, checkpoint: RowCheckpoint) -> Result<()> {
-        let build_error =
-            |part| StorageError::corrupt(files.directory(), format!("undecodable row {part}"));
-        self.files = checkpoint.files;
-        for &id in &self.files.definition_files {
-            read_versioned_file(files, id, &mut self.definitions)?;
+    pub fn load_checkpoint(&mut self, checkpoint: RowCheckpoint) -> Result<()> {
+        if checkpoint.remaining_definitions.len() >= CHUNK_BYTES {
+            return Err(self.build_decode_error("definitions"));
         }
-        if self.definitions.len() != self.files.definition_files.len() * DEFINITION_CHUNK_BYTES {
-            return Err(build_error("definitions"));
-        }
-        self.definitions
-            .extend_from_slice(&checkpoint.remaining_definitions);
-        self.register_all_rows()
-            .ok_or_else(|| build_error("definitions"))?;
+        self.definitions = DefinitionStore::new(
+            self.files.clone(),
+            checkpoint.definition_files,
+            checkpoint.remaining_definitions.into(),
+        );
+        self.register_all_rows()?;
 
-        for id in self.files.count_files.clone() {
+        self.count_log = checkpoint.count_log;
+        for id in self.count_log.files.clone() {
             let mut encoded = Vec::new();
-            read_versioned_file(files, id, &mut encoded)?;
+            read_versioned_file(&self.files, id, &mut encoded)?;
             self.load_counts(&encoded)
-                .ok_or_else(|| build_error("counts"))?;
+                .ok_or_else(|| self.build_decode_error("counts"))?;
         }
         self.dirty_words.fill(0);
         self.load_counts(&checkpoint.remaining_counts)
-            .ok_or_else(|| build_error("counts"))
+            .ok_or_else(|| self.build_decode_error("counts"))
     }
 
     /// Writes the changed counts to a file, or returns them if they are few.
-    fn write_counts(&mut self, files: &FileSet) -> Result<Bytes> {
-        if self.files.count_entry_count > MAX_COUNT_ENTRIES_PER_ROW * self.len() as u64 {
-            self.files
-                .count_files
+    fn write_counts(&mut self) -> Result<Bytes> {
+        if self.count_log.entry_count > MAX_COUNT_ENTRIES_PER_ROW * self.len() as u64 {
+            self.count_log
+                .files
                 .drain(..)
-                .try_for_each(|id| files.retire_file(id))?;
-            self.files.count_entry_count = 0;
+                .try_for_each(|id| self.files.retire_file(id))?;
+            self.count_log.entry_count = 0;
             (0..self.len()).for_each(|row_index| self.mark_dirty(row_index));
         }
         let mut encoded = Vec::new();
@@ -116,24 +102,30 @@ impl RowTable {
         if encoded.len() < MIN_COUNT_FILE_BYTES {
             return Ok(encoded.into());
         }
-        self.files
-            .count_files
-            .push(write_versioned_file(files, &encoded)?);
-        self.files.count_entry_count += entry_count;
+        self.count_log
+            .files
+            .push(write_versioned_file(&self.files, &encoded)?);
+        self.count_log.entry_count += entry_count;
         self.dirty_words.fill(0);
         Ok(Bytes::new())
     }
 
-    fn register_all_rows(&mut self) -> Option<()> {
-        let mut offset = 0;
-        while offset < self.definitions.len() {
-            let mut reader = Reader(&self.definitions[offset..]);
-            let group = RowDefinition::read(&mut reader)?.group;
-            let next_offset = self.definitions.len() - reader.0.len();
-            self.register_row(&group, offset);
-            offset = next_offset;
+    fn register_all_rows(&mut self) -> Result<()> {
+        let (size_bytes, mut unread) = (self.definitions.size_bytes(), Vec::new());
+        for start in (0..size_bytes).step_by(CHUNK_BYTES) {
+            self.enforce_memory_limit()?;
+            let end = size_bytes.min(start + CHUNK_BYTES);
+            unread.extend_from_slice(&self.definitions.read_range(start..end)?);
+            let mut reader = Reader(&unread);
+            while let offset = end - reader.0.len()
+                && self.register_row(&mut reader, offset).is_some()
+            {}
+            unread.drain(..unread.len() - reader.0.len());
         }
-        Some(())
+        match unread.is_empty() {
+            true => Ok(()),
+            false => Err(self.build_decode_error("definitions")),
+        }
     }
 
     fn load_counts(&mut self, encoded: &[u8]) -> Option<()> {
@@ -151,7 +143,7 @@ mod tests {
     use std::sync::Arc;
 
     use asterism_protocol::{Attribute, Epoch, LayerKey, Metric, RecoveredGroup, Tag};
-    use asterism_storage::{Disk, MemoryBudget, MemoryDisk};
+    use asterism_storage::{Disk, FileSet, MemoryBudget, MemoryDisk};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -176,7 +168,7 @@ mod tests {
         };
         let disk = Arc::new(MemoryDisk::new(0));
         let files = FileSet::open(disk.clone(), "rows".into(), &[]).unwrap();
-        let create_table = || RowTable::new(router, &MemoryBudget::new(0));
+        let create_table = || RowTable::new(router, &files, &MemoryBudget::new(0));
         let (mut table, mut expected) = (create_table(), Vec::new());
         let mut rng = StdRng::seed_from_u64(1);
         let mut count_file_counts = Vec::new();
@@ -188,7 +180,9 @@ mod tests {
                     key: LayerKey([0; 16]),
                     value: format!("{:08}", 99_999_999 - table.len()),
                 };
-                table.insert_row(&build_group(table.len()), &metric, &[], &recovered);
+                table
+                    .insert_row(&build_group(table.len()), &metric, &[], &recovered)
+                    .unwrap();
                 expected.push(Counts::default());
             }
             for _ in 0..[200_000, 1000, 1000][step % 3] {
@@ -199,18 +193,18 @@ mod tests {
                 table.add_counts(row_index, counts);
                 expected[row_index] += counts;
             }
-            let checkpoint = table.write_checkpoint(&files).unwrap();
+            let checkpoint = table.write_checkpoint().unwrap();
             let file_ids: Vec<_> = checkpoint.list_files().collect();
             files.commit(&file_ids).unwrap();
             assert_eq!(
                 disk.list_files(files.directory()).unwrap().len(),
                 file_ids.len()
             );
-            assert_eq!(checkpoint.files.definition_files, [FileId(1), FileId(2)]);
-            count_file_counts.push(checkpoint.files.count_files.len());
+            assert_eq!(checkpoint.definition_files, [FileId(1), FileId(2)]);
+            count_file_counts.push(checkpoint.count_log.files.len());
             if step % 2 == 1 {
                 table = create_table();
-                table.load_checkpoint(&files, checkpoint).unwrap();
+                table.load_checkpoint(checkpoint).unwrap();
                 assert!(
                     table.rows.iter().map(|row| &row.counts).eq(&expected),
                     "step={step}"
@@ -224,19 +218,20 @@ mod tests {
 
         for (row_index, group) in (0..table.len()).map(build_group).enumerate() {
             assert_eq!(
-                table.find_row(router.hash_group(&group), &group),
+                table.find_row(router.hash_group(&group), &group).unwrap(),
                 Some(row_index)
             );
         }
-        while table.run_maintenance() {}
+        while table.run_maintenance().unwrap() {}
         let expected = expected
             .into_iter()
             .rev()
             .filter(|counts| counts.clients >= 2);
         assert!(
             table
-                .scan_published_rows(&[])
-                .map(|(_, counts)| counts)
+                .scan_key_range(&[], None)
+                .unwrap()
+                .map(|row| row.unwrap().counts)
                 .eq(expected)
         );
     }

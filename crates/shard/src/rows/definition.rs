@@ -1,14 +1,46 @@
 //! The immutable part of a row, in one format for memory and checkpoints.
 //!
 //! ```text
-//! definition = prefixed(row key) || varint(threshold) || varint(value size) || parent_tag || tag || key
+//! definition = prefixed(row key) || trailer
+//! trailer    = varint(threshold) || varint(value size) || parent_tag || tag || key
 //! ```
 
-use asterism_protocol::{KEY_SIZE_BYTES, Metric, RecoveredGroup, Tag};
+use std::borrow::Cow;
+
+use asterism_protocol::{KEY_SIZE_BYTES, Metric, RecoveredGroup, TAG_SIZE_BYTES, Tag};
 
 use crate::codec::{Reader, write_varint};
 use crate::routing::TagGroupId;
 use crate::row_key;
+
+/// Each of the two varints has at most 3 bytes.
+pub(super) const MAX_TRAILER_BYTES: usize = 6 + 2 * TAG_SIZE_BYTES + KEY_SIZE_BYTES;
+
+/// A definition that was validated when its row was added.
+pub(crate) struct StoredDefinition<'a> {
+    /// Starts with the row key and the trailer.
+    pub(super) bytes: Cow<'a, [u8]>,
+    pub(super) key_bytes: usize,
+}
+
+impl StoredDefinition<'_> {
+    #[inline(always)]
+    pub fn row_key(&self) -> &[u8] {
+        &self.bytes[..self.key_bytes]
+    }
+
+    #[inline(always)]
+    pub fn parse_threshold(&self) -> u64 {
+        let threshold = Reader(&self.bytes[self.key_bytes..]).read_varint();
+        threshold.expect("the definition was validated")
+    }
+
+    #[inline]
+    pub fn parse(&self) -> RowDefinition<'_> {
+        let (row_key, trailer) = self.bytes.split_at(self.key_bytes);
+        RowDefinition::read(row_key, &mut Reader(trailer)).expect("the definition was validated")
+    }
+}
 
 pub(crate) struct RowDefinition<'a> {
     /// The part of the row key that holds the values.
@@ -20,9 +52,10 @@ pub(crate) struct RowDefinition<'a> {
 }
 
 impl<'a> RowDefinition<'a> {
+    /// Reads the trailer of `row_key`.
     #[inline]
-    pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
-        let (row_key, _) = read_key_and_threshold(reader)?;
+    pub fn read(row_key: &'a [u8], reader: &mut Reader<'a>) -> Option<Self> {
+        let _threshold: u16 = reader.read_varint()?;
         let mut key_reader = Reader(row_key);
         let value_offset = row_key.len().checked_sub(reader.read_varint()?)?;
         let group = TagGroupId {
@@ -38,18 +71,6 @@ impl<'a> RowDefinition<'a> {
             key: reader.read_array()?,
         })
     }
-}
-
-/// Reads only the first field of a definition.
-#[inline]
-pub(super) fn read_row_key<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
-    reader.read_prefixed()
-}
-
-/// Reads only the first two fields of a definition.
-#[inline(always)]
-pub(super) fn read_key_and_threshold<'a>(reader: &mut Reader<'a>) -> Option<(&'a [u8], u16)> {
-    Some((read_row_key(reader)?, reader.read_varint()?))
 }
 
 pub(super) fn write_definition(

@@ -1,61 +1,69 @@
-//! The revealed groups of a shard and their counts, in memory, in reveal order.
+//! The revealed groups of a shard and their counts, in reveal order.
 //!
 //! A row's index is its position in the key feed. Rows are never removed, and counts only grow.
+//! Definitions spill to disk. Counts and indexes, about 45 bytes per row, stay in memory.
 
 mod checkpoint;
 mod definition;
+mod definition_store;
+mod key_order;
 mod scan;
+
+use std::ops::Range;
 
 use asterism_protocol::{Metric, RecoveredGroup};
 use asterism_sealed_store::GroupKey;
 use asterism_storage::{
-    HashIndex, MemoryAccount, MemoryBudget, prefetch_cache_line, prefetch_value,
+    FileSet, HashIndex, MemoryAccount, MemoryBudget, Result, StorageError, prefetch_cache_line,
+    prefetch_value,
 };
 
+use self::checkpoint::CountLog;
 pub(crate) use self::checkpoint::RowCheckpoint;
-use self::checkpoint::RowFiles;
-use self::definition::{RowDefinition, write_definition};
+use self::definition::{MAX_TRAILER_BYTES, RowDefinition, StoredDefinition, write_definition};
+use self::definition_store::DefinitionStore;
+use self::key_order::KeyOrder;
 use crate::codec::Reader;
 use crate::message::Counts;
 use crate::routing::{Router, TagGroupId};
 
-/// The memory budget's lock is taken once per this many new rows.
-const ACCOUNTING_ROW_COUNT: usize = 1024;
+/// The memory budget's lock is taken once per this many bytes of new definitions.
+const ACCOUNTING_BYTES: usize = 128 << 10;
+/// The protocol limits a row key to 32 KiB.
+const KEY_SIZE_BITS: u32 = 20;
 /// The size of a typical definition, rounded up to the cache lines that it can overlap.
 const PREFETCHED_DEFINITION_BYTES: usize = 192;
 
 pub(crate) struct RowTable {
     router: Router,
-    /// The concatenated definitions of all rows.
-    definitions: Vec<u8>,
+    files: FileSet,
+    definitions: DefinitionStore,
     rows: Vec<Row>,
     group_index: HashIndex,
-    /// Row indexes, sorted by row key.
-    key_order: Vec<u32>,
-    /// The other row indexes below `key_order.len() + unsorted_rows.len()`.
-    unsorted_rows: Vec<u32>,
-    /// One bit per row, set if its counts differ from those in `files`.
+    key_order: KeyOrder,
+    /// One bit per row, set if its counts differ from those in `count_log`.
     dirty_words: Vec<u64>,
-    files: RowFiles,
+    count_log: CountLog,
     account: MemoryAccount,
 }
 
 struct Row {
-    definition_offset: usize,
+    /// The row key's offset in the definitions, followed by its size in `KEY_SIZE_BITS` bits.
+    key_location: u64,
     counts: Counts,
 }
 
 impl RowTable {
-    pub fn new(router: Router, budget: &MemoryBudget) -> Self {
+    pub fn new(router: Router, files: &FileSet, budget: &MemoryBudget) -> Self {
         Self {
             router,
-            definitions: Vec::new(),
+            files: files.clone(),
+            definitions: DefinitionStore::new(files.clone(), Vec::new(), Vec::new()),
             rows: Vec::new(),
             group_index: HashIndex::default(),
-            key_order: Vec::new(),
-            unsorted_rows: Vec::new(),
+            key_order: KeyOrder::default(),
             dirty_words: Vec::new(),
-            files: RowFiles::default(),
+            count_log: CountLog::default(),
             account: budget.register_account(),
         }
     }
@@ -65,11 +73,6 @@ impl RowTable {
         self.rows.len()
     }
 
-    /// Returns the memory of the rows, without `group_index`.
-    pub fn get_size_bytes(&self) -> usize {
-        self.definitions.len() + self.rows.len() * (size_of::<Row>() + size_of::<u32>())
-    }
-
     /// Adds a row with zero counts for `group`, which has none yet, and returns its index.
     pub fn insert_row(
         &mut self,
@@ -77,18 +80,32 @@ impl RowTable {
         metric: &Metric,
         prefix: &[u8],
         recovered: &RecoveredGroup,
-    ) -> usize {
-        let definition_offset = self.definitions.len();
-        write_definition(&mut self.definitions, group, metric, prefix, recovered);
-        self.register_row(group, definition_offset)
+    ) -> Result<usize> {
+        let (mut definition, offset) = (Vec::with_capacity(256), self.definitions.size_bytes());
+        write_definition(&mut definition, group, metric, prefix, recovered);
+        (self.register_row(&mut Reader(&definition), offset))
+            .ok_or_else(|| self.build_decode_error("definitions"))?;
+        self.definitions.append(&definition)?;
+        if offset % ACCOUNTING_BYTES + definition.len() >= ACCOUNTING_BYTES {
+            self.enforce_memory_limit()?;
+        }
+        Ok(self.len() - 1)
+    }
+
+    /// Does one step of spilling, loading and sorting. Returns whether to call again.
+    pub fn run_maintenance(&mut self) -> Result<bool> {
+        Ok(self.enforce_memory_limit()? | self.run_sort_step()?)
     }
 
     /// Returns the row index of `group`, whose hash is `key`.
     #[inline]
-    pub fn find_row(&self, key: GroupKey, group: &TagGroupId) -> Option<usize> {
-        self.group_index
-            .list_candidates(truncate_key(key))
-            .find(|&row_index| self.get_definition(row_index).group == *group)
+    pub fn find_row(&self, key: GroupKey, group: &TagGroupId) -> Result<Option<usize>> {
+        for row_index in self.group_index.list_candidates(truncate_key(key)) {
+            if self.read_definition(row_index)?.parse().group == *group {
+                return Ok(Some(row_index));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns whether the row at `row_index` exists and has the hash of `group`.
@@ -97,10 +114,14 @@ impl RowTable {
         (self.group_index.list_candidates(hash)).any(|index| index == row_index)
     }
 
-    #[inline]
-    pub fn get_definition(&self, row_index: usize) -> RowDefinition<'_> {
-        RowDefinition::read(&mut self.locate_definition(row_index))
-            .expect("definitions are validated on load")
+    #[inline(always)]
+    pub fn read_definition(&self, row_index: usize) -> Result<StoredDefinition<'_>> {
+        let key = self.locate_key(row_index);
+        let end = (key.end + MAX_TRAILER_BYTES).min(self.definitions.size_bytes());
+        Ok(StoredDefinition {
+            bytes: self.definitions.read_range(key.start..end)?,
+            key_bytes: key.len(),
+        })
     }
 
     #[inline]
@@ -124,9 +145,9 @@ impl RowTable {
                 candidate_bits |= 1 << key_index;
             }
         }
-        row_indexes[..row_count]
-            .iter()
-            .for_each(|&row_index| self.prefetch_definition(row_index));
+        row_indexes[..row_count].iter().for_each(|&row_index| {
+            self.prefetch_definition(row_index, PREFETCHED_DEFINITION_BYTES)
+        });
         candidate_bits
     }
 
@@ -138,14 +159,17 @@ impl RowTable {
     }
 
     #[inline]
-    fn prefetch_definition(&self, row_index: usize) {
-        let bytes = self.locate_definition(row_index).0;
-        prefetch_value(&bytes[..bytes.len().min(PREFETCHED_DEFINITION_BYTES)]);
+    fn prefetch_definition(&self, row_index: usize, size_bytes: usize) {
+        let bytes = (self.definitions).get_resident_bytes(self.locate_key(row_index).start);
+        prefetch_value(&bytes[..bytes.len().min(size_bytes)]);
     }
 
-    #[inline]
-    fn locate_definition(&self, row_index: usize) -> Reader<'_> {
-        Reader(&self.definitions[self.rows[row_index].definition_offset..])
+    /// Returns the range of a row's key in the definitions.
+    #[inline(always)]
+    fn locate_key(&self, row_index: usize) -> Range<usize> {
+        let location = self.rows[row_index].key_location;
+        let offset = (location >> KEY_SIZE_BITS) as usize;
+        offset..offset + location as usize % (1 << KEY_SIZE_BITS)
     }
 
     #[inline]
@@ -153,20 +177,40 @@ impl RowTable {
         self.dirty_words[row_index / 64] |= 1 << (row_index % 64);
     }
 
-    fn register_row(&mut self, group: &TagGroupId, definition_offset: usize) -> usize {
-        let row_index = self.rows.len();
+    /// Adds the row of the next definition of `reader`, which is at `offset`. Returns `None`, and adds
+    /// nothing, if that is truncated or invalid.
+    fn register_row(&mut self, reader: &mut Reader<'_>, offset: usize) -> Option<()> {
+        let mut unread = *reader;
+        let key = (unread.read_prefixed()).filter(|key| key.len() >> KEY_SIZE_BITS == 0)?;
+        let key_offset = offset + reader.0.len() - unread.0.len() - key.len();
+        let max_trailer_bytes = unread.0.len().min(MAX_TRAILER_BYTES);
+        let mut trailer = Reader(&unread.0[..max_trailer_bytes]);
+        let group = RowDefinition::read(key, &mut trailer)?.group;
+        reader.0 = &unread.0[max_trailer_bytes - trailer.0.len()..];
         self.rows.push(Row {
-            definition_offset,
+            key_location: (key_offset as u64) << KEY_SIZE_BITS | key.len() as u64,
             counts: Counts::default(),
         });
         self.dirty_words.resize(self.rows.len().div_ceil(64), 0);
         self.group_index
-            .push_entry(truncate_key(self.router.hash_group(group)));
-        if self.rows.len().is_multiple_of(ACCOUNTING_ROW_COUNT) {
-            self.account
-                .set_usage(self.get_size_bytes() + self.group_index.size_bytes());
-        }
-        row_index
+            .push_entry(truncate_key(self.router.hash_group(&group)));
+        self.key_order.push_row(self.rows.len() - 1, key.len());
+        Some(())
+    }
+
+    /// Spills definitions, or loads one chunk of them and then returns true.
+    fn enforce_memory_limit(&mut self) -> Result<bool> {
+        let index_bytes =
+            self.len() * (size_of::<Row>() + size_of::<u32>()) + self.group_index.size_bytes();
+        let limit_bytes = (self.account.get_allowance_bytes()).saturating_sub(index_bytes);
+        self.definitions.spill_chunks(limit_bytes)?;
+        let has_loaded = self.definitions.load_chunk(limit_bytes)?;
+        (self.account).set_usage(index_bytes + self.definitions.get_memory_bytes());
+        Ok(has_loaded)
+    }
+
+    fn build_decode_error(&self, part: &str) -> StorageError {
+        StorageError::corrupt(self.files.directory(), format!("undecodable row {part}"))
     }
 }
 

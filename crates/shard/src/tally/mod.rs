@@ -104,6 +104,7 @@ impl Tally {
                 let may_have_row = candidate_bits >> index & 1 == 1 || self.rows.len() > row_count;
                 let row_index = may_have_row
                     .then(|| self.rows.find_row(key, &message.group))
+                    .transpose()?
                     .flatten();
                 self.process_layer(message, key, row_index, state)?;
             }
@@ -159,9 +160,13 @@ impl Tally {
             RecordUnpacker::new(&self.describe_group(&message.group, &state.metrics))
                 .unpack_record(message.packed, &mut self.record)
                 .expect("read_share has checked the size");
-            self.opener
-                .count_record(&mut self.record, None, row_index, &mut self.rows, state);
-            return Ok(());
+            return (self.opener).count_record(
+                &mut self.record,
+                None,
+                row_index,
+                &mut self.rows,
+                state,
+            );
         }
         state.counters.sealed_layers += 1;
         if layer_index == 0 {

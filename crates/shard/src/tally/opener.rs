@@ -1,6 +1,7 @@
 //! Opens and counts the layers of revealed groups.
 
 use asterism_protocol::{LayerCipher, LayerContext, LayerKey, has_share, split_record};
+use asterism_storage::Result;
 
 use crate::layer_message::UnopenedLayer;
 use crate::message::Counts;
@@ -34,8 +35,9 @@ impl LayerOpener {
         row_index: usize,
         rows: &mut RowTable,
         state: &mut ShardState,
-    ) {
-        let row = rows.get_definition(row_index);
+    ) -> Result<()> {
+        let definition = rows.read_definition(row_index)?;
+        let row = definition.parse();
         let (mut context, layer) =
             split_record(record).expect("the layer's size was checked on arrival");
 
@@ -59,7 +61,7 @@ impl LayerOpener {
                 state.counters.invalid += 1;
                 state.uncounted_reports.add_invalid(row.group.metric_index);
             }
-            return;
+            return Ok(());
         };
         if !inner_layer.is_empty() {
             let inner = UnopenedLayer {
@@ -76,5 +78,6 @@ impl LayerOpener {
         }
         state.counters.counted += u64::from(is_first_layer);
         rows.add_counts(row_index, counts);
+        Ok(())
     }
 }

@@ -229,7 +229,7 @@ impl Tally {
         state: &mut ShardState,
     ) -> Result<Option<RevealPhase>> {
         let metric = &state.metrics[chunk.group.metric_index as usize];
-        let row_index = (self.rows).insert_row(&chunk.group, metric, chunk.prefix, recovered);
+        let row_index = (self.rows).insert_row(&chunk.group, metric, chunk.prefix, recovered)?;
         state.counters.row_count += 1;
         match chunk.first_record_index {
             0 => self.count_chunk(chunk, &recovered.opened_layers, row_index, state),
@@ -272,7 +272,7 @@ impl Tally {
                 .ok_or_else(|| build_size_error(packed))?;
             let opened = opened_layers.get_inner_layer(record_index);
             self.opener
-                .count_record(&mut self.record, opened, row_index, &mut self.rows, state);
+                .count_record(&mut self.record, opened, row_index, &mut self.rows, state)?;
         }
         let record_count = self.stored_records.len() as u64;
         state.reveals.charge_work(record_count / RECORDS_PER_US);

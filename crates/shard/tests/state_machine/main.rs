@@ -10,3 +10,4 @@ mod released_rules;
 mod replication;
 mod retries;
 mod sealing;
+mod spilling;

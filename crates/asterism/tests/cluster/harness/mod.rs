@@ -3,6 +3,7 @@
 mod cluster;
 mod directory;
 mod fleet;
+mod raw_sender;
 mod relays;
 mod traffic;
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 pub use cluster::{Rows, TestCluster, build_rows};
 pub use directory::{METRIC_NAME, TestDirectory, list_files};
 pub use fleet::Fleet;
+pub use raw_sender::{RawSender, Route, build_random_report, create_header};
 pub use relays::ClientRelease;
 pub use traffic::{Traffic, TrafficCounts};
 

@@ -29,7 +29,7 @@ pub(crate) fn plan_drain_times(metadata: &Metadata, observations: &Observations)
         .iterate_live_epochs()
         .filter_map(|(epoch, record)| {
             let (drain, wall_ms) = (record.drain?, observations.time?.wall_ms);
-            // A full disk and the row limit do not stop the count, because only the close ends them.
+            // A full disk does not stop the count, because only the close frees it.
             let is_available = |(shard, record): (_, &ShardRecord)| {
                 let group = RaftGroupId::Shard(epoch, shard);
                 describe_group(metadata, observations, group, &record.placement)

@@ -73,7 +73,6 @@ impl ReplicaSet {
         peers: &PeerTable,
         disk: &mut DiskMonitor,
     ) {
-        self.tick_row_limit(context);
         for group in self.tick_activity(context, sync, peers) {
             self.tick_catch_up(context, peers, group);
             if self.tick_replica(context, sync, peers, group) {

@@ -5,13 +5,11 @@
 mod activity;
 mod driver;
 mod lifecycle;
-mod row_limit;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use asterism_cluster_api::{NodeId, Unavailable};
-use asterism_protocol::Epoch;
 
 use super::Replica;
 use crate::ids::{LogId, LogPositions, RaftGroupId};
@@ -27,7 +25,6 @@ pub(crate) struct ReplicaSet {
     /// The groups whose manifest a job is reading, for a start or a reopen.
     manifest_reads: BTreeSet<RaftGroupId>,
     activity: activity::Activity,
-    full_epochs: BTreeSet<Epoch>,
 }
 
 impl Deref for ReplicaSet {
@@ -46,7 +43,6 @@ impl ReplicaSet {
             recovered_logs,
             manifest_reads: BTreeSet::new(),
             activity: Default::default(),
-            full_epochs: BTreeSet::new(),
         }
     }
 
