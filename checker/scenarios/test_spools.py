@@ -173,9 +173,16 @@ def test_copies_return_to_a_replaced_disk(create_scenario, downtime_s):
         cluster.relays[2].start_process()
         cluster.wait_for_relays()
         time.sleep(50)
-    sizes = [sum(len(content) for _, content in relay.read_files()) for relay in cluster.relays.values()]
-    scenario.measurements["sizes"] = sizes
+    # The last segment is rewritten within seconds, and is on the disk twice meanwhile.
+    relays, samples = cluster.relays.values(), []
+    for _ in range(10):
+        samples.append([sum(len(content) for _, content in relay.read_files()) for relay in relays])
+        time.sleep(1)
+    scenario.measurements["sizes"] = sizes = list(map(min, *samples))
     assert min(sizes) > 0.75 * max(sizes), sizes
+    for owner_id, holder_id in [(1, 2), (2, 3), (3, 1)]:
+        expected_count = pytest.approx(cluster.sum_relay_series("pending_envelopes", owner_id), rel=0.02)
+        assert cluster.sum_relay_series("copied_envelopes", holder_id) == expected_count
 
 
 @pytest.mark.long

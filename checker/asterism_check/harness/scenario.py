@@ -68,7 +68,8 @@ class Scenario:
                 path
                 for relay in relays
                 for path, _ in relay.read_files()
-                if path != relay.log_path and path.parent != relay.data_directory
+                if path != relay.log_path
+                and path.parent not in (relay.data_directory, relay.data_directory / "receipts-v1")
             ]
 
         with suppress(TimeoutError):
