@@ -17,6 +17,13 @@ columns in SQL engines.
 | Does the client store it? | Yes: one wrong answer would end the metric on that client for good | No. After a restart, a measurement waits for one configuration. |
 | How is the application told? | An error of `record`: an operator's command would make working code fail | The drop handler |
 
+## Description, owner and expiry
+
+They are a record in the cluster's metadata. As fields of the definition they would have reached shards and clients, and released clients refuse unknown fields.
+
+An expiry is an ordinary retirement, which the metadata leader proposes by the confirmed time, so a jump of the clocks retires nothing. It is irreversible, so a new
+expiry in the past is refused as a probable typing error. The notice is informational: a planned expiry must not make a cluster unhealthy for a month.
+
 ## Limited tokens
 
 They have a file of their own. In `read.tokens`, a node of 0.1 would refuse the whole file, and its `tokens retire` would rewrite the newest token without

@@ -14,9 +14,8 @@ where `query` printed `≥5981`, and the dashboard showed a constant 1,500 clien
 |---|---|---|
 | A share of what? | Clients: one that changes its value is in several rows, so the parent minus its children bounds nothing, and the root has no client count | Reports, which add up |
 | Which upper bound in a breakdown? | Per value, without the remainders of rows under which the value is published. It is tighter for common values, but needs a join of two depths and another number per cached value. | The whole sealed remainder: one width per list, which `plan` predicts and SQL can reproduce |
-| A published child in an open epoch? | Adding the remainder for reports in transit between shards. It widens every live share by the whole sealed tail, and is still no bound, because a child can also lead its parent. | The ratio of the counts so far, marked provisional |
 | A private metric? | The share of the published rows, as the dashboard showed: that is the biased ratio | None, because the denominator is secret |
-| How is "not collected" known? | Storing each metric's first epoch, which existing clusters lack | No accepted report in an ended epoch, or the retirement. A private metric has only the latter: zero reports against one would disclose a client. |
+| How is "not collected" known? | From each metric's first epoch alone, which existing clusters lack | No accepted report in an ended epoch, or the retirement. For a private metric, zero reports against one would disclose a client, so its stored first epoch replaces the count. |
 | How does an incomplete export say so? | A comment or trailer line, which breaks readers | The label columns, on every row |
 
 The trend had a second path that looked up single rows, and only the first knew that a private row is a sum. It is gone, because the share of an
@@ -24,6 +23,27 @@ unpublished value needs the sum of its siblings. A trend now scans one list per 
 
 A closed epoch can become incomplete later. The cache of lists treated closed as immutable and kept answering `is_incomplete: false`, and the archive
 took the changed flag for another cluster's results. The flag is now part of both keys.
+
+## Open epochs
+
+At first a published child's share was the plain ratio of the counts so far. That is no bound: with 50 of a child's 120 reports counted and all 200 of its parent's,
+it gave exactly 25% for a true 60%. A child can be off in both directions:
+
+- It lags while its layers are in transit or being revealed. Those reports are in the parent's remainder, so the remainder now widens every share until the close.
+- It leads when a collector has opened both layers, whose deltas then travel on separate channels. Reading the parent last does not prevent that. A query now
+  reads the children, waits until every delta that existed then is applied, and reads the parent. After a timeout, the parent has no upper bound.
+
+Two options were rejected on paper. Showing no share before the close leaves a week without any. The epoch's counters give the first layers in transit,
+but only summed over all metrics, and they omit the deltas.
+
+Three nodes on a loaded machine took repeated `submit` runs of 3,000 rows without a sealed remainder, while one client polled `values` with a prefix for 15 s. One run each:
+
+| | Answers | Children exceed the parent | Median latency | Maximum |
+|---|---|---|---|---|
+| Without the wait | 443 | 36 | 18 ms | 83 ms |
+| With it | 194 | 0 | 41 ms | 236 ms |
+
+Under `deep` at a steady 3,000 reports/s, the median rose from 15 to 131 ms. There neither build showed children above their parent, which a sealed remainder can hide.
 
 ## Evidence
 

@@ -53,11 +53,7 @@ impl FigureContext {
             has_exact_rows: has_totals && !is_summed,
             parent_reports: parent_reports.map(|bounds| Interval {
                 min: revealed_reports.max(*bounds.start()) as f64,
-                max: match revealed_reports > *bounds.end() {
-                    // A parent that lags its children is no upper bound.
-                    true => f64::INFINITY,
-                    false => *bounds.end() as f64,
-                },
+                max: revealed_reports.max(*bounds.end()) as f64,
             }),
             revealed_reports: revealed_reports as f64,
         }
@@ -65,9 +61,17 @@ impl FigureContext {
 
     /// Removes an inexact upper bound of the parent, which derives from the totals of all metrics.
     pub fn hide_other_metrics(&mut self) {
-        if let Some(parent) = &mut self.parent_reports
-            && parent.min < parent.max
+        if self
+            .parent_reports
+            .is_some_and(|parent| parent.min < parent.max)
         {
+            self.remove_parent_bound();
+        }
+    }
+
+    /// Allows for any number of further reports with the prefix.
+    pub fn remove_parent_bound(&mut self) {
+        if let Some(parent) = &mut self.parent_reports {
             parent.max = f64::INFINITY;
         }
     }

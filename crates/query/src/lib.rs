@@ -6,6 +6,7 @@
 
 mod archive;
 mod config;
+mod delta_barrier;
 pub mod documents;
 mod error;
 mod export;

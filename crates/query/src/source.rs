@@ -94,7 +94,10 @@ impl EpochSource {
         Ok(total)
     }
 
-    async fn read_all_shards(&self, query: ShardQuery) -> Result<Vec<ShardResponse>, QueryError> {
+    pub async fn read_all_shards(
+        &self,
+        query: ShardQuery,
+    ) -> Result<Vec<ShardResponse>, QueryError> {
         let reads = (0..self.shard_count).map(|shard| {
             self.cluster
                 .read_shard(self.summary.epoch, ShardId(shard), query.clone())

@@ -175,6 +175,12 @@ impl Channels {
             .collect()
     }
 
+    pub fn get_sent_sequences(&self) -> Vec<u64> {
+        (self.peers.iter())
+            .map(|peer| peer.trimmed_sequence + peer.outbox.len() as u64)
+            .collect()
+    }
+
     pub fn get_trimmed_sequences(&self) -> Vec<u64> {
         self.peers
             .iter()

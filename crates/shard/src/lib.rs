@@ -46,7 +46,7 @@ pub use intake::{IntakeBuilder, ReportEncoder};
 pub use intake_split::split_intake;
 pub use key_feed_page::{KeyFeedPage, KeyFeedPageBuilder, RevealedKey};
 pub use metric_counters::MetricCounters;
-pub use query::{ShardQuery, ShardResponse};
+pub use query::{DeltaProgress, ShardQuery, ShardResponse};
 pub use report_id::{ReportId, ReportIdHasher};
 pub use result_file::ResultFile;
 pub use row_page::{RowCursor, RowPage, RowPageBuilder, RowPageIter};

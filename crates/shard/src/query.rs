@@ -33,6 +33,8 @@ pub enum ShardQuery {
     },
     /// Requests the counters of the metric with this index.
     MetricCounters(u32),
+    /// Requests the progress of the count deltas between shards.
+    DeltaProgress,
 }
 
 /// The answer to the [`ShardQuery`] variant of the same name.
@@ -46,6 +48,20 @@ pub enum ShardResponse {
     KeyFeed(KeyFeedPage),
     /// The counters of one metric, or `None` if the shard's epoch has none.
     MetricCounters(Option<MetricCounters>),
+    /// The progress of the count deltas.
+    DeltaProgress(DeltaProgress),
+}
+
+/// Lets a reader wait until the rows include every delta that existed at some time. A result file
+/// has the default value, because nothing is in transit to or from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeltaProgress {
+    /// The shard's clock, if some deltas are in no batch yet. They all are once this changes.
+    pub unflushed_since_ms: Option<u64>,
+    /// By destination, the sequence of the last batch that was cut.
+    pub sent_sequences: Vec<u64>,
+    /// By source, the sequence of the last batch that was applied.
+    pub received_sequences: Vec<u64>,
 }
 
 /// Returns the size at which a page is full, given a query's `max_bytes`.

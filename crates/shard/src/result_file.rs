@@ -99,6 +99,7 @@ impl ResultFile {
             ShardQuery::KeyFeed { cursor, .. } => {
                 ShardResponse::KeyFeed(KeyFeedPageBuilder::new().finish(*cursor, false))
             }
+            ShardQuery::DeltaProgress => ShardResponse::DeltaProgress(Default::default()),
             ShardQuery::MetricCounters(metric_index) => ShardResponse::MetricCounters(
                 (self.metric_counters.as_ref())
                     .map(|counters| counters.get(metric_index).copied().unwrap_or_default()),

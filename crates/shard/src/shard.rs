@@ -205,6 +205,20 @@ impl Shard {
             ShardQuery::KeyFeed { cursor, max_bytes } => {
                 ShardResponse::KeyFeed(rows.read_key_page(*cursor, *max_bytes)?)
             }
+            ShardQuery::DeltaProgress => {
+                let ShardState {
+                    channels,
+                    combiner,
+                    reveals,
+                    ..
+                } = &self.state;
+                let is_flushed = combiner.is_empty() && channels.get_pending_bytes() == 0;
+                ShardResponse::DeltaProgress(crate::DeltaProgress {
+                    unflushed_since_ms: (!is_flushed).then(|| reveals.clock_ms()),
+                    sent_sequences: channels.get_sent_sequences(),
+                    received_sequences: channels.get_received_sequences(),
+                })
+            }
             ShardQuery::MetricCounters(metric_index) => ShardResponse::MetricCounters(
                 self.identity
                     .has_metric_counters()

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use asterism_protocol::Attribute;
+use asterism_protocol::{Attribute, Metric};
 use asterism_query::documents::MetricList;
 use clap::Subcommand;
 use reqwest::Method;
@@ -52,13 +52,14 @@ async fn apply_metrics(directory: &Path, path: &Path) -> Result<()> {
     // A file without annotations also applies during an upgrade.
     list.annotations
         .retain(|name, entry| !entry.is_empty() || known.annotations.contains_key(name));
-    // A node of release 0.2 refuses PATCH, whereas it would ignore the annotations of a POST.
-    let method = if list.annotations.is_empty() {
-        Method::POST
+    // A node of release 0.2 refuses PATCH, whereas it would ignore the new fields of a POST.
+    if list.annotations.is_empty() && !list.metrics.iter().any(Metric::has_buckets) {
+        client.send_json(Method::POST, "/v1/metrics", &list).await?;
     } else {
-        Method::PATCH
-    };
-    client.send_json(method, "/v1/metrics", &list).await?;
+        client
+            .send_json(Method::PATCH, "/v1/metrics", &list)
+            .await?;
+    }
     list.retired = known.retired;
     print_metrics(&list)?;
     let (mut registered_count, mut updated_count, mut unchanged_count) = (0, 0, 0);

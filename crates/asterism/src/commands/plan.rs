@@ -65,8 +65,6 @@ struct Layer<'a> {
 pub fn run_command(mut arguments: Arguments) -> Result<()> {
     let metric = read_metric(&arguments)?;
     if let Some(metric) = &metric {
-        let attributes = metric.attributes().iter();
-        arguments.attributes = attributes.map(|attribute| attribute.name.clone()).collect();
         arguments.threshold = metric.threshold();
     }
     let (names, sample) = read_sample(&arguments, metric.as_ref())?;
@@ -121,7 +119,12 @@ fn read_metric(arguments: &Arguments) -> Result<Option<Metric>> {
 /// Returns the attribute names and the reports.
 fn read_sample(arguments: &Arguments, metric: Option<&Metric>) -> Result<(Vec<String>, Sample)> {
     let selected_names: Vec<_> = arguments.attributes.iter().map(String::as_str).collect();
-    let file = MeasurementFile::open(&arguments.path, &selected_names, arguments.delimiter)?;
+    let file = match metric {
+        Some(metric) => {
+            MeasurementFile::open_for_metric(&arguments.path, metric, arguments.delimiter)?
+        }
+        None => MeasurementFile::open(&arguments.path, &selected_names, arguments.delimiter)?,
+    };
     let names = file.attribute_names().to_vec();
     let mut sample = Sample::new(names.len());
     file.read_rows(|client_id, values| {

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use asterism_protocol::MAX_ATTRIBUTE_COUNT;
+use asterism_protocol::{MAX_ATTRIBUTE_COUNT, Metric};
 use csv::StringRecord;
 
 use super::csv_file::{CsvFile, fold_name, is_blank};
@@ -20,6 +20,7 @@ pub struct MeasurementFile {
     client_index: Option<usize>,
     attribute_names: Vec<String>,
     attribute_indexes: Vec<usize>,
+    numeric_indexes: Vec<usize>,
 }
 
 impl MeasurementFile {
@@ -53,7 +54,18 @@ impl MeasurementFile {
             client_index,
             attribute_names,
             attribute_indexes,
+            numeric_indexes: Vec::new(),
         })
+    }
+
+    /// Opens `path` for the attributes of `metric`.
+    pub fn open_for_metric(path: &Path, metric: &Metric, delimiter: Option<u8>) -> Result<Self> {
+        let names = Vec::from_iter(metric.attributes().iter().map(|attribute| &*attribute.name));
+        let mut file = Self::open(path, &names, delimiter)?;
+        file.numeric_indexes = (metric.attributes().iter().zip(&file.attribute_indexes))
+            .filter_map(|(attribute, &index)| attribute.buckets.map(|_| index))
+            .collect();
+        Ok(file)
     }
 
     pub fn attribute_names(&self) -> &[String] {
@@ -78,6 +90,17 @@ impl MeasurementFile {
         let mut summary_row = None;
         while self.csv.advance_record()? {
             let (csv, record) = (&self.csv, self.csv.record());
+            // Spreadsheets write semicolons in the locales where a period groups thousands.
+            let mut numbers = self.numeric_indexes.iter().map(|&index| &record[index]);
+            if csv.delimiter() == b';'
+                && let Some(number) = numbers.find(|number| may_group_thousands(number))
+            {
+                bail!(
+                    "{}: {number:?} is ambiguous in a file with semicolons; remove thousands \
+                     separators, or use commas as delimiters",
+                    csv.format_location()
+                );
+            }
             let client_id = self.client_index.map(|index| record[index].trim());
             let values: Vec<_> = (self.attribute_indexes.iter())
                 .map(|&index| &record[index])
@@ -88,7 +111,10 @@ impl MeasurementFile {
             if summary_row.is_none() && has_summary_form(record) {
                 summary_row = Some((row_count, csv.format_location()));
             }
-            if !has_warned && values.iter().any(|value| value.trim() != *value) {
+            let is_padded_text = |&index: &usize| {
+                record[index].trim() != &record[index] && !self.numeric_indexes.contains(&index)
+            };
+            if !has_warned && self.attribute_indexes.iter().any(is_padded_text) {
                 has_warned = true;
                 let location = csv.format_location();
                 spinner.suspend(|| {
@@ -120,6 +146,15 @@ fn validate_client_id(client_id: &str) -> Result<()> {
         "{CLIENT_ID_COLUMN} is {client_id:?}; delete this summary row, or rename the client"
     );
     Ok(())
+}
+
+fn may_group_thousands(number: &str) -> bool {
+    let parts = number.trim().trim_start_matches(['-', '+']).split_once('.');
+    parts.is_some_and(|(integer, fraction)| {
+        matches!(integer.parse(), Ok(1..=999u16))
+            && fraction.len() == 3
+            && fraction.parse::<u16>().is_ok()
+    })
 }
 
 /// Returns whether `record` is a summary label followed by numbers only.

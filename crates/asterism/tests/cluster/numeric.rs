@@ -40,6 +40,15 @@ async fn p95_of_a_tab_count_contains_the_true_value() {
             "line 1001: value of attribute \"count\" is not a decimal",
         )
         .await;
+    directory.write_file("rows.csv", "client_id;count\n1;0.125\n2;1.234\n");
+    directory
+        .assert_failure(submit, "line 3: \"1.234\" is ambiguous")
+        .await;
+    directory.write_file("rows.csv", "client_id,count\n1,1.234\n");
+    assert_eq!(
+        directory.run_command(&format!("{submit} --dry-run")).await,
+        "[\"1\",\"[1,2)\"]\n"
+    );
     directory.write_file("rows.csv", &format!("client_id,count\n{rows}"));
     directory.run_command(submit).await;
     cluster

@@ -106,6 +106,7 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
     upgrade.run_under_load(fleets, upgrade_processes).await;
 
     upgrade.cluster.wait_for_relays(&[1, 2, 3]).await;
+    upgrade.check_released_client().await;
     upgrade
         .check_downgrade_is_refused(2, "frame version is 3, expected 1 to 2")
         .await;
@@ -228,6 +229,16 @@ impl Upgrade {
                 assert!(!log.contains(message), "{name}: {log}");
             }
         }
+    }
+
+    /// The released `submit` parses the metric lists of the operator API and of the collector.
+    async fn check_released_client(&mut self) {
+        let directory = &mut self.cluster.directory;
+        directory.binary = self.released_binary.clone();
+        directory.write_file("rows.csv", "client_id,c\n1,x\n");
+        let output = directory.run_command("submit --metric a rows.csv").await;
+        assert!(output.contains("acknowledged"), "{output}");
+        directory.binary = self.new_binary.clone();
     }
 
     /// Leaves node 3 on the release.

@@ -136,6 +136,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn first_epoch_is_that_of_the_first_registration() {
+        let metric = Metric::new("theme", 50, vec![Attribute::new("a", 1)]).unwrap();
+        let mut metadata = create_metadata(3, None).unwrap();
+        for epoch in [Epoch(4), Epoch(6)] {
+            metadata.time_ms = metadata.settings.schedule.start_ms(epoch);
+            metadata.register_metrics(vec![metric.clone()]).unwrap();
+            assert_eq!(metadata.metric_records[&metric.id()].first_epoch, Epoch(4));
+        }
+    }
+
+    #[test]
     fn numeric_metric_is_never_stored_in_version_2() {
         let mut attribute = Attribute::new("tabs", 30);
         attribute.buckets = Some(Buckets {

@@ -155,6 +155,7 @@ fn create_empty_response(query: &ShardQuery) -> ShardResponse {
         ShardQuery::Counters => ShardResponse::Counters(Default::default()),
         ShardQuery::Rows { .. } => ShardResponse::Rows(Default::default()),
         ShardQuery::KeyFeed { .. } => ShardResponse::KeyFeed(Default::default()),
+        ShardQuery::DeltaProgress => ShardResponse::DeltaProgress(Default::default()),
         ShardQuery::MetricCounters(_) => ShardResponse::MetricCounters(Some(Default::default())),
     }
 }

@@ -1,39 +1,39 @@
 // The buckets of a numeric attribute in order, and its quantiles.
 
 import { renderNote } from "./components.js";
-import { createElement, updateContent } from "./dom.js";
+import { createElement, getElement, updateContent } from "./dom.js";
 import { formatCount } from "./format.js";
 
 /** @import { Quantile, ValuesPage } from "./types.js" */
 
-const MAX_BAR_HEIGHT_PX = 80;
+const MAX_BAR_HEIGHT_PX = 64;
+const CHARACTER_WIDTH_PX = 7;
 
 /** @param {ValuesPage} page */
 export function updateHistogram({ histogram, value_count }) {
   if (!histogram || !value_count) return updateContent("histogram");
   const maxReports = Math.max(1, ...histogram.buckets.map(({ figures }) => figures?.reports ?? 0));
-  const columns = histogram.buckets.map(({ value, figures }) =>
-    createElement(
-      "li",
-      {},
-      createElement(
-        "span",
-        {},
-        figures ? formatCount(figures.reports, figures.is_lower_bound) : "?",
-      ),
-      createElement("span", {
-        class: "bar",
-        style: `height: ${Math.ceil(((figures?.reports ?? 0) / maxReports) * MAX_BAR_HEIGHT_PX)}px`,
-      }),
-      createElement("span", { class: "label" }, value),
-    ),
+  const starts = histogram.buckets.map(({ value }) => /^(?:\[|>=)(-?\d+)/.exec(value)?.[1] ?? "");
+  const labelWidthPx = CHARACTER_WIDTH_PX * (2 + Math.max(...starts.map(({ length }) => length)));
+  const labelStride = Math.ceil(
+    (starts.length * labelWidthPx) / getElement("histogram").clientWidth,
   );
+  const columns = histogram.buckets.map(({ value, figures }, index) => {
+    const title = `${value}: ${figures ? `${formatCount(figures.reports, figures.is_lower_bound)} reports` : "empty or sealed"}`;
+    const heightPx = figures ? Math.ceil((figures.reports / maxReports) * MAX_BAR_HEIGHT_PX) : 0;
+    return createElement(
+      "li",
+      { title, "aria-label": title, class: !figures && "unpublished" },
+      createElement("span", { class: "bar", style: `height: ${heightPx}px` }),
+      (index - 1) % labelStride === 0 && createElement("span", { class: "label" }, starts[index]),
+    );
+  });
   updateContent(
     "histogram",
-    createElement("ol", { "aria-label": "Reports by bucket", tabindex: 0 }, ...columns),
+    createElement("ol", { "aria-label": "Reports by bucket" }, ...columns),
     createElement("ul", { "aria-label": "Quantiles" }, ...histogram.quantiles.map(renderQuantile)),
     renderNote(
-      "Reports by bucket; ? is empty or sealed. ",
+      "Reports by bucket; dotted ones are empty or sealed. ",
       histogram.quantiles.length
         ? "Quantiles allow for any content of the sealed reports."
         : "Quantiles are unknown, because the total is.",

@@ -68,16 +68,16 @@ export function updateHeader(view) {
       expiryMs <= Date.now() + EXPIRY_NOTICE_MS &&
       renderBadge("warning", "Expires soon"),
   ];
-  const notes = [
-    note,
-    isRetired && "This metric is retired, so clients no longer send it.",
-    expiryMs && `This metric expires at ${formatTime(expiryMs)}.`,
+  const retirement = isRetired ? " This metric is retired, so clients no longer send it." : "";
+  const details = [
     owner && `Owner: ${owner}`,
-  ];
+    expiryMs && `Expires: ${formatTime(expiryMs)}`,
+  ].filter(Boolean);
   updateContent(
     "metric-heading",
-    renderHeading(view.metric.name, badges, notes.filter(Boolean).join(" ")),
+    renderHeading(view.metric.name, badges, note + retirement),
     !!description && createElement("p", { class: "description", dir: "auto" }, description),
+    details.length > 0 && renderNote(details.join(" · ")),
   );
   updateContent(
     "attribute-path",

@@ -3,7 +3,7 @@
 import { renderBadge, renderBar, renderSwatch } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
 import { formatClients, formatShareInterval, isPrivate } from "./figures.js";
-import { formatCount, formatInteger, formatQuantity, formatShare } from "./format.js";
+import { formatCount, formatInteger, formatQuantity } from "./format.js";
 import { buildLink, buildValuesLink } from "./route.js";
 import { getSeriesColor } from "./trend.js";
 import { renderValue } from "./value.js";
@@ -33,9 +33,13 @@ export function updateValueTable(view, page, trendValues, newValues) {
     clients: Math.max(...allCounts.map(({ clients }) => clients)),
     reports: Math.max(...allCounts.map(({ reports }) => reports)),
   };
+  const labels = page.histogram?.buckets.map(({ value }) => value) ?? [];
+  const sortedRows = page.values.toSorted(
+    (a, b) => labels.indexOf(a.value) - labels.indexOf(b.value),
+  );
   const isSampled = isPrivate(view.metric);
   const headings = isSampled ? ["Sampled", "Estimate"] : ["Clients", "Reports", "Share"];
-  const rowTexts = page.values.map((row) =>
+  const rowTexts = sortedRows.map((row) =>
     isSampled
       ? [formatCount(row.clients, row.is_lower_bound), formatClients(row)]
       : [
@@ -45,11 +49,12 @@ export function updateValueTable(view, page, trendValues, newValues) {
         ],
   );
   const { sealed } = page;
+  const sealedShare = sealed && sealed.reports / (sealed.reports + page.revealed.reports);
   const sealedTexts = sealed && [
     // One client can report several values, so the remainder of clients is a lower bound.
     formatCount(sealed.clients, sealed.reports > 0),
     formatInteger(sealed.reports),
-    formatShare(page.unpublished_share?.max ?? 0),
+    formatShareInterval({ min: sealedShare, max: sealedShare }),
   ];
   const { style } = getElement("value-table");
   for (const index of headings.keys()) {
@@ -59,7 +64,7 @@ export function updateValueTable(view, page, trendValues, newValues) {
   const values = page.values.map(({ value }) => value);
   const valueLength = Math.max(0, ...values.map((value) => value.length));
   style.setProperty("--value-length", String(valueLength));
-  const rows = page.values.map((row, index) => {
+  const rows = sortedRows.map((row, index) => {
     const isNew = newValues.has(row.value);
     return createElement(
       "tr",
@@ -124,7 +129,7 @@ function listDefinitions({ metric }, page) {
     page.unpublished_share &&
       `Share is of the ${base} ${parent ? "with this prefix" : "of this metric"}.`,
     page.unpublished_share &&
-      page.is_lower_bound &&
+      (page.is_lower_bound || page.state !== "closed") &&
       "Its interval allows for any content of the sealed ones.",
     sealed && `Sealed: rows with fewer than ${metric.threshold} clients, and invalid layers.`,
     (page.is_lower_bound || (sealed ? sealed.reports > 0 : page.coverage !== 1)) &&

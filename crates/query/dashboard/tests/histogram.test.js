@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { expectMatch, expectTexts, openPage } from "./browser.js";
+import { VALUES, expectMatch, expectTexts, openPage } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 test("a tab count shows its annotations, its histogram and a p95 that allows for the sealed tail", async (context) => {
@@ -33,14 +33,19 @@ test("a tab count shows its annotations, its histogram and a p95 that allows for
     "28 ≤ p99 < ∞",
   ]);
   const labels = await page.locator("#histogram .label").allInnerTexts();
-  assert.deepEqual(labels.slice(5, 8), ["[4,6)", "[6,9)", "[9,13)"]);
+  assert.deepEqual(labels.slice(5, 8), ["4", "6", "9"]);
+  await expectTexts(page, VALUES, ["[1,2)", "[2,3)", "[9,13)", "[28,42)"]);
   const heights = await page
     .locator("#histogram .bar")
-    .evaluateAll((bars) => bars.map((bar) => bar.offsetHeight));
-  assert.deepEqual(heights.slice(1, 5), [0, 40, 80, 0]);
+    .evaluateAll((bars) => bars.map((bar) => bar.clientHeight));
+  assert.deepEqual(heights.slice(1, 5), [0, 32, 64, 0]);
   await expectTexts(page, "#metric-heading .description", ["Open <b>tabs</b>"]);
   await expectTexts(page, "#metric-heading .badge", ["Provisional", "Expires soon"]);
-  await expectMatch(page, "#metric-heading", RegExp(`${expiryDate}. Owner: UI <ui@example.com>`));
+  await expectMatch(
+    page,
+    "#metric-heading",
+    RegExp(`UI <ui@example.com> · Expires: ${expiryDate}`),
+  );
 
   await page.setViewportSize({ width: 390, height: 800 });
   assert.equal(await page.locator("html").evaluate((root) => root.scrollWidth), 390);

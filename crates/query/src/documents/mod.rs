@@ -171,7 +171,8 @@ pub struct MetricReports {
 /// The response to `GET /v1/metrics`, and the body of `POST /v1/metrics`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetricList {
-    /// The definitions, in order of registration.
+    /// The definitions.
+    #[serde(flatten, with = "metric_lists")]
     pub metrics: Vec<Metric>,
     /// By name, the last epoch that accepts the reports of each retired metric. A request's is ignored.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -179,6 +180,36 @@ pub struct MetricList {
     /// By name. A request replaces the entries that it has, and a response omits empty ones.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub annotations: BTreeMap<String, MetricAnnotations>,
+}
+
+/// Every command of release 0.2 fails if `metrics` has a definition with buckets, so those
+/// definitions are in `numeric_metrics`.
+mod metric_lists {
+    use asterism_protocol::Metric;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct MetricLists {
+        metrics: Vec<Metric>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        numeric_metrics: Vec<Metric>,
+    }
+
+    pub fn serialize<S: Serializer>(metrics: &[Metric], serializer: S) -> Result<S::Ok, S::Error> {
+        let (numeric_metrics, metrics) = metrics.iter().cloned().partition(Metric::has_buckets);
+        MetricLists {
+            metrics,
+            numeric_metrics,
+        }
+        .serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<Metric>, D::Error> {
+        let lists = MetricLists::deserialize(deserializer)?;
+        Ok([lists.metrics, lists.numeric_metrics].concat())
+    }
 }
 
 /// The body of `PUT /v1/settings/replication-factor`.

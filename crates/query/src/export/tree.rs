@@ -4,6 +4,7 @@ use asterism_shard::row_key;
 use futures::executor::block_on;
 
 use super::RowEncoder;
+use crate::delta_barrier::wait_for_ancestors;
 use crate::documents::Counts;
 use crate::error::QueryError;
 use crate::figures::FigureContext;
@@ -66,6 +67,7 @@ fn encode_batch(
     let Some(first) = batch.first() else {
         return Ok(());
     };
+    let is_parent_current = block_on(wait_for_ancestors(source, depth));
     let parents = (depth > 1).then(|| {
         let prefix = &prefix[..prefix.len().min(depth - 1)];
         let keys = row_key::build_descendant_range(source.metric_index, depth - 1, prefix);
@@ -79,7 +81,11 @@ fn encode_batch(
         };
         let parent_reports = parent_reports.map(|count| count..=count);
         let revealed_reports = rows.iter().map(|(_, counts)| counts.reports).sum();
-        let context = FigureContext::new(source, depth, false, parent_reports, revealed_reports);
+        let mut context =
+            FigureContext::new(source, depth, false, parent_reports, revealed_reports);
+        if !is_parent_current {
+            context.remove_parent_bound();
+        }
         for (key, counts) in rows {
             let key = row_key::split_key(key).expect("build_key returns a valid key");
             encoder.write_row(key, context.compute_figures(*counts))?;

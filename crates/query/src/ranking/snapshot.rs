@@ -9,6 +9,7 @@ use futures::executor::block_on;
 use super::cache::CacheKey;
 use super::{Ranking, Selection};
 use crate::TokenScope;
+use crate::delta_barrier::wait_for_ancestors;
 use crate::documents::{Absence, Counts, EpochSummary, Figures, MetricReports};
 use crate::error::QueryError;
 use crate::figures::FigureContext;
@@ -38,8 +39,8 @@ impl Snapshot {
     ) -> Result<Self, QueryError> {
         let (scan_start, summary) = (Instant::now(), source.epoch.summary);
         let ranking = Ranking::build(source, &key.selection, max_bytes)?;
-        // The parent is read last, so that reports counted meanwhile cannot put its descendants ahead.
         let Selection { prefix, depth } = &key.selection;
+        let is_parent_current = block_on(wait_for_ancestors(source, *depth));
         let sum_depth = |depth| {
             let keys = row_key::build_descendant_range(source.metric_index, depth, prefix);
             sum_rows(&source.epoch, keys)
@@ -67,13 +68,16 @@ impl Snapshot {
             Some(revealed_count..=revealed_count + counters.sealed + counters.invalid)
         };
         let is_summed = !key.selection.selects_children();
-        let context = FigureContext::new(
+        let mut context = FigureContext::new(
             source,
             *depth,
             is_summed,
             parent_reports,
             ranking.total.reports,
         );
+        if !is_parent_current {
+            context.remove_parent_bound();
+        }
         let parent_context = FigureContext::new(source, prefix.len(), false, None, 0);
         // Without counters, only published rows show reports from the grace period after a registration.
         let is_empty = accepted_count.map_or(

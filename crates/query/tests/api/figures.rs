@@ -1,10 +1,11 @@
 //! Estimates, bounds, shares and changes, which every route must give alike.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
 
 use asterism_cluster_api::EpochState;
 use asterism_protocol::{Epoch, Mode};
-use asterism_shard::MetricCounters;
+use asterism_shard::{DeltaProgress, MetricCounters};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
@@ -151,25 +152,65 @@ async fn private_metric_is_not_collected_before_its_registration() {
 
 #[tokio::test]
 async fn shares_of_an_open_epoch_allow_for_reports_in_transit() {
+    let routes = ["values?prefix=a", "export?labels=true&depth=2"];
+    let cases = routes
+        .into_iter()
+        .flat_map(|route| [(route, true), (route, false)]);
+    let checks = cases.map(async |(route, is_delivered)| {
+        let fixture = Fixture::start_with(&ATTRIBUTES, 1, |_| {}).await.unwrap();
+        let cluster = &fixture.cluster;
+        // The parent has 200 reports, of which 75 are in transit to it and 20 to the child.
+        cluster.add_row(EPOCH, 0, &["a"], (50, 125));
+        cluster.add_row(EPOCH, 0, &["a", "x"], (50, 100));
+        let set_progress = async |unflushed_since_ms, sent, received| {
+            *cluster.delta_progress.lock() = DeltaProgress {
+                unflushed_since_ms,
+                sent_sequences: vec![sent],
+                received_sequences: vec![received],
+            };
+            let read_count = cluster.progress_read_count.load(SeqCst);
+            wait_until(async || cluster.progress_read_count.load(SeqCst) > read_count + 1).await;
+        };
+        let deliver_deltas = async {
+            set_progress(Some(0), 0, 0).await;
+            set_progress(Some(50), 1, 0).await;
+            if is_delivered {
+                cluster.add_row(EPOCH, 0, &["a"], (0, 75));
+                set_progress(Some(100), 2, 1).await;
+            }
+            std::future::pending().await
+        };
+        let document: Value = tokio::select! {
+            biased;
+            document = deliver_deltas => document,
+            document = get_document(&fixture, route) => document,
+        };
+        let share = match document.get("min_share") {
+            Some(min) => json!({"min": min, "max": document["max_share"]}),
+            None => document["values"][0]["share"].clone(),
+        };
+        let expected_min = if is_delivered { 0.5 } else { 0.0 };
+        assert_eq!(share, json!({"min": expected_min, "max": 1.0}), "{route}");
+    });
+    futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn exported_shares_are_exact_across_batches() {
     let fixture = Fixture::start().await;
-    // Each prefix has 200 reports, of which 120 continue with "x". The child of "a" lags its
-    // parent, and that of "b" leads it.
-    for (parent, parent_count, child_count) in [("a", 200, 50), ("b", 60, 120)] {
-        fixture
-            .cluster
-            .add_row(EPOCH, 0, &[parent], (50, parent_count));
-        fixture
-            .cluster
-            .add_row(EPOCH, 1, &[parent, "x"], (50, child_count));
-        let page = get_document(&fixture, &format!("values?prefix={parent}")).await;
-        let share = &page["values"][0]["share"];
-        assert!(contains_number(share, 0.6), "{share}");
-        let rows = export_rows(&fixture, &format!("labels=true&prefix={parent}")).await;
-        assert_eq!(
-            json!({"min": rows[1]["min_share"], "max": rows[1]["max_share"]}),
-            *share
-        );
+    fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
+    for index in 0..1200 {
+        let values = [(index / 100).to_string(), format!("{index:8000}")];
+        let reports = 50 + index as u64 / 100;
+        for depth in [1, 2] {
+            fixture
+                .cluster
+                .add_row(EPOCH, index, &values[..depth], (50, reports));
+        }
     }
+    let rows = export_rows(&fixture, "labels=true&depth=2").await;
+    let is_exact = |row: &&Value| row["min_share"] == 0.01 && row["max_share"] == 0.01;
+    assert_eq!(rows.iter().filter(is_exact).count(), 1200);
 }
 
 #[tokio::test]

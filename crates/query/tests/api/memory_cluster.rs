@@ -22,6 +22,9 @@ pub struct MemoryCluster {
     shard_count: u16,
     rows: Mutex<BTreeMap<(Epoch, ShardId), ShardRows>>,
     metric_counters: Mutex<BTreeMap<(Epoch, ShardId), MetricCounters>>,
+    /// The answer of every shard.
+    pub delta_progress: Mutex<asterism_shard::DeltaProgress>,
+    pub progress_read_count: AtomicUsize,
     pub commands: Mutex<Vec<AdminCommand>>,
     pub command_error: Mutex<Option<AdminError>>,
     pub read_count: AtomicUsize,
@@ -61,6 +64,8 @@ impl MemoryCluster {
             shard_count,
             rows: Mutex::default(),
             metric_counters: Mutex::default(),
+            delta_progress: Mutex::default(),
+            progress_read_count: 0.into(),
             commands: Mutex::default(),
             command_error: Mutex::default(),
             read_count: 0.into(),
@@ -153,6 +158,11 @@ impl Cluster for MemoryCluster {
                 shard,
                 cause: Unavailable::NoQuorum,
             });
+        }
+        if query == ShardQuery::DeltaProgress {
+            let progress = self.delta_progress.lock().clone();
+            self.progress_read_count.fetch_add(1, SeqCst);
+            return Ok(ShardResponse::DeltaProgress(progress));
         }
         if let ShardQuery::MetricCounters(_) = query {
             let counters = *self

@@ -76,6 +76,10 @@ struct Backoff {
 }
 
 impl RevealSchedule {
+    pub fn clock_ms(&self) -> u64 {
+        self.clock_ms
+    }
+
     pub fn iterate_groups(&self) -> impl Iterator<Item = &TagGroupId> {
         self.iterate_tasks().map(|task| &task.group)
     }

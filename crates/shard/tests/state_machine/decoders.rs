@@ -275,7 +275,9 @@ fn list_queries() -> [ShardQuery; 4] {
 
 fn consume_response(response: ShardResponse) {
     match response {
-        ShardResponse::Counters(_) | ShardResponse::MetricCounters(_) => {}
+        ShardResponse::Counters(_)
+        | ShardResponse::MetricCounters(_)
+        | ShardResponse::DeltaProgress(_) => {}
         ShardResponse::Rows(page) => {
             for parts in page.iter().filter_map(|(key, ..)| row_key::split_key(key)) {
                 assert_eq!(parts.values.count(), usize::from(parts.depth));

@@ -57,7 +57,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let rows = Rows::read_file(&path, arguments.delimiter, &metric)?;
     if arguments.dry_run {
         return (0..rows.len()).try_for_each(|index| {
-            print_line(serde_json::Value::from_iter(rows.get_fields(index)))
+            let measurement = rows.get_measurement(index);
+            let values = metric.encode_values(&measurement.values)?;
+            print_line(serde_json::Value::from_iter(
+                [measurement.client_id].into_iter().chain(values),
+            ))
         });
     }
     let mut submitter = create_submitter(directory, &client, &metric).await?;

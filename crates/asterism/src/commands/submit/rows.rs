@@ -17,9 +17,7 @@ pub struct Rows {
 
 impl Rows {
     pub fn read_file(path: &Path, delimiter: Option<u8>, metric: &Metric) -> Result<Self> {
-        let attributes = metric.attributes().iter();
-        let names: Vec<_> = attributes.map(|attribute| &*attribute.name).collect();
-        let file = MeasurementFile::open(path, &names, delimiter)?;
+        let file = MeasurementFile::open_for_metric(path, metric, delimiter)?;
         file.require_client_ids()?;
         let mut fields = StringRecord::new();
         file.read_rows(|client_id, values| {
@@ -30,7 +28,7 @@ impl Rows {
         })?;
         Ok(Self {
             fields,
-            column_count: 1 + names.len(),
+            column_count: 1 + metric.attributes().len(),
         })
     }
 
@@ -43,7 +41,7 @@ impl Rows {
         self.fields.iter()
     }
 
-    pub fn get_fields(&self, row_index: usize) -> impl Iterator<Item = &str> {
+    fn get_fields(&self, row_index: usize) -> impl Iterator<Item = &str> {
         (0..self.column_count).map(move |index| &self.fields[row_index * self.column_count + index])
     }
 

@@ -25,6 +25,7 @@ pub struct CsvFile {
     path: PathBuf,
     reader: Reader<Box<dyn Read + Send>>,
     columns: Vec<String>,
+    delimiter: u8,
     is_padded: bool,
     record: StringRecord,
 }
@@ -62,6 +63,7 @@ impl CsvFile {
         Ok(Self {
             path: path.to_owned(),
             reader,
+            delimiter,
             columns: header
                 .cells
                 .iter()
@@ -70,6 +72,10 @@ impl CsvFile {
             is_padded: header.cells.iter().any(|cell| cell.trim() != cell),
             record: StringRecord::new(),
         })
+    }
+
+    pub fn delimiter(&self) -> u8 {
+        self.delimiter
     }
 
     pub fn path(&self) -> &Path {
