@@ -39,6 +39,19 @@ Now an expired backlog uses no window, and the epoch's missed windows stay avail
 
 Borrowing later windows was rejected, because a client that then runs daily would have none. So a run on the epoch's first day still has one session.
 What a client records after its last session waits for the next window or start, and then may count in the next epoch or expire.
+That lost measurements which 0.2 delivered, and the [session budget](session-budget.md) has replaced it.
+
+## Padding the blinded elements: not adopted
+
+A forwarding relay sees how many prefixes of a session are new. These are the mean elements per session, with the check element, over 14,000 sessions of the simulator's workloads at seed 1.
+
+| Count | `girasol` | `deep` | Hides |
+|---|---|---|---|
+| Exact | 17.2 | 201 | |
+| 8 steps per doubling | 17.9 (+4%) | 209 | Nothing in the 84% of `girasol` sessions with at most 16 |
+| Multiple of 4 | 18.6 (+8%) | 201 | Two bits |
+| The steps of an upload: 8, 16, 18, ... | 20.8 (+21%) | 209 | The depth of a lone metric, but not that 8% of sessions have no new prefix |
+| Envelopes times the largest depth | 79 (4.6 times) | 209 | Everything that the upload's shape hides |
 
 ## Measurements
 

@@ -1,0 +1,60 @@
+# Spending 8 sessions per epoch
+
+## Problem
+
+With one session per window, an application that runs only on Mondays had one session per run. What it recorded later waited a week, and often expired. Release 0.2 uploaded
+every 10 minutes and delivered it. Two requirements bind: at most 8 successful sessions per epoch, and a few seconds online deliver a day's reports.
+
+## Model
+
+`python3 experiments/session_schedules.py --all` runs 166 patterns: the days of use, the duration of a run, and whether it records at its start, throughout or at its exit.
+Each has 40 seeded clients for their first 12 epochs, and each run records 25 metrics once. Clocks are right and sessions succeed. There are three figures:
+
+- *Delivered*: the measurements that count in any epoch.
+- *Own epoch*: those that count in the epoch of their recording. This is also the share of single values that an application records only once per epoch.
+- *Single*: the share of single values that it records in every run. Release 0.2 published a late one in the wrong epoch, which counts as lost here.
+
+The cells are the number of patterns that are over 5 points below 0.2, and the largest difference.
+
+| Option | Delivered | Own epoch | Single |
+|---|---|---|---|
+| Only missed windows are spare, doubling delays, expiry after 1 epoch (about the previous design) | 15 (68) | 36 (99) | 27 (99) |
+| The same with expiry after 5 epochs, as in the rows below | 0 (0) | 36 (99) | 27 (99) |
+| No reserve, every 10 minutes | 0 (0) | 37 (95) | 37 (68) |
+| No reserve, doubling delays | 0 (0) | 37 (85) | 24 (26) |
+| Reserve by history, doubling delays | 0 (0) | 36 (34) | 27 (34) |
+| **Reserve by history, delays by the previous visit's duration (chosen)** | 0 (0) | 36 (24) | 25 (24) |
+| Chosen, but expiry after 1 epoch | 5 (24) | 36 (24) | 24 (24) |
+| Chosen, but expiry after 2 epochs | 3 (24) | 36 (24) | 25 (24) |
+| Chosen, but the last visit reserves none | 0 (0) | 36 (25) | 25 (24) |
+| Chosen, and an upload at exit | 0 (0) | 8 (19) | 1 (8) |
+
+| Percent delivered / own epoch / single | 0.2 | First option | Chosen | Sessions per epoch: 0.2, chosen |
+|---|---|---|---|---|
+| All day, throughout | 100 / 100 / 100 | 100 / 98 / 100 | 100 / 97 / 100 | 166.6, 8.0 |
+| Daily, 10 s, start | 100 / 100 / 100 | 100 / 100 / 100 | 100 / 100 / 100 | 6.8, 6.8 |
+| Daily, 2 h, throughout | 100 / 99 / 100 | 100 / 85 / 100 | 100 / 93 / 100 | 79.1, 7.7 |
+| Weekdays, 2 h, throughout | 100 / 99 / 100 | 100 / 80 / 99 | 100 / 90 / 99 | 55.8, 6.2 |
+| 18 days of 30, 2 h, throughout | 100 / 99 / 100 | 94 / 81 / 96 | 100 / 80 / 96 | 46.7, 5.2 |
+| Random days, varied, throughout | 100 / 95 / 97 | 98 / 75 / 92 | 100 / 74 / 92 | 21.9, 5.4 |
+| Mondays, 2 h, start | 100 / 100 / 100 | 100 / 100 / 100 | 100 / 100 / 100 | 0.9, 0.9 |
+| Mondays, 5 min, throughout | 52 / 3 / 3 | 52 / 3 / 3 | 100 / 70 / 70 | 0.9, 2.5 |
+| Mondays, 2 h, throughout | 100 / 96 / 96 | 72 / 1 / 1 | 100 / 79 / 79 | 10.8, 5.6 |
+| Mondays, varied, throughout | 95 / 86 / 86 | 64 / 1 / 1 | 100 / 63 / 63 | 7.5, 3.8 |
+| Mondays, 2 h, exit | 90 / 0 / 0 | 90 / 0 / 0 | 100 / 0 / 0 | 0.8, 0.8 |
+| Thursdays, 2 h, throughout | 100 / 96 / 96 | 87 / 39 / 39 | 100 / 82 / 82 | 11.2, 6.1 |
+| Sundays, 2 h, throughout | 100 / 96 / 96 | 96 / 71 / 71 | 100 / 86 / 86 | 11.6, 7.4 |
+| Twice a month, 5 min, throughout | 5 / 5 / 5 | 5 / 5 / 5 | 100 / 63 / 63 | 0.5, 1.1 |
+| Twice a month, 2 h, throughout | 96 / 96 / 96 | 43 / 43 / 43 | 100 / 78 / 78 | 5.2, 2.8 |
+
+## Decision
+
+The longer expiry alone ends the loss, but a Monday user's measurements then all count a week late. It applies only if the client had already had a session in the epoch of the
+recording, so other measurements are no older than before. Borrowing without history ruins daily users, who have no session left after Monday.
+
+A visit counts as the last if the previous active epoch had no more visits, and fewer than three of the latest interval between visits fit in the rest of the epoch. Without the second condition, a
+daily user who installed on Sunday would spend everything on Monday. A first version used the maximum of two epochs instead; it had more state, and users of twice a month got 71% in their own epoch instead of 78%.
+A minimum delay of 10 minutes was also wrong: with the longer expiry the backlog takes each run's first session, so a run of 5 minutes never delivered a single value.
+
+**Single values that are recorded at random times of long runs remain below 0.2.** Seven sessions cannot cover a run of unknown length as 12 to 48 did. And a new client's first Monday looks the same for a daily and a weekly user,
+so it must keep its reserve. An upload at exit would close most of the gap, but only the application knows of its exit, and it can already call `flush`.
