@@ -311,6 +311,9 @@ impl Simulation {
         for _ in 0..self.rng.random_range(1..4) {
             let path = self.relays.hosts[&id].disk.flip_random_bit(Path::new(""));
             tracing::warn!(%id, ?path, "flipped a bit");
+            if let Some(path) = path.filter(|_| self.rng.random_ratio(1, 4)) {
+                (self.relays.hosts[&id].disk.fail_reads(&path)).expect("the file exists");
+            }
         }
         if self.rng.random() {
             self.kill_relay(id, duration_ms);

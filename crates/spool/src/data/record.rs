@@ -13,8 +13,8 @@ use super::FilePrefix;
 use super::format::is_media_error;
 
 const FILE_NAME: &str = "spool-state";
-/// An empty file that exists while the saved `min_file_count` is valid.
-const COUNT_MARKER_NAME: &str = "spool-counted";
+/// An empty file that exists while the saved [`Progress::stored`] is valid.
+const LIST_MARKER_NAME: &str = "spool-listed";
 const FORMAT_VERSION: u32 = 1;
 /// An empty file that is never changed, so that only a copy has other attributes.
 const ANCHOR_FILE_NAME: &str = "spool-anchor";
@@ -24,8 +24,6 @@ pub(crate) struct Record {
     pub disk: DiskVersion,
     pub peer_disks: BTreeMap<String, DiskVersion>,
     pub origin: Option<Origin>,
-    /// The directory has at least this many files, unless something else has removed some.
-    pub min_file_count: usize,
     /// Whether every peer has restored its copies since the disk was new or possibly restored.
     pub is_synchronized: bool,
     /// See [`asterism_envelope::SpoolReport::outage_ids`].
@@ -41,8 +39,8 @@ pub(crate) struct Record {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub released: Vec<FilePrefix>,
-    /// The durable part of each journal.
-    pub journals: Vec<FilePrefix>,
+    /// The directory has at least these envelopes, unless something else has removed some.
+    pub stored: Vec<FilePrefix>,
 }
 
 /// The fields of the last directive.
@@ -105,9 +103,9 @@ impl Record {
             result => result?,
         };
         let content = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        let (mut record, progress): (Self, _) = content.unwrap_or_default();
-        if disk.get_file_status(Path::new(COUNT_MARKER_NAME)).is_err() {
-            record.min_file_count = 0;
+        let (record, mut progress): (Self, Progress) = content.unwrap_or_default();
+        if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
+            progress.stored.clear();
         }
         Ok((record, progress))
     }
@@ -121,16 +119,16 @@ impl Record {
         let payload = postcard::to_stdvec(&(self, progress)).expect("a record has an encoding");
         write_atomic(disk, Path::new(FILE_NAME), FORMAT_VERSION, &payload)
             .map_err(io::Error::other)?;
-        let path = Path::new(COUNT_MARKER_NAME);
+        let path = Path::new(LIST_MARKER_NAME);
         if disk.get_file_status(path).is_err() {
             disk.create_file(path)?;
         }
         Ok(())
     }
 
-    /// Voids the saved `min_file_count` until the next save. Unlike a save, it needs no free space.
-    pub fn invalidate_file_count(disk: &dyn Disk) -> io::Result<()> {
-        disk.remove_file(Path::new(COUNT_MARKER_NAME))?;
+    /// Voids the saved [`Progress::stored`] until the next save. Unlike a save, it needs no free space.
+    pub fn invalidate_file_list(disk: &dyn Disk) -> io::Result<()> {
+        disk.remove_file(Path::new(LIST_MARKER_NAME))?;
         disk.sync_directory(Path::new(""))
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use super::context::Context;
-use super::files::FileState;
+use super::files::File;
 use crate::data::Output;
 use crate::data::record::Record;
 
@@ -14,8 +14,9 @@ pub(super) struct Checkpoint {
     /// What a crash would leave. Reports to the cluster rest on it.
     pub saved_record: Record,
     is_saving: bool,
-    /// The highest `min_file_count` that a crash could leave.
-    min_file_count: usize,
+    /// The number of the last save that has started, and of the last that has succeeded.
+    started_number: u64,
+    saved_number: u64,
     next_save_ms: i64,
 }
 
@@ -28,45 +29,33 @@ impl Checkpoint {
         }
     }
 
-    /// Returns how many files may be erased before the next start would miss them. With
-    /// `usize::MAX`, the erasure starts with [`Record::invalidate_file_count`].
-    pub fn count_erasable_files(&self, context: &Context) -> usize {
-        // A full disk must not stop the erasures that free it.
+    /// Returns whether the next start might miss `file` if it were erased now.
+    pub fn is_listed(&self, file: &File) -> bool {
+        file.save_number >= Some(self.saved_number)
+    }
+
+    /// Returns whether no save can succeed before listed files are erased.
+    pub fn is_out_of_space(&self, context: &Context) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
         let failure = context.disk.find_failure(context.now_ms());
-        let is_full = matches!(
-            failure,
-            Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-        );
-        if is_full && !self.is_saving {
-            return usize::MAX;
-        }
-        let files = context.files.iter().filter(|(_, file)| file.is_on_disk());
-        files
-            .count()
-            .saturating_sub(self.min_file_count.max(context.record.min_file_count))
+        !self.is_saving && matches!(failure, Some(StorageFull | QuotaExceeded))
     }
 
     pub fn start_save(&mut self, context: &mut Context) {
-        let files = context
-            .files
-            .iter()
-            .filter(|(_, file)| file.is_on_disk() && file.state != FileState::Obsolete);
-        let previous_count = std::mem::replace(&mut context.record.min_file_count, files.count());
-        self.min_file_count = self
-            .min_file_count
-            .max(previous_count)
-            .max(context.record.min_file_count);
+        let has_changed = context.record != self.saved_record
+            || (context.files.iter())
+                .any(|(_, file)| self.is_listed(file) != (file.count_pending() > 0));
         let now_ms = context.now_ms();
         let is_due = now_ms >= self.next_save_ms;
         let can_write = !self.is_saving && context.disk.find_failure(now_ms).is_none();
-        if can_write && (is_due || context.record != self.saved_record) {
+        if can_write && (is_due || has_changed) {
             if is_due {
                 self.next_save_ms = now_ms + SAVE_INTERVAL_MS;
                 context.record.disk.version += u64::from(super::polls::is_disk_checked(context));
             }
-            self.is_saving = true;
+            (self.is_saving, self.started_number) = (true, self.started_number + 1);
             let record = Box::new(context.record.clone());
-            let progress = context.files.create_progress();
+            let progress = context.files.create_progress(self.started_number);
             context.run_timed_job(move |disk| {
                 Output::RecordSaved(record.save(disk, &progress).map(|()| record))
             });
@@ -78,7 +67,7 @@ impl Checkpoint {
         match result {
             Ok(record) => {
                 context.saved_disk_version = record.disk.version;
-                (self.min_file_count, self.saved_record) = (record.min_file_count, *record)
+                (self.saved_number, self.saved_record) = (self.started_number, *record)
             }
             Err(error) => context.disk.record_error(&error, context.now_ms()),
         }

@@ -53,12 +53,12 @@ impl Cleanup {
         if self.is_running {
             return;
         }
-        let mut permits = 0..checkpoint.count_erasable_files(context);
+        let is_out_of_space = checkpoint.is_out_of_space(context);
         let (mut erasures, mut trims) = (Vec::new(), Vec::new());
         let files = (context.files.iter_mut()).filter(|(_, file)| {
             !file.is_locked
                 && match file.state {
-                    FileState::Obsolete => !file.is_on_disk() || permits.next().is_some(),
+                    FileState::Obsolete => is_out_of_space || !checkpoint.is_listed(file),
                     _ => is_trim_due(file),
                 }
         });
@@ -83,11 +83,16 @@ impl Cleanup {
             if let Err(error) = append_fingerprints(disk, unix_ms, &fingerprints) {
                 tracing::warn!(%error, "cannot save receipts");
             }
-            if permits.end == usize::MAX && !erasures.is_empty() {
-                // A failure can only make the next start assume that files were lost.
-                _ = Record::invalidate_file_count(disk);
-            }
-            let erase_file = |&id| (id, erase_spool_file(disk, id).map(|()| 0));
+            let erase_file = |&id| {
+                let result = match is_out_of_space {
+                    true => Record::invalidate_file_list(disk),
+                    false => Ok(()),
+                };
+                (
+                    id,
+                    result.and_then(|()| erase_spool_file(disk, id)).map(|()| 0),
+                )
+            };
             let mut sizes = Vec::from_iter(erasures.iter().map(erase_file));
             if !erasures.is_empty()
                 && let Err(error) = sync_directory(disk)

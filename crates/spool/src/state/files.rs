@@ -34,6 +34,8 @@ pub(super) struct File {
     pub ownership: Ownership,
     /// Whether a job writes, replaces or copies the file. No other may start.
     pub is_locked: bool,
+    /// The number of the last save that has listed it in [`Progress::stored`].
+    pub save_number: Option<u64>,
     pub window: Window,
     /// The time up to which due envelopes were drawn.
     pub drawn_ms: i64,
@@ -91,10 +93,6 @@ impl File {
             FileState::Creating | FileState::Obsolete => 0,
             _ => self.envelope_count.saturating_sub(self.released_count),
         }
-    }
-
-    pub fn is_on_disk(&self) -> bool {
-        self.envelope_count > 0 && self.size_bytes > 0
     }
 
     pub fn get_view(&self, peer_index: usize) -> View {
@@ -358,21 +356,21 @@ impl Files {
         });
     }
 
-    pub fn create_progress(&self) -> Progress {
-        let to_prefix = |(id, envelope_count)| {
-            (envelope_count > 0).then_some(FilePrefix { id, envelope_count })
-        };
-        let tombstones =
-            (self.tombstones.iter()).map(|(&id, tombstone)| (id, tombstone.released_count));
-        let released = self.iter().map(|(id, file)| (id, file.released_count));
-        let journals = self
-            .iter()
-            .filter(|(_, file)| !file.is_segment && file.count_pending() > 0);
-        let journals = journals.map(|(id, file)| (id, file.envelope_count));
-        Progress {
-            released: released.chain(tombstones).filter_map(to_prefix).collect(),
-            journals: journals.filter_map(to_prefix).collect(),
+    pub fn create_progress(&mut self, save_number: u64) -> Progress {
+        let to_prefix =
+            |id, envelope_count| (envelope_count > 0).then_some(FilePrefix { id, envelope_count });
+        let mut progress = Progress::default();
+        for (id, file) in self.iter_mut() {
+            progress.released.extend(to_prefix(id, file.released_count));
+            if file.count_pending() > 0 {
+                progress.stored.extend(to_prefix(id, file.envelope_count));
+                file.save_number = Some(save_number);
+            }
         }
+        for (&id, tombstone) in &self.tombstones {
+            (progress.released).extend(to_prefix(id, tombstone.released_count));
+        }
+        progress
     }
 
     fn take_inputs(&mut self, id: FileId) -> Vec<FileRange> {

@@ -47,11 +47,8 @@ pub(super) fn load_context(
     let record = &mut context.record;
     let previous_origin = std::mem::replace(&mut record.origin, Origin::read(disk).ok());
     let origins = previous_origin.as_ref().zip(record.origin.as_ref());
-    let is_missing_files = context.files.iter().count() < record.min_file_count
-        || progress.journals.iter().any(|saved| {
-            (context.files.get(saved.id))
-                .is_some_and(|file| file.envelope_count < saved.envelope_count)
-        });
+    let is_missing_files = (progress.stored.iter())
+        .any(|saved| context.files.describe_file(saved.id).held_count < saved.envelope_count);
     if is_missing_files {
         tracing::error!("spool files are missing or truncated; the peers' copies replace them");
     }
@@ -67,7 +64,6 @@ pub(super) fn load_context(
         (record.is_synchronized, record.membership) = (false, None);
     }
     if has_lost_files {
-        record.min_file_count = 0;
         context.replace_disk_id();
     }
     let record = &context.record;
@@ -77,7 +73,7 @@ pub(super) fn load_context(
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new
     // `disk_id` is saved, so that no crash hides them.
-    let is_saved = record.save(disk, &context.files.create_progress()).is_ok();
+    let is_saved = record.save(disk, &context.files.create_progress(0)).is_ok();
     for path in damaged_paths {
         tracing::error!(path = %path.display(), "a spool file is damaged; a peer's copy replaces it");
         context.files.damaged_file_total += 1;

@@ -343,6 +343,25 @@ fn disk_counts_as_new_only_if_files_were_removed_by_someone_else() {
     }
 }
 
+#[test]
+fn failed_erasures_are_not_taken_for_lost_files() {
+    for seed in 0..10 {
+        let mut world = World::start_with(seed, 3, create_settings());
+        let disk_id = world.get_report(0).disk_id;
+        for number in 0..6 {
+            world.run_for(3000);
+            world.send_uploads(0, number..number + 1);
+            world.run_for(1900);
+        }
+        world.run_for(100 * seed);
+        world.relays[0].disk.set_sync_failure(true);
+        world.run_for(DELAY_MS);
+        world.relays[0].disk.set_sync_failure(false);
+        world.restart_relay(0);
+        assert_eq!(world.get_report(0).disk_id, disk_id, "seed={seed}");
+    }
+}
+
 /// The cluster would otherwise take the disk for an old copy, and drop its outage IDs for good.
 #[test]
 fn first_report_after_a_restart_has_the_saved_state() {
