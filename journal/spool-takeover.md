@@ -41,6 +41,17 @@ These are from the harness of `crates/spool/tests/spool`, in virtual time. The r
 The last row is a miss. If both holders of a file fail in turn without meeting, the second cannot know what the first delivered. Passing positions through the cluster
 would fix that, but would show the collector each segment's size and progress.
 
+## A relay that reports but does not deliver
+
+Six seeds of the joint simulation delivered late. In five, a relay could send but not receive. It stopped for lack of a lease, while its requests kept its peers from taking over for 16 minutes.
+A shorter partition timeout would duplicate everything in each longer partition. A timeout per overdue file would deliver one segment at a time, which undoes the mixing. Instead, each report and request
+says whether the relay forwards its files, and only those delay a takeover. That also covers a lease that lapses during a partition.
+
+In the sixth, two successors held a segment that its writer did not deliver. The preferred one could not reach the writer, and the other waited for the preferred one. A holder now yields an overdue file only to a claim.
+
+With these rules, `overlapping_partitions_and_pauses_repeat_under_one_percent` has 1,675 duplicates in 414,803 deliveries, or 0.40%. In the run before the second rule, the worst of its 30 seeds had 3.1%. Its schedule is new, because that
+of the 1.8% was not kept. Sending the progress to third relays while a holder is unreachable gave 0.26%. It was dropped, because it doubled the tests' duration and added a rule.
+
 ## Wrong guesses
 
 - Priority by envelope count let a successor claim a journal that was still growing, because its own count was newer than the writer's last answer. Its refusals then sent

@@ -30,3 +30,6 @@ with 30 relays. The preference applies to the hedged request for the configurati
 a random choice at each poll would change the saved relay, and so cause a save at each poll.
 
 **Each client has its own order of servers.** With "the next URL", all clients of a failed randomness replica moved to one other.
+
+**But an upload with an unknown outcome goes to the next URL.** The collector sees which two relays delivered a duplicate. With a random second relay, the linking model gives 211 guesses at 3 relays and 16 at 30.
+With a fixed one it gives 411 at both. Behind one shared name a client cannot choose, and relays cannot make up for it: any relay may get the retry, so each would have to ask all others.

@@ -42,9 +42,11 @@ struct Observation {
 /// The observations of two reports of one upload.
 type Pair = [Observation; 2];
 
-/// Where and when an upload is stored for the second time.
+/// Where and when an upload is stored for the second time. A client takes the next of its URLs, but
+/// cannot choose among the relays that share one.
 #[derive(Clone, Copy)]
 enum Retry {
+    NextRelayAtOnce,
     OtherRelayAtOnce,
     SameRelayNextDay,
     AnyRelayNextDay,
@@ -63,7 +65,8 @@ fn main() {
         fleet.measure_uploads(WINDOW_S, SLOT_S, rng)
     });
     for (name, retry) in [
-        ("at once at another relay", Retry::OtherRelayAtOnce),
+        ("at once at the next relay", Retry::NextRelayAtOnce),
+        ("at once at any other relay", Retry::OtherRelayAtOnce),
         ("a day later at the same relay", Retry::SameRelayNextDay),
         ("a day later at any relay", Retry::AnyRelayNextDay),
     ] {
@@ -102,6 +105,7 @@ impl Fleet {
             .map(|time| {
                 let next_day_time = time + DAY_S * rng.random_range(0.5..1.5);
                 let (relay_index, retry_time) = match retry {
+                    Retry::NextRelayAtOnce => (1, time),
                     Retry::OtherRelayAtOnce => (rng.random_range(1..self.relay_count), time),
                     Retry::SameRelayNextDay => (0, next_day_time),
                     Retry::AnyRelayNextDay => {
