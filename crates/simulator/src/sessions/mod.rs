@@ -31,9 +31,6 @@ use preparation::{Preparer, Session};
 use summary::Statistics;
 pub use summary::{ServiceTraffic, SessionSummary};
 
-/// Bounds the sockets when the servers are slower than the rate. Later sessions start late.
-const MAX_CONCURRENT_SESSION_COUNT: usize = 6000;
-
 /// The sessions of one process, with their request bodies.
 pub struct PreparedSessions {
     fleet: Arc<Fleet>,
@@ -190,9 +187,13 @@ async fn run_sessions(
     let wait_until_due = async |session: Session| {
         let due_time = start_time + Duration::from_secs_f64(interval_s * session.position as f64);
         sleep_until(due_time).await;
-        Ok((session, due_time))
+        Ok((
+            session,
+            due_time,
+            fleet.relays.acquire_session_permit().await,
+        ))
     };
-    let run_session = async |(session, due_time): (Session, Instant)| {
+    let run_session = async |(session, due_time, _permit): (Session, Instant, _)| {
         let report_count = session.report_count;
         (statistics.samples.borrow_mut().start_delay).record(due_time.elapsed(), 1);
         fleet.run_session(session, &statistics).await?;
@@ -201,11 +202,10 @@ async fn run_sessions(
         statistics.record_session(report_count, elapsed, latency);
         anyhow::Ok(())
     };
-    let max_count = MAX_CONCURRENT_SESSION_COUNT.div_ceil(fleet.options.thread_count);
     sessions
         .into_stream()
         .and_then(wait_until_due)
-        .try_for_each_concurrent(max_count, run_session)
+        .try_for_each_concurrent(None, run_session)
         .await?;
     Ok(statistics)
 }

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reqwest::header::HeaderName;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::ServiceTraffic;
@@ -28,6 +29,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer backoff closes the connections, because [`Connection`] does not notice a server's close.
 const MAX_IDLE_MS: u64 = 5000;
+/// Bounds the sockets when the servers are slower than the rate. Later sessions start late.
+const MAX_CONCURRENT_SESSION_COUNT: usize = 6000;
 
 /// The context of an error before the first byte of a request.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +46,7 @@ pub(super) struct Service {
     stall_timeout: Duration,
     /// When a session last completed.
     progress_time: Mutex<Instant>,
+    session_permits: Semaphore,
 }
 
 impl Service {
@@ -61,7 +65,12 @@ impl Service {
             has_keep_alive: options.get_path() != crate::DeliveryPath::ObliviousUnpooled,
             stall_timeout: options.stall_timeout(),
             progress_time: Mutex::new(Instant::now()),
+            session_permits: Semaphore::new(MAX_CONCURRENT_SESSION_COUNT),
         })
+    }
+
+    pub async fn acquire_session_permit(&self) -> SemaphorePermit<'_> {
+        (self.session_permits.acquire().await).expect("the semaphore is never closed")
     }
 }
 
@@ -150,8 +159,14 @@ impl<'a> ServiceClient<'a> {
                 if progress_time.elapsed() >= self.service.stall_timeout {
                     return Err(error);
                 }
-                if next.is_some_and(|attempt| attempt.start_ms > now_ms + MAX_IDLE_MS) {
+                if let Some(attempt) =
+                    next.filter(|attempt| attempt.start_ms > now_ms + MAX_IDLE_MS)
+                {
                     self.idle_connections.fill_with(|| None);
+                    // Refused sessions would otherwise hold all permits, and end the offered load.
+                    self.service.session_permits.add_permits(1);
+                    sleep_until(self.start_time + Duration::from_millis(attempt.start_ms)).await;
+                    self.service.acquire_session_permit().await.forget();
                 }
             }
             let next_time =
