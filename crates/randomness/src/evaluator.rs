@@ -23,6 +23,8 @@ pub(crate) struct Evaluation {
     pub elements: Bytes,
     /// Without a proof, the answer to an invalid element is the identity, not an error.
     pub has_proof: bool,
+    /// A relay has already merged the elements of many clients, so they wait for no others.
+    pub is_merged: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +94,9 @@ impl Shared {
         let queue = guard.as_mut().filter(|queue| queue.get_occupancy() <= 1.0);
         let queue = queue.ok_or(EvaluationError::Overloaded)?;
         let previous_delay = queue.get_batch_delay(now);
+        if job.0.is_merged {
+            queue.end_merge_interval(now);
+        }
         queue.push_request(job, element_count);
         if queue.get_batch_delay(now) != previous_delay {
             self.queue_changed.notify_one();
@@ -189,6 +194,7 @@ mod tests {
                 epoch: Epoch(0),
                 elements: Bytes::from_static(&[0; 1024 * 32]),
                 has_proof: false,
+                is_merged: false,
             }))
         };
         // Each thread takes one request and then waits for this lock.

@@ -92,6 +92,7 @@ impl PublicApi {
         let evaluation = Evaluation {
             epoch,
             has_proof: !is_merged && request.uri().query() != Some(NO_PROOF_QUERY),
+            is_merged,
             elements: read_elements(request).await?,
         };
         let element_count = count_elements(&evaluation.elements).map_err(build_bad_request)?;

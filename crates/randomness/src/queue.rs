@@ -49,6 +49,10 @@ impl<T> Queue<T> {
         self.element_count += element_count;
     }
 
+    pub fn end_merge_interval(&mut self, now: Instant) {
+        self.merge_deadline = now;
+    }
+
     /// Returns the time until the next batch is due, or `None` if the queue is empty.
     pub fn get_batch_delay(&self, now: Instant) -> Option<Duration> {
         match self.element_count {
@@ -101,6 +105,8 @@ mod tests {
         queue.push_request('e', 1);
         assert_eq!(queue.pop_batch(now), ['b', 'c', 'd']);
         assert_eq!(queue.get_batch_delay(now), Some(MERGE_INTERVAL));
+        queue.end_merge_interval(now);
+        assert_eq!(queue.get_batch_delay(now), Some(Duration::ZERO));
     }
 
     #[test]

@@ -8,13 +8,17 @@ use asterism_oprf::{ELEMENT_SIZE_BYTES, MAX_BATCH_SIZE};
 use asterism_protocol::Epoch;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::replicas::Replicas;
 use crate::routes::build_unavailable;
 
-/// The clients of one interval share the cost of a request. `journal/forwarding.md` compares values.
-const MERGE_INTERVAL: Duration = Duration::from_millis(20);
+/// This many clients share the cost of a request (`journal/relay-cost.md`).
+const FULL_JOB_COUNT: usize = 12;
+/// Leaves room for the job that crosses it.
+const FULL_REQUEST_BYTES: usize = MAX_REQUEST_BYTES * 3 / 4;
+/// A request that is not full is sent this long after the previous one, so at once by an idle relay.
+const MAX_MERGE_INTERVAL: Duration = Duration::from_millis(40);
 /// Clients turn to the replicas themselves after 1 s.
 const EVALUATION_TIMEOUT: Duration = Duration::from_millis(900);
 const MAX_REQUEST_BYTES: usize = MAX_BATCH_SIZE * ELEMENT_SIZE_BYTES;
@@ -41,12 +45,17 @@ impl Merger {
     pub fn start(replicas: Arc<Replicas>) -> Self {
         let (queue, mut receiver) = mpsc::unbounded_channel();
         tokio::spawn(async move {
-            let mut jobs = Vec::new();
+            let (mut jobs, mut deadline) = (Vec::new(), Instant::now());
             while receiver.recv_many(&mut jobs, usize::MAX).await > 0 {
+                while !is_full(&jobs)
+                    && let Ok(1..) =
+                        timeout_at(deadline, receiver.recv_many(&mut jobs, usize::MAX)).await
+                {
+                }
                 while let Some(batch) = take_batch(&mut jobs) {
                     tokio::spawn(evaluate_batch(replicas.clone(), batch));
                 }
-                tokio::time::sleep(MERGE_INTERVAL).await;
+                deadline = Instant::now() + MAX_MERGE_INTERVAL;
             }
         });
         Self {
@@ -68,6 +77,11 @@ impl Merger {
         });
         (result.await).map_err(|_| build_unavailable("the relay is stopping"))?
     }
+}
+
+fn is_full(jobs: &[Job]) -> bool {
+    let size_bytes: usize = jobs.iter().map(|job| job.elements.len()).sum();
+    jobs.len() >= FULL_JOB_COUNT || size_bytes >= FULL_REQUEST_BYTES
 }
 
 /// Removes the first job, and the others of its epoch that fit in the same request.

@@ -119,6 +119,28 @@ async fn requests_are_merged_by_epoch_and_an_invalid_element_fails_only_its_clie
     assert_eq!(requests, expected);
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_a_request_that_is_not_full_waits_for_further_clients() {
+    let replicas = [MockReplica::start(200)];
+    let forwarder = EvaluationForwarder::start(&build_file(&replicas)).unwrap();
+    let mut expected_counts = Vec::new();
+    for element_counts in [&[1][..], &[2; 12], &[767, 1]] {
+        for &count in element_counts {
+            assert_eq!(send_elements(&forwarder, 1, 7, count).now_or_never(), None);
+            tokio::task::yield_now().await;
+        }
+        expected_counts.push(element_counts.iter().sum::<usize>());
+        // A runtime that never waits does not advance its paused clock.
+        let start_time = Instant::now();
+        while replicas[0].requests.lock().len() < expected_counts.len() {
+            assert!(start_time.elapsed() < Duration::from_secs(60));
+            tokio::task::yield_now().await;
+        }
+    }
+    let counts = Vec::from_iter(replicas[0].requests.lock().iter().map(|request| request.1));
+    assert_eq!(counts, expected_counts);
+}
+
 #[tokio::test]
 async fn each_address_has_a_quota_that_only_evaluated_elements_spend() {
     let replicas = [MockReplica::start(200)];
