@@ -4,7 +4,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -20,10 +20,7 @@ use crate::acceptor::{Acceptor, OverloadCheck};
 use crate::connection::ListenerState;
 use crate::metrics::ListenerMetrics;
 use crate::tls::ReloadingAcceptor;
-use crate::{BoxError, Connection, ListenerConfig, Request, ServerLimits, WorkerPool};
-
-/// Enough for several times the reference peak. Each thread holds a few descriptors.
-const MAX_THREAD_COUNT: usize = 16;
+use crate::{BoxError, Connection, ListenerConfig, Request, ServerLimits, Workers};
 
 /// A bound socket. Clients can connect as soon as it exists.
 pub struct Listener {
@@ -68,10 +65,6 @@ impl Listener {
 
     /// Closes new connections before their TLS handshake while `is_overloaded` returns true, so
     /// that requests that the service would refuse take no CPU time from the others.
-    /// It also closes those of a backlog that has not drained for 250 ms.
-    ///
-    /// Off by default, because the retries of a relay's clients cost more than the refusals save
-    /// (`journal/load-shedding.md`).
     pub fn with_overload_check(
         mut self,
         is_overloaded: impl Fn() -> bool + Send + Sync + 'static,
@@ -130,12 +123,14 @@ impl Listener {
         self.accept_connections(spawn_connection, shutdown).await
     }
 
-    /// Like [`Listener::serve`], on a [`WorkerPool`] with up to one thread per core. A new TLS
-    /// connection costs far less there, and each read can take 2 ms longer.
+    /// Like [`Listener::serve`], for many short TLS connections. They cost far less on `workers`,
+    /// whose first runtime should be the current one, and wait a few milliseconds longer.
+    ///
+    /// The connections of a backlog that has not drained for 250 ms are closed before their handshake.
     pub async fn serve_on_workers<S, B>(
-        self,
-        thread_name: &str,
-        mut create_service: impl FnMut(SocketAddr) -> S + Send + 'static,
+        mut self,
+        workers: Arc<Workers>,
+        mut create_service: impl FnMut(SocketAddr) -> S,
         shutdown: CancellationToken,
     ) -> Result<(), ListenerError>
     where
@@ -144,17 +139,13 @@ impl Listener {
         S::Future: Send,
         B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
     {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let pool = WorkerPool::start(thread_name, core_count.min(MAX_THREAD_COUNT))
-            .map_err(ListenerError::Thread)?;
-        let workers = pool.workers.clone();
+        self.is_overloaded.get_or_insert_with(|| Box::new(|| false));
         let assign_connection = move |connection: Connection| {
             let service = create_service(connection.peer_address());
-            let number = connection.sequence_number() as usize;
+            let number = workers.balance_task_number(connection.sequence_number() as usize);
             workers.assign_task(number, Box::pin(connection.serve(service)));
         };
-        pool.run_accept_loop(self.accept_connections(assign_connection, shutdown))
-            .await
+        self.accept_connections(assign_connection, shutdown).await
     }
 
     /// Like [`Listener::serve`], for a caller that selects the runtime of each connection.
@@ -181,6 +172,7 @@ impl Listener {
             shutdown: shutdown.clone(),
             sequence_number: 0,
             backlog_start: None,
+            batch_end: (Instant::now(), 0),
         };
         let accept_loop = async {
             let accepted = stream::unfold(acceptor, async |mut acceptor| {

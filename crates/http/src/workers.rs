@@ -22,6 +22,8 @@ use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::ListenerError;
+
 /// Minimum time between two wake-ups of a thread. Only `Thread::unpark` shortens it.
 const WAKE_INTERVAL: Duration = Duration::from_millis(2);
 const RESIZE_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,8 +31,10 @@ const RESIZE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_UTILIZATION: f64 = 0.9;
 /// A resized pool has at most this utilization.
 const TARGET_UTILIZATION: f64 = 0.75;
-/// The pool shrinks after this many consecutive intervals in which fewer threads sufficed.
+/// The pool shrinks to the mean load of this many intervals.
 const SHRINK_INTERVAL_COUNT: u32 = 20;
+/// Enough for several times the reference peak. Each thread holds a few descriptors.
+const MAX_CLIENT_THREAD_COUNT: usize = 16;
 
 /// Dropping the pool stops its threads and their tasks.
 pub struct WorkerPool {
@@ -48,7 +52,14 @@ pub struct Workers {
 }
 
 impl WorkerPool {
-    /// Starts threads named `NAME-INDEX`, and on the current runtime a task that follows their load.
+    /// Starts a pool for a public listener, with up to one thread per core.
+    pub fn for_clients() -> Result<Self, ListenerError> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self::start("client", core_count.min(MAX_CLIENT_THREAD_COUNT))
+            .map_err(ListenerError::Thread)
+    }
+
+    /// Starts threads named `NAME-INDEX`, and on the first a task that follows their load.
     pub fn start(name: &str, thread_count: usize) -> io::Result<Self> {
         let stop = CancellationToken::new();
         let stop_guard = stop.clone().drop_guard();
@@ -59,7 +70,7 @@ impl WorkerPool {
             runtimes,
             active_count: AtomicUsize::new(1),
         });
-        tokio::spawn(stop.run_until_cancelled_owned(workers.clone().follow_load()));
+        workers.runtimes[0].spawn(stop.run_until_cancelled_owned(workers.clone().follow_load()));
         Ok(Self {
             workers,
             _stop_guard: stop_guard,
@@ -101,6 +112,15 @@ impl Workers {
         task_number % self.active_count.load(Relaxed)
     }
 
+    /// Returns `number` or the next, whichever selects the thread with fewer tasks. A thread that
+    /// falls behind, such as the first with its further work, thus gets fewer connections.
+    pub(crate) fn balance_task_number(&self, number: usize) -> usize {
+        std::cmp::min_by_key(number, number.wrapping_add(1), |&number| {
+            let runtime = &self.runtimes[self.select_runtime(number)];
+            runtime.metrics().num_alive_tasks()
+        })
+    }
+
     async fn follow_load(self: Arc<Self>) {
         let mut sizer = PoolSizer::new(self.runtimes.len());
         let (mut sampled_at, mut sampled_busy_time) = (Instant::now(), Duration::ZERO);
@@ -124,7 +144,7 @@ struct PoolSizer {
     max_count: usize,
     active_count: usize,
     window_sample_count: u32,
-    window_max_required_count: usize,
+    window_load_sum: f64,
 }
 
 impl PoolSizer {
@@ -133,21 +153,23 @@ impl PoolSizer {
             max_count,
             active_count: 1,
             window_sample_count: 0,
-            window_max_required_count: 1,
+            window_load_sum: 0.0,
         }
     }
 
     /// `load` is the busy time of all threads per unit of wall time.
     fn handle_sample(&mut self, load: f64) -> usize {
-        let required_count = ((load / TARGET_UTILIZATION).ceil() as usize).clamp(1, self.max_count);
+        let count_threads =
+            |load: f64| ((load / TARGET_UTILIZATION).ceil() as usize).clamp(1, self.max_count);
         if load > MAX_UTILIZATION * self.active_count as f64 {
-            self.active_count = required_count;
+            self.active_count = count_threads(load);
         }
-        self.window_max_required_count = self.window_max_required_count.max(required_count);
+        self.window_load_sum += load;
         self.window_sample_count += 1;
         if self.window_sample_count == SHRINK_INTERVAL_COUNT {
-            self.active_count = self.active_count.min(self.window_max_required_count);
-            (self.window_sample_count, self.window_max_required_count) = (0, 1);
+            let mean_load = self.window_load_sum / f64::from(SHRINK_INTERVAL_COUNT);
+            self.active_count = self.active_count.min(count_threads(mean_load));
+            (self.window_sample_count, self.window_load_sum) = (0, 0.0);
         }
         self.active_count
     }
@@ -205,15 +227,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pool_grows_at_once_and_shrinks_after_a_quiet_window() {
+    fn pool_grows_at_once_and_shrinks_to_the_mean_load_of_a_window() {
         let mut sizer = PoolSizer::new(6);
         let counts = [0.85, 1.0, 2.5, 5.0].map(|load| sizer.handle_sample(load));
         assert_eq!(counts, [1, 2, 4, 6]);
-        let counts: Vec<_> = (0..2 * SHRINK_INTERVAL_COUNT)
-            .map(|_| sizer.handle_sample(1.0))
-            .collect();
-        assert_eq!(counts[SHRINK_INTERVAL_COUNT as usize - 1], 6);
-        assert_eq!(counts.last(), Some(&2));
+        assert!((5..SHRINK_INTERVAL_COUNT).all(|_| sizer.handle_sample(1.0) == 6));
+        assert_eq!(sizer.handle_sample(1.0), 2);
     }
 
     #[tokio::test]
@@ -246,5 +265,22 @@ mod tests {
             request_sender.send(()).unwrap();
             assert_eq!(thread_names.recv().await.unwrap(), expected_name);
         }
+    }
+
+    #[test]
+    fn new_task_avoids_the_active_thread_with_more_tasks() {
+        let runtimes = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
+        runtimes[0].spawn(async {});
+        let workers = Workers {
+            runtimes: runtimes
+                .iter()
+                .map(|runtime| runtime.handle().clone())
+                .collect(),
+            active_count: AtomicUsize::new(2),
+        };
+        assert_eq!(
+            [4, 5].map(|number| workers.balance_task_number(number)),
+            [5, 5]
+        );
     }
 }

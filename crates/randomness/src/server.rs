@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use asterism_http::{DEFAULT_MAX_CONNECTIONS, Listener, ServerLimits, service_fn};
+use asterism_http::{DEFAULT_MAX_CONNECTIONS, Listener, ServerLimits, WorkerPool, service_fn};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
@@ -111,9 +111,10 @@ impl Server {
         let serve_clients = async {
             // The file may predate a reseed or the end of an epoch.
             peers.poll_once().await;
-            listener
-                .serve_on_workers("client", create_client_service, shutdown.clone())
-                .await
+            let pool = WorkerPool::for_clients()?;
+            let (workers, shutdown) = (pool.workers.clone(), shutdown.clone());
+            let accept_loop = listener.serve_on_workers(workers, create_client_service, shutdown);
+            pool.run_accept_loop(accept_loop).await
         };
         let run_timers = async {
             let timers =

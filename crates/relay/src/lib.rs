@@ -24,7 +24,9 @@ use std::sync::Arc;
 
 use asterism_credentials::TokenFileError;
 use asterism_http::upstream::UpstreamError;
-use asterism_http::{Listener, ListenerError, Request, Response, ServerLimits, service_fn};
+use asterism_http::{
+    Listener, ListenerError, Request, Response, ServerLimits, WorkerPool, service_fn,
+};
 use asterism_storage::StorageError;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
@@ -41,7 +43,7 @@ use crate::mixing::Mixing;
 pub use crate::mixing::configuration::{ConfigurationCache, ConfigurationFault};
 use crate::routes::Relay;
 
-/// Binds the listeners and serves on the current runtime until `shutdown` is cancelled. Only a
+/// Binds the listeners and serves on threads of its own until `shutdown` is cancelled. Only a
 /// mixing relay uses `data_directory`.
 pub fn start_relay(
     config: RelayConfig,
@@ -50,6 +52,10 @@ pub fn start_relay(
     shutdown: CancellationToken,
 ) -> Result<RunningRelay, RelayError> {
     config.validate()?;
+    // The spool, the peers and the forwarding share the wake-ups of the first thread's connections.
+    let pool = WorkerPool::for_clients()?;
+    let workers = pool.workers.clone();
+    let runtime_guard = workers.runtimes[0].enter();
     let memory_bytes = (config.request_memory_mib as usize) << 20;
     let limits = ServerLimits::for_clients(config.max_connections, memory_bytes);
     let listener = Listener::bind(&config.listener)?.with_limits(limits);
@@ -116,15 +122,12 @@ pub fn start_relay(
             async move { Ok::<_, Infallible>(relay.handle_request(request, address).await) }
         })
     };
-    servers.push(
-        listener
-            .serve_on_workers("client", create_service, shutdown)
-            .boxed(),
-    );
-    let task = tokio::spawn(async move {
+    servers.push((listener.serve_on_workers(workers.clone(), create_service, shutdown)).boxed());
+    drop(runtime_guard);
+    let task = tokio::spawn(pool.run_accept_loop(async move {
         let _guards = (polls, spool_guard);
         try_join_all(servers).await.map(drop)
-    });
+    }));
     Ok(RunningRelay {
         url,
         metrics_url,

@@ -16,11 +16,8 @@ use tokio_util::sync::CancellationToken;
 use crate::config::Config;
 use crate::process::{disable_core_dumps, ignore_hangup, wait_for_termination};
 
-/// A node's collector and replicas have threads of their own.
-const NODE_WORKER_THREAD_COUNT: usize = 2;
-/// A relay's connections have threads of their own, and the spool's short tasks would mostly wake
-/// further threads in vain (`journal/load-shedding.md`).
-const CORES_PER_RELAY_WORKER_THREAD: usize = 8;
+/// Connections, evaluations and a node's replicas have threads of their own.
+const WORKER_THREAD_COUNT: usize = 2;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the services of `config` until a termination signal or a fatal error.
@@ -50,12 +47,7 @@ fn run_until_stopped(config: Config, stop_on_stdin_close: bool) -> Result<()> {
         });
     }
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if config.node.is_some() {
-        builder.worker_threads(NODE_WORKER_THREAD_COUNT);
-    } else if (config.relay.as_ref()).is_some_and(|relay| relay.mixing.is_some()) {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        builder.worker_threads(core_count.div_ceil(CORES_PER_RELAY_WORKER_THREAD));
-    }
+    builder.worker_threads(WORKER_THREAD_COUNT);
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(async {
         tokio::select! {

@@ -4,7 +4,9 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use asterism_http::{Listener, ListenerConfig, ServerLimits, TlsFiles, build_response, service_fn};
+use asterism_http::{
+    Listener, ListenerConfig, ServerLimits, TlsFiles, WorkerPool, build_response, service_fn,
+};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustls::HandshakeKind;
@@ -203,8 +205,7 @@ async fn first_key_share_of_a_browser_is_accepted() {
     }
 }
 
-#[tokio::test]
-async fn overloaded_service_gets_no_handshakes() {
+fn bind_tls_listener() -> (Server, Listener) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("identity.pem");
     let identity = rcgen::generate_simple_self_signed([]).unwrap();
@@ -217,7 +218,42 @@ async fn overloaded_service_gets_no_handshakes() {
         certificate_path: path.clone(),
         private_key_path: path,
     };
-    let (server, listener) = Server::bind(Some(files), ServerLimits::default());
+    Server::bind(Some(files), ServerLimits::default())
+}
+
+#[tokio::test]
+async fn workers_shed_a_backlog_of_handshakes_that_does_not_drain() {
+    let (server, listener) = bind_tls_listener();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let config = rustls::ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(rustls::RootCertStore::empty())
+        .with_no_client_auth();
+    let session = rustls::ClientConnection::new(config.into(), "a".try_into().unwrap());
+    let mut client_hello = Vec::new();
+    session.unwrap().write_tls(&mut client_hello).unwrap();
+    for _ in 0..600 {
+        let mut stream = server.send_text("").await;
+        stream.write_all(&client_hello).await.unwrap();
+    }
+    let create_slow_service = |_| {
+        std::thread::sleep(Duration::from_millis(2));
+        service_fn(|_| async { Ok::<_, Infallible>(build_response("text/plain", "")) })
+    };
+    let pool = WorkerPool::start("worker", 1).unwrap();
+    let accept_loop = listener.serve_on_workers(
+        pool.workers.clone(),
+        create_slow_service,
+        Default::default(),
+    );
+    tokio::spawn(pool.run_accept_loop(accept_loop));
+    server.wait_for_metric("overload").await;
+}
+
+#[tokio::test]
+async fn overloaded_service_gets_no_handshakes() {
+    let (server, listener) = bind_tls_listener();
     let (overload_sender, is_overloaded) = tokio::sync::watch::channel(true);
     let (sender, mut addresses) = tokio::sync::mpsc::unbounded_channel();
     let listener = listener.with_overload_check(move || *is_overloaded.borrow());
