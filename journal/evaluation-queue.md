@@ -32,8 +32,8 @@ The queue does not see overload by handshakes themselves, as with requests of 19
 
 ## Rollover
 
-A request that arrives up to 1 s before its epoch waits for the key. In a rollover at 50,000 reports/s, 35 of 176,044 requests to relays failed, the last with 410. That status cannot be
-avoided for a session in flight, because the old key is destroyed on time.
+In a rollover at 50,000 reports/s, 35 of 176,044 requests to relays failed, the last with 410. We took that for unavoidable,
+because the old key is destroyed on time. [It was not](next-epoch.md#sessions-in-flight).
 
 Evaluation p99 was 1.8 s for separate operators at 40,000 reports/s, and 1.9 s at 9e1b233. We suspected the periodic write of the state file, which held the lock of every request across two
 syncs, and moved it out of that lock. But the machine had under 3% of idle time in that run, which suffices as the cause. The change's own gain was not measured.

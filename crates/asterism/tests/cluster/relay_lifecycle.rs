@@ -64,6 +64,23 @@ async fn receipts_count_after_an_outage_of_the_cluster_across_an_epochs_start_an
 }
 
 #[tokio::test]
+async fn reports_count_after_a_reseed_that_the_relays_have_missed() {
+    let options = format!("{ONE_NODE} --epoch-length 20s --grace-period 10m");
+    let mut cluster = TestCluster::start(&options).await;
+    let release = ClientRelease::build(&cluster).await;
+    let schedule = release.config.schedule;
+    let epoch = Epoch(cluster.wait_for_new_epoch().await);
+    wait_for_time(schedule.start_ms(epoch) + 4000).await;
+    cluster.kill_processes(&["node-1"]).await;
+    let reseed = "randomness reseed --config randomness-1/config.toml";
+    cluster.directory.run_command(reseed).await;
+    wait_for_time(schedule.end_ms(epoch) + 500).await;
+    cluster.start_process("node-1");
+    release.report_once("a/b/c", 50).await;
+    (cluster.wait_for_rows(epoch.0 + 1, &build_rows("a/b/c", 50, 50))).await;
+}
+
+#[tokio::test]
 async fn close_waits_for_relays_that_are_all_down_but_not_for_one() {
     let options = format!("{ONE_NODE} {SHORT_EPOCHS}");
     let mut cluster = TestCluster::start_with_relays(&options, "--max-delay 30s").await;
