@@ -87,6 +87,11 @@ impl EpochSchedule {
         (self.length_ms() / 1000).min(2000)
     }
 
+    /// Returns the epoch that relays announce at `unix_ms`.
+    pub fn get_announced_epoch(&self, unix_ms: u64) -> Epoch {
+        self.epoch_at(unix_ms.saturating_add(self.get_lead_ms()))
+    }
+
     fn length_ms(&self) -> u64 {
         self.length_s.saturating_mul(1000).max(1)
     }

@@ -68,7 +68,7 @@ impl ConfigurationCache {
         let parse_entry = |document: Bytes| {
             let configuration = EpochConfiguration::parse_unverified(&document).ok()?;
             let epoch = configuration.epoch;
-            let has_started = epoch <= get_announced_epoch(configuration.schedule, now.unix_ms);
+            let has_started = epoch <= configuration.schedule.get_announced_epoch(now.unix_ms);
             let is_final = has_started && !has_provisional_key(&configuration);
             let mut entry = Entry::new(configuration, document);
             entry.is_pinned = has_started;
@@ -207,12 +207,8 @@ impl ConfigurationCache {
     fn select_epoch(&self, schedule: EpochSchedule, now: Now) -> Epoch {
         let offset_ms = self.collector_offset_ms.unwrap_or(u64::MAX);
         let collector_ms = offset_ms.saturating_add(now.monotonic_ms);
-        get_announced_epoch(schedule, now.unix_ms.min(collector_ms))
+        schedule.get_announced_epoch(now.unix_ms.min(collector_ms))
     }
-}
-
-fn get_announced_epoch(schedule: EpochSchedule, unix_ms: u64) -> Epoch {
-    schedule.epoch_at(unix_ms.saturating_add(schedule.get_lead_ms()))
 }
 
 /// Returns whether `configuration` may be older than the cluster's commit of its randomness key.

@@ -39,7 +39,7 @@ impl Record {
         self.schedule = Some(configuration.schedule);
         self.revision = self.revision.max(configuration.revision);
         // No client has the key of a future epoch, so a recovery may still replace it.
-        if configuration.epoch <= configuration.schedule.epoch_at(unix_ms) {
+        if configuration.epoch <= configuration.schedule.get_announced_epoch(unix_ms) {
             let record = self.epochs.entry(configuration.epoch).or_default();
             record.key.get_or_insert(configuration.envelope_key);
         }
@@ -108,7 +108,8 @@ impl Record {
     ) -> Result<(), Refusal> {
         let schedule = self.schedule.ok_or(Refusal::NoClusterState)?;
         // A client may know of an epoch's start first.
-        if epoch > schedule.epoch_at(unix_ms.saturating_add(settings.get_max_delay_ms() as u64)) {
+        let lead_ms = (settings.get_max_delay_ms() as u64).max(schedule.get_lead_ms());
+        if epoch > schedule.epoch_at(unix_ms.saturating_add(lead_ms)) {
             return Err(Refusal::EpochNotStarted(epoch));
         }
         if unix_ms >= Deadlines::new(settings, &schedule, epoch).cutoff_ms {
