@@ -17,6 +17,8 @@ pub const CONFIGURATION_HEDGE_MS: u64 = 3000;
 pub const EVALUATION_HEDGE_MS: u64 = 1000;
 /// The upper bound of the first overload backoff. It doubles with each further one.
 pub const OVERLOAD_BACKOFF: Duration = Duration::from_secs(150);
+/// No single wait takes more than this fraction of the grace period.
+pub const GRACE_PERIOD_DIVISOR: u32 = 8;
 /// After this many consecutive refusals, a larger pool counts as overloaded too.
 const MAX_REFUSAL_COUNT: usize = 3;
 

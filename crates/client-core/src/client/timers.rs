@@ -7,13 +7,11 @@ use std::time::Duration;
 use asterism_protocol::MetricId;
 
 use crate::config::DEFAULT_MAX_SEND_DELAY;
-use crate::failover::Backoff;
+use crate::failover::{Backoff, GRACE_PERIOD_DIVISOR};
 use crate::{CLOCK_TOLERANCE_MS, ClientConfig, ClientError, Generator};
 
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_INTERVAL: Duration = Duration::from_secs(3600);
-/// No single wait takes more than this fraction of the grace period.
-const GRACE_PERIOD_DIVISOR: u32 = 8;
 
 pub(super) struct Timers {
     /// The longest backoff or pause, and the time for which a fetched epoch counts as current.

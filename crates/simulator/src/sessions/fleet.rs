@@ -59,7 +59,7 @@ impl Fleet {
         schedule: EpochSchedule,
         epoch: Epoch,
     ) -> Result<Self> {
-        let relays = Service::new(cluster, ListenerKind::Relay, options)?;
+        let relays = Service::new(cluster, ListenerKind::Relay, schedule, options)?;
         let workload = Workload::from_options(options);
         let fetch = async |kind, path: &str| {
             Replicas::new(cluster, kind, SETUP_TIMEOUT)?
@@ -125,7 +125,7 @@ impl Fleet {
             has_forwarding: features.unwrap_or_default().forwards_evaluations,
             configuration_path,
             relays,
-            randomness: Service::new(cluster, ListenerKind::Randomness, options)?,
+            randomness: Service::new(cluster, ListenerKind::Randomness, schedule, options)?,
         })
     }
 }

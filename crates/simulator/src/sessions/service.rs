@@ -8,11 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use asterism_client_core::HttpResponse;
 use asterism_client_core::failover::{
-    Attempt, Failure, OVERLOAD_BACKOFF, ServerPool, UploadAttempts,
+    Attempt, Failure, GRACE_PERIOD_DIVISOR, OVERLOAD_BACKOFF, ServerPool, UploadAttempts,
 };
 use asterism_deployment::{
     ClusterFile, ListenerKind, StatusError, get_response_status, is_retryable,
 };
+use asterism_protocol::EpochSchedule;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ pub(super) struct Service {
     endpoints: Vec<Endpoint>,
     address_header: Option<HeaderName>,
     has_keep_alive: bool,
+    /// A run waits for its last session, so the overload backoff does not grow.
+    max_backoff: Duration,
     stall_timeout: Duration,
     /// When a session last completed.
     progress_time: Mutex<Instant>,
@@ -53,6 +56,7 @@ impl Service {
     pub fn new(
         cluster: &ClusterFile,
         kind: ListenerKind,
+        schedule: EpochSchedule,
         options: &SimulationOptions,
     ) -> Result<Self> {
         let urls = cluster.get_urls(kind).to_vec();
@@ -63,6 +67,9 @@ impl Service {
             urls,
             address_header: options.address_header.clone(),
             has_keep_alive: options.get_path() != crate::DeliveryPath::ObliviousUnpooled,
+            max_backoff: (Duration::from_secs(schedule.grace_period_s.max(2))
+                / GRACE_PERIOD_DIVISOR)
+                .min(OVERLOAD_BACKOFF),
             stall_timeout: options.stall_timeout(),
             progress_time: Mutex::new(Instant::now()),
             session_permits: Semaphore::new(MAX_CONCURRENT_SESSION_COUNT),
@@ -109,8 +116,7 @@ impl<'a> ServiceClient<'a> {
             service,
             source_address,
             traffic,
-            // A run waits for its last session, so the overload backoff does not grow.
-            pool: ServerPool::new(service.urls.len(), OVERLOAD_BACKOFF, &mut generator),
+            pool: ServerPool::new(service.urls.len(), service.max_backoff, &mut generator),
             start_time: Instant::now(),
             generator,
             is_forwarding_delayed: false,
