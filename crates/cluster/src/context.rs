@@ -14,7 +14,7 @@ use crate::ids::RaftGroupId;
 use crate::job::{Job, Task};
 use crate::message::{Caller, Message, Request, Response};
 use crate::time::Timestamp;
-use crate::tuning::Tuning;
+use crate::tuning::{HEARTBEAT_TICKS, Tuning};
 
 pub(crate) struct Context {
     pub node_id: NodeId,
@@ -23,6 +23,7 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub budget: MemoryBudget,
     pub rng: StdRng,
+    pub tick_count: u64,
     /// True during a graceful shutdown.
     pub is_stopping: bool,
     pub counters: Counters,
@@ -65,6 +66,7 @@ impl Context {
             tuning,
             calls: CallTable::new(rng.random()),
             rng,
+            tick_count: 0,
             is_stopping: false,
             counters: Counters::default(),
             actions: VecDeque::new(),
@@ -77,6 +79,10 @@ impl Context {
 
     pub fn now_ms(&self) -> u64 {
         self.now.monotonic_ms
+    }
+
+    pub fn is_heartbeat_tick(&self) -> bool {
+        self.tick_count.is_multiple_of(HEARTBEAT_TICKS)
     }
 
     pub fn send_signal(&mut self, signal: Signal) {

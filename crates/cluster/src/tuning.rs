@@ -4,6 +4,8 @@ use crate::ids::LogId;
 
 /// The interval at which the driver sends [`crate::Event::Tick`].
 pub const TICK_INTERVAL_MS: u64 = 50;
+/// The leaders on a node send their heartbeats together, in one of this many ticks.
+pub(crate) const HEARTBEAT_TICKS: u64 = 5;
 
 pub(crate) const MIB: u64 = 1 << 20;
 /// Keeps the metadata log small, since a segment is the unit of truncation.
@@ -48,6 +50,11 @@ impl Tuning {
     /// Returns the unacknowledged size that the channels of one shard share.
     pub(crate) fn get_channel_window_bytes(&self) -> u64 {
         self.backlog_limit_bytes / 2
+    }
+
+    /// Returns the backlog that amortizes the fixed cost of an exchange.
+    pub(crate) fn get_full_exchange_bytes(&self) -> u64 {
+        self.backlog_limit_bytes / 16
     }
 
     /// Returns the unapplied size at which a replica is too slow to lead. Intakes alone never leave

@@ -270,6 +270,7 @@ impl Node {
 
     fn handle_tick(&mut self) {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
+        context.tick_count += 1;
         let witness_ms = self.randomness.read_service_time(&self.peers, now_ms);
         self.clock
             .handle_tick(context.now, &mut self.state, witness_ms);

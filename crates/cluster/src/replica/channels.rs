@@ -13,19 +13,16 @@ use bytes::Bytes;
 
 use super::Replica;
 use super::channel_ends::{Inbox, Outbox};
+use super::exchange_schedule::ExchangeSchedule;
 use crate::checkpoint::Phase;
 use crate::context::Context;
 use crate::ids::RaftGroupId;
 use crate::log::EntryKind;
 use crate::message::Message;
 use crate::metadata::EpochRecord;
-use crate::time::Interval;
-use crate::tuning::{MIB, TICK_INTERVAL_MS};
+use crate::tuning::MIB;
 
 const MAX_EXCHANGE_BYTES: usize = 2 * MIB as usize;
-/// With less backlog than this per channel, an exchange's frames cost more than their content.
-const AMORTIZED_CHANNEL_BYTES: u64 = 64 << 10;
-const LOW_LOAD_INTERVAL_MS_PER_SHARD: u64 = 8;
 /// For how long the shards of a stopped epoch exchange their backlog before they freeze.
 const DRAIN_DURATION_MS: u64 = 5000;
 
@@ -36,7 +33,7 @@ pub(super) struct Channels {
     inboxes: Vec<Inbox>,
     /// Received batches that are not proposed yet.
     deliveries: VecDeque<ChannelBatch>,
-    flush_interval: Interval,
+    schedule: ExchangeSchedule,
     /// What this leader has proposed in its term.
     proposed: Proposed,
     has_pending_messages: bool,
@@ -59,7 +56,7 @@ impl Channels {
             outboxes: (0..shard_count).map(|_| Outbox::default()).collect(),
             inboxes: vec![Inbox::default(); usize::from(shard_count)],
             deliveries: VecDeque::new(),
-            flush_interval: Interval::default(),
+            schedule: ExchangeSchedule::new(compute_exchange_interval_ms(shard_count)),
             proposed: Proposed::default(),
             has_pending_messages: false,
         }
@@ -97,18 +94,13 @@ impl Channels {
         self.proposed.has_unflushed_intake = true;
     }
 
-    /// Returns the state machine's interval, or under low load up to that of the largest cluster.
-    fn select_exchange_interval_ms(&self, backlog_bytes: u64) -> u64 {
-        let shard_count = self.outboxes.len() as u64;
-        let min_interval_ms = compute_exchange_interval_ms(shard_count as u16);
+    fn is_exchange_due(&self, context: &Context, backlog_bytes: u64) -> bool {
         let sizes = self.deliveries.iter().map(|batch| batch.payload.len());
-        if backlog_bytes + sizes.sum::<usize>() as u64 >= AMORTIZED_CHANNEL_BYTES * shard_count
-            || self.proposed.phase != Phase::Open
-        {
-            return min_interval_ms;
-        }
-        (LOW_LOAD_INTERVAL_MS_PER_SHARD * shard_count)
-            .clamp(min_interval_ms, compute_exchange_interval_ms(u16::MAX))
+        let backlog_bytes = backlog_bytes + sizes.sum::<usize>() as u64;
+        let needs_token = self.proposed.phase == Phase::Open
+            && backlog_bytes < context.tuning.get_full_exchange_bytes()
+            && !context.is_heartbeat_tick();
+        self.schedule.is_due(context.now_ms(), needs_token)
     }
 
     /// Mirrors the outboxes of the state machine.
@@ -234,16 +226,7 @@ impl Replica {
         {
             self.channels.proposed.phase = phase;
         }
-        // Half a tick less, so that the jitter of ticks does not skip one.
-        let interval_ms = self
-            .channels
-            .select_exchange_interval_ms(self.get_backlog_bytes())
-            - TICK_INTERVAL_MS / 2;
-        if self
-            .channels
-            .flush_interval
-            .poll_due(context.now_ms(), interval_ms)
-        {
+        if (self.channels).is_exchange_due(context, self.get_backlog_bytes()) {
             while self.get_credit(&context.tuning).permits_delivery
                 && self
                     .propose_exchange(context.now_ms(), is_upgraded)
@@ -289,6 +272,7 @@ impl Replica {
         .encode();
         self.channels.proposed.exchange_index = self.propose_entry(EntryKind::Command, entry)?;
         self.channels.proposed.exchange_time_ms = Some(now_ms);
+        self.channels.schedule.record_exchange(now_ms);
         self.channels.proposed.has_unflushed_intake = false;
         self.channels.deliveries.drain(..delivery_count);
         for outbox in &mut self.channels.outboxes {
@@ -369,23 +353,5 @@ impl Replica {
             .map(|(_, created_ms)| now_ms - created_ms)
             .max()
             .unwrap_or(0)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_many_shards_under_low_load_exchange_less_often() {
-        for (shard_count, backlog_bytes, expected_ms) in
-            [(6, 0, 50), (24, 0, 192), (48, 0, 250), (48, 3 * MIB, 96)]
-        {
-            let channels = Channels::new(shard_count);
-            assert_eq!(
-                channels.select_exchange_interval_ms(backlog_bytes),
-                expected_ms
-            );
-        }
     }
 }

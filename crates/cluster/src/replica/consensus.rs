@@ -104,6 +104,9 @@ impl Replica {
             || self.state.voters.len() > 1
             || self.consensus.unpersisted.is_empty();
         self.raft.tick_timers(&mut context.rng, may_elect);
+        if context.is_heartbeat_tick() {
+            self.raft.expire_heartbeat_timer();
+        }
 
         let has_leader =
             self.leader().is_some() && matches!(self.snapshot, SnapshotState::Unneeded);

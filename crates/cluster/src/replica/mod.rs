@@ -11,6 +11,7 @@ mod channels;
 mod consensus;
 mod credit;
 mod deferred_appends;
+mod exchange_schedule;
 mod fetch;
 mod idle;
 mod membership;

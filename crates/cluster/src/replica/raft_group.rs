@@ -13,12 +13,12 @@ use rand::{RngExt, rngs::StdRng};
 
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::log::{EntryKind, LogTail, RaftLog, SharedLog};
+use crate::tuning::HEARTBEAT_TICKS;
 
 /// Elections start after 1 to 2 s without a leader.
 pub(super) const ELECTION_TICKS: Range<usize> = 20..40;
 /// With the message size, this bounds what a follower's catch-up reads from disk at once.
 pub(super) const MAX_INFLIGHT_MESSAGE_COUNT: usize = 32;
-const HEARTBEAT_TICKS: usize = 3;
 /// The minimum time between two appends that exceed a follower's window.
 const RETRANSMISSION_TICKS: u32 = 10;
 
@@ -52,7 +52,7 @@ impl RaftGroup {
         let config = raft::Config {
             election_tick: ELECTION_TICKS.start,
             max_election_tick: ELECTION_TICKS.end,
-            heartbeat_tick: HEARTBEAT_TICKS,
+            heartbeat_tick: HEARTBEAT_TICKS as usize,
             applied: applied_index,
             max_size_per_msg: max_message_bytes,
             max_inflight_msgs: MAX_INFLIGHT_MESSAGE_COUNT,
@@ -119,6 +119,16 @@ impl RaftGroup {
         raft.set_randomized_election_timeout(self.election_timeout_ticks);
         if may_elect {
             self.node.tick();
+        }
+    }
+
+    /// Makes a leader send its heartbeats now, unless it has in this tick. raft-rs has no setter
+    /// for that timer, so this ticks it with the election timer stopped.
+    pub fn expire_heartbeat_timer(&mut self) {
+        while self.is_leader() && self.node.raft.heartbeat_elapsed() > 0 {
+            let election_ticks = std::mem::take(&mut self.node.raft.election_elapsed);
+            self.node.tick();
+            self.node.raft.election_elapsed = election_ticks;
         }
     }
 

@@ -11,7 +11,7 @@ use asterism_shard::{KeyFeedPage, ShardId, ShardQuery, ShardResponse};
 use futures::future::join_all;
 use parking_lot::RwLock;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 
 use crate::Context;
 use crate::revealed_keys::cache::KeyCache;
@@ -65,12 +65,11 @@ impl KeyFeed {
             MIN_ROUND_INTERVAL.max(MIN_ROUND_INTERVAL_PER_SHARD * self.shard_count.into());
         let mut handled_count = 0;
         while miss_count.changed().await.is_ok() {
-            let deadline = Instant::now() + max_delay;
             let target_count = handled_count + MISSES_PER_READ * u64::from(self.shard_count);
-            while handled_count < target_count && Instant::now() < deadline {
-                sleep(min_interval).await;
-                handled_count = *miss_count.borrow_and_update();
-            }
+            let misses = miss_count.wait_for(|&count| count >= target_count);
+            drop(timeout(max_delay, misses).await);
+            sleep(min_interval).await;
+            handled_count = *miss_count.borrow_and_update();
             rounds.send_replace(());
         }
     }

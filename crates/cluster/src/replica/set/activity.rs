@@ -23,17 +23,16 @@ pub(super) struct Activity {
     /// The logs whose replicas are polled.
     pub active_logs: BTreeSet<LogId>,
     scan_interval_ms: u64,
-    tick_count: u64,
     up_peer_count: usize,
 }
 
 impl Activity {
-    fn is_idle_tick_due(&self, log: LogId) -> bool {
+    fn is_idle_tick_due(&self, context: &Context, log: LogId) -> bool {
         let LogId::Epoch(epoch) = log else {
             return true;
         };
         let interval_ms = MIN_IDLE_TICK_INTERVAL_MS.max(self.scan_interval_ms);
-        (self.tick_count + u64::from(epoch.0)).is_multiple_of(interval_ms / TICK_INTERVAL_MS)
+        (context.tick_count + u64::from(epoch.0)).is_multiple_of(interval_ms / TICK_INTERVAL_MS)
     }
 }
 
@@ -60,7 +59,6 @@ impl ReplicaSet {
         sync: &MetadataSync,
         peers: &PeerTable,
     ) -> Vec<RaftGroupId> {
-        self.activity.tick_count += 1;
         let up_count = peers
             .iterate_nodes()
             .filter(|&node| peers.is_up(node, context.now_ms()))
@@ -68,13 +66,13 @@ impl ReplicaSet {
         let has_lost_peer =
             up_count < std::mem::replace(&mut self.activity.up_peer_count, up_count);
         for &log in self.logs.keys() {
-            if context.is_stopping || has_lost_peer || self.activity.is_idle_tick_due(log) {
+            if context.is_stopping || has_lost_peer || self.activity.is_idle_tick_due(context, log) {
                 self.activity.active_logs.insert(log);
             }
         }
         let mut groups = Vec::new();
         for log in self.activity.active_logs.clone() {
-            if self.activity.is_idle_tick_due(log) || !self.may_be_idle(context, sync, log) {
+            if self.activity.is_idle_tick_due(context, log) || !self.may_be_idle(context, sync, log) {
                 groups.extend(self.replicas.range(log.groups()).map(|(&group, _)| group));
             } else {
                 groups.extend(self.iterate_busy_groups(peers, context.now_ms(), log));
