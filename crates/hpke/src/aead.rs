@@ -1,8 +1,7 @@
 //! The two AEAD algorithms behind one type.
 
-use aes_gcm::Aes128Gcm;
-use aes_gcm::aead::{AeadInOut, KeyInit};
-use chacha20poly1305::ChaCha20Poly1305;
+use aws_lc_rs::aead::{AES_128_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::error::Unspecified;
 use hkdf::Hkdf;
 use sha2::Sha256;
 use zeroize::ZeroizeOnDrop;
@@ -64,43 +63,29 @@ impl AeadKey {
 
     /// Encrypts `message` in place, without associated data, and returns its tag.
     pub fn seal_message(self, message: &mut [u8]) -> [u8; TAG_SIZE_BYTES] {
-        let (nonce, message) = ((&self.nonce).into(), message.into());
-        let tag = match self.aead {
-            Aead::Aes128Gcm => {
-                self.create_cipher::<Aes128Gcm>()
-                    .encrypt_inout_detached(nonce, &[], message)
-            }
-            Aead::ChaCha20Poly1305 => self
-                .create_cipher::<ChaCha20Poly1305>()
-                .encrypt_inout_detached(nonce, &[], message),
-        };
-        tag.expect("message is below the AEAD's limit of 64 GiB")
-            .into()
+        let (cipher, nonce) = self.create_cipher();
+        let tag = cipher.seal_in_place_separate_tag(nonce, Aad::empty(), message);
+        let tag = tag.expect("message is below the AEAD's limit of 64 GiB");
+        (tag.as_ref().try_into()).expect("both algorithms have tags of TAG_SIZE_BYTES")
     }
 
-    /// Decrypts `message` in place.
+    /// Decrypts `ciphertext` in place, except for the tag at its end.
     pub(crate) fn open_message(
         &self,
         associated_data: &[u8],
-        message: &mut [u8],
-        tag: &[u8; TAG_SIZE_BYTES],
-    ) -> Result<(), aes_gcm::Error> {
-        let (nonce, message, tag) = ((&self.nonce).into(), message.into(), tag.into());
-        match self.aead {
-            Aead::Aes128Gcm => self.create_cipher::<Aes128Gcm>().decrypt_inout_detached(
-                nonce,
-                associated_data,
-                message,
-                tag,
-            ),
-            Aead::ChaCha20Poly1305 => self
-                .create_cipher::<ChaCha20Poly1305>()
-                .decrypt_inout_detached(nonce, associated_data, message, tag),
-        }
+        ciphertext: &mut [u8],
+    ) -> Result<(), Unspecified> {
+        let (cipher, nonce) = self.create_cipher();
+        (cipher.open_in_place(nonce, Aad::from(associated_data), ciphertext)).map(drop)
     }
 
-    fn create_cipher<C: KeyInit>(&self) -> C {
-        C::new_from_slice(&self.key[..self.aead.key_size_bytes()])
-            .expect("the cipher is that of self.aead")
+    fn create_cipher(&self) -> (LessSafeKey, Nonce) {
+        let algorithm = match self.aead {
+            Aead::Aes128Gcm => &AES_128_GCM,
+            Aead::ChaCha20Poly1305 => &CHACHA20_POLY1305,
+        };
+        let key = UnboundKey::new(algorithm, &self.key[..self.aead.key_size_bytes()]);
+        let cipher = LessSafeKey::new(key.expect("the key has the size of self.aead"));
+        (cipher, Nonce::assume_unique_for_key(self.nonce))
     }
 }

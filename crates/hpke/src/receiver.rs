@@ -1,14 +1,18 @@
 //! Decapsulation and the key schedule (RFC 9180, sections 4.1 and 5.1).
 
 use asterism_lanes::X25519Key;
+use asterism_lanes::sha256::LANE_COUNT;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::hmac_group::{GROUP_SIZE, HmacKeys, Template, Values};
+use crate::hmac_group::{HmacKeys, Template, Values};
 use crate::kdf::{expand_key, extract_key, label_info, label_input};
-use crate::{Aead, AeadKey, EncapsulatedKey, KDF_ID, KEM_ID};
+use crate::{Aead, AeadKey, EncapsulatedKey, KDF_ID, KEM_ID, TAG_SIZE_BYTES};
 
 const KEM_SUITE_ID: &[u8] = &[b'K', b'E', b'M', 0, KEM_ID as u8];
 const BASE_MODE: u8 = 0;
+/// These exceed the stack that a key derivation and a decryption use.
+const DERIVATION_STACK_BYTES: usize = 64 << 10;
+const DECRYPTION_STACK_BYTES: usize = 4 << 10;
 
 /// A key pair, and the part of the key schedule that all messages with one `info` share.
 pub struct Receiver {
@@ -40,10 +44,12 @@ pub struct Context {
 impl Receiver {
     /// Takes the key pair from `DeriveKeyPair` of RFC 9180.
     pub fn derive(key_material: &[u8], aead: Aead, info: &[u8]) -> Self {
-        let mut scalar = Zeroizing::new([0; 32]);
-        let key = extract_key(KEM_SUITE_ID, b"dkp_prk", key_material);
-        expand_key(&key, KEM_SUITE_ID, b"sk", b"", &mut *scalar);
-        let private_key = X25519Key::new(&scalar);
+        let private_key = run_and_erase_stack::<DERIVATION_STACK_BYTES, _>(|| {
+            let mut scalar = Zeroizing::new([0; 32]);
+            let key = extract_key(KEM_SUITE_ID, b"dkp_prk", key_material);
+            expand_key(&key, KEM_SUITE_ID, b"sk", b"", &mut *scalar);
+            X25519Key::new(&scalar)
+        });
         let algorithm_ids = [KEM_ID, KDF_ID, aead as u16].map(u16::to_be_bytes);
         let suite_id = [b"HPKE", algorithm_ids.as_flattened()].concat();
         let mut schedule_context = vec![BASE_MODE];
@@ -58,7 +64,7 @@ impl Receiver {
             Template::new(&[info, vec![1]].concat())
         };
         Self {
-            empty_salt: HmacKeys::new(&Values::default()),
+            empty_salt: HmacKeys::new(&Values::new(&[[0; 32]; LANE_COUNT])),
             eae_prk: (
                 Template::new(&[&product_prefix[..], &[0; 32]].concat()),
                 product_prefix.len(),
@@ -87,59 +93,60 @@ impl Receiver {
 
     /// Returns the context of each of `encapsulated_keys`. It costs least per key from 32 keys.
     pub fn decapsulate_keys(&self, encapsulated_keys: &[EncapsulatedKey]) -> Vec<Context> {
-        let products = self.private_key.multiply_points(encapsulated_keys);
-        self.derive_contexts(encapsulated_keys, &products)
+        run_and_erase_stack::<DERIVATION_STACK_BYTES, _>(|| {
+            let products = self.private_key.multiply_points(encapsulated_keys);
+            self.derive_contexts(encapsulated_keys, &products)
+        })
     }
 
     /// Appends the plaintext of the first message of `context` to `output`, which a failure leaves
     /// unchanged. It fails only once a library has repeated the multiplication.
-    pub fn open_message(
-        &self,
-        context: &Context,
+    pub fn open_message<'a>(
+        &'a self,
+        context: &'a Context,
         associated_data: &[u8],
         ciphertext: &[u8],
         output: &mut Vec<u8>,
-    ) -> Result<Exporter<'_>, OpenError> {
-        let (message, tag) = ciphertext
-            .split_last_chunk()
-            .ok_or(OpenError::CiphertextLength(ciphertext.len()))?;
-        let offset = output.len();
-        output.extend_from_slice(message);
-        // The fold reads every byte, so its time shows nothing of the product.
-        let has_low_order = context.product.iter().fold(0, |sum, byte| sum | byte) == 0;
-        let error = match (context.key).open_message(associated_data, &mut output[offset..], tag) {
-            _ if has_low_order => OpenError::LowOrderPoint,
-            Ok(()) => return Ok(Exporter(self, Zeroizing::new(context.secret))),
-            Err(_) => OpenError::Authentication,
-        };
-        output.truncate(offset);
-        let point = context.encapsulated_key;
-        let product = self.private_key.correct_product(&point, &context.product);
-        let contexts = self.derive_contexts(&[point], &[*product.ok_or(error)?]);
-        self.open_message(&contexts[0], associated_data, ciphertext, output)
+    ) -> Result<Exporter<'a>, OpenError> {
+        if ciphertext.len() < TAG_SIZE_BYTES {
+            return Err(OpenError::CiphertextLength(ciphertext.len()));
+        }
+        let mut corrections = Vec::new();
+        if let Err(error) = context.open_message(associated_data, ciphertext, output) {
+            corrections = run_and_erase_stack::<DERIVATION_STACK_BYTES, _>(|| {
+                let point = context.encapsulated_key;
+                let product = self.private_key.correct_product(&point, &context.product);
+                Ok(self.derive_contexts(&[point], &[*product.ok_or(error)?]))
+            })?;
+            corrections[0].open_message(associated_data, ciphertext, output)?;
+        }
+        Ok(Exporter {
+            receiver: self,
+            context,
+            corrections,
+        })
     }
 
     fn derive_contexts(&self, points: &[EncapsulatedKey], products: &[[u8; 32]]) -> Vec<Context> {
         let mut contexts = Vec::with_capacity(points.len());
-        for (points, products) in points.chunks(GROUP_SIZE).zip(products.chunks(GROUP_SIZE)) {
-            let inputs = self.eae_prk.0.fill_copies(self.eae_prk.1, products);
-            let eae_prks = self.empty_salt.compute_tags(inputs.each_ref());
-            let inputs = self
-                .shared_secret
-                .0
-                .fill_copies(self.shared_secret.1, points);
-            let shared_secrets = HmacKeys::new(&eae_prks).compute_tags(inputs.each_ref());
-            let secrets = HmacKeys::new(&shared_secrets).compute_tags([&self.secret; _]);
+        for (points, products) in points.chunks(LANE_COUNT).zip(products.chunks(LANE_COUNT)) {
+            let (template, offset) = self.eae_prk.clone();
+            let inputs = template.insert_values(offset, &Values::new(products));
+            let eae_prks = (self.empty_salt.copy_first_lanes(points.len())).compute_tags(&inputs);
+            let (template, offset) = self.shared_secret.clone();
+            let inputs = template.insert_values(offset, &Values::new(points));
+            let shared_secrets = HmacKeys::new(&eae_prks).compute_tags(&inputs);
+            let secrets = HmacKeys::new(&shared_secrets).compute_tags(&self.secret);
             let secret_keys = HmacKeys::new(&secrets);
-            let keys = secret_keys.compute_tags([&self.key; _]);
-            let nonces = secret_keys.compute_tags([&self.base_nonce; _]);
+            let keys = secret_keys.compute_tags(&self.key);
+            let nonces = secret_keys.compute_tags(&self.base_nonce);
             contexts.extend((0..points.len()).map(|index| Context {
                 encapsulated_key: points[index],
                 product: products[index],
-                secret: secrets[index],
+                secret: secrets.get_value(index),
                 key: AeadKey::new(self.aead, |key, nonce| {
-                    key.copy_from_slice(&keys[index][..key.len()]);
-                    nonce.copy_from_slice(&nonces[index][..nonce.len()]);
+                    key.copy_from_slice(&keys.get_value(index)[..key.len()]);
+                    nonce.copy_from_slice(&nonces.get_value(index)[..nonce.len()]);
                 }),
             }));
         }
@@ -147,8 +154,48 @@ impl Receiver {
     }
 }
 
+impl Context {
+    /// `ciphertext` has at least a tag.
+    fn open_message(
+        &self,
+        associated_data: &[u8],
+        ciphertext: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), OpenError> {
+        let offset = output.len();
+        output.extend_from_slice(ciphertext);
+        let result = run_and_erase_stack::<DECRYPTION_STACK_BYTES, _>(|| {
+            (self.key).open_message(associated_data, &mut output[offset..])
+        });
+        // The fold reads every byte, so its time shows nothing of the product.
+        let result = match self.product.iter().fold(0, |sum, byte| sum | byte) {
+            0 => Err(OpenError::LowOrderPoint),
+            _ => result.or(Err(OpenError::Authentication)),
+        };
+        output.truncate(result.map_or(offset, |()| output.len() - TAG_SIZE_BYTES));
+        result
+    }
+}
+
+/// Overwrites the copies of secrets that `function` leaves in `STACK_BYTES` below the caller's frame.
+/// A secret in its result must be on the heap.
+fn run_and_erase_stack<const STACK_BYTES: usize, T>(function: impl FnOnce() -> T) -> T {
+    #[inline(never)]
+    fn run_in_own_frame<T>(function: impl FnOnce() -> T) -> T {
+        function()
+    }
+    let result = run_in_own_frame(function);
+    zeroize::zeroize_stack::<STACK_BYTES>();
+    result
+}
+
 /// The secret of a message that has opened.
-pub struct Exporter<'a>(&'a Receiver, Zeroizing<[u8; 32]>);
+pub struct Exporter<'a> {
+    receiver: &'a Receiver,
+    context: &'a Context,
+    /// The replacement of `context`, if its product was wrong.
+    corrections: Vec<Context>,
+}
 
 impl Exporter<'_> {
     /// `Context.Export` of RFC 9180.
@@ -157,7 +204,8 @@ impl Exporter<'_> {
     ///
     /// If `output` has more than 8,160 bytes.
     pub fn export_secret(&self, exporter_context: &[u8], output: &mut [u8]) {
-        let Self(receiver, secret) = self;
+        let receiver = self.receiver;
+        let secret = &self.corrections.first().unwrap_or(self.context).secret;
         let (suite_id, mut key) = (&receiver.suite_id, Zeroizing::new([0; 32]));
         expand_key(
             secret,
@@ -209,6 +257,52 @@ mod tests {
         }
         assert_eq!(output, b"messagemessage");
         assert!(asterism_lanes::has_disagreed());
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn decapsulation_and_decryption_leave_no_secret_on_the_stack() {
+        use std::hint::black_box;
+        use std::os::unix::fs::FileExt;
+
+        /// The padding keeps the caller's next calls from overwriting the frames of `function`.
+        #[inline(never)]
+        fn run_below_padding(function: &mut dyn FnMut()) -> usize {
+            let padding = [0_u8; 8192];
+            black_box(function)();
+            black_box(&padding).as_ptr().addr()
+        }
+        let memory = std::fs::File::open("/proc/self/mem").unwrap();
+        let read_stack_after = |function: &mut dyn FnMut()| {
+            let mut stack = vec![0; 2 * DERIVATION_STACK_BYTES];
+            let address = run_below_padding(function) - stack.len();
+            memory.read_exact_at(&mut stack, address as u64).unwrap();
+            stack
+        };
+        let receiver = Receiver::derive(&[1; 32], Aead::Aes128Gcm, b"info");
+        let (ciphertext, mut contexts) = (seal_message(&receiver, [9; 32]), Vec::new());
+        zeroize::zeroize_stack::<{ 4 * DERIVATION_STACK_BYTES }>();
+        let mut stacks =
+            read_stack_after(&mut || contexts = receiver.decapsulate_keys(&[[9; 32]; 17]));
+        stacks.extend(read_stack_after(&mut || {
+            let result = receiver.open_message(&contexts[0], b"", &ciphertext, &mut Vec::new());
+            assert!(result.is_ok());
+        }));
+        let Context {
+            product, secret, ..
+        } = contexts[0];
+        let keys = HmacKeys::new(&Values::new(&[secret])).compute_tags(&receiver.key);
+        for (name, value) in [
+            ("product", product),
+            ("secret", secret),
+            ("key", keys.get_value(0)),
+        ] {
+            // The second pattern is the first word in two adjacent lanes.
+            let word = u32::from_be_bytes(*value.first_chunk().unwrap());
+            for pattern in [&value[..8], &word.to_ne_bytes().repeat(2)] {
+                assert!(!stacks.windows(8).any(|bytes| bytes == pattern), "{name}");
+            }
+        }
     }
 
     /// No library seals under such a point, so the test takes the key from the receiver.

@@ -9,7 +9,7 @@
 //! | Instructions | `vector` |
 //! | Field | `field`, with one multiplier per instruction set |
 //! | Curve, written once for all lane types | `montgomery`; `edwards`, `table`, `multiplication`, `weighted_sum`, `random_sum`, `ristretto` |
-//! | Operations | `x25519`, `oprf` |
+//! | Operations | `x25519`, `oprf`; [`sha256`] for the key schedule of HPKE |
 //!
 //! An arithmetic defect must not become an oracle for a key:
 //!
@@ -23,6 +23,13 @@
 #![deny(unsafe_code)]
 #![cfg_attr(not(target_arch = "x86_64"), allow(unused))]
 
+/// Repeats `$body` for each index, so that array indices are constants.
+macro_rules! unroll {
+    ($index:ident in [$($value:literal)*] $body:block) => {
+        $({ let $index: usize = $value; $body })*
+    };
+}
+
 mod backend;
 mod edwards;
 mod field;
@@ -32,6 +39,7 @@ mod oprf;
 mod random_sum;
 mod ristretto;
 mod secret_buffer;
+pub mod sha256;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -8,13 +8,6 @@
 //!
 //! `tests::bounds` proves that every formula in this crate follows these rules.
 
-/// Repeats `$body` for each index, so that limb indices are constants.
-macro_rules! unroll {
-    ($index:ident in [$($value:literal)*] $body:block) => {
-        $({ let $index: usize = $value; $body })*
-    };
-}
-
 mod fma;
 mod ifma;
 mod inversion;
