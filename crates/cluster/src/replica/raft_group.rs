@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry, Message};
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, Message, MessageType};
 use raft::{GetEntriesContext, Progress, ProgressState, RawNode, Ready, SnapshotStatus, StateRole};
 use rand::{RngExt, rngs::StdRng};
 
@@ -151,7 +151,20 @@ impl RaftGroup {
 impl RaftGroup {
     /// Ignores a message whose sender is not a member.
     pub fn handle_message(&mut self, message: Message) {
-        let _ = self.node.step(message);
+        if !self.would_split_vote(&message) {
+            let _ = self.node.step(message);
+        }
+    }
+
+    /// raft-rs lets two members that time out together grant each other's pre-vote. Each then votes
+    /// for itself, which costs another timeout. So with equal logs, the lower ID ignores the other.
+    fn would_split_vote(&self, message: &Message) -> bool {
+        let raft = &self.node.raft;
+        message.msg_type == MessageType::MsgRequestPreVote
+            && raft.state == StateRole::PreCandidate
+            && raft.election_elapsed <= 1
+            && message.from > raft.id
+            && (message.log_term, message.index) == (raft.raft_log.last_term(), self.last_index())
     }
 
     /// raft-rs answers each heartbeat response with an append, even if the follower's window is full.
