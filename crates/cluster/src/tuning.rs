@@ -6,6 +6,7 @@ use crate::ids::LogId;
 pub const TICK_INTERVAL_MS: u64 = 50;
 /// The leaders on a node send their heartbeats together, in one of this many ticks.
 pub(crate) const HEARTBEAT_TICKS: u64 = 5;
+pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = HEARTBEAT_TICKS * TICK_INTERVAL_MS;
 
 pub(crate) const MIB: u64 = 1 << 20;
 /// Keeps the metadata log small, since a segment is the unit of truncation.

@@ -24,6 +24,7 @@ use crate::message::{Request, Response};
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::ReplicaSet;
+use crate::tuning::HEARTBEAT_INTERVAL_MS;
 
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 2;
 /// An intake adds 1 to `hedge_credit`, and a hedge subtracts this. A hedge that commits first adds it
@@ -84,6 +85,8 @@ struct Task {
     preferred_shard: Option<ShardId>,
     reply: Reply<IntakeOutcome>,
     start_ms: u64,
+    /// For how long a leader may hold an attempt before it proposes it.
+    max_deferral_ms: u64,
     last_attempt_ms: u64,
     attempt_count: u32,
     /// The nodes with an attempt in progress.
@@ -122,6 +125,9 @@ impl IntakeRouter {
         if intake.epoch > inputs.sync.current_epoch() {
             return reply(IntakeOutcome::NotStarted);
         }
+        // Only a relay's batch has more time than a client's request.
+        let is_deferrable =
+            intake.deadline_ms > context.now_ms() + REQUEST_TIMEOUT.as_millis() as u64;
         let parts = self.divide_intake(context, inputs, intake.epoch, intake.payload);
         let replies = split_reply(parts.len(), reply);
         for ((preferred_shard, payload), reply) in parts.into_iter().zip(replies) {
@@ -130,6 +136,7 @@ impl IntakeRouter {
                 preferred_shard,
                 reply: Box::new(reply),
                 start_ms: context.now_ms(),
+                max_deferral_ms: u64::from(is_deferrable) * HEARTBEAT_INTERVAL_MS,
                 last_attempt_ms: context.now_ms(),
                 attempt_count: 0,
                 targets: Vec::new(),
@@ -233,6 +240,7 @@ impl IntakeRouter {
                 group,
                 metric_count: task.intake.metric_count,
                 intake: task.intake.payload.clone(),
+                is_deferrable: task.max_deferral_ms > 0,
             };
             let attempt = IntakeAttempt {
                 task_id,
@@ -246,7 +254,8 @@ impl IntakeRouter {
 
     fn is_hedge_due(&self, context: &Context, task: &Task) -> bool {
         task.targets.len() < MAX_CONCURRENT_ATTEMPT_COUNT
-            && context.now_ms() >= task.last_attempt_ms + self.hedge_delay.get_delay_ms()
+            && context.now_ms()
+                >= task.last_attempt_ms + task.max_deferral_ms + self.hedge_delay.get_delay_ms()
             && self.hedge_credit >= HEDGE_COST
     }
 
@@ -333,7 +342,7 @@ impl IntakeRouter {
         task.targets.retain(|&node| node != target);
         match response {
             Response::Committed => {
-                let latency_ms = context.now_ms() - start_ms;
+                let latency_ms = (context.now_ms() - start_ms).saturating_sub(task.max_deferral_ms);
                 self.hedge_delay.record_latency(latency_ms);
                 return (task.reply)(IntakeOutcome::Accepted);
             }

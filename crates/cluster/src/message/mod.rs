@@ -247,6 +247,9 @@ pub(crate) enum Request {
         group: RaftGroupId,
         metric_count: u32,
         intake: Bytes,
+        /// Whether the leader may hold it for up to one heartbeat interval.
+        #[serde(default, with = "asterism_storage::since_v3")]
+        is_deferrable: bool,
     },
     ReadShard(Epoch, ShardId, ShardQuery),
     ReadMetadata,

@@ -155,10 +155,18 @@ impl Node {
                 group,
                 metric_count,
                 intake,
+                is_deferrable,
             } => {
                 let metrics = &self.sync.metadata().ok_or(Unavailable::NotReady)?.metrics;
                 let replica = replicas.wake_replica(group)?;
-                replica.propose_intake(context, caller, metrics, metric_count, intake)?;
+                replica.handle_intake(
+                    context,
+                    caller,
+                    metrics,
+                    metric_count,
+                    intake,
+                    is_deferrable,
+                )?;
             }
             Request::ReadShard(epoch, shard, query) => {
                 let group = RaftGroupId::Shard(epoch, shard);

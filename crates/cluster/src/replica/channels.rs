@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use asterism_cluster_api::{EpochState, NodeId};
 use asterism_protocol::Metric;
-use asterism_shard::{ChannelBatch, Command, ShardId, ShardProgress, compute_exchange_interval_ms};
+use asterism_shard::{ChannelBatch, Command, ShardId, ShardProgress};
 use bytes::Bytes;
 
 use super::Replica;
@@ -20,7 +20,7 @@ use crate::ids::RaftGroupId;
 use crate::log::EntryKind;
 use crate::message::Message;
 use crate::metadata::EpochRecord;
-use crate::tuning::MIB;
+use crate::tuning::{MIB, Tuning};
 
 const MAX_EXCHANGE_BYTES: usize = 2 * MIB as usize;
 /// For how long the shards of a stopped epoch exchange their backlog before they freeze.
@@ -33,7 +33,7 @@ pub(super) struct Channels {
     inboxes: Vec<Inbox>,
     /// Received batches that are not proposed yet.
     deliveries: VecDeque<ChannelBatch>,
-    schedule: ExchangeSchedule,
+    pub schedule: ExchangeSchedule,
     /// What this leader has proposed in its term.
     proposed: Proposed,
     has_pending_messages: bool,
@@ -56,7 +56,7 @@ impl Channels {
             outboxes: (0..shard_count).map(|_| Outbox::default()).collect(),
             inboxes: vec![Inbox::default(); usize::from(shard_count)],
             deliveries: VecDeque::new(),
-            schedule: ExchangeSchedule::new(compute_exchange_interval_ms(shard_count)),
+            schedule: ExchangeSchedule::new(shard_count),
             proposed: Proposed::default(),
             has_pending_messages: false,
         }
@@ -92,15 +92,6 @@ impl Channels {
 
     pub fn record_intake(&mut self) {
         self.proposed.has_unflushed_intake = true;
-    }
-
-    fn is_exchange_due(&self, context: &Context, backlog_bytes: u64) -> bool {
-        let sizes = self.deliveries.iter().map(|batch| batch.payload.len());
-        let backlog_bytes = backlog_bytes + sizes.sum::<usize>() as u64;
-        let needs_token = self.proposed.phase == Phase::Open
-            && backlog_bytes < context.tuning.get_full_exchange_bytes()
-            && !context.is_heartbeat_tick();
-        self.schedule.is_due(context.now_ms(), needs_token)
     }
 
     /// Mirrors the outboxes of the state machine.
@@ -203,7 +194,7 @@ impl Replica {
 
     /// Proposes the close and the periodic exchange of a shard that this replica leads.
     /// `is_upgraded` tells that every replica can apply an exchange that carries the elapsed time.
-    pub fn tick_shard(&mut self, context: &Context, epoch: &EpochRecord, is_upgraded: bool) {
+    pub fn tick_shard(&mut self, context: &mut Context, epoch: &EpochRecord, is_upgraded: bool) {
         self.channels.has_pending_messages = true;
         let is_closing = epoch.state == EpochState::Closing || epoch.is_incomplete;
         let deadline_ms = &mut self.channels.proposed.freeze_deadline_ms;
@@ -218,7 +209,7 @@ impl Replica {
             Phase::IntakeClosed if is_freeze_due => {
                 Some((Phase::Frozen, EntryKind::Freeze, Bytes::new()))
             }
-            Phase::Frozen => return,
+            Phase::Frozen => return self.propose_deferred_intakes(context),
             _ => None,
         };
         if let Some((phase, kind, entry)) = close
@@ -226,7 +217,10 @@ impl Replica {
         {
             self.channels.proposed.phase = phase;
         }
-        if (self.channels).is_exchange_due(context, self.get_backlog_bytes()) {
+        let is_urgent = self.is_exchange_urgent(&context.tuning);
+        if (self.channels.schedule).is_due(context.now_ms(), is_urgent, context.is_heartbeat_tick())
+        {
+            self.propose_deferred_intakes(context);
             while self.get_credit(&context.tuning).permits_delivery
                 && self
                     .propose_exchange(context.now_ms(), is_upgraded)
@@ -234,6 +228,18 @@ impl Replica {
                 && !self.channels.deliveries.is_empty()
             {}
         }
+    }
+
+    /// Returns whether the shard is closing, or has enough work to amortize an exchange.
+    pub(super) fn is_exchange_urgent(&self, tuning: &Tuning) -> bool {
+        let sizes = self
+            .channels
+            .deliveries
+            .iter()
+            .map(|batch| batch.payload.len() as u64);
+        let queued_bytes = sizes.sum::<u64>() + self.deferred_intakes.size_bytes();
+        self.channels.proposed.phase.max(self.state.phase) != Phase::Open
+            || self.get_backlog_bytes() + queued_bytes >= tuning.get_full_exchange_bytes()
     }
 
     fn propose_exchange(&mut self, now_ms: u64, is_upgraded: bool) -> Option<()> {

@@ -163,6 +163,7 @@ impl Replica {
             self.consensus.role_tick_count = 0;
             // Another leader's entries may commit at the indexes of the pending proposals.
             self.requests.fail_all(context);
+            self.deferred_intakes.fail_all(context);
             self.channels.reset();
             self.consensus.deferred = DeferredAppends::default();
         }

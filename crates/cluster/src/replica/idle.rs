@@ -51,6 +51,7 @@ impl Replica {
             || raft.is_transferring_leadership()
             || self.membership.has_join_requests()
             || self.channels.has_deliveries()
+            || !self.deferred_intakes.is_empty()
             || raft.has_pending_reads()
             || raft.iterate_members().any(|(id, progress)| {
                 progress.commit_index < self.commit_index() && is_up(id.node())

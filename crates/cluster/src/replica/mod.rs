@@ -11,6 +11,7 @@ mod channels;
 mod consensus;
 mod credit;
 mod deferred_appends;
+mod deferred_intakes;
 mod exchange_schedule;
 mod fetch;
 mod idle;
@@ -55,6 +56,7 @@ pub(crate) struct Replica {
     consensus: consensus::ConsensusState,
     apply_queue: apply::ApplyQueue,
     requests: requests::PendingRequests,
+    deferred_intakes: deferred_intakes::DeferredIntakes,
     channels: channels::Channels,
     rate_meter: catch_up::RateMeter,
     throttle: Throttle,
@@ -109,6 +111,7 @@ impl Replica {
             consensus: consensus::ConsensusState::default(),
             apply_queue: apply::ApplyQueue::new(identity, &checkpoint),
             requests: requests::PendingRequests::default(),
+            deferred_intakes: Default::default(),
             channels: channels::Channels::new(identity.map_or(0, |identity| identity.shard_count)),
             rate_meter: Default::default(),
             throttle: Throttle::default(),
@@ -168,6 +171,7 @@ impl Replica {
     /// Fails the pending requests and releases the state machine.
     pub fn stop(&mut self, context: &mut Context) {
         self.requests.fail_all(context);
+        self.deferred_intakes.fail_all(context);
         self.apply_queue.release_worker(self.group, context);
     }
 

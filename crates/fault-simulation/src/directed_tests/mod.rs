@@ -1,6 +1,7 @@
 //! Scripted faults that the random schedule is too short or too lightly loaded to produce.
 
 mod clocks;
+mod commit_rate;
 mod health;
 mod idle_epochs;
 mod node_health;

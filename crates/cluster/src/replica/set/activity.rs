@@ -66,13 +66,15 @@ impl ReplicaSet {
         let has_lost_peer =
             up_count < std::mem::replace(&mut self.activity.up_peer_count, up_count);
         for &log in self.logs.keys() {
-            if context.is_stopping || has_lost_peer || self.activity.is_idle_tick_due(context, log) {
+            if context.is_stopping || has_lost_peer || self.activity.is_idle_tick_due(context, log)
+            {
                 self.activity.active_logs.insert(log);
             }
         }
         let mut groups = Vec::new();
         for log in self.activity.active_logs.clone() {
-            if self.activity.is_idle_tick_due(context, log) || !self.may_be_idle(context, sync, log) {
+            if self.activity.is_idle_tick_due(context, log) || !self.may_be_idle(context, sync, log)
+            {
                 groups.extend(self.replicas.range(log.groups()).map(|(&group, _)| group));
             } else {
                 groups.extend(self.iterate_busy_groups(peers, context.now_ms(), log));

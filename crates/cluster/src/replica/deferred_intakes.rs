@@ -1,0 +1,70 @@
+//! Holds the intakes for which no client waits until their shard's next exchange.
+//!
+//! They share its frames and fsyncs, so the number of commits does not depend on that of relays.
+
+use asterism_cluster_api::Unavailable;
+use asterism_protocol::Metric;
+use bytes::Bytes;
+
+use super::Replica;
+use crate::context::Context;
+use crate::message::{Caller, Response};
+
+#[derive(Default)]
+pub(super) struct DeferredIntakes {
+    intakes: Vec<(Caller, Bytes)>,
+    size_bytes: u64,
+}
+
+impl DeferredIntakes {
+    pub fn is_empty(&self) -> bool {
+        self.intakes.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn fail_all(&mut self, context: &mut Context) {
+        for (caller, _) in std::mem::take(self).intakes {
+            context.send_response(caller, Response::Failed(Unavailable::NoQuorum));
+        }
+    }
+}
+
+impl Replica {
+    /// Proposes `intake` at once, unless it is deferrable and the shard has no backlog.
+    pub fn handle_intake(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        metrics: &[Metric],
+        metric_count: u32,
+        intake: Bytes,
+        is_deferrable: bool,
+    ) -> Result<(), Unavailable> {
+        if !is_deferrable {
+            self.channels.schedule.refill_tokens();
+        }
+        if !is_deferrable
+            || self.is_exchange_urgent(&context.tuning)
+            || !self.has_intake_credit(&context.tuning)
+            || !self.can_propose()
+        {
+            return self.propose_intake(context, caller, metrics, metric_count, intake);
+        }
+        (self.define_metrics(metrics, metric_count)).ok_or(Unavailable::NoQuorum)?;
+        self.deferred_intakes.size_bytes += intake.len() as u64;
+        self.deferred_intakes.intakes.push((caller, intake));
+        Ok(())
+    }
+
+    pub(super) fn propose_deferred_intakes(&mut self, context: &mut Context) {
+        for (caller, intake) in std::mem::take(&mut self.deferred_intakes).intakes {
+            // `handle_intake` has defined its metrics in this term.
+            if let Err(cause) = self.propose_intake(context, caller, &[], 0, intake) {
+                context.send_response(caller, Response::Failed(cause));
+            }
+        }
+    }
+}
