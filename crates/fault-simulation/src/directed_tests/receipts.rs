@@ -180,11 +180,13 @@ fn damage_in_the_last_commit_of_a_journal_is_a_loss_only_in_both_copies() {
         simulation.start_session(99, vec![(0, vec!["x".into(); 2])], 2000);
         simulation.run_for(500);
         assert_eq!(simulation.count_waiting_reports(), 1);
-        let disks = simulation.relays.hosts.values().map(|host| &host.disk);
         let copies =
-            disks.filter_map(|disk| Some((disk, disk.list_files("spool".as_ref()).ok()?.pop()?)));
-        for (disk, path) in copies.take(damaged_count) {
-            disk.flip_bit(&path, 8 * 500).unwrap();
+            simulation.relays.hosts.values_mut().filter_map(|host| {
+                Some((host.disk.list_files("spool".as_ref()).ok()?.pop()?, host))
+            });
+        for (path, host) in copies.take(damaged_count) {
+            host.disk.flip_bit(&path, 8 * 500).unwrap();
+            host.has_lost_data = true;
         }
         for id in RELAYS {
             simulation.cut_relay_power(id, 100);
