@@ -51,7 +51,7 @@ But a snapshot that was restored after the removal marked nothing, because the r
 | The disk records which peers are down | So does a snapshot from an earlier outage. |
 | **The disk records a random ID per outage, and the cluster commits it** | A boot in the outage's first seconds still looks like a snapshot. |
 
-A block-level snapshot next to an *empty* disk still goes unnoticed, so relays must have no snapshots. Marking that case was built and dropped: it also marked the
+A block-level snapshot next to an *empty* disk went unnoticed until [disks got versions](spool-damage.md). Marking every such boot was built and dropped: it also marked the
 epochs whenever a crashed relay returned to a neighbor with a new disk.
 
 The next epoch exists an hour ahead, and was marked too, because it may have started during an outage of the cluster. The leader now commits the time before the relays' reports.

@@ -53,7 +53,7 @@ neighbor is missing too, the epoch, which is already marked, closes only at the 
 ## Exemptions
 
 - A relay that boots while a neighbor's disk is destroyed may be a restored snapshot, so a mark is allowed.
-- Two relays with damage in the same journal take it for a torn append. **That loss is not marked.** The check skips each epoch with one file damaged on two relays.
+- Two relays with damage in the same journal took it for a torn append, and the check skipped that epoch. [That loss is now marked](spool-damage.md).
 - An epoch of which no survivor of a recovery has heard has no results, and so no mark.
 - A recovery can undo a relay's removal. The simulated operator repeats it.
 

@@ -49,7 +49,7 @@ says whether the relay forwards its files, and only those delay a takeover. That
 
 In the sixth, two successors held a segment that its writer did not deliver. The preferred one could not reach the writer, and the other waited for the preferred one. A holder now yields an overdue file only to a claim.
 
-With these rules, `overlapping_partitions_and_pauses_repeat_under_one_percent` has 1,675 duplicates in 414,803 deliveries, or 0.40%. In the run before the second rule, the worst of its 30 seeds had 3.1%. Its schedule is new, because that
+With these rules, 30 seeds of `overlapping_partitions_and_pauses_repeat_under_one_percent` had 1,629 duplicates in 414,757 deliveries, or 0.39%. In a run before the second rule, the worst seed had 3.1%. Its schedule is new, because that
 of the 1.8% was not kept. Sending the progress to third relays while a holder is unreachable gave 0.26%. It was dropped, because it doubled the tests' duration and added a rule.
 
 ## Wrong guesses

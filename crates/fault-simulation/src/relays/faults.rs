@@ -250,9 +250,9 @@ impl Simulation {
     pub fn restore_relay_disk(&mut self, id: RelayId, age_ms: u64) {
         let host = &self.relays.hosts[&id];
         let copy = (host.disk.create_deep_copy(), host.documents.clone());
-        // Nothing can tell two restored block snapshots from two reboots.
+        // Nothing can tell two block snapshots of the last seconds from two reboots.
         let is_shared_loss = self.get_relay_scenario().data_loss == Some(DataLoss::RelayDisks);
-        match is_shared_loss || self.rng.random() {
+        match (is_shared_loss && age_ms <= 3000) || self.rng.random() {
             true => copy.0.renew_inodes(),
             false => copy.0.remount(),
         }

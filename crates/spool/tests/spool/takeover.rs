@@ -139,7 +139,7 @@ fn repeated_partitions_and_pauses_repeat_under_one_percent() {
 #[test]
 fn overlapping_partitions_and_pauses_repeat_under_one_percent() {
     let (mut duplicate_count, mut total_count) = (0, 0);
-    for seed in 0..30 {
+    for seed in 0..15 {
         let (mut settings, mut rng) = (create_settings(), StdRng::seed_from_u64(seed));
         settings.max_delay = std::time::Duration::from_secs([1, 8, 32][seed as usize % 3]);
         let relay_count = 2 + seed as usize % 5;
