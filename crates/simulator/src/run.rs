@@ -280,6 +280,8 @@ fn record_measurements(
     summary.duration_s = (period.end - period.start).as_secs_f64();
     summary.reports_per_s = summary.acknowledged_count as f64 / summary.duration_s;
     summary.acknowledgement_latency = statistics.latency.summarize();
+    let windows = statistics.latency_by_10_s.values();
+    summary.latency_by_10_s = windows.map(|latency| latency.summarize()).collect();
     summary.send_delay = statistics.send_delay.summarize();
     summary.reveal_lag = reveal_lags.histogram.summarize();
     summary.reveal_timeout_count = reveal_lags.timeout_count;

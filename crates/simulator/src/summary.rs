@@ -34,6 +34,8 @@ pub struct Summary {
     pub reports_per_s: f64,
     /// The time from when a report was due until its acknowledgement, over all its attempts.
     pub acknowledgement_latency: LatencySummary,
+    /// The same for each 10 s with an acknowledgement, on the direct path.
+    pub latency_by_10_s: Vec<LatencySummary>,
     /// The part of the latency before a request's first attempt. It is large if the simulator
     /// lacked CPU, randomness or free connections.
     pub send_delay: LatencySummary,

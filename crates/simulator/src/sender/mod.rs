@@ -229,7 +229,10 @@ impl SenderThread {
                 .latency
                 .record(now - attempt_time, count);
             statistics.latency.record(now - due_time, count);
-            let second = statistics.get_second_mut(now - self.shared.get_start_time());
+            let elapsed = now - self.shared.get_start_time();
+            let window = statistics.latency_by_10_s.entry(elapsed.as_secs() / 10);
+            window.or_default().record(now - due_time, count);
+            let second = statistics.get_second_mut(elapsed);
             second.acknowledged_count += count;
             second.max_latency_ms = second
                 .max_latency_ms

@@ -1,5 +1,6 @@
 //! What one sender thread has observed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::summary::{LatencyHistogram, SecondSummary, get_second_mut, merge_seconds};
@@ -19,6 +20,7 @@ pub(crate) struct Statistics {
     pub dropped_count: u64,
     pub sealed_late_count: u64,
     pub latency: LatencyHistogram,
+    pub latency_by_10_s: BTreeMap<u64, LatencyHistogram>,
     pub send_delay: LatencyHistogram,
     pub seconds: Vec<SecondSummary>,
 }
@@ -41,6 +43,12 @@ impl Statistics {
         self.dropped_count += other.dropped_count;
         self.sealed_late_count += other.sealed_late_count;
         self.latency.merge(&other.latency);
+        for (index, latency) in other.latency_by_10_s {
+            self.latency_by_10_s
+                .entry(index)
+                .or_default()
+                .merge(&latency);
+        }
         self.send_delay.merge(&other.send_delay);
         for (total, collector) in self.collectors.iter_mut().zip(other.collectors) {
             total.acknowledged_count += collector.acknowledged_count;
