@@ -41,6 +41,8 @@ pub(crate) struct IntakeAttempt {
     pub task_id: u64,
     pub target: NodeId,
     pub start_ms: u64,
+    /// The deadline of the intake. An earlier timeout would repeat a slow commit without end.
+    pub deadline_ms: u64,
 }
 
 pub(crate) struct Call {
@@ -109,10 +111,14 @@ impl CallTable {
 
     /// Returns the ID that the response must have.
     pub fn insert_attempt(&mut self, target: NodeId, call: Call, now_ms: u64) -> u64 {
+        let deadline_ms = match &call.continuation {
+            Continuation::Intake(attempt) => attempt.deadline_ms,
+            _ => now_ms + CALL_TIMEOUT_MS,
+        };
         let attempt = Attempt {
             call,
             target,
-            deadline_ms: now_ms + CALL_TIMEOUT_MS,
+            deadline_ms,
             failure: Unavailable::Timeout,
         };
         let call_id = self.allocate_id();

@@ -24,7 +24,7 @@ use crate::message::{Request, Response};
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::ReplicaSet;
-use crate::tuning::HEARTBEAT_INTERVAL_MS;
+use crate::tuning::{HEARTBEAT_INTERVAL_MS, TICK_INTERVAL_MS};
 
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 2;
 /// An intake adds 1 to `hedge_credit`, and a hedge subtracts this. A hedge that commits first adds it
@@ -33,13 +33,11 @@ const HEDGE_COST: u32 = 20;
 const MAX_HEDGE_CREDIT: u32 = 32 * HEDGE_COST;
 /// How long the parts of split intakes avoid a stalled node.
 const STALLED_NODE_BACKOFF_MS: u64 = 1000;
-/// Only an attempt shows the credit of another node, so after a refusal the next one waits this long.
-const OVERLOAD_RETRY_DELAY_MS: u64 = 200;
+/// Only an attempt shows the credit of another node. The delay between attempts grows to this.
+const MAX_RETRY_DELAY_MS: u64 = 200;
 /// An intake that has waited this long makes the collector refuse new ones before it opens them, so
 /// that the queue drains within its deadlines.
 const BACKPRESSURE_DELAY_MS: u64 = REQUEST_TIMEOUT.as_millis() as u64 / 4;
-/// Further attempts wait for a tick.
-const MAX_IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct IntakeRouter {
@@ -88,7 +86,7 @@ struct Task {
     /// For how long a leader may hold an attempt before it proposes it.
     max_deferral_ms: u64,
     last_attempt_ms: u64,
-    attempt_count: u32,
+    attempt_count: u64,
     /// The nodes with an attempt in progress.
     targets: Vec<NodeId>,
     last_failure: Unavailable,
@@ -128,7 +126,7 @@ impl IntakeRouter {
         // Only a relay's batch has more time than a client's request.
         let is_deferrable =
             intake.deadline_ms > context.now_ms() + REQUEST_TIMEOUT.as_millis() as u64;
-        let parts = self.divide_intake(context, inputs, intake.epoch, intake.payload);
+        let parts = Self::divide_intake(context, inputs, intake.epoch, intake.payload);
         let replies = split_reply(parts.len(), reply);
         for ((preferred_shard, payload), reply) in parts.into_iter().zip(replies) {
             let task = Task {
@@ -152,17 +150,12 @@ impl IntakeRouter {
 
     /// Returns the parts of `intake` with their preferred shards.
     fn divide_intake(
-        &self,
         context: &Context,
         inputs: &RoutingInputs,
         epoch: Epoch,
         intake: Bytes,
     ) -> Vec<(Option<ShardId>, Bytes)> {
-        // If one part is refused, the client sends the committed parts again. So nothing is split
-        // while an earlier intake waits for a shard with capacity.
-        let is_overloaded = self.tasks.values().any(|task| task.targets.is_empty());
-        let metadata = inputs.sync.metadata().filter(|_| !is_overloaded);
-        let parts = metadata.and_then(|metadata| {
+        let parts = inputs.sync.metadata().and_then(|metadata| {
             let identity = metadata.get_shard_identity(epoch, ShardId(0))?;
             split_intake(
                 &intake,
@@ -209,11 +202,7 @@ impl IntakeRouter {
         if inputs.disk.is_cluster_full() {
             task.last_failure = Unavailable::DiskFull;
         }
-        // An attempt that cannot commit in time would only make the outcome unknown.
-        let is_over = task.is_epoch_closed
-            || inputs.disk.is_cluster_full()
-            || now_ms > task.start_ms
-                && now_ms + self.hedge_delay.get_delay_ms() / 2 >= task.intake.deadline_ms;
+        let is_over = task.is_epoch_closed || inputs.disk.is_cluster_full();
         if is_over && task.targets.is_empty() || now_ms >= task.intake.deadline_ms {
             let is_outcome_unknown = task.is_outcome_unknown || !task.targets.is_empty();
             return (task.reply)(match (is_outcome_unknown, task.is_epoch_closed) {
@@ -222,7 +211,9 @@ impl IntakeRouter {
                 (false, false) => IntakeOutcome::Unavailable(task.last_failure),
             });
         }
+        let retry_delay_ms = task.attempt_count.saturating_sub(1) * TICK_INTERVAL_MS;
         if !is_over
+            && now_ms >= task.last_attempt_ms + retry_delay_ms.min(MAX_RETRY_DELAY_MS)
             && (task.targets.is_empty() || self.is_hedge_due(context, &task))
             && let Some((group, target)) = self
                 .take_preferred_shard(context, inputs, &mut task)
@@ -246,6 +237,7 @@ impl IntakeRouter {
                 task_id,
                 target,
                 start_ms: now_ms,
+                deadline_ms: task.intake.deadline_ms,
             };
             context.call_node(target, request, Continuation::Intake(attempt));
         }
@@ -297,11 +289,6 @@ impl IntakeRouter {
                 task.last_failure = Unavailable::Overloaded;
             }
         }
-        if task.last_failure == Unavailable::Overloaded
-            && context.now_ms() < task.last_attempt_ms + OVERLOAD_RETRY_DELAY_MS
-        {
-            return None;
-        }
         let shard_count = inputs
             .sync
             .metadata()?
@@ -329,6 +316,7 @@ impl IntakeRouter {
             task_id,
             target,
             start_ms,
+            ..
         } = attempt;
         if matches!(response, Response::Committed) {
             self.last_stall_ms.remove(&target);
@@ -352,11 +340,7 @@ impl IntakeRouter {
                 task.is_outcome_unknown |= task.last_failure == Unavailable::Timeout;
             }
         }
-        if task.attempt_count < MAX_IMMEDIATE_ATTEMPT_COUNT {
-            self.advance_intake(context, inputs, task_id, task);
-        } else {
-            self.tasks.insert(task_id, task);
-        }
+        self.advance_intake(context, inputs, task_id, task);
     }
 }
 
