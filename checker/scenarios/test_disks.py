@@ -3,7 +3,6 @@
 import os
 import shutil
 import time
-from pathlib import Path
 
 import pytest
 
@@ -164,23 +163,10 @@ def test_damaged_results_are_repaired(create_scenario):
 
 
 def test_full_disk(create_scenario):
-    """Each node has a 512 MiB tmpfs in a private user and mount namespace."""
     scenario = create_scenario("--epoch-length 50s --grace-period 2s --set cluster.disk_reserve_mib=64")
-    script = 'mv "$0" "$0.initial" && mkdir "$0" && mount -t tmpfs -o size=512m tmpfs "$0" '
-    script += '&& cp -r "$0.initial/." "$0" && exec "$@"'
     for node in scenario.cluster.nodes.values():
-        node.command[:0] = [
-            "unshare",
-            "--map-root-user",
-            "--mount",
-            "sh",
-            "-c",
-            script,
-            str(node.data_directory),
-        ]
+        node.mount_tmpfs(512)
     cluster = scenario.start_with_load()
-    for node in cluster.nodes.values():
-        node.data_directory = Path(f"/proc/{node.process.pid}/root{node.data_directory}")
 
     def fill_disk(node_id):
         directory = cluster.nodes[node_id].data_directory

@@ -47,12 +47,28 @@ class Server:
         assert line, f"the configuration of {self.directory.name} has no {key}"
         self.edit_config(line[0], f"{key} = {value}\n")
 
+    def mount_tmpfs(self, size_mib: int) -> None:
+        """The next process has its data on a tmpfs in a private user and mount namespace."""
+        script = f'mv "$0" "$0.initial" && mkdir "$0" && mount -t tmpfs -o size={size_mib}m tmpfs "$0" '
+        script += '&& cp -r "$0.initial/." "$0" && exec "$@"'
+        self.command[:0] = [
+            "unshare",
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            script,
+            str(self.data_directory),
+        ]
+
     def start_process(self) -> None:
         self._log_action("start")
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(
                 self.command, stdout=log, stderr=log, env=os.environ | self._environment
             )
+        if "--mount" in self.command:
+            self.data_directory = Path(f"/proc/{self.process.pid}/root{self.directory}/data")
 
     def send_signal(self, number: signal.Signals) -> None:
         assert self.process, f"{self.directory.name} is not running"

@@ -35,12 +35,12 @@ use tokio::sync::watch;
 pub use view::{ClusterView, EpochState, EpochView, derive_envelope_key_material};
 pub use zones::find_zone_tolerant_count;
 
-/// A collector answers a request this long after it has the body. The rest of 2 s is for the timers'
+/// A collector answers a request this long after it has the head. The rest of 2 s is for the timers'
 /// granularity and the network.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
-/// The time for the commit of a relay's batch. A relay repeats a batch that times out, so it cannot
-/// drain into a cluster whose commits all take longer.
-pub const RELAY_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1700);
+/// The same for a relay's batch: nearly all of the default `gateway_timeout_ms`, because a batch that
+/// times out is only sent again.
+pub const RELAY_COMMIT_TIMEOUT: Duration = Duration::from_secs(14);
 
 /// A node's connection to the cluster. Every method routes and retries by itself, and returns
 /// within its timeout.
@@ -149,8 +149,19 @@ pub enum Unavailable {
     UnknownTransfer,
 }
 
-/// A resource that the metrics must share fairly, because little of it is left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+/// A resource that must be shared fairly, because little of it is left. Later ones are more urgent.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+    thiserror::Error,
+)]
 pub enum ScarceResource {
     /// A shard has less than half of its credit.
     #[error("the backlog of the shards is near its limit")]
@@ -158,6 +169,9 @@ pub enum ScarceResource {
     /// A shard has no majority of replicas with twice the reserve of free space.
     #[error("free disk space is below twice disk_reserve_mib")]
     DiskSpace,
+    /// The same with 1.5 times the reserve. The rest is kept for the smaller epochs.
+    #[error("free disk space is below 1.5 times disk_reserve_mib")]
+    CriticalDiskSpace,
 }
 
 /// An error of [`Cluster::read_shard`].

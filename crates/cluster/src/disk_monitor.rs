@@ -4,12 +4,13 @@
 use std::io::ErrorKind;
 use std::ops::Range;
 
-use asterism_cluster_api::{EpochState, NodeId};
+use asterism_cluster_api::{EpochState, NodeId, ScarceResource};
 use asterism_storage::StorageError;
 
 use crate::context::Context;
 use crate::job::Task;
 use crate::message::Ping;
+use crate::metadata::EpochRecord;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::time::Interval;
@@ -19,6 +20,8 @@ const CHECK_INTERVAL_MS: u64 = 200;
 /// The reserve file takes this fraction of `disk_reserve_mib`. The setting protects against this
 /// node's own growth; the file protects against other programs that fill the disk.
 const RESERVE_FILE_DIVISOR: u64 = 32;
+/// The reserve is divided by this while an epoch drains and closes, because only that frees space.
+const DRAIN_RESERVE_DIVISOR: u64 = 3;
 /// Failures that are at most this far apart form a series. It exceeds the interval of the scrub.
 const MAX_FAILURE_INTERVAL_MS: u64 = 30_000;
 /// A series that lasts this long is reported.
@@ -30,7 +33,7 @@ pub(crate) struct DiskMonitor {
     reserve_bytes: u64,
     available_bytes: u64,
     is_cluster_full: bool,
-    is_cluster_nearly_full: bool,
+    cluster_scarcity: Option<ScarceResource>,
     reserve_file_bytes: u64,
     is_measuring: bool,
     is_resizing_reserve: bool,
@@ -46,7 +49,7 @@ impl DiskMonitor {
             reserve_bytes: context.config.disk_reserve_mib.saturating_mul(MIB),
             available_bytes,
             is_cluster_full: false,
-            is_cluster_nearly_full: false,
+            cluster_scarcity: None,
             reserve_file_bytes,
             is_measuring: false,
             is_resizing_reserve: false,
@@ -64,13 +67,17 @@ impl DiskMonitor {
         self.is_cluster_full
     }
 
-    /// True if some shard lacks a majority of replicas with twice the reserve.
-    pub fn is_cluster_nearly_full(&self) -> bool {
-        self.is_cluster_nearly_full
+    /// The worst scarcity that no majority of some shard's replicas is free of.
+    pub fn cluster_scarcity(&self) -> Option<ScarceResource> {
+        self.cluster_scarcity
     }
 
-    pub fn is_nearly_low(&self) -> bool {
-        self.get_spare_bytes() < self.reserve_bytes
+    pub fn get_local_scarcity(&self) -> Option<ScarceResource> {
+        match self.get_spare_bytes() {
+            bytes if bytes < self.reserve_bytes / 2 => Some(ScarceResource::CriticalDiskSpace),
+            bytes if bytes < self.reserve_bytes => Some(ScarceResource::DiskSpace),
+            _ => None,
+        }
     }
 
     pub fn is_low(&self) -> bool {
@@ -115,6 +122,19 @@ impl DiskMonitor {
         has_replicas: bool,
     ) {
         let was_low = self.is_low();
+        let has_epoch = |predicate: fn(&EpochRecord) -> bool| {
+            let mut epochs = sync
+                .metadata()
+                .into_iter()
+                .flat_map(|metadata| metadata.iterate_live_epochs());
+            epochs.any(|(_, record)| predicate(record))
+        };
+        let is_closing = has_epoch(|record| record.state == EpochState::Closing);
+        let configured_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
+        self.reserve_bytes = match is_closing || has_epoch(|record| record.drain.is_some()) {
+            true => configured_bytes / DRAIN_RESERVE_DIVISOR,
+            false => configured_bytes,
+        };
         (self.available_bytes, self.is_measuring) = (available_bytes, false);
         if self.is_low() != was_low {
             tracing::warn!(
@@ -125,21 +145,17 @@ impl DiskMonitor {
             peers.request_pings();
             self.update_cluster_space(context, sync, peers);
         }
-        let full_size = self.reserve_bytes / RESERVE_FILE_DIVISOR;
-        let is_closing = sync.metadata().is_some_and(|metadata| {
-            let mut epochs = metadata.iterate_live_epochs();
-            epochs.any(|(_, record)| record.state == EpochState::Closing)
-        });
+        let full_size = configured_bytes / RESERVE_FILE_DIVISOR;
         if available_bytes < full_size && is_closing {
             // The rest is for the tombstone, which must be saved before the deletion.
             self.resize_reserve(context, self.reserve_file_bytes.min(full_size / 8));
-        } else if available_bytes >= self.reserve_bytes.saturating_add(full_size) && has_replicas {
+        } else if available_bytes >= configured_bytes.saturating_add(full_size) && has_replicas {
             self.resize_reserve(context, full_size);
         }
     }
 
     fn update_cluster_space(&mut self, context: &Context, sync: &MetadataSync, peers: &PeerTable) {
-        let lacks_majority = |is_local_low: bool, is_peer_low: fn(&Ping) -> bool| {
+        let lacks_majority = |is_local_low: bool, is_peer_low: &dyn Fn(&Ping) -> bool| {
             is_any_shard_full(context, sync, peers, |node| {
                 match peers.get_ping(node, context.now_ms()) {
                     Some((ping, _)) => Some(is_peer_low(ping)),
@@ -147,9 +163,13 @@ impl DiskMonitor {
                 }
             })
         };
-        self.is_cluster_full = lacks_majority(self.is_low(), |ping| ping.is_disk_low);
-        self.is_cluster_nearly_full =
-            lacks_majority(self.is_nearly_low(), |ping| ping.is_disk_nearly_low);
+        self.is_cluster_full = lacks_majority(self.is_low(), &|ping| ping.is_disk_low);
+        let levels = [ScarceResource::CriticalDiskSpace, ScarceResource::DiskSpace];
+        self.cluster_scarcity = levels.into_iter().find(|&level| {
+            lacks_majority(self.get_local_scarcity() >= Some(level), &|ping| {
+                ping.disk_scarcity >= Some(level)
+            })
+        });
     }
 
     /// Frees half of the reserve file after a write failed on a full disk.

@@ -85,6 +85,7 @@ pub fn start_collector(
         cluster,
         config,
     });
+    (context.admission.pause_detector.start_thread()).map_err(CollectorError::Thread)?;
     let poller = RandomnessPoller::new(context.clone())?;
     let pool = WorkerPool::start("collector", context.config.get_thread_count())
         .map_err(CollectorError::Thread)?;

@@ -43,6 +43,10 @@ pub(crate) enum Rejection {
     MemoryExhausted,
     #[error("the collector is overloaded: its compute queue is full")]
     ComputeQueueFull,
+    #[error("the collector's process was paused, so it cannot meet the request's deadline")]
+    Paused,
+    #[error("epoch {0} exceeds its share while {resource}", resource = ScarceResource::CriticalDiskSpace)]
+    EpochShareExceeded(Epoch),
     #[error("metric_id {0} exceeds its share in epoch {1} while {2}")]
     ShareExceeded(MetricId, Epoch, ScarceResource),
     #[error(transparent)]
@@ -117,6 +121,7 @@ impl Rejection {
                 (Status::Unavailable, "memory_exhausted")
             }
             Self::ComputeQueueFull => (Status::Unavailable, "compute_queue_full"),
+            Self::Paused => (Status::Unavailable, "paused"),
             Self::ShareExceeded(..) => (Status::Unavailable, "share_exceeded"),
             Self::View(Refusal::UnknownKey(_)) => (Status::Unavailable, "unknown_key"),
             Self::Cluster(Unavailable::NotReady)
@@ -124,7 +129,9 @@ impl Rejection {
             | Self::NoDirective => (Status::Unavailable, "not_ready"),
             Self::Cluster(Unavailable::NoQuorum) => (Status::Unavailable, "no_quorum"),
             Self::Cluster(Unavailable::Overloaded) => (Status::Unavailable, "cluster_overloaded"),
-            Self::Cluster(Unavailable::DiskFull) => (Status::Unavailable, "disk_full"),
+            Self::Cluster(Unavailable::DiskFull) | Self::EpochShareExceeded(_) => {
+                (Status::Unavailable, "disk_full")
+            }
             Self::Cluster(Unavailable::Timeout) => (Status::Unavailable, "commit_timeout"),
             // Only reads and downloads have these causes.
             Self::Cluster(

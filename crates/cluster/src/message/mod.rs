@@ -8,7 +8,7 @@ mod rollback;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use asterism_cluster_api::{AdminCommand, ClusterStatus, NodeId, Unavailable};
+use asterism_cluster_api::{AdminCommand, ClusterStatus, NodeId, ScarceResource, Unavailable};
 use asterism_protocol::Epoch;
 use asterism_shard::{ChannelBatch, ShardId, ShardQuery, ShardResponse};
 use asterism_storage::FormatVersion;
@@ -221,7 +221,7 @@ pub(crate) struct Ping {
     #[serde(default, with = "asterism_storage::since_v2")]
     pub rollback: RollbackPing,
     #[serde(default, with = "asterism_storage::since_v3")]
-    pub is_disk_nearly_low: bool,
+    pub disk_scarcity: Option<ScarceResource>,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

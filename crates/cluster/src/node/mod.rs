@@ -252,10 +252,8 @@ impl Node {
 
     /// See [`asterism_cluster_api::Cluster::get_scarce_resource`].
     pub fn get_scarce_resource(&self) -> Option<ScarceResource> {
-        match self.disk.is_cluster_nearly_full() {
-            true => Some(ScarceResource::DiskSpace),
-            false => (self.intakes.is_credit_scarce()).then_some(ScarceResource::Credit),
-        }
+        let credit = (self.intakes.is_credit_scarce()).then_some(ScarceResource::Credit);
+        self.disk.cluster_scarcity().or(credit)
     }
 
     /// Returns false once this node confirms that it has no sealed data or secret of `epoch`.

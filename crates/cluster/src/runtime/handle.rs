@@ -1,7 +1,6 @@
 //! The implementation of [`Cluster`] that other threads use to reach the node's thread.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use asterism_cluster_api::{
@@ -11,6 +10,7 @@ use asterism_cluster_api::{
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use bytes::Bytes;
+use crossbeam_utils::atomic::AtomicCell;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::event::{Event, Reply};
@@ -21,36 +21,18 @@ use crate::node::Node;
 /// of running jobs.
 pub(super) type Input = Box<dyn FnOnce() -> Event + Send>;
 
-/// What the collector's threads read for each request. Each atomic is an index into its table.
+/// What the collector's threads read for each request.
 #[derive(Default)]
 pub(super) struct Backpressure {
-    cause: AtomicUsize,
-    scarce_resource: AtomicUsize,
+    cause: AtomicCell<Option<Unavailable>>,
+    scarce_resource: AtomicCell<Option<ScarceResource>>,
 }
 
 impl Backpressure {
-    const CAUSES: [Unavailable; 5] = [
-        Unavailable::NotReady,
-        Unavailable::NoQuorum,
-        Unavailable::Overloaded,
-        Unavailable::DiskFull,
-        Unavailable::Timeout,
-    ];
-    const RESOURCES: [ScarceResource; 2] = [ScarceResource::Credit, ScarceResource::DiskSpace];
-
     pub fn update_from(&self, node: &Node) {
-        store_index(&self.cause, &Self::CAUSES, node.get_backpressure());
-        store_index(
-            &self.scarce_resource,
-            &Self::RESOURCES,
-            node.get_scarce_resource(),
-        );
+        self.cause.store(node.get_backpressure());
+        self.scarce_resource.store(node.get_scarce_resource());
     }
-}
-
-fn store_index<T: PartialEq>(cell: &AtomicUsize, table: &[T], value: Option<T>) {
-    let index = table.iter().position(|other| Some(other) == value.as_ref());
-    cell.store(index.unwrap_or(usize::MAX), Ordering::Relaxed);
 }
 
 pub(super) struct ClusterHandle {
@@ -91,13 +73,11 @@ impl Cluster for ClusterHandle {
     }
 
     fn get_backpressure(&self) -> Option<Unavailable> {
-        let index = self.backpressure.cause.load(Ordering::Relaxed);
-        Backpressure::CAUSES.get(index).copied()
+        self.backpressure.cause.load()
     }
 
     fn get_scarce_resource(&self) -> Option<ScarceResource> {
-        let index = self.backpressure.scarce_resource.load(Ordering::Relaxed);
-        Backpressure::RESOURCES.get(index).copied()
+        self.backpressure.scarce_resource.load()
     }
 
     async fn submit_intake(

@@ -30,7 +30,7 @@ impl Inspector<'_> {
             address: state.addresses.get(&self.node_id()).cloned(),
             unix_ms: self.context.now.unix_ms,
             is_disk_low: self.disk.is_low(),
-            is_disk_nearly_low: self.disk.is_nearly_low(),
+            disk_scarcity: self.disk.get_local_scarcity(),
             replica_progress: self
                 .replicas
                 .describe_progress(self.now_ms(), self.disk.get_spare_bytes()),

@@ -1,36 +1,49 @@
 //! Bounds on the memory and the CPU backlog of requests.
 //!
-//! A request is refused on its head alone, before its body is buffered, hashed or decrypted.
+//! A request waits and is refused on its head alone, before its body is buffered, hashed or decrypted.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use asterism_cluster_api::{REQUEST_TIMEOUT, Unavailable};
 use asterism_http::{buffer_body, discard_body};
 use bytes::Bytes;
 use hyper::body::Body;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::ingest::catalog::ReportSource;
+use crate::ingest::pause_detector::PauseDetector;
 use crate::rejection::Rejection;
 use crate::{CollectorConfig, Context};
 
 /// Larger bodies go to the compute queue. Smaller ones take less than one time slice.
 const MAX_SMALL_BODY_BYTES: usize = 32 << 10;
-/// Roughly 100 ms of opening.
-const COMPUTE_QUEUE_BYTES_PER_THREAD: usize = 24 << 20;
+/// The part of the deadline for which a batch may wait unread.
+const QUEUE_TIMEOUT: Duration = REQUEST_TIMEOUT.checked_div(3).unwrap();
+/// Direct batches wait unread while this much awaits its commit, so that admitted ones meet their deadline.
+const INTAKE_CREDIT_BYTES_PER_THREAD: usize = 4 << 20;
+const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Limits a client that ignores `Retry-After` to 20 refusals per second and connection.
 pub(super) const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(50);
-/// Exceeds the deadline, because a shorter delay costs goodput. See `journal/flow-control.md`.
-const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 /// About 2% of a core, because a thread shares its core with storage and often with other processes.
 const DISCARDED_BYTES_PER_SECOND_PER_THREAD: usize = 16 << 20;
+
+thread_local! {
+    /// Held by the first of the batches whose bodies are still unread.
+    static QUEUE_LOCK: Arc<Mutex<()>> = Arc::default();
+    /// Held by the batch that is being opened.
+    static COMPUTE_LOCK: Arc<Mutex<()>> = Arc::default();
+}
 
 pub(crate) struct Admission {
     pub memory: ByteCounter,
     memory_limit_bytes: usize,
-    compute_queue: ByteCounter,
-    compute_queue_limit_bytes: usize,
+    pub uncommitted_intakes: ByteCounter,
+    intake_credit_bytes: usize,
+    pub pause_detector: Arc<PauseDetector>,
     discarded_bytes_per_second: usize,
     /// When the bodies refused so far would have been discarded at that rate.
     discard_deadline: parking_lot::Mutex<Instant>,
@@ -42,22 +55,43 @@ impl Admission {
         Self {
             memory: ByteCounter::default(),
             memory_limit_bytes: config.request_memory_mib << 20,
-            compute_queue: ByteCounter::default(),
-            compute_queue_limit_bytes: thread_count * COMPUTE_QUEUE_BYTES_PER_THREAD,
+            uncommitted_intakes: ByteCounter::default(),
+            intake_credit_bytes: thread_count * INTAKE_CREDIT_BYTES_PER_THREAD,
+            pause_detector: Arc::default(),
             discarded_bytes_per_second: thread_count * DISCARDED_BYTES_PER_SECOND_PER_THREAD,
             discard_deadline: Instant::now().into(),
         }
     }
 
-    /// Returns how long to delay the refusal of a body of `size_bytes`. A connection sends nothing
-    /// until it has its response, so the delays bound the CPU that refused bodies take.
-    pub fn schedule_refusal(&self, size_bytes: usize) -> Duration {
+    /// Returns when to refuse a body of `size_bytes` whose head arrived at `start`. A connection sends
+    /// nothing until it has its response, so the delays bound the CPU that refused bodies take.
+    pub fn schedule_refusal(&self, size_bytes: usize, start: Instant) -> Instant {
+        if self.pause_detector.was_paused() {
+            return start;
+        }
         let duration =
             Duration::from_secs_f64(size_bytes as f64 / self.discarded_bytes_per_second as f64);
         let now = Instant::now();
         let mut deadline = self.discard_deadline.lock();
-        *deadline = (now.max(*deadline) + duration).min(now + MAX_REFUSAL_DELAY);
-        (*deadline - now).max(MIN_REFUSAL_DELAY)
+        *deadline = (now.max(*deadline) + duration).min(now + REQUEST_TIMEOUT);
+        (*deadline).clamp(start + MIN_REFUSAL_DELAY, start + REQUEST_TIMEOUT)
+    }
+
+    /// Waits, in the order of arrival, until the collector has credit and this thread has opened the
+    /// batches that it has read. No lock is held during an upload, so a slow sender delays nobody.
+    async fn wait_for_capacity(&self, start: Instant) -> Result<(), Rejection> {
+        let has_credit = || self.uncommitted_intakes.get_bytes() < self.intake_credit_bytes;
+        let wait = async {
+            let _guard = QUEUE_LOCK.with(Arc::clone).lock_owned().await;
+            COMPUTE_LOCK.with(Arc::clone).lock_owned().await;
+            while !has_credit() {
+                sleep(CREDIT_POLL_INTERVAL).await;
+            }
+        };
+        (timeout_at(start + QUEUE_TIMEOUT, wait).await).map_err(|_| match has_credit() {
+            true => Rejection::ComputeQueueFull,
+            false => Unavailable::Overloaded.into(),
+        })
     }
 
     /// Checks that a body buffer may grow from `old_bytes` to `new_bytes`.
@@ -79,6 +113,10 @@ impl Admission {
 /// A body whose memory is counted until it is dropped.
 pub(crate) struct AdmittedBody {
     pub bytes: Bytes,
+    /// When the request must be answered.
+    pub deadline: Instant,
+    /// True if its thread is saturated, so that throughput matters more than latency.
+    pub is_backlogged: bool,
     _reservation: Reservation,
 }
 
@@ -90,7 +128,12 @@ impl AdmittedBody {
     }
 }
 
-impl AsRef<[u8]> for AdmittedBody {
+struct TrackedBuffer {
+    bytes: Vec<u8>,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for TrackedBuffer {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
@@ -102,6 +145,7 @@ impl Context {
         &self,
         body: impl Body<Data = Bytes>,
         max_bytes: usize,
+        source: ReportSource,
         precondition: Result<(), Rejection>,
     ) -> Result<AdmittedBody, Rejection> {
         let mut body = pin!(body);
@@ -110,67 +154,78 @@ impl Context {
             .upper()
             .unwrap_or(u64::MAX)
             .min(max_bytes as u64) as usize;
-        let result = match precondition.and_then(|()| self.check_admission(expected_bytes)) {
-            Ok(()) => self.read_body(body.as_mut(), max_bytes).await,
-            Err(rejection) => Err(rejection),
-        };
-        if !matches!(result, Ok(_) | Err(Rejection::Body(_))) {
+        let start = Instant::now();
+        let result = async {
+            precondition?;
+            // A relay's batch is confirmed already, so it precedes direct reports and waits for credit.
+            if source == ReportSource::Envelope {
+                self.check_request_memory(expected_bytes)?;
+            } else {
+                self.check_admission(expected_bytes)?;
+                if expected_bytes > MAX_SMALL_BODY_BYTES {
+                    Box::pin(self.admission.wait_for_capacity(start)).await?;
+                    self.check_admission(expected_bytes)?;
+                }
+            }
+            let is_backlogged = start.elapsed() >= QUEUE_TIMEOUT / 2;
+            let bytes = self.read_body(body.as_mut(), max_bytes).await?;
+            let timeout = source.get_timeout();
+            Ok(AdmittedBody {
+                _reservation: self.admission.memory.reserve_bytes(bytes.len()),
+                // A slow upload must leave time for its commit.
+                deadline: (start + timeout).max(Instant::now() + timeout / 2),
+                is_backlogged,
+                bytes,
+            })
+        }
+        .await;
+        // A paused process has no time to read the bodies, and closes their connections instead.
+        if !matches!(result, Ok(_) | Err(Rejection::Body(_) | Rejection::Paused)) {
             // Discarding the body costs less than the client's next connection and handshake.
             discard_body(body, max_bytes).await?;
-            let delay = self.admission.schedule_refusal(expected_bytes);
-            Box::pin(tokio::time::sleep(delay)).await;
+            let refusal_time = self.admission.schedule_refusal(expected_bytes, start);
+            Box::pin(sleep_until(refusal_time)).await;
         }
         result
     }
 
     /// Waits until no earlier batch of this thread is being opened. Otherwise a single report would
     /// wait for one time slice of each of them.
-    pub async fn acquire_compute_permit(&self, size_bytes: usize) -> Option<impl Send + use<>> {
-        thread_local! {
-            static COMPUTE_LOCK: Arc<Mutex<()>> = Arc::default();
-        }
+    pub async fn acquire_compute_permit(&self, size_bytes: usize) -> Option<OwnedMutexGuard<()>> {
         if size_bytes <= MAX_SMALL_BODY_BYTES {
             return None;
         }
-        let reservation = self.admission.compute_queue.reserve_bytes(size_bytes);
-        Some((
-            reservation,
-            COMPUTE_LOCK.with(Arc::clone).lock_owned().await,
-        ))
+        Some(COMPUTE_LOCK.with(Arc::clone).lock_owned().await)
     }
 
-    /// Checks that the node and the cluster can take a body of `expected_bytes` now.
+    /// Checks that the node and the cluster can take `expected_bytes` of direct reports now.
     pub fn check_admission(&self, expected_bytes: usize) -> Result<(), Rejection> {
-        let admission = &self.admission;
-        if let Some(cause) = self.cluster.get_backpressure() {
-            return Err(cause.into());
+        match self.cluster.get_backpressure() {
+            _ if self.admission.pause_detector.was_paused() => Err(Rejection::Paused),
+            Some(cause) => Err(cause.into()),
+            None => self.check_request_memory(expected_bytes),
         }
-        if expected_bytes <= MAX_SMALL_BODY_BYTES {
-            return admission.check_memory(0, 0);
+    }
+
+    fn check_request_memory(&self, expected_bytes: usize) -> Result<(), Rejection> {
+        match expected_bytes {
+            ..=MAX_SMALL_BODY_BYTES => self.admission.check_memory(0, 0),
+            _ => self.admission.check_memory(0, expected_bytes),
         }
-        if admission.compute_queue.get_bytes() >= admission.compute_queue_limit_bytes {
-            return Err(Rejection::ComputeQueueFull);
-        }
-        admission.check_memory(0, expected_bytes)
     }
 
     async fn read_body(
         &self,
         body: impl Body<Data = Bytes>,
         max_bytes: usize,
-    ) -> Result<AdmittedBody, Rejection> {
+    ) -> Result<Bytes, Rejection> {
         let mut reservation = self.admission.memory.reserve_bytes(0);
         let reserve_memory = |body_bytes, memory_bytes| {
             (self.admission).check_memory(reservation.size_bytes, body_bytes)?;
             reservation.grow_to(memory_bytes);
-            Ok::<_, Rejection>(())
+            Ok(())
         };
-        let bytes = buffer_body(body, max_bytes, reserve_memory).await?;
-        drop(reservation);
-        Ok(AdmittedBody {
-            _reservation: self.admission.memory.reserve_bytes(bytes.len()),
-            bytes,
-        })
+        buffer_body(body, max_bytes, reserve_memory).await
     }
 }
 
@@ -191,8 +246,8 @@ impl ByteCounter {
     /// Counts `buffer` until its last reference is dropped, for example after a slow client read it.
     pub fn track_buffer(&self, buffer: Vec<u8>) -> Bytes {
         let _reservation = self.reserve_bytes(buffer.capacity());
-        Bytes::from_owner(AdmittedBody {
-            bytes: buffer.into(),
+        Bytes::from_owner(TrackedBuffer {
+            bytes: buffer,
             _reservation,
         })
     }
@@ -244,15 +299,28 @@ mod tests {
         }
     }
 
-    #[test]
-    fn refusal_delay_grows_with_the_refused_bytes_up_to_its_maximum() {
+    #[tokio::test(start_paused = true)]
+    async fn batch_waits_for_its_thread_and_for_credit_until_the_timeout() {
+        let admission = Admission::new(&CollectorConfig::default());
+        let guard = COMPUTE_LOCK.with(Arc::clone).lock_owned().await;
+        let result = admission.wait_for_capacity(Instant::now()).await;
+        assert_eq!(result, Err(Rejection::ComputeQueueFull));
+        drop(guard);
+        let intake = (admission.uncommitted_intakes).reserve_bytes(admission.intake_credit_bytes);
+        let result = admission.wait_for_capacity(Instant::now()).await;
+        assert_eq!(result, Err(Unavailable::Overloaded.into()));
+        tokio::spawn(async move { drop(intake) });
+        assert_eq!(admission.wait_for_capacity(Instant::now()).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusal_delay_grows_with_the_refused_bytes_up_to_the_deadline() {
         let admission = Admission::new(&CollectorConfig::default());
         let bytes_per_second = admission.discarded_bytes_per_second;
-        assert_eq!(admission.schedule_refusal(315), MIN_REFUSAL_DELAY);
-        assert_eq!(admission.schedule_refusal(bytes_per_second).as_secs(), 1);
-        assert_eq!(
-            admission.schedule_refusal(6 * bytes_per_second),
-            MAX_REFUSAL_DELAY
-        );
+        let start = Instant::now();
+        let get_delay = |size_bytes| admission.schedule_refusal(size_bytes, start) - start;
+        assert_eq!(get_delay(315), MIN_REFUSAL_DELAY);
+        assert_eq!(get_delay(bytes_per_second).as_secs(), 1);
+        assert_eq!(get_delay(6 * bytes_per_second), REQUEST_TIMEOUT);
     }
 }

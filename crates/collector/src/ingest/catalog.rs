@@ -25,6 +25,8 @@ use crate::revealed_keys::pending::PendingKeys;
 use crate::server::envelopes::EnvelopeOpener;
 
 const PUBLIC_KEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Few large commits save the CPU that refusals take. See `journal/flow-control.md`.
+const BACKLOG_FLUSH_INTERVAL: Duration = REQUEST_TIMEOUT.checked_div(8).unwrap();
 
 /// The latest [`Catalog`].
 pub(crate) struct SharedCatalog {
@@ -83,12 +85,21 @@ pub(crate) struct Catalog {
     config_json: OnceLock<CompressibleJson>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReportSource {
     /// The collector's response is the acknowledgement.
     Direct,
     /// A relay has confirmed it, so a draining epoch still takes it.
     Envelope,
+}
+
+impl ReportSource {
+    pub fn get_timeout(self) -> Duration {
+        match self {
+            Self::Direct => REQUEST_TIMEOUT,
+            Self::Envelope => RELAY_COMMIT_TIMEOUT,
+        }
+    }
 }
 
 /// A report whose metric is registered, whose length is right and whose epoch is open.
@@ -222,6 +233,8 @@ pub(crate) struct OpenEpoch {
     pub keys: Arc<RwLock<KeyCache>>,
     pub pending_keys: Mutex<PendingKeys>,
     direct_queue: Arc<IntakeQueue>,
+    /// For the direct batches of a saturated thread.
+    pub backlog_queue: Arc<IntakeQueue>,
     /// Separate, because an intake has the earliest deadline of its requests.
     envelope_queue: Arc<IntakeQueue>,
     _feed_task: AbortOnDropHandle<()>,
@@ -247,11 +260,12 @@ impl OpenEpoch {
             shard_count: view.shard_count,
             keys: keys.clone(),
         };
-        let create_queue = |timeout| {
+        let flush_interval = Duration::from_millis(context.config.flush_interval_ms);
+        let create_queue = |flush_interval| {
             Arc::new(IntakeQueue::new(
                 context.clone(),
                 epoch,
-                timeout,
+                flush_interval,
                 miss_count.clone(),
             ))
         };
@@ -265,8 +279,9 @@ impl OpenEpoch {
             )),
             keys,
             pending_keys: PendingKeys::new().into(),
-            direct_queue: create_queue(REQUEST_TIMEOUT),
-            envelope_queue: create_queue(RELAY_COMMIT_TIMEOUT),
+            direct_queue: create_queue(flush_interval),
+            backlog_queue: create_queue(BACKLOG_FLUSH_INTERVAL),
+            envelope_queue: create_queue(flush_interval),
             _feed_task: AbortOnDropHandle::new(
                 context.runtime.spawn(feed.fill_cache(miss_count_receiver)),
             ),

@@ -3,6 +3,7 @@
 //! Only sealed layers take much credit or disk space, so each flow is charged for those. The
 //! accounts are local to this collector, which is also the one that can refuse what it has charged.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,20 +36,40 @@ struct Account {
     exceeded_resource: Option<ScarceResource>,
 }
 
-/// The flows whose direct reports are refused now.
+/// What is refused now.
 #[derive(Default)]
-pub(crate) struct ExcessFlows(Vec<(Flow, ScarceResource)>);
+pub(crate) struct ExcessFlows {
+    /// Only their direct reports are refused.
+    flows: Vec<(Flow, ScarceResource)>,
+    epochs: Vec<Epoch>,
+}
 
 impl ExcessFlows {
     pub fn check_report<'a>(&self, report: ValidReport<'a>) -> Result<ValidReport<'a>, Rejection> {
         let flow = (report.epoch.number, report.metric_index);
-        match self.0.iter().find(|(other, _)| *other == flow) {
+        match self.flows.iter().find(|(other, _)| *other == flow) {
             Some(&(_, resource)) => Err(Rejection::ShareExceeded(
                 report.metric.id(),
                 flow.0,
                 resource,
             )),
-            None => Ok(report),
+            None => self.check_epoch(flow.0).map(|()| report),
+        }
+    }
+
+    pub fn check_epoch(&self, epoch: Epoch) -> Result<(), Rejection> {
+        match self.epochs.contains(&epoch) {
+            true => Err(Rejection::EpochShareExceeded(epoch)),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Context {
+    pub fn find_excess_flows(&self) -> ExcessFlows {
+        match self.cluster.get_scarce_resource() {
+            Some(resource) => self.flow_accounts.find_excess_flows(resource),
+            None => ExcessFlows::default(),
         }
     }
 }
@@ -64,23 +85,45 @@ impl FlowAccounts {
         }
     }
 
-    pub fn find_excess_flows(&self, resource: ScarceResource) -> ExcessFlows {
-        // Disk space is also kept for a flow that has not started. Unused credit would be lost.
-        let (get_bytes, min_other_count): (fn(&Account) -> u64, _) = match resource {
-            ScarceResource::DiskSpace => (|account| account.total_bytes, 1),
-            ScarceResource::Credit => (|account| account.recent_bytes, 0),
-        };
+    fn find_excess_flows(&self, resource: ScarceResource) -> ExcessFlows {
         let mut accounts = self.0.lock();
-        let sizes = accounts.values().map(get_bytes).filter(|&size| size > 0);
-        let sum_bytes: u64 = sizes.clone().sum();
-        let other_count = (sizes.skip(1).count() as u64).max(min_other_count);
-        let flows = accounts.iter_mut().filter_map(|(&flow, account)| {
-            let mean_bytes = (sum_bytes - get_bytes(account)).checked_div(other_count)?;
-            (get_bytes(account) > MIN_SHARE_BYTES + SHARE_MULTIPLIER * mean_bytes)
-                .then(|| (flow, *account.exceeded_resource.insert(resource)))
+        let sizes = accounts.iter().map(|(&flow, account)| match resource {
+            ScarceResource::Credit => ((flow, resource), account.recent_bytes),
+            _ => ((flow, resource), account.total_bytes),
         });
-        ExcessFlows(flows.collect())
+        let flows = select_excess_keys(sizes, resource);
+        for &(flow, _) in &flows {
+            accounts.entry(flow).or_default().exceeded_resource = Some(resource);
+        }
+        let mut epoch_sizes = BTreeMap::new();
+        if resource == ScarceResource::CriticalDiskSpace {
+            for (&(epoch, _), account) in accounts.iter() {
+                *epoch_sizes.entry(epoch).or_default() += account.total_bytes;
+            }
+        }
+        let epochs = select_excess_keys(
+            epoch_sizes.iter().map(|(&epoch, &size)| (epoch, size)),
+            resource,
+        );
+        ExcessFlows { flows, epochs }
     }
+}
+
+/// Returns the keys whose sizes in bytes exceed their share of `resource`.
+fn select_excess_keys<K>(
+    sizes: impl Iterator<Item = (K, u64)> + Clone,
+    resource: ScarceResource,
+) -> Vec<K> {
+    let sizes = sizes.filter(|&(_, size)| size > 0);
+    let sum_bytes: u64 = sizes.clone().map(|(_, size)| size).sum();
+    // Disk space is also kept for a flow that has not started. Unused credit would be lost.
+    let min_other_count = (resource != ScarceResource::Credit).into();
+    let other_count = (sizes.clone().skip(1).count() as u64).max(min_other_count);
+    let keys = sizes.filter_map(|(key, size)| {
+        let mean_bytes = (sum_bytes - size).checked_div(other_count)?;
+        (size > MIN_SHARE_BYTES + SHARE_MULTIPLIER * mean_bytes).then_some(key)
+    });
+    keys.collect()
 }
 
 /// Ages the accounts, and reports the refused flows to the health status. Runs until it is aborted.
@@ -88,6 +131,7 @@ pub(crate) async fn maintain_accounts(context: Arc<Context>) {
     loop {
         tokio::time::sleep(HALF_LIFE).await;
         let (view, mut causes) = (context.cluster.get_view(), Vec::new());
+        let excess_epochs = context.find_excess_flows().epochs;
         let mut accounts = context.flow_accounts.0.lock();
         accounts.retain(|&(epoch, _), _| view.check_epoch(epoch).is_ok());
         for (&(epoch, metric_index), account) in accounts.iter_mut() {
@@ -102,6 +146,12 @@ pub(crate) async fn maintain_accounts(context: Arc<Context>) {
                 causes.push(Cause::new(CauseCode::IntakeRefused, message).with_epochs([epoch]));
             }
         }
+        drop(accounts);
+        causes.extend(excess_epochs.into_iter().map(|epoch| {
+            let rejection = Rejection::EpochShareExceeded(epoch);
+            let message = format!("Reports and the relays' batches are refused: {rejection}");
+            Cause::new(CauseCode::DiskFull, message).with_epochs([epoch])
+        }));
         context.cluster.report_causes("fair_share", causes);
     }
 }
@@ -123,7 +173,7 @@ mod tests {
         ] {
             let accounts = FlowAccounts::default();
             accounts.charge_layers(Epoch(0), (0..).zip(sizes_mib.map(|size| size << 20)));
-            let flows = accounts.find_excess_flows(resource).0;
+            let flows = accounts.find_excess_flows(resource).flows;
             let actual = Vec::from_iter(flows.iter().map(|((_, index), _)| *index));
             assert_eq!(actual, expected, "{resource:?} {sizes_mib:?}");
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::Thread;
 use std::time::Duration;
 
-use asterism_cluster_api::IntakeOutcome;
+use asterism_cluster_api::{IntakeOutcome, REQUEST_TIMEOUT};
 use asterism_http::run_without_wake_delay;
 use asterism_protocol::Epoch;
 use parking_lot::Mutex;
@@ -25,8 +25,7 @@ pub(crate) const FULL_INTAKE_BYTES: usize = 512 << 10;
 pub(crate) struct IntakeQueue {
     context: Arc<Context>,
     epoch: Epoch,
-    /// The longest time from the creation of an intake to its outcome.
-    timeout: Duration,
+    flush_interval: Duration,
     miss_count: watch::Sender<u64>,
     state: Mutex<QueueState>,
 }
@@ -68,7 +67,7 @@ impl IntakeQueue {
     pub fn new(
         context: Arc<Context>,
         epoch: Epoch,
-        timeout: Duration,
+        flush_interval: Duration,
         miss_count: watch::Sender<u64>,
     ) -> Self {
         let state = QueueState {
@@ -80,7 +79,7 @@ impl IntakeQueue {
         Self {
             context,
             epoch,
-            timeout,
+            flush_interval,
             miss_count,
             state: Mutex::new(state),
         }
@@ -100,7 +99,7 @@ impl IntakeQueue {
         let capacity_bytes = state.last_size_bytes.max(payload.len()).next_power_of_two();
         let intake = state
             .intake
-            .get_or_insert_with(|| Intake::new(capacity_bytes, self.timeout));
+            .get_or_insert_with(|| Intake::new(capacity_bytes, deadline));
         intake.payload.extend_from_slice(payload);
         intake.counts += counts;
         intake.metric_count = intake.metric_count.max(metric_count);
@@ -141,8 +140,7 @@ impl IntakeQueue {
         let intake = {
             let mut state = self.state.lock();
             state.is_flush_scheduled = false;
-            state.next_flush_at =
-                Instant::now() + Duration::from_millis(self.context.config.flush_interval_ms);
+            state.next_flush_at = Instant::now() + self.flush_interval;
             state.intake.take()
         };
         if let Some(intake) = intake {
@@ -152,11 +150,11 @@ impl IntakeQueue {
 
     fn submit_intake(self: Arc<Self>, intake: Intake) -> impl Future<Output = ()> {
         // Reserved before the first poll, so that intakes waiting for a busy runtime count too.
-        let reservation = self
-            .context
-            .admission
-            .memory
-            .reserve_bytes(intake.payload.capacity());
+        let admission = &self.context.admission;
+        let reservations = [
+            admission.memory.reserve_bytes(intake.payload.capacity()),
+            (admission.uncommitted_intakes).reserve_bytes(intake.payload.len()),
+        ];
         async move {
             let Context {
                 cluster, metrics, ..
@@ -178,7 +176,7 @@ impl IntakeQueue {
                 timeout,
             );
             let outcome = run_without_wake_delay(commit).await;
-            drop(reservation);
+            drop(reservations);
             metrics
                 .intake_duration_seconds
                 .observe(intake.created_at.elapsed().as_secs_f64());
@@ -196,13 +194,13 @@ impl IntakeQueue {
 }
 
 impl Intake {
-    fn new(capacity_bytes: usize, timeout: Duration) -> Self {
+    fn new(capacity_bytes: usize, deadline: Option<Instant>) -> Self {
         Self {
             payload: Vec::with_capacity(capacity_bytes),
             counts: OpeningCounts::default(),
             metric_count: 0,
             created_at: Instant::now(),
-            deadline: Instant::now() + timeout,
+            deadline: deadline.unwrap_or_else(|| Instant::now() + REQUEST_TIMEOUT),
             outcomes: Vec::new(),
         }
     }

@@ -5,13 +5,13 @@ pub(crate) mod catalog;
 pub(crate) mod fair_share;
 pub(crate) mod intake_queue;
 pub(crate) mod opening;
+pub(crate) mod pause_detector;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use asterism_cluster_api::REQUEST_TIMEOUT;
 use asterism_protocol::{Epoch, ReportStatus, parse_batch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -49,7 +49,8 @@ impl Collector {
     ) -> Result<(), Rejection> {
         let catalog = self.catalog.get_snapshot();
         let report = catalog.validate_report(&body.bytes, ReportSource::Direct);
-        let report = report.and_then(|report| self.find_excess_flows().check_report(report));
+        let report =
+            report.and_then(|report| self.context.find_excess_flows().check_report(report));
         let pending = report.map(|report| enqueue_single_reports(&catalog, &[report], opening));
         // The connection reuses its read buffer only if no slice of it is alive.
         drop((catalog, body));
@@ -65,7 +66,7 @@ impl Collector {
         let catalog = self.catalog.get_snapshot();
         let mut reports_by_epoch = BTreeMap::new();
         let mut parts = Vec::new();
-        let excess_flows = self.find_excess_flows();
+        let excess_flows = self.context.find_excess_flows();
         for (position, &(index, body)) in bodies.iter().enumerate() {
             let report = catalog.validate_report(body, ReportSource::Direct);
             match report.and_then(|report| excess_flows.check_report(report)) {
@@ -96,7 +97,7 @@ impl Collector {
         report_count: usize,
     ) -> Result<(), Rejection> {
         let result = async { pending?.wait_for_commit().await }.await;
-        if let Err(Rejection::ShareExceeded(..)) = result {
+        if let Err(Rejection::ShareExceeded(..) | Rejection::EpochShareExceeded(_)) = result {
             Box::pin(sleep(MIN_REFUSAL_DELAY)).await;
         }
         let metrics = &self.context.metrics;
@@ -112,19 +113,13 @@ impl Collector {
         opening: Opening,
         source: ReportSource,
     ) -> Result<Vec<ReportStatus>, Rejection> {
-        // No client waits for a relay's batch, and a refusal would waste the opening of its envelopes.
-        let deadline =
-            matches!(source, ReportSource::Direct).then(|| Instant::now() + REQUEST_TIMEOUT);
-        let key_deadline =
-            Instant::now() + deadline.map_or(PENDING_KEY_TIMEOUT, |_| REQUEST_TIMEOUT / 3);
+        let (deadline, timeout) = (body.deadline, source.get_timeout());
+        let key_deadline = (Instant::now() + PENDING_KEY_TIMEOUT).min(deadline - timeout / 2);
         let permit = loop {
             // The permit comes first, so that the layers of earlier batches are counted.
             let permit = self.context.acquire_compute_permit(body.bytes.len());
-            let permit = match deadline {
-                Some(deadline) => (timeout_at(deadline - REQUEST_TIMEOUT / 2, permit).await)
-                    .map_err(|_| Rejection::ComputeQueueFull)?,
-                None => permit.await,
-            };
+            let permit = (timeout_at(deadline - timeout / 4, permit).await)
+                .map_err(|_| Rejection::ComputeQueueFull)?;
             if opening == Opening::AtShards
                 || self.context.config.key_cache_mib == 0
                 || Instant::now() >= key_deadline
@@ -140,9 +135,7 @@ impl Collector {
         let PendingBatch {
             mut statuses,
             parts,
-        } = self
-            .enqueue_batch(&catalog, &body.bytes, opening, source, deadline)
-            .await?;
+        } = self.enqueue_batch(&catalog, &body, opening, source).await?;
         drop((permit, catalog, body));
         let _reservation = self
             .context
@@ -173,19 +166,17 @@ impl Collector {
     async fn enqueue_batch(
         &self,
         catalog: &Catalog,
-        body: &[u8],
+        body: &AdmittedBody,
         opening: Opening,
         source: ReportSource,
-        deadline: Option<Instant>,
     ) -> Result<PendingBatch, Rejection> {
-        let frames = parse_batch(body)?;
+        let frames = parse_batch(&body.bytes)?;
         let mut statuses = vec![ReportStatus::Unavailable; frames.len()];
         let mut reports_by_epoch = BTreeMap::<Epoch, (Vec<ValidReport<'_>>, Vec<u32>)>::new();
         let (mut counts_by_reason, mut refused_part) = (BTreeMap::new(), None);
-        // The search also lets the health status name a metric that floods through the relays.
-        let excess_flows = match (self.find_excess_flows(), source) {
-            (flows, ReportSource::Direct) => flows,
-            (_, ReportSource::Envelope) => ExcessFlows::default(),
+        let excess_flows = match source {
+            ReportSource::Direct => self.context.find_excess_flows(),
+            ReportSource::Envelope => ExcessFlows::default(),
         };
         for (index, bytes) in frames.enumerate() {
             if (index + 1) % VALIDATIONS_PER_TIME_SLICE == 0 {
@@ -199,7 +190,9 @@ impl Collector {
                     reports.push(report);
                     indexes.push(index as u32);
                 }
-                Err(rejection @ Rejection::ShareExceeded(..)) => {
+                Err(
+                    rejection @ (Rejection::ShareExceeded(..) | Rejection::EpochShareExceeded(_)),
+                ) => {
                     let (_, indexes) = refused_part.get_or_insert((Err(rejection), Vec::new()));
                     indexes.push(index as u32);
                 }
@@ -225,8 +218,12 @@ impl Collector {
                 epoch.pending_keys.lock().record_layers(&opener.misses);
                 encoded_range.end += chunk.len();
                 if encoded_range.end == reports.len() || opener.size_bytes() >= FULL_INTAKE_BYTES {
-                    let queue = epoch.get_queue(source);
-                    let pending = opener.enqueue_reports(queue, catalog.metric_count(), deadline);
+                    let queue = match body.is_backlogged {
+                        true => &epoch.backlog_queue,
+                        false => epoch.get_queue(source),
+                    };
+                    let pending =
+                        opener.enqueue_reports(queue, catalog.metric_count(), Some(body.deadline));
                     parts.push((Ok(pending), indexes[encoded_range.clone()].to_vec()));
                     encoded_range.start = encoded_range.end;
                 }
@@ -238,13 +235,6 @@ impl Collector {
             }
         }
         Ok(PendingBatch { statuses, parts })
-    }
-
-    fn find_excess_flows(&self) -> ExcessFlows {
-        match self.context.cluster.get_scarce_resource() {
-            Some(resource) => self.context.flow_accounts.find_excess_flows(resource),
-            None => ExcessFlows::default(),
-        }
     }
 }
 

@@ -167,10 +167,17 @@ impl Collector {
     ) -> Result<(), Rejection> {
         let opener = check_relay(sender)
             .and_then(|()| self.catalog.get_snapshot().get_envelope_opener(&query));
-        let precondition = opener.as_ref().map(drop).map_err(|&rejection| rejection);
+        // A refusal that depended on the envelopes would tell the relay their metrics.
+        let precondition = (opener.as_ref().map_err(|&rejection| rejection))
+            .and_then(|_| self.context.find_excess_flows().check_epoch(query.epoch));
         let body = self
             .context
-            .admit_body(body, MAX_BATCH_SIZE_BYTES, precondition)
+            .admit_body(
+                body,
+                MAX_BATCH_SIZE_BYTES,
+                ReportSource::Envelope,
+                precondition,
+            )
             .await?;
         let reports = self.open_envelopes(&*opener?, body).await?;
         // The relay has confirmed these reports long ago, so no client sees the response time.

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use hyper::body::Body;
 use hyper::header::{self, HeaderValue};
+use tokio::time::{Instant, sleep_until};
 
 use crate::Collector;
 use crate::ingest::admission::AdmittedBody;
@@ -161,8 +162,11 @@ impl Collector {
             .and_then(|()| self.context.check_admission(MAX_REPORT_SIZE_BYTES));
         if let Err(rejection) = admission {
             let size_bytes = bodies.iter().map(|(_, body)| body.len()).sum();
-            let delay = self.context.admission.schedule_refusal(size_bytes);
-            let result = move |_| tokio::time::sleep(delay).map(move |()| Err(rejection));
+            let time = self
+                .context
+                .admission
+                .schedule_refusal(size_bytes, Instant::now());
+            let result = move |_| sleep_until(time).map(move |()| Err(rejection));
             let indexes = bodies.iter().map(|&(index, _)| index).collect();
             return vec![self.share_response(indexes, result)];
         }
@@ -196,8 +200,12 @@ impl Collector {
         max_bytes: usize,
         sender: Sender,
     ) -> impl Future<Output = Result<AdmittedBody, Rejection>> {
-        self.context
-            .admit_body(body, max_bytes, self.check_sender(sender))
+        self.context.admit_body(
+            body,
+            max_bytes,
+            ReportSource::Direct,
+            self.check_sender(sender),
+        )
     }
 
     /// Checks what does not depend on the body or the load.

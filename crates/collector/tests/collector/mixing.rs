@@ -333,7 +333,7 @@ async fn slow_batch_and_its_retry_count_once() {
 }
 
 #[tokio::test]
-async fn scarce_disk_space_refuses_only_the_direct_reports_of_the_flooded_metric() {
+async fn scarce_disk_space_refuses_the_flooded_metric_and_then_its_epoch() {
     let mixing = MixingFixture::start().await;
     let fixture = &mixing.fixture;
     let flooded = create_report(EPOCH, 0);
@@ -362,6 +362,11 @@ async fn scarce_disk_space_refuses_only_the_direct_reports_of_the_flooded_metric
     let names_metric = |cause: &Cause| cause.message.contains("metric first");
     wait_until(async || fixture.cluster.causes.read().iter().any(names_metric)).await;
 
+    *fixture.cluster.scarce_resource.write() = Some(ScarceResource::CriticalDiskSpace);
+    assert_eq!(fixture.post_batch(&reports).await, [503, 503, 204]);
+    let response = mixing.post_envelopes(EPOCH, REVISION, &envelopes).await;
+    assert_problem(response, 503, "epoch 100 exceeds its share while free disk").await;
+
     *fixture.cluster.scarce_resource.write() = None;
     assert_eq!(fixture.post_batch(&reports).await, [204; 3]);
 }
@@ -370,7 +375,8 @@ async fn scarce_disk_space_refuses_only_the_direct_reports_of_the_flooded_metric
 async fn relay_drains_into_a_cluster_that_is_too_slow_for_direct_reports() {
     let mixing = MixingFixture::start().await;
     let (fixture, reports) = (&mixing.fixture, create_reports(20));
-    *fixture.cluster.min_commit_timeout.write() = Duration::from_millis(2500);
+    *fixture.cluster.min_commit_timeout.write() = Duration::from_secs(15);
+    *fixture.cluster.backpressure.write() = Some(Unavailable::Overloaded);
     let envelopes = mixing.seal_reports(EPOCH, &reports);
     let (relay_response, direct_response) = tokio::join!(
         mixing.post_envelopes(EPOCH, REVISION, &envelopes),

@@ -5,7 +5,7 @@ use asterism_cluster_api::{
     Acknowledgement, AdminCommand, Availability, Cause, CauseCode, ClusterStatus, Deletion, Health,
     HealthState, IntakeOutcome, NodeId, ScarceResource, Unavailable,
 };
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Slot};
 use asterism_shard::{IntakeBuilder, ReportIdHasher};
 use bytes::Bytes;
 
@@ -89,8 +89,7 @@ impl Simulation {
     fn create_invalid_report_intake(&self) -> Bytes {
         let id = ReportIdHasher::new(&[0; 32]).hash_report(b"report");
         let mut builder = IntakeBuilder::new();
-        let slot = self.model.reports[0].report.slot;
-        builder.begin_report(id, slot).finish_invalid(0);
+        builder.begin_report(id, Slot(0)).finish_invalid(0);
         builder.take_payload()
     }
 
@@ -166,12 +165,40 @@ fn intake_that_cannot_commit_is_answered_within_two_seconds() {
 }
 
 #[test]
+fn relay_batch_is_accepted_although_its_commit_takes_over_five_seconds() {
+    let mut scenario = create_scenario(600, 1);
+    scenario.tuning.intake_part_bytes = 1 << 20;
+    let mut simulation = Simulation::new(scenario);
+    simulation.wait_until_healthy();
+    simulation.network.bytes_per_ms = STORAGE_NODES.map(|id| (id, 20)).into();
+    let (process, start_ms) = (simulation.get_process_id(NodeId(1)), simulation.now_ms);
+    let intake = simulation.create_invalid_report_intake();
+    let outcome = simulation.wait_for_reply(|simulation, reply| {
+        let event = Event::SubmitIntake {
+            epoch: Epoch(0),
+            timeout: asterism_cluster_api::RELAY_COMMIT_TIMEOUT,
+            metric_count: 1,
+            intake: intake.repeat(150_000 / intake.len()).into(),
+            reply,
+        };
+        simulation.schedule_input(process, 0, event)
+    });
+    assert_eq!(outcome, Some(IntakeOutcome::Accepted));
+    assert!(simulation.now_ms - start_ms > 5000);
+}
+
+#[test]
 fn disk_space_is_scarce_once_a_majority_has_less_than_twice_the_reserve() {
     let mut simulation = start_cluster(create_scenario(600, 1));
-    for (id, expected) in [(1, None), (2, Some(ScarceResource::DiskSpace))] {
+    use ScarceResource::{CriticalDiskSpace, DiskSpace};
+    for (id, free_mib, expected) in [
+        (1, 10, None),
+        (2, 14, Some(DiskSpace)),
+        (3, 10, Some(CriticalDiskSpace)),
+    ] {
         // The reserve is 8 MiB.
         let disk = &simulation.hosts[&NodeId(id)].disk;
-        disk.set_capacity(Some(disk.get_used_bytes() + (14 << 20)));
+        disk.set_capacity(Some(disk.get_used_bytes() + (free_mib << 20)));
         simulation.run_for(1000);
         let process = simulation.hosts[&COLLECTOR_NODE].process.as_ref().unwrap();
         assert_eq!(process.node.get_scarce_resource(), expected);
