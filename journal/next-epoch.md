@@ -6,7 +6,7 @@ Relays prefetch the next epoch's configuration, so that its start does not depen
 
 1. The configuration existed only for the last hour, so an earlier outage stopped all clients.
 2. A relay pinned the prefetched randomness key. If it missed a reseed, it refused the whole epoch.
-3. Sessions in flight got 410, because the old key is destroyed on time: 15 of 88,063 requests at 25,000 reports/s.
+3. Sessions in flight got 410, because the old key is destroyed on time.
 
 The options were compared by reasoning, and only the chosen ones were built.
 
@@ -42,3 +42,18 @@ A relay that starts waits for its first poll before it serves a stored slot 0. O
 | Keep the old key for a few seconds | It is no longer destroyed on time. |
 | Announce the epoch early, and let evaluations wait for its start | Every session of that interval waits, and then all arrive together. |
 | **Announce and evaluate the epoch 2 s early** | Its key can be queried for 3 s more than a week. A client that takes over 2 s between its two requests still gets 410, and repeats them. |
+
+These are single verified runs of 30 s on a quiet 8-core VM with IFMA, of `benchmark --workload girasol --rate R --reports N`, with or without `--rollover-after-s`.
+A run with a rollover evaluates 1.04 elements per report instead of 0.65. Single runs cannot tell whether that or noise causes the higher p99 at 50,000 reports/s.
+
+| Reports/s | Commit | Rollover | Failed requests | Session p99, ms | Confirmation p99, ms |
+|---|---|---|---|---|---|
+| 25,000 | e72ae1f | Yes | 15 of 88,063 | 105 | 79 |
+| | efe322e | Yes | 0 of 88,045 | 93 | 75 |
+| | efe322e | No | 0 of 87,603 | 97 | 75 |
+| 50,000 | e72ae1f | Yes | 30 of 176,144 | 223 | 108 |
+| | efe322e | Yes | 0 of 176,029 | 116 | 65 |
+| | efe322e | No | 0 of 175,050 | 93 | 57 |
+
+At first the spool still took the announced epoch for a future one. With a `max_delay` below 2 s it refused sessions, and it did not pin the envelope key
+that clients already had. It now uses the same lead.
