@@ -59,17 +59,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 /// Returns the status once the relays know the recovered cluster's keys. Until then, they confirm
 /// uploads for an envelope key that the recovery may have lost.
 async fn wait_for_relays(client: &OperatorClient) -> Result<ClusterStatus> {
-    let (start_time, mut creation_time) = (Instant::now(), None);
+    let (start_time, mut ready_time) = (Instant::now(), None);
     loop {
         let status = client.get_status().await?;
-        if status
-            .epochs
-            .iter()
-            .any(|entry| entry.epoch >= status.current_epoch)
-        {
-            creation_time.get_or_insert_with(Instant::now);
-        }
-        let max_age = creation_time.and_then(|time| time.elapsed().checked_sub(RELAY_SYNC_DELAY));
+        // A collector that is not ready records a relay's report, but answers it with 503.
+        let is_ready = (status.epochs.iter()).any(|entry| entry.epoch >= status.current_epoch)
+            && status.health.find_cause(CauseCode::NoCollector).is_none();
+        ready_time = is_ready.then(|| ready_time.unwrap_or_else(Instant::now));
+        let max_age = ready_time.and_then(|time| time.elapsed().checked_sub(RELAY_SYNC_DELAY));
         let outdated_relays = (status.relays.iter()).filter(|relay| {
             !relay.is_up || Some(Duration::from_millis(relay.last_seen_age_ms)) > max_age
         });
