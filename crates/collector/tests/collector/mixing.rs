@@ -375,7 +375,7 @@ async fn scarce_disk_space_refuses_the_flooded_metric_and_then_its_epoch() {
 async fn relay_drains_into_a_cluster_that_is_too_slow_for_direct_reports() {
     let mixing = MixingFixture::start().await;
     let (fixture, reports) = (&mixing.fixture, create_reports(20));
-    *fixture.cluster.min_commit_timeout.write() = Duration::from_secs(15);
+    *fixture.cluster.min_commit_timeout.write() = Duration::from_secs(10);
     *fixture.cluster.backpressure.write() = Some(Unavailable::Overloaded);
     let envelopes = mixing.seal_reports(EPOCH, &reports);
     let (relay_response, direct_response) = tokio::join!(
