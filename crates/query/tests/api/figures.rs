@@ -243,7 +243,8 @@ async fn every_share_interval_contains_the_plaintext_share() {
     for seed in 0..12 {
         let reports = generate_reports(seed);
         let fixture = Fixture::start().await;
-        if seed % 2 == 0 {
+        let is_closed = seed % 2 == 0;
+        if is_closed {
             fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
         }
         let published_rows = publish_reports(&fixture, &reports);
@@ -252,11 +253,16 @@ async fn every_share_interval_contains_the_plaintext_share() {
             let mut prefix = Vec::from_iter(values.map(|value| value.as_str().unwrap()));
             let value = prefix.pop().unwrap();
             let expected = compute_share(&reports, &prefix, prefix.len(), value);
-            assert_eq!(row["min_share"], expected);
-            let query = String::from_iter(prefix.iter().flat_map(|value| ["&prefix=", value]));
-            let page = get_document(&fixture, &format!("values?search={value}{query}")).await;
-            assert_eq!(row["max_share"], page["values"][0]["share"]["max"]);
-            assert!(seed % 2 == 1 || row["max_share"] == expected);
+            let paths = reports.iter().map(|(_, values)| &values[..=prefix.len()]);
+            let paths = Vec::from_iter(paths.filter(|path| path.starts_with(&prefix)));
+            let candidates = paths.iter().filter(|&path| {
+                path.ends_with(&[value]) || (!is_closed && !published_rows.contains(path))
+            });
+            let expected_max = divide_counts(candidates.count(), paths.len());
+            assert_eq!(
+                [&row["min_share"], &row["max_share"]],
+                [expected, expected_max]
+            );
         }
         for prefix in published_rows.into_iter().chain([&[][..]]) {
             for attribute_index in prefix.len()..ATTRIBUTES.len() {
@@ -337,12 +343,16 @@ fn publish_reports<'a>(fixture: &Fixture, reports: &'a [Report]) -> Vec<&'a [&'s
     rows.into_keys().collect()
 }
 
-/// The result passes through JSON like a response, because `serde_json` may change its last bit.
 fn compute_share(reports: &[Report], prefix: &[&str], attribute_index: usize, value: &str) -> f64 {
     let measurements = reports.iter().map(|(_, values)| values);
     let parent = measurements.filter(|values| values.starts_with(prefix));
     let matches = (parent.clone()).filter(|values| values[attribute_index] == value);
-    let share = matches.count() as f64 / parent.count() as f64;
+    divide_counts(matches.count(), parent.count())
+}
+
+/// The result passes through JSON like a response, because `serde_json` may change its last bit.
+fn divide_counts(count: usize, parent_count: usize) -> f64 {
+    let share = count as f64 / parent_count as f64;
     serde_json::from_str(&json!(share).to_string()).unwrap()
 }
 
