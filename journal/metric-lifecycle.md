@@ -24,6 +24,13 @@ They are a record in the cluster's metadata. As fields of the definition they wo
 An expiry is an ordinary retirement, which the metadata leader proposes by the confirmed time, so a jump of the clocks retires nothing. It is irreversible, so a new
 expiry in the past is refused as a probable typing error. The notice is informational: a planned expiry must not make a cluster unhealthy for a month.
 
+## A new metric
+
+A `flush` just after `metrics apply` timed out. The relay still served its earlier list, as it must for `max_delay`, or the collector could split the
+clients by the list that they saw. The Rust client took that session as complete and waited for its next window, a day or two later; the TypeScript client waited an hour.
+A flush now retries with backoff. The core stops after 12 retries, because it cannot tell that its caller has cancelled. `run` does not retry: a release with one
+unregistered metric would multiply the whole fleet's connections.
+
 ## Limited tokens
 
 They have a file of their own. In `read.tokens`, a node of 0.1 would refuse the whole file, and its `tokens retire` would rewrite the newest token without

@@ -6,6 +6,7 @@ import { Sender, type Progress } from "./sender.js";
 import type { State } from "./state.js";
 import { StoredState } from "./stored-state.js";
 import { addTabListeners, notifyTabs } from "./tabs.js";
+import { drawBackoffMs } from "./timers.js";
 
 /** Lets a burst of measurements share one randomness request and one upload. */
 const DEBOUNCE_MS = 2000;
@@ -124,14 +125,18 @@ export class Client {
         this.wakeLoops();
       },
     });
+    let retryCount = 0;
     try {
       for (;;) {
         signal?.throwIfAborted();
         const wakeup = this.wakeup.signal;
-        const { nextDelayMs } = await this.runPass(isFlushing, signal);
+        const { nextDelayMs, lastError } = await this.runPass(isFlushing, signal);
         // The next pass reports a store that stays unreadable.
         if (isFlushing && (await this.countPending().catch(() => 1)) === 0) return;
-        await waitForTimeout(nextDelayMs, [wakeup, signal]);
+        // A relay lists a new metric within minutes.
+        const isRetry = isFlushing && lastError?.code === "unregistered_metric";
+        const backoffMs = isRetry ? drawBackoffMs(this.config, ++retryCount) : Infinity;
+        await waitForTimeout(Math.min(nextDelayMs, backoffMs), [wakeup, signal]);
         if (wakeup.aborted && !isFlushing) await this.waitForEndOfBurst(signal);
       }
     } finally {

@@ -135,6 +135,14 @@ test("a metric that is not listed is not sealed, and does not delay the others",
   assert.deepEqual(mock.listShareFlags(), [true, true]);
 });
 
+test("flush retries a metric that is not listed yet", async () => {
+  const mock = Object.assign(new MockRelays(), { registeredMetrics: METRICS.slice(1) });
+  const client = await mock.openClient({ onError: () => (mock.registeredMetrics = METRICS) });
+  await client.record("m0", ["es"]);
+  await client.flush(AbortSignal.timeout(30_000));
+  assert.deepEqual(mock.listShareFlags(), [true]);
+});
+
 test("only the receipt removes reports, and a session's retries have the same envelopes", async () => {
   const mock = new MockRelays();
   mock.uploadResults = [400, 410, 413, 425, 429, 503, new Response("ok"), 0, 503];

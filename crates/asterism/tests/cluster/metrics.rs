@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use asterism_client::{Client, ClientConfig, DropReason, HttpTransport, MemoryStore};
-use asterism_protocol::{Epoch, Header};
+use asterism_protocol::{Attribute, Epoch, Header, Metric};
 use asterism_query::documents::format_time;
 use serde_json::json;
 
@@ -264,6 +264,30 @@ async fn annotations_can_be_updated_and_an_expired_metric_is_retired() {
     write_annotations("expires = 2999-01-02");
     directory
         .assert_failure(apply, "a later expiry cannot resume it")
+        .await;
+}
+
+#[tokio::test]
+async fn flush_delivers_a_metric_that_is_registered_meanwhile() {
+    let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1").await;
+    let directory = &cluster.directory;
+    let mut config = ClientConfig::from_json(directory.run_command("client-config").await).unwrap();
+    let metric = Metric::new("theme", 50, vec![Attribute::new("a", 30)]).unwrap();
+    config.metrics.push(metric);
+    let transport = Arc::new(HttpTransport::from(cluster.create_http_client()));
+    let client = Client::open(config, transport, MemoryStore::default()).unwrap();
+    client.record("theme", &["dark"]).unwrap();
+    client.record(METRIC_NAME, &["a", "b", "c"]).unwrap();
+    let register_metric = async {
+        wait_until_equal("pending count", async || client.count_pending(), 1).await;
+        let definition = "[[metric]]\nname = 'theme'\nattributes = [{ name = 'a' }]";
+        directory.write_file("new.toml", definition);
+        directory.run_command("metrics apply new.toml").await;
+    };
+    let flush = tokio::time::timeout(TIMEOUT, client.flush());
+    tokio::join!(flush, register_metric).0.unwrap();
+    cluster
+        .wait_for_field("/v1/epochs/0/metrics/theme", "/reports/accepted", 1)
         .await;
 }
 

@@ -243,14 +243,18 @@ impl ClientCore {
 
         self.preparation.registered_ids = registered_ids;
         self.preparation.retired_ids = retired_ids;
-        let is_waiting = |metric: &&Metric| {
-            partition.count_pending(metric) > 0 && !self.preparation.is_registered(metric)
-        };
-        if let Some(metric) = self.config.metrics.iter().find(is_waiting) {
+        if let Some(metric) = self.find_unregistered_metric() {
             let error = ClientError::MetricNotRegistered(metric.name().into());
             self.events.push_back(Event::Failed(error));
         }
         Ok(())
+    }
+
+    /// Returns a metric that has pending measurements, and that the latest announcement lacks.
+    pub(super) fn find_unregistered_metric(&self) -> Option<&Metric> {
+        self.config.metrics.iter().find(|metric| {
+            self.state.active.count_pending(metric) > 0 && !self.preparation.is_registered(metric)
+        })
     }
 
     fn apply_evaluation(

@@ -326,6 +326,32 @@ async fn unlisted_metric_is_not_uploaded_until_it_is_listed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn flush_retries_an_unlisted_metric_with_backoff() {
+    let (relays, client) = create_client();
+    relays.mock.lock().unregistered_metric = Some(create_relay_config().metrics[0].clone());
+    client.record("m0", &VALUES).unwrap();
+    client.record("m1", &VALUES).unwrap();
+    let list_metric = async {
+        sleep(480 * SECOND).await;
+        assert_eq!(client.count_pending(), 1);
+        relays.mock.lock().unregistered_metric = None;
+    };
+    let (result, ()) = tokio::join!(timeout(1600 * SECOND, client.flush()), list_metric);
+    result.unwrap();
+    assert!(relays.lock().urls.len() < 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_flush_stops_retrying_a_metric_that_is_never_listed() {
+    let (relays, client) = create_client();
+    relays.mock.lock().unregistered_metric = Some(create_relay_config().metrics[0].clone());
+    client.record("m0", &VALUES).unwrap();
+    timeout(SECOND, client.flush()).await.unwrap_err();
+    run_session(&client, 4 * DAY).await;
+    assert!(relays.lock().urls.len() < 20);
+}
+
+#[tokio::test(start_paused = true)]
 async fn slot_comes_from_the_configuration_whatever_the_clock() {
     for (error_days, is_held, expected_slot) in [(3, false, 24), (-600, false, 24), (3, true, 168)]
     {

@@ -18,13 +18,15 @@ use super::preparation::{MAX_CLOCK_OFFSET_S, Plan, PreparationStep};
 use super::timers::Timers;
 use super::{ClientCore, Event, PlannedRequest, Step};
 use crate::failover::{Attempt, CONFIGURATION_HEDGE_MS, EVALUATION_HEDGE_MS, Failure, ServerPool};
-use crate::services::{Destination, EpochKey, OK_STATUS, RequestResult};
+use crate::services::{Destination, EpochKey, OK_STATUS, RequestResult, draw_backoff};
 use crate::state::{Announcement, LaterWindows, get_slot_start_ms};
 use crate::{
     CLOCK_TOLERANCE_MS, ClientConfig, ClientError, Generator, HttpRequest, Result, Service,
 };
 
 const MAX_SESSION_MS: u64 = 600_000;
+/// These backoffs outlast the `max_delay` for which a relay keeps its list of metrics.
+const MAX_REGISTRATION_RETRY_COUNT: u32 = 12;
 
 pub(super) struct Mixing {
     schedule: UploadSchedule,
@@ -33,6 +35,7 @@ pub(super) struct Mixing {
     session: Option<Session>,
     /// When the application was told to poll again.
     expected_poll_ms: u64,
+    registration_retry_count: u32,
 }
 
 /// What a relay may recognize. It is discarded before the client can have changed its network.
@@ -55,6 +58,7 @@ impl Mixing {
             replicas: ServerPool::new(config.randomness_urls.len(), timers.max_interval, generator),
             session: None,
             expected_poll_ms: u64::MAX,
+            registration_retry_count: 0,
         }
     }
 
@@ -107,6 +111,9 @@ impl ClientCore {
 
     /// `retry_ms` is `u64::MAX` if no step has failed.
     fn suspend_session(&mut self, retry_ms: u64, now_ms: u64) {
+        if retry_ms == u64::MAX && self.schedule_registration_retry(now_ms) {
+            return;
+        }
         let is_complete = retry_ms == u64::MAX && self.has_current_session(now_ms);
         if is_complete {
             self.schedule_next_session(now_ms);
@@ -118,6 +125,22 @@ impl ClientCore {
         self.mixing
             .schedule
             .suspend_until((!is_complete).then_some(retry_ms));
+    }
+
+    /// Returns whether a flush continues, because the relay may list a pending metric soon.
+    fn schedule_registration_retry(&mut self, now_ms: u64) -> bool {
+        let retry_count = std::mem::take(&mut self.mixing.registration_retry_count);
+        let is_needed = self.mixing.relays.is_flushing
+            && retry_count < MAX_REGISTRATION_RETRY_COUNT
+            && self.find_unregistered_metric().is_some();
+        if is_needed {
+            let delay = draw_backoff(retry_count, self.timers.max_interval, &mut *self.generator);
+            let retry_ms = now_ms.saturating_add(delay.as_millis() as u64);
+            self.mixing.schedule.suspend_until(Some(retry_ms));
+            self.mixing.registration_retry_count = retry_count + 1;
+            self.mixing.end_session();
+        }
+        is_needed
     }
 
     fn schedule_next_session(&mut self, now_ms: u64) {
