@@ -45,6 +45,9 @@ Three nodes on a loaded machine took repeated `submit` runs of 3,000 rows withou
 
 Under `deep` at a steady 3,000 reports/s, the median rose from 15 to 131 ms. There neither build showed children above their parent, which a sealed remainder can hide.
 
+During a rolling upgrade, a node retried the progress query against leaders of release 0.2 until the timeout, so six of six requests took 3.0 s. A query
+that the cluster's version lacks now fails at once, and the same six took 15 to 117 ms. After a node was killed, one request took 2.5 s, and the next 18 ms.
+
 ## Evidence
 
 On a running cluster, six sites with 2,640 clients had the feature on in exactly 10%. The published counts give 190 / 2,530 = 7.5%. `query`, the dashboard

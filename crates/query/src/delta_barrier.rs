@@ -15,7 +15,7 @@ const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns true once the ancestors of the rows at `depth` include every report that those rows had
-/// at the call. Returns false after a timeout, or if a shard's leader runs release 0.2.
+/// at the call. Returns false after a timeout, or at once during an upgrade from release 0.2.
 pub async fn wait_for_ancestors(source: &MetricSource, depth: usize) -> bool {
     let is_provisional = source.epoch.summary.finality() == Finality::Provisional;
     // The total of a metric is computed from its rows at depth 1, and a private metric has none.

@@ -97,6 +97,12 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
         upgrade.upgrade_majority(sender).await;
         let refusals = new_commands.map(|line| check_command_is_refused(&upgrade.cluster, line));
         futures::future::join_all(refusals).await;
+        // A shard on release 0.2 cannot confirm that a parent row is current.
+        let path = "/v1/epochs/current/metrics/extensions/values?prefix=common";
+        let expected_share = serde_json::json!({"min": 0.0, "max": 1.0});
+        (upgrade.cluster)
+            .wait_for_field(path, "/values/0/share", expected_share)
+            .await;
         upgrade.upgrade_remainder(sender).await;
         for line in new_commands {
             upgrade.cluster.directory.run_command(line).await;

@@ -16,6 +16,7 @@ use crate::message::{Request, Response};
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::ReplicaSet;
+use crate::version::Versioned;
 
 pub(crate) fn start_read(
     context: &mut Context,
@@ -25,7 +26,11 @@ pub(crate) fn start_read(
     query: ShardQuery,
     reply: Reply<Result<ShardResponse, ReadError>>,
 ) {
-    let Some(metadata) = sync.metadata() else {
+    let request = Request::ReadShard(epoch, shard, query.clone());
+    // Retries cannot outlast an upgrade, so a query that needs its end fails at once.
+    let metadata =
+        (sync.metadata()).filter(|metadata| request.is_supported_by(metadata.cluster_version));
+    let Some(metadata) = metadata else {
         let cause = Unavailable::NotReady;
         return reply(Err(ReadError::Unavailable {
             epoch,
@@ -40,10 +45,7 @@ pub(crate) fn start_read(
     if !metadata.is_live(group) && metadata.get_result(group).is_none() {
         return reply(Ok(create_empty_response(&query)));
     }
-    context.call_with_retries(
-        Request::ReadShard(epoch, shard, query),
-        Continuation::ReadShard(epoch, shard, reply),
-    );
+    context.call_with_retries(request, Continuation::ReadShard(epoch, shard, reply));
 }
 
 pub(crate) fn finish_read(
