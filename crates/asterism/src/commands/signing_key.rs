@@ -58,7 +58,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     }
     eprintln!(
         "Updated each node-N/{}. Copy it to nodes on other machines; they need no restart.\n\
-         Relays serve the change within one round after that.",
+         Relays serve the change within their max_delay after that.",
         layout::SIGNING_KEY_FILE
     );
     Ok(())
