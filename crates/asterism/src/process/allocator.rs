@@ -20,6 +20,13 @@ pub fn configure_allocator() {
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
 }
 
+/// For a process without large tables, huge pages only add memory and the time to zero it.
+pub fn disable_huge_pages() {
+    // A failure costs only that.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

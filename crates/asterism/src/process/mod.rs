@@ -5,7 +5,7 @@ mod core_dumps;
 mod descriptors;
 mod signals;
 
-pub use allocator::configure_allocator;
+pub use allocator::{configure_allocator, disable_huge_pages};
 pub use core_dumps::disable_core_dumps;
 pub use descriptors::reserve_descriptors;
 pub use signals::{ignore_hangup, wait_for_termination};

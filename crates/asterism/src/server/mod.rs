@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
-use crate::process::{disable_core_dumps, ignore_hangup, wait_for_termination};
+use crate::process::{disable_core_dumps, disable_huge_pages, ignore_hangup, wait_for_termination};
 
 /// Connections, evaluations and a node's replicas have threads of their own.
 const WORKER_THREAD_COUNT: usize = 2;
@@ -30,6 +30,7 @@ pub fn run_server(config: Config, stop_on_stdin_close: bool) -> Result<()> {
 
 fn run_until_stopped(config: Config, stop_on_stdin_close: bool) -> Result<()> {
     disable_core_dumps().context("cannot disable core dumps")?;
+if config.node.is_none() {disable_huge_pages();}
     if config
         .relay
         .as_ref()
