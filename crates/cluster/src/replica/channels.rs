@@ -101,7 +101,8 @@ impl Channels {
         trimmed_sequences: &[u64],
         now_ms: u64,
     ) {
-        self.has_pending_messages = true;
+        // Otherwise the next tick sends the batches of all shards in one frame.
+        self.has_pending_messages |= self.schedule.has_token(now_ms);
         for batch in batches {
             let outbox = &mut self.outboxes[usize::from(batch.destination.0)];
             outbox.size_bytes += batch.payload.len();

@@ -38,12 +38,15 @@ impl ExchangeSchedule {
     pub fn is_due(&self, now_ms: u64, is_urgent: bool, is_heartbeat_tick: bool) -> bool {
         // Half a tick more, so that the jitter of ticks does not skip one.
         let elapsed_ms = now_ms - self.last_exchange_ms + TICK_INTERVAL_MS / 2;
-        let has_token = self.refill_time_ms < now_ms + BURST_EXCHANGE_COUNT * HEARTBEAT_INTERVAL_MS;
-        match (is_urgent, has_token) {
+        match (is_urgent, self.has_token(now_ms)) {
             (true, _) => elapsed_ms >= self.min_interval_ms,
             (false, true) => elapsed_ms >= self.low_load_interval_ms,
             (false, false) => is_heartbeat_tick,
         }
+    }
+
+    pub fn has_token(&self, now_ms: u64) -> bool {
+        self.refill_time_ms < now_ms + BURST_EXCHANGE_COUNT * HEARTBEAT_INTERVAL_MS
     }
 
     /// Direct reports have commits of their own, beside which exchanges cost little.
