@@ -25,7 +25,9 @@ where
         let mut was_valid = true;
         loop {
             std::thread::sleep(RELOAD_INTERVAL);
-            if sender.is_closed() { return; }
+            if sender.is_closed() {
+                return;
+            }
             let result = read_files();
             if was_valid && let Err(error) = &result {
                 tracing::error!("{error}; these credentials are unusable until it is repaired");

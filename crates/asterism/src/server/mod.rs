@@ -30,7 +30,9 @@ pub fn run_server(config: Config, stop_on_stdin_close: bool) -> Result<()> {
 
 fn run_until_stopped(config: Config, stop_on_stdin_close: bool) -> Result<()> {
     disable_core_dumps().context("cannot disable core dumps")?;
-if config.node.is_none() {disable_huge_pages();}
+    if config.node.is_none() {
+        disable_huge_pages();
+    }
     if config
         .relay
         .as_ref()

@@ -279,7 +279,7 @@ impl IntakeRouter {
             let local = inputs
                 .replicas
                 .range(LogId::Epoch(task.intake.epoch).groups())
-                .filter(|(_, replica)| replica.can_propose());
+                .filter(|(_, replica)| replica.consensus.can_propose());
             let (available, overloaded): (Vec<_>, Vec<_>) =
                 local.partition(|(_, replica)| replica.has_intake_credit(&context.tuning));
             if !available.is_empty() {

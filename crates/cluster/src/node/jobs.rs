@@ -69,7 +69,7 @@ impl Node {
                 let (group, id) = (fetch.group, fetch.id);
                 if let Ok(replica) = self.replicas.wake_replica(group)
                     && replica.id == id
-                    && let Err(error) = replica.finish_fetch(fetch, payloads)
+                    && let Err(error) = replica.consensus.finish_fetch(fetch, payloads)
                 {
                     self.handle_replica_error(group, id, error);
                 }

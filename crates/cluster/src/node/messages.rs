@@ -87,7 +87,7 @@ impl Node {
             }
             Message::Join(group, id) => {
                 if let Some(replica) = self.replicas.get_mut(&group) {
-                    replica.handle_join(id);
+                    replica.membership.handle_join(id);
                 }
             }
             Message::Batch {
@@ -99,7 +99,13 @@ impl Node {
                 if let Some((replica, metadata)) =
                     self.replicas.get_mut(&group).zip(self.sync.metadata())
                 {
-                    replica.handle_batch(&metadata.metrics, metric_count, batch);
+                    replica.channels.handle_batch(
+                        &mut replica.consensus,
+                        &replica.progress,
+                        &metadata.metrics,
+                        metric_count,
+                        batch,
+                    );
                 }
             }
             Message::BatchAcknowledgement {
@@ -111,7 +117,7 @@ impl Node {
             } => {
                 if let Some(replica) = self.replicas.get_mut(&RaftGroupId::Shard(epoch, source)) {
                     let now_ms = self.context.now_ms();
-                    replica.handle_batch_acknowledgement(
+                    replica.channels.handle_acknowledgement(
                         destination,
                         sequence,
                         is_next_queued,

@@ -63,7 +63,7 @@ impl ApplyQueue {
         }
     }
 
-    pub fn record_commit(&mut self, index: u64, kind: EntryKind) {
+    pub fn record_commit(&mut self, index: u64, kind: EntryKind, state: &GroupState) {
         assert_eq!(
             index,
             self.committed_index + 1,
@@ -73,10 +73,12 @@ impl ApplyQueue {
         if kind != EntryKind::Intake {
             self.apply_trigger_index = index;
         }
-    }
-
-    pub fn record_state_change(&mut self, index: u64, state: GroupState) {
-        self.state_changes.push_back((index, state));
+        if matches!(
+            kind,
+            EntryKind::CloseIntake | EntryKind::Freeze | EntryKind::Membership
+        ) {
+            self.state_changes.push_back((index, state.clone()));
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -142,7 +144,7 @@ impl Replica {
         log: &SharedLog,
         has_disk_space: bool,
     ) -> Option<WorkerInput> {
-        let store = self.raft.log();
+        let store = self.consensus.raft.log();
         let blocks_erasure = self.checkpoint.index < self.apply_queue.applied_index
             && (store.get_entry(self.checkpoint.index + 1))
                 .is_some_and(|entry| entry.position() < log.erasure_position());
@@ -184,7 +186,7 @@ impl Replica {
     }
 
     fn is_checkpoint_due(&self, context: &Context, log: &SharedLog) -> bool {
-        let store = self.raft.log();
+        let store = self.consensus.raft.log();
         // A checkpoint rewrites the whole backlog, so as much log must amortize it.
         let mut interval_bytes = context
             .tuning
@@ -213,6 +215,7 @@ impl Replica {
     fn plan_checkpoint(&self) -> Checkpoint {
         let index = self.apply_queue.applied_index;
         let term = self
+            .consensus
             .raft
             .get_entry_term(index)
             .expect("the log holds every entry after the last checkpoint");
@@ -262,7 +265,8 @@ impl Replica {
 
     /// Returns whether the state machine has applied every entry of this leader's log.
     pub fn is_fully_applied(&self) -> bool {
-        self.is_established_leader() && self.apply_queue.applied_index == self.raft.last_index()
+        self.consensus.is_established_leader()
+            && self.apply_queue.applied_index == self.consensus.raft.last_index()
     }
 
     /// Forgets the entries that the durable checkpoint covers. A leader keeps those that a follower
@@ -275,10 +279,13 @@ impl Replica {
         retention_bytes: u64,
         pinned_index: u64,
     ) {
-        let persisted_index = self.raft.persisted_index();
-        let matched_index = self.get_lowest_matched_index().unwrap_or(u64::MAX);
-        let mut index = self.raft.first_index() - 1;
-        let store = self.raft.log_mut();
+        let persisted_index = self.consensus.raft.persisted_index();
+        let matched_index = self
+            .consensus
+            .get_lowest_matched_index()
+            .unwrap_or(u64::MAX);
+        let mut index = self.consensus.raft.first_index() - 1;
+        let store = self.consensus.raft.log_mut();
         while index < self.checkpoint.index.min(pinned_index)
             && let Some(entry) = store.get_entry(index + 1)
         {

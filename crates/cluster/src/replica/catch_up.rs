@@ -7,7 +7,7 @@ use asterism_cluster_api::NodeId;
 use super::{Replica, SnapshotState};
 use crate::checkpoint::Phase;
 use crate::context::Context;
-use crate::log::SharedLog;
+use crate::log::RaftLog;
 use crate::message::ReplicaProgress;
 
 /// The time constant of the moving average of a replica's rate.
@@ -32,27 +32,27 @@ pub(super) struct RateMeter {
     last_progress_ms: Option<u64>,
 }
 
+impl RateMeter {
+    /// Updates the rate. It must run before each truncation of the log.
+    pub fn measure_progress(&mut self, log: &RaftLog, applied_index: u64, now_ms: u64) {
+        let applied_bytes = log
+            .get_bytes_after(self.measured_index)
+            .saturating_sub(log.get_bytes_after(applied_index));
+        let size_bytes = applied_bytes + std::mem::take(&mut self.downloaded_bytes);
+        let elapsed_ms = now_ms - self.measured_ms;
+        self.rate_bytes_per_s = (self.rate_bytes_per_s * RATE_WINDOW_MS + size_bytes * 1000)
+            / (RATE_WINDOW_MS + elapsed_ms);
+        (self.measured_ms, self.measured_index) = (now_ms, applied_index);
+        if size_bytes > 0 {
+            self.last_progress_ms = Some(now_ms);
+        }
+    }
+}
+
 impl Replica {
     pub fn record_download(&mut self, snapshot_index: u64, size_bytes: u64) {
         self.rate_meter.snapshot_index = snapshot_index;
         self.rate_meter.downloaded_bytes += size_bytes;
-    }
-
-    /// Updates the rate. It must run before each truncation of the log.
-    pub fn measure_progress(&mut self, now_ms: u64) {
-        let store = self.raft.log();
-        let applied_bytes = store
-            .get_bytes_after(self.rate_meter.measured_index)
-            .saturating_sub(self.get_unapplied_bytes());
-        let state = &mut self.rate_meter;
-        let size_bytes = applied_bytes + std::mem::take(&mut state.downloaded_bytes);
-        let elapsed_ms = now_ms - state.measured_ms;
-        state.rate_bytes_per_s = (state.rate_bytes_per_s * RATE_WINDOW_MS + size_bytes * 1000)
-            / (RATE_WINDOW_MS + elapsed_ms);
-        (state.measured_ms, state.measured_index) = (now_ms, self.apply_queue.applied_index);
-        if size_bytes > 0 {
-            state.last_progress_ms = Some(now_ms);
-        }
     }
 
     /// `spare_disk_bytes` is the space that unapplied entries may take.
@@ -78,12 +78,6 @@ impl Replica {
         })
     }
 
-    /// Returns how much of `log` the entries after `index` keep alive, unless one is gone.
-    pub fn get_retained_bytes(&self, log: &SharedLog, index: u64) -> Option<u64> {
-        let entry = self.raft.log().get_entry(index.checked_add(1)?)?;
-        Some(log.end_position() - entry.position())
-    }
-
     pub fn is_apply_lagging(&self, context: &Context) -> bool {
         self.get_unapplied_bytes() > context.tuning.get_lag_limit_bytes()
     }
@@ -97,52 +91,20 @@ impl Replica {
         get_progress: impl Fn(NodeId) -> Option<ReplicaProgress>,
     ) {
         let lowest_rate = self
+            .consensus
             .list_lagging_followers(context, get_progress)
             .into_iter()
             .map(|progress| progress.rate_bytes_per_s)
-            .filter(|&rate| rate > min_rate_bytes_per_s && self.state.phase == Phase::Open)
+            .filter(|&rate| {
+                rate > min_rate_bytes_per_s && self.consensus.state.phase == Phase::Open
+            })
             .min();
         let rate = lowest_rate.map(|rate| min_rate_bytes_per_s.max(rate / 2));
         self.throttle.set_rate(
             rate,
-            self.raft.log(),
-            self.raft.last_index(),
+            self.consensus.raft.log(),
+            self.consensus.raft.last_index(),
             context.now_ms(),
         );
-    }
-
-    fn list_lagging_followers(
-        &self,
-        context: &Context,
-        get_progress: impl Fn(NodeId) -> Option<ReplicaProgress>,
-    ) -> Vec<ReplicaProgress> {
-        let limit_bytes = context.tuning.get_lag_limit_bytes();
-        let (mut lagging, mut delayed) = (Vec::new(), Vec::new());
-        let mut current_voter_count = 1;
-        for &member in self.state.voters.iter().chain(&self.state.learners) {
-            let Some(progress) = get_progress(member.node()) else {
-                continue;
-            };
-            let tracked = self.raft.get_member(member);
-            let matched_index = tracked.map_or(0, |tracked| tracked.matched_index);
-            let index = matched_index.max(progress.index.min(self.commit_index()));
-            let is_learner = self.state.learners.contains(&member);
-            let is_delayed = progress.unapplied_bytes > limit_bytes;
-            // A learner that has its snapshot must come close enough to be promoted.
-            if self.raft.log().get_bytes_after(index) > limit_bytes
-                || is_learner && matched_index > 0 && !self.is_follower_current(member)
-                || is_delayed && progress.is_apply_overdue
-            {
-                lagging.push(progress);
-            } else if is_delayed {
-                delayed.push(progress);
-            } else if !is_learner {
-                current_voter_count += 1;
-            }
-        }
-        if current_voter_count < raft::majority(self.state.voters.len()) {
-            lagging.append(&mut delayed);
-        }
-        lagging
     }
 }

@@ -13,6 +13,7 @@ use bytes::Bytes;
 
 use super::Replica;
 use super::channel_ends::{Inbox, Outbox};
+use super::consensus::Consensus;
 use super::exchange_schedule::ExchangeSchedule;
 use crate::checkpoint::Phase;
 use crate::context::Context;
@@ -26,14 +27,14 @@ const MAX_EXCHANGE_BYTES: usize = 2 * MIB as usize;
 /// For how long the shards of a stopped epoch exchange their backlog before they freeze.
 const DRAIN_DURATION_MS: u64 = 5000;
 
-pub(super) struct Channels {
+pub(crate) struct Channels {
     /// By destination.
     outboxes: Vec<Outbox>,
     /// By source.
     inboxes: Vec<Inbox>,
     /// Received batches that are not proposed yet.
     deliveries: VecDeque<ChannelBatch>,
-    pub schedule: ExchangeSchedule,
+    pub(super) schedule: ExchangeSchedule,
     /// What this leader has proposed in its term.
     proposed: Proposed,
     has_pending_messages: bool,
@@ -117,21 +118,21 @@ impl Channels {
             }
         }
     }
-}
 
-impl Replica {
     /// Ensures that the log defines the first `metric_count` metrics before the next proposal.
-    pub(super) fn define_metrics(&mut self, metrics: &[Metric], metric_count: u32) -> Option<()> {
-        let first_index = self
-            .channels
-            .proposed
-            .metric_count
-            .max(self.progress.metric_count);
+    pub fn define_metrics(
+        &mut self,
+        consensus: &mut Consensus,
+        progress: &ShardProgress,
+        metrics: &[Metric],
+        metric_count: u32,
+    ) -> Option<()> {
+        let first_index = self.proposed.metric_count.max(progress.metric_count);
         if first_index < metric_count {
             let metrics = metrics
                 .get(first_index as usize..metric_count as usize)?
                 .to_vec();
-            self.propose_entry(
+            consensus.propose_entry(
                 EntryKind::Command,
                 Command::DefineMetrics {
                     first_index,
@@ -139,42 +140,51 @@ impl Replica {
                 }
                 .encode(),
             )?;
-            self.channels.proposed.metric_count = metric_count;
+            self.proposed.metric_count = metric_count;
         }
         Some(())
     }
 
-    pub fn handle_batch(&mut self, metrics: &[Metric], metric_count: u32, batch: ChannelBatch) {
+    pub fn handle_batch(
+        &mut self,
+        consensus: &mut Consensus,
+        progress: &ShardProgress,
+        metrics: &[Metric],
+        metric_count: u32,
+        batch: ChannelBatch,
+    ) {
         let source = usize::from(batch.source.0);
-        if !self.is_established_leader()
-            || self.state.phase == Phase::Frozen
-            || self.define_metrics(metrics, metric_count).is_none()
+        if !consensus.is_established_leader()
+            || consensus.state.phase == Phase::Frozen
+            || self
+                .define_metrics(consensus, progress, metrics, metric_count)
+                .is_none()
         {
             return;
         }
-        let Some(inbox) = self.channels.inboxes.get_mut(source) else {
+        let Some(inbox) = self.inboxes.get_mut(source) else {
             return;
         };
         inbox.accepted_sequence = inbox
             .accepted_sequence
-            .max(self.progress.received_sequences[source]);
+            .max(progress.received_sequences[source]);
         if batch.sequence == inbox.accepted_sequence + 1 {
             inbox.accepted_sequence = batch.sequence;
-            self.channels.deliveries.push_back(batch);
+            self.deliveries.push_back(batch);
         } else {
             // The sender may have missed an acknowledgement, so repeat it.
             inbox.acknowledged_sequence = 0;
         }
     }
 
-    pub fn handle_batch_acknowledgement(
+    pub fn handle_acknowledgement(
         &mut self,
         destination: ShardId,
         sequence: u64,
         is_next_queued: bool,
         now_ms: u64,
     ) {
-        let Some(outbox) = self.channels.outboxes.get_mut(usize::from(destination.0)) else {
+        let Some(outbox) = self.outboxes.get_mut(usize::from(destination.0)) else {
             return;
         };
         // A later batch is one that another leader cut. An uncommitted entry of this replica may cut
@@ -186,90 +196,45 @@ impl Replica {
         if sequence > outbox.acknowledged_sequence {
             outbox.acknowledged_sequence = sequence;
             outbox.last_progress_ms = now_ms;
-            self.channels.has_pending_messages |= outbox
+            self.has_pending_messages |= outbox
                 .batches
                 .back()
                 .is_some_and(|(batch, _)| batch.sequence > outbox.sent_sequence);
         }
     }
 
-    /// Proposes the close and the periodic exchange of a shard that this replica leads.
-    /// `is_upgraded` tells that every replica can apply an exchange that carries the elapsed time.
-    pub fn tick_shard(&mut self, context: &mut Context, epoch: &EpochRecord, is_upgraded: bool) {
-        self.channels.has_pending_messages = true;
-        let is_closing = epoch.state == EpochState::Closing || epoch.is_incomplete;
-        let deadline_ms = &mut self.channels.proposed.freeze_deadline_ms;
-        let is_freeze_due = epoch.is_incomplete
-            && context.now_ms() >= *deadline_ms.get_or_insert(context.now_ms() + DRAIN_DURATION_MS);
-        let close = match self.channels.proposed.phase.max(self.state.phase) {
-            Phase::Open if is_closing => Some((
-                Phase::IntakeClosed,
-                EntryKind::CloseIntake,
-                Command::CloseIntake.encode(),
-            )),
-            Phase::IntakeClosed if is_freeze_due => {
-                Some((Phase::Frozen, EntryKind::Freeze, Bytes::new()))
-            }
-            Phase::Frozen => return self.propose_deferred_intakes(context),
-            _ => None,
-        };
-        if let Some((phase, kind, entry)) = close
-            && self.propose_entry(kind, entry).is_some()
-        {
-            self.channels.proposed.phase = phase;
-        }
-        let is_urgent = self.is_exchange_urgent(&context.tuning);
-        if (self.channels.schedule).is_due(context.now_ms(), is_urgent, context.is_heartbeat_tick())
-        {
-            self.propose_deferred_intakes(context);
-            while self.get_credit(&context.tuning).permits_delivery
-                && self
-                    .propose_exchange(context.now_ms(), is_upgraded)
-                    .is_some()
-                && !self.channels.deliveries.is_empty()
-            {}
-        }
-    }
-
-    /// Returns whether the shard is closing, or has enough work to amortize an exchange.
-    pub(super) fn is_exchange_urgent(&self, tuning: &Tuning) -> bool {
-        let sizes = self
-            .channels
-            .deliveries
-            .iter()
-            .map(|batch| batch.payload.len() as u64);
-        let queued_bytes = sizes.sum::<u64>() + self.deferred_intakes.size_bytes();
-        self.channels.proposed.phase.max(self.state.phase) != Phase::Open
-            || self.get_backlog_bytes() + queued_bytes >= tuning.get_full_exchange_bytes()
-    }
-
-    fn propose_exchange(&mut self, now_ms: u64, is_upgraded: bool) -> Option<()> {
-        let channels = &self.channels;
+    fn propose_exchange(
+        &mut self,
+        consensus: &mut Consensus,
+        progress: &ShardProgress,
+        applied_index: u64,
+        now_ms: u64,
+        is_upgraded: bool,
+    ) -> Option<()> {
         let mut size_bytes = 0;
         let fits_entry = |batch: &&ChannelBatch| {
             let fits = size_bytes < MAX_EXCHANGE_BYTES;
             size_bytes += batch.payload.len();
             fits
         };
-        let deliveries: Vec<_> = channels
+        let deliveries: Vec<_> = self
             .deliveries
             .iter()
             .take_while(fits_entry)
             .cloned()
             .collect();
         let acknowledgements: Vec<_> = (0..)
-            .zip(&channels.outboxes)
+            .zip(&self.outboxes)
             .filter(|(_, outbox)| outbox.acknowledged_sequence > outbox.proposed_trim_sequence)
             .map(|(destination, outbox)| (ShardId(destination), outbox.acknowledged_sequence))
             .collect();
-        let has_local_work = channels.proposed.has_unflushed_intake
-            || self.progress.needs_exchange
-                && self.apply_queue.applied_index >= channels.proposed.exchange_index;
+        let has_local_work = self.proposed.has_unflushed_intake
+            || progress.needs_exchange && applied_index >= self.proposed.exchange_index;
         if deliveries.is_empty() && acknowledgements.is_empty() && !has_local_work {
             return None;
         }
         let delivery_count = deliveries.len();
-        let previous_ms = channels.proposed.exchange_time_ms.filter(|_| is_upgraded);
+        let previous_ms = self.proposed.exchange_time_ms.filter(|_| is_upgraded);
         let entry = Command::Exchange {
             elapsed_ms: previous_ms
                 .map(|time_ms| (now_ms - time_ms).try_into().unwrap_or(u32::MAX)),
@@ -277,42 +242,44 @@ impl Replica {
             acknowledgements,
         }
         .encode();
-        self.channels.proposed.exchange_index = self.propose_entry(EntryKind::Command, entry)?;
-        self.channels.proposed.exchange_time_ms = Some(now_ms);
-        self.channels.schedule.record_exchange(now_ms);
-        self.channels.proposed.has_unflushed_intake = false;
-        self.channels.deliveries.drain(..delivery_count);
-        for outbox in &mut self.channels.outboxes {
+        self.proposed.exchange_index = consensus.propose_entry(EntryKind::Command, entry)?;
+        self.proposed.exchange_time_ms = Some(now_ms);
+        self.schedule.record_exchange(now_ms);
+        self.proposed.has_unflushed_intake = false;
+        self.deliveries.drain(..delivery_count);
+        for outbox in &mut self.outboxes {
             outbox.proposed_trim_sequence = outbox.acknowledged_sequence;
         }
         Some(())
     }
 
     /// Sends due batches and acknowledgements to the leaders that `find_leader` returns.
-    pub fn poll_channels(
+    pub fn poll_messages(
         &mut self,
         context: &mut Context,
+        consensus: &Consensus,
+        progress: &ShardProgress,
         find_leader: impl Fn(RaftGroupId) -> Option<NodeId>,
     ) {
-        let RaftGroupId::Shard(epoch, shard) = self.group else {
+        let RaftGroupId::Shard(epoch, shard) = consensus.group else {
             return;
         };
         // The outbox of a frozen shard may contradict what its peers have applied.
-        if !std::mem::take(&mut self.channels.has_pending_messages)
-            || !self.is_leader()
-            || self.state.phase == Phase::Frozen
+        if !std::mem::take(&mut self.has_pending_messages)
+            || !consensus.raft.is_leader()
+            || consensus.state.phase == Phase::Frozen
         {
             return;
         }
-        let Channels {
+        let Self {
             outboxes, inboxes, ..
-        } = &mut self.channels;
+        } = self;
         let total_window_bytes = context.tuning.get_channel_window_bytes() as usize;
         let shard_count = outboxes.len();
-        let metric_count = self.progress.metric_count;
+        let metric_count = progress.metric_count;
         for (index, (outbox, inbox)) in outboxes.iter_mut().zip(inboxes).enumerate() {
             let other = ShardId(index as u16);
-            let sequence = self.progress.received_sequences[index];
+            let sequence = progress.received_sequences[index];
             let is_next_queued = inbox.accepted_sequence > sequence;
             if outbox.batches.is_empty()
                 && sequence == inbox.acknowledged_sequence
@@ -346,6 +313,65 @@ impl Replica {
             }
         }
     }
+}
+
+impl Replica {
+    /// Proposes the close and the periodic exchange of a shard that this replica leads.
+    /// `is_upgraded` tells that every replica can apply an exchange that carries the elapsed time.
+    pub fn tick_shard(&mut self, context: &mut Context, epoch: &EpochRecord, is_upgraded: bool) {
+        self.channels.has_pending_messages = true;
+        let is_closing = epoch.state == EpochState::Closing || epoch.is_incomplete;
+        let deadline_ms = &mut self.channels.proposed.freeze_deadline_ms;
+        let is_freeze_due = epoch.is_incomplete
+            && context.now_ms() >= *deadline_ms.get_or_insert(context.now_ms() + DRAIN_DURATION_MS);
+        let close = match self.channels.proposed.phase.max(self.consensus.state.phase) {
+            Phase::Open if is_closing => Some((
+                Phase::IntakeClosed,
+                EntryKind::CloseIntake,
+                Command::CloseIntake.encode(),
+            )),
+            Phase::IntakeClosed if is_freeze_due => {
+                Some((Phase::Frozen, EntryKind::Freeze, Bytes::new()))
+            }
+            Phase::Frozen => return self.propose_deferred_intakes(context),
+            _ => None,
+        };
+        if let Some((phase, kind, entry)) = close
+            && self.consensus.propose_entry(kind, entry).is_some()
+        {
+            self.channels.proposed.phase = phase;
+        }
+        let is_urgent = self.is_exchange_urgent(&context.tuning);
+        if (self.channels.schedule).is_due(context.now_ms(), is_urgent, context.is_heartbeat_tick())
+        {
+            self.propose_deferred_intakes(context);
+            while self.get_credit(&context.tuning).permits_delivery
+                && self
+                    .channels
+                    .propose_exchange(
+                        &mut self.consensus,
+                        &self.progress,
+                        self.apply_queue.applied_index,
+                        context.now_ms(),
+                        is_upgraded,
+                    )
+                    .is_some()
+                && !self.channels.deliveries.is_empty()
+            {}
+        }
+    }
+
+    /// Returns whether the shard is closing, or has enough work to amortize an exchange.
+    pub(super) fn is_exchange_urgent(&self, tuning: &Tuning) -> bool {
+        let sizes = self
+            .channels
+            .deliveries
+            .iter()
+            .map(|batch| batch.payload.len() as u64);
+        let queued_bytes = sizes.sum::<u64>() + self.deferred_intakes.size_bytes();
+        self.channels.proposed.phase.max(self.consensus.state.phase) != Phase::Open
+            || self.get_backlog_bytes() + queued_bytes >= tuning.get_full_exchange_bytes()
+    }
 
     /// Returns the age of the oldest batch that its destination is not known to have applied. A
     /// frozen shard delivers nothing.
@@ -356,7 +382,7 @@ impl Replica {
             .iter()
             .filter_map(|outbox| outbox.batches.front());
         oldest
-            .filter(|_| self.state.phase != Phase::Frozen)
+            .filter(|_| self.consensus.state.phase != Phase::Frozen)
             .map(|(_, created_ms)| now_ms - created_ms)
             .max()
             .unwrap_or(0)

@@ -1,15 +1,20 @@
 //! Drives raft-rs: messages and ticks go in; log records, messages and commits come out.
 
+mod fetch;
+mod followers;
+
 use std::collections::VecDeque;
+use std::path::Path;
 
 use asterism_storage::{Result, StorageError};
 use bytes::Bytes;
 
 use raft::eraftpb::{self, Entry, MessageType};
 
+use super::SnapshotState;
 use super::deferred_appends::DeferredAppends;
-use super::{Replica, SnapshotState};
-use crate::checkpoint::Phase;
+use super::raft_group::RaftGroup;
+use crate::checkpoint::{GroupState, Phase};
 use crate::context::Context;
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::log::{EntryKind, SharedLog};
@@ -20,8 +25,16 @@ const CATCH_UP_TICKS: u32 = 4;
 /// How long the followers of a new leader have to answer its first append.
 const FIRST_PROBE_TICKS: u32 = 4;
 
-#[derive(Default)]
-pub(super) struct ConsensusState {
+/// A replica's part in its Raft group. It knows nothing of the state machine.
+pub(crate) struct Consensus {
+    pub(super) group: RaftGroupId,
+    pub(super) id: ReplicaId,
+    pub(super) raft: RaftGroup,
+    /// The state after the last committed entry.
+    pub(super) state: GroupState,
+    /// False while the replica cannot persist or apply. It then acts as if its node were down.
+    pub(super) is_active: bool,
+    is_fetching: bool,
     /// Readies in order, each waiting for a log position to be durable.
     unpersisted: VecDeque<UnpersistedReady>,
     deferred: DeferredAppends,
@@ -40,48 +53,84 @@ pub(super) struct ConsensusState {
     is_caught_up: bool,
 }
 
+/// What Raft has decided.
+pub(super) enum Decision<'a> {
+    /// An entry is committed, and leaves the group in this state.
+    Commit(&'a Entry, &'a GroupState),
+    /// A majority has confirmed the leadership for a read.
+    Read(raft::ReadState),
+}
+
 struct UnpersistedReady {
     position: u64,
     number: u64,
     messages: Vec<eraftpb::Message>,
 }
 
-impl Replica {
-    pub fn handle_raft_message(&mut self, message: RaftMessage) -> Result<()> {
-        let Some(message) = message.into_raft() else {
-            return Ok(());
-        };
+impl Consensus {
+    pub(super) fn new(
+        group: RaftGroupId,
+        id: ReplicaId,
+        raft: RaftGroup,
+        state: GroupState,
+    ) -> Self {
+        Self {
+            group,
+            id,
+            raft,
+            state,
+            is_active: false,
+            is_fetching: false,
+            unpersisted: VecDeque::new(),
+            deferred: DeferredAppends::default(),
+            logged_term: 0,
+            term_position: 0,
+            leader_term: None,
+            role_tick_count: 0,
+            catch_up_index: None,
+            ticks_with_leader: 0,
+            is_caught_up: false,
+        }
+    }
+
+    /// `directory` is for the error, which means that the log has lost entries.
+    pub fn handle_message(
+        &mut self,
+        message: eraftpb::Message,
+        snapshot: &mut SnapshotState,
+        directory: &Path,
+    ) -> Result<()> {
         // A message for an earlier identity of this node must not reach the new one.
-        if !self.is_active || message.to != self.id.0 || !self.admits_term(message.term) {
+        if !self.is_active || message.to != self.id.0 {
             return Ok(());
         }
         let last_index = self.raft.last_index();
-        let is_current = message.term >= self.term();
+        let is_current = message.term >= self.raft.term();
         match message.msg_type {
             // A heartbeat's commit index is at most what this replica has acknowledged.
             MessageType::MsgHeartbeat if is_current && message.commit > last_index => {
                 let reason = format!("the log ends at {last_index}, expected {}", message.commit);
-                return Err(StorageError::corrupt(&self.directory, reason));
+                return Err(StorageError::corrupt(directory, reason));
             }
             MessageType::MsgSnapshot
-                if message.get_snapshot().get_metadata().index > self.commit_index() =>
+                if message.get_snapshot().get_metadata().index > self.raft.commit_index() =>
             {
-                if matches!(self.snapshot, SnapshotState::Unneeded) {
-                    self.snapshot = SnapshotState::Needed(ReplicaId(message.from).node());
+                if matches!(snapshot, SnapshotState::Unneeded) {
+                    *snapshot = SnapshotState::Needed(ReplicaId(message.from).node());
                 }
                 return Ok(());
             }
             // A transfer blocks proposals until the follower has caught up.
             MessageType::MsgTransferLeader
-                if !self.is_leader() || !self.is_follower_current(ReplicaId(message.from)) =>
+                if !self.raft.is_leader() || !self.is_follower_current(ReplicaId(message.from)) =>
             {
                 return Ok(());
             }
             MessageType::MsgAppend => {
-                self.consensus.catch_up_index.get_or_insert(message.commit);
+                self.catch_up_index.get_or_insert(message.commit);
             }
             MessageType::MsgHeartbeatResponse
-                if self.is_leader() && message.term == self.term() =>
+                if self.raft.is_leader() && message.term == self.raft.term() =>
             {
                 self.raft.handle_heartbeat_response(message);
                 return Ok(());
@@ -94,46 +143,49 @@ impl Replica {
         Ok(())
     }
 
-    pub fn tick_consensus(&mut self, context: &mut Context) {
+    /// Returns whether the replica votes, and has applied what was committed when it started.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        snapshot: &SnapshotState,
+        applied_index: u64,
+    ) {
         self.send_deferred_appends(context);
         if !self.is_active {
             return;
         }
         // A sole voter wins its election at once, and raft-rs asserts that its log is durable then.
-        let may_elect = self.is_leader()
-            || self.state.voters.len() > 1
-            || self.consensus.unpersisted.is_empty();
+        let may_elect =
+            self.raft.is_leader() || self.state.voters.len() > 1 || self.unpersisted.is_empty();
         self.raft.tick_timers(&mut context.rng, may_elect);
         if context.is_heartbeat_tick() {
             self.raft.expire_heartbeat_timer();
         }
 
         let has_leader =
-            self.leader().is_some() && matches!(self.snapshot, SnapshotState::Unneeded);
-        let state = &mut self.consensus;
-        state.role_tick_count = state.role_tick_count.saturating_add(1);
-        state.ticks_with_leader = if has_leader {
-            state.ticks_with_leader.saturating_add(1)
+            self.raft.leader().is_some() && matches!(snapshot, SnapshotState::Unneeded);
+        self.role_tick_count = self.role_tick_count.saturating_add(1);
+        self.ticks_with_leader = if has_leader {
+            self.ticks_with_leader.saturating_add(1)
         } else {
             0
         };
-        if state.ticks_with_leader >= CATCH_UP_TICKS && self.raft.has_committed_in_term() {
-            let index = *state.catch_up_index.get_or_insert(self.raft.commit_index());
-            state.is_caught_up |= self.raft.is_voter() && self.apply_queue.applied_index >= index;
+        if self.ticks_with_leader >= CATCH_UP_TICKS && self.raft.has_committed_in_term() {
+            let index = *self.catch_up_index.get_or_insert(self.raft.commit_index());
+            self.is_caught_up |= self.raft.is_voter() && applied_index >= index;
         }
     }
 
-    /// Returns whether the replica votes, and has applied what was committed when it started.
-    pub fn is_caught_up(&self) -> bool {
-        self.consensus.is_caught_up
-    }
-
     pub(super) fn is_new_leader(&self) -> bool {
-        self.is_leader() && self.consensus.role_tick_count < FIRST_PROBE_TICKS
+        self.raft.is_leader() && self.role_tick_count < FIRST_PROBE_TICKS
     }
 
     pub(super) fn is_persisted(&self) -> bool {
-        self.consensus.unpersisted.is_empty() && !self.raft.has_ready()
+        self.unpersisted.is_empty() && !self.raft.has_ready()
     }
 
     /// Appends an entry and returns its index, unless this replica cannot lead now.
@@ -150,38 +202,48 @@ impl Replica {
 
     /// Returns whether this replica leads, and its per-term state belongs to the current term.
     pub(super) fn is_established_leader(&self) -> bool {
-        self.is_leader() && self.consensus.leader_term == Some(self.term())
+        self.raft.is_leader() && self.leader_term == Some(self.raft.term())
     }
 
-    /// Processes the output of Raft. Returns whether this replica gained or lost the leadership.
-    pub fn poll_consensus(&mut self, context: &mut Context, log: &mut SharedLog) -> bool {
-        let leader_term = self.is_leader().then(|| self.term());
-        let has_changed = leader_term != self.consensus.leader_term;
+    /// Returns whether this replica has gained or lost the leadership since the last call.
+    pub fn poll_leadership(&mut self) -> bool {
+        let leader_term = self.raft.is_leader().then(|| self.raft.term());
+        let has_changed = leader_term != self.leader_term;
         if has_changed {
             tracing::debug!(group = %self.group, ?leader_term, "leadership changed");
-            self.consensus.leader_term = leader_term;
-            self.consensus.role_tick_count = 0;
-            // Another leader's entries may commit at the indexes of the pending proposals.
-            self.requests.fail_all(context);
-            self.deferred_intakes.fail_all(context);
-            self.channels.reset();
-            self.consensus.deferred = DeferredAppends::default();
+            self.leader_term = leader_term;
+            self.role_tick_count = 0;
+            self.deferred = DeferredAppends::default();
         }
+        has_changed
+    }
+
+    /// Processes the output of Raft.
+    pub(super) fn poll_output(
+        &mut self,
+        context: &mut Context,
+        log: &mut SharedLog,
+        mut handle_decision: impl FnMut(&mut Context, Decision),
+    ) {
         self.release_persisted(context, log);
         while self.raft.has_ready() {
-            self.handle_ready(context, log);
+            self.handle_ready(context, log, &mut handle_decision);
             self.release_persisted(context, log);
         }
         if self.is_active && self.raft.log().needs_record(log) {
             self.raft.append_record(log, &[]);
         }
-        if (self.consensus.deferred).is_hedge_due(self.commit_index(), context.now_ms()) {
+        if (self.deferred).is_hedge_due(self.raft.commit_index(), context.now_ms()) {
             self.send_deferred_appends(context);
         }
-        has_changed
     }
 
-    fn handle_ready(&mut self, context: &mut Context, log: &mut SharedLog) {
+    fn handle_ready(
+        &mut self,
+        context: &mut Context,
+        log: &mut SharedLog,
+        handle_decision: &mut impl FnMut(&mut Context, Decision),
+    ) {
         let mut ready = self.raft.take_ready();
         assert!(
             ready.snapshot().is_empty(),
@@ -191,9 +253,9 @@ impl Replica {
         if ready.must_sync() || self.is_active && self.raft.log().needs_record(log) {
             self.raft.append_record(log, ready.entries());
             position = log.end_position();
-            if self.consensus.logged_term != self.term() {
-                self.consensus.logged_term = self.term();
-                self.consensus.term_position = position;
+            if self.logged_term != self.raft.term() {
+                self.logged_term = self.raft.term();
+                self.term_position = position;
             }
         }
         // A heartbeat response promises nothing durable, so a slow fsync causes no election.
@@ -203,27 +265,28 @@ impl Replica {
             .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
         // raft-rs assumes that a leader's term is durable, but a sole voter leads before its fsync.
         // After a crash it would lead the same term again, with other entries than a learner has.
-        if self.consensus.term_position > log.durable_position() {
+        if self.term_position > log.durable_position() {
             messages.extend(ready.take_messages());
         }
         self.send_raft_messages(context, ready.take_messages());
         self.send_raft_messages(context, heartbeat_responses);
         let number = ready.number();
-        self.consensus.unpersisted.push_back(UnpersistedReady {
+        self.unpersisted.push_back(UnpersistedReady {
             position,
             number,
             messages,
         });
         for read in ready.take_read_states() {
-            self.requests.confirm_read(&read.request_ctx, read.index);
+            handle_decision(context, Decision::Read(read));
         }
         let committed_entries = ready.take_committed_entries();
         self.raft.finish_ready(ready);
-        if self.is_leader() && !committed_entries.is_empty() {
+        if self.raft.is_leader() && !committed_entries.is_empty() {
             self.record_fast_followers();
         }
         for entry in committed_entries {
-            self.commit_entry(context, log, &entry);
+            self.commit_entry(log, &entry);
+            handle_decision(context, Decision::Commit(&entry, &self.state));
             self.raft.record_applied(entry.index);
         }
     }
@@ -231,7 +294,6 @@ impl Replica {
     /// Sends the votes and acknowledgements whose log records are now fsynced.
     fn release_persisted(&mut self, context: &mut Context, log: &SharedLog) {
         while let Some(ready) = self
-            .consensus
             .unpersisted
             .pop_front_if(|ready| ready.position <= log.durable_position())
         {
@@ -241,7 +303,7 @@ impl Replica {
     }
 
     fn send_raft_messages(&mut self, context: &mut Context, messages: Vec<eraftpb::Message>) {
-        let (now_ms, deferred) = (context.now_ms(), &mut self.consensus.deferred);
+        let (now_ms, deferred) = (context.now_ms(), &mut self.deferred);
         for message in messages {
             deferred.route_message(message, now_ms, |message| {
                 send_raft_message(context, self.group, message)
@@ -250,7 +312,7 @@ impl Replica {
     }
 
     fn send_deferred_appends(&mut self, context: &mut Context) {
-        for append in self.consensus.deferred.take_appends() {
+        for append in self.deferred.take_appends() {
             send_raft_message(context, self.group, append);
         }
     }
@@ -259,26 +321,18 @@ impl Replica {
         let has_acknowledged = |&voter: &u64| {
             let progress = self.raft.get_member(ReplicaId(voter));
             voter != self.id.0
-                && progress.is_some_and(|progress| progress.matched_index >= self.commit_index())
+                && progress
+                    .is_some_and(|progress| progress.matched_index >= self.raft.commit_index())
         };
         let voters = self.state.voters.iter().map(|voter| voter.0);
         let required_count = raft::majority(voters.len()) - 1;
         let followers = voters.filter(has_acknowledged).collect();
-        self.consensus
-            .deferred
-            .record_commit(followers, required_count);
+        self.deferred.record_commit(followers, required_count);
     }
 
-    fn commit_entry(&mut self, context: &mut Context, log: &mut SharedLog, entry: &Entry) {
-        let kind = EntryKind::from_raft(entry);
-        self.apply_queue.record_commit(entry.index, kind);
-        match kind {
-            EntryKind::Empty | EntryKind::Command => return,
-            EntryKind::Intake => {
-                return self
-                    .requests
-                    .complete_intake(context, entry.index, self.state.phase);
-            }
+    fn commit_entry(&mut self, log: &mut SharedLog, entry: &Entry) {
+        match EntryKind::from_raft(entry) {
+            EntryKind::Empty | EntryKind::Command | EntryKind::Intake => {}
             EntryKind::CloseIntake => self.state.phase = self.state.phase.max(Phase::IntakeClosed),
             EntryKind::Freeze => self.state.phase = Phase::Frozen,
             EntryKind::Membership => {
@@ -287,8 +341,6 @@ impl Replica {
                 self.raft.append_record(log, &[]);
             }
         }
-        self.apply_queue
-            .record_state_change(entry.index, self.state.clone());
     }
 
     /// Makes the leader probe the replicas on `node`, because frames to it were lost.

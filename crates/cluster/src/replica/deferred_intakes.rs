@@ -49,11 +49,14 @@ impl Replica {
         if !is_deferrable
             || self.is_exchange_urgent(&context.tuning)
             || !self.has_intake_credit(&context.tuning)
-            || !self.can_propose()
+            || !self.consensus.can_propose()
         {
             return self.propose_intake(context, caller, metrics, metric_count, intake);
         }
-        (self.define_metrics(metrics, metric_count)).ok_or(Unavailable::NoQuorum)?;
+        (self
+            .channels
+            .define_metrics(&mut self.consensus, &self.progress, metrics, metric_count))
+        .ok_or(Unavailable::NoQuorum)?;
         self.deferred_intakes.size_bytes += intake.len() as u64;
         self.deferred_intakes.intakes.push((caller, intake));
         Ok(())

@@ -28,7 +28,7 @@ impl Replica {
         if has_work || self.has_local_work() {
             // The timeout of the pings has already taken as long as the leader's lease.
             if self.idle_since_ms.take().is_some() && known_leader.is_none() && !self.is_leader() {
-                self.raft.expire_lease();
+                self.consensus.raft.expire_lease();
             }
             return false;
         }
@@ -36,16 +36,16 @@ impl Replica {
     }
 
     fn has_local_work(&self) -> bool {
-        !self.is_active
+        !self.consensus.is_active
             || !self.is_caught_up()
-            || self.apply_queue.applied_index < self.raft.last_index()
+            || self.apply_queue.applied_index < self.consensus.raft.last_index()
             || self.progress.backlog_bytes > 0
             || self.progress.needs_exchange
             || !matches!(self.snapshot, SnapshotState::Unneeded)
     }
 
     fn has_leader_work(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
-        let (raft, voters) = (&self.raft, &self.state.voters);
+        let (raft, voters) = (&self.consensus.raft, &self.consensus.state.voters);
         let up_count = voters.iter().filter(|voter| is_up(voter.node())).count();
         up_count < raft::majority(voters.len())
             || raft.is_transferring_leadership()

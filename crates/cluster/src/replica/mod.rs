@@ -13,7 +13,6 @@ mod credit;
 mod deferred_appends;
 mod deferred_intakes;
 mod exchange_schedule;
-mod fetch;
 mod idle;
 mod membership;
 mod raft_group;
@@ -28,14 +27,16 @@ use asterism_cluster_api::NodeId;
 use asterism_shard::{ShardIdentity, ShardProgress};
 use asterism_storage::{Result, StorageError};
 
+use consensus::Decision;
 use credit::{Credit, Throttle};
 use raft_group::RaftGroup;
 pub(crate) use set::ReplicaSet;
 
-use crate::checkpoint::{Checkpoint, GroupState, Phase};
+use crate::checkpoint::{Checkpoint, Phase};
 use crate::context::Context;
 use crate::ids::{RaftGroupId, ReplicaId};
-use crate::log::{LogTail, RaftLog, SharedLog};
+use crate::log::{EntryKind, LogTail, RaftLog, SharedLog};
+use crate::message::RaftMessage;
 use crate::metadata::Metadata;
 use crate::tuning::Tuning;
 
@@ -43,26 +44,20 @@ pub(crate) struct Replica {
     pub group: RaftGroupId,
     pub id: ReplicaId,
     pub directory: PathBuf,
-    raft: RaftGroup,
-    /// The state after the last committed entry.
-    state: GroupState,
     /// The last durable checkpoint.
     pub checkpoint: Checkpoint,
-    /// False while the replica cannot persist or apply. It then acts as if its node were down.
-    is_active: bool,
     is_reopen_requested: bool,
-    is_fetching: bool,
     idle_since_ms: Option<u64>,
-    consensus: consensus::ConsensusState,
+    pub consensus: consensus::Consensus,
     apply_queue: apply::ApplyQueue,
     requests: requests::PendingRequests,
     deferred_intakes: deferred_intakes::DeferredIntakes,
-    channels: channels::Channels,
+    pub channels: channels::Channels,
     rate_meter: catch_up::RateMeter,
     throttle: Throttle,
     /// Present while the replica is withdrawn from its group for a recovery.
     recovery: Option<recovery::Recovery>,
-    membership: membership::Membership,
+    pub membership: membership::Membership,
     /// The applied progress of a shard.
     pub progress: ShardProgress,
     /// The applied state of the metadata group.
@@ -102,13 +97,9 @@ impl Replica {
         Ok(Self {
             group,
             id,
-            raft,
-            state: checkpoint.state.clone(),
-            is_active: false,
             is_reopen_requested: false,
-            is_fetching: false,
             idle_since_ms: None,
-            consensus: consensus::ConsensusState::default(),
+            consensus: consensus::Consensus::new(group, id, raft, checkpoint.state.clone()),
             apply_queue: apply::ApplyQueue::new(identity, &checkpoint),
             requests: requests::PendingRequests::default(),
             deferred_intakes: Default::default(),
@@ -127,7 +118,9 @@ impl Replica {
 
     /// Returns whether the replica must be replaced by [`Self::reopen`], and is quiescent.
     pub fn is_reopen_due(&self, now_ms: u64) -> bool {
-        self.needs_reopen() && self.apply_queue.is_quiescent(now_ms) && self.is_persisted()
+        self.needs_reopen()
+            && self.apply_queue.is_quiescent(now_ms)
+            && self.consensus.is_persisted()
     }
 
     /// Replays the log from the last checkpoint, which writes a finished shard's results again.
@@ -151,7 +144,7 @@ impl Replica {
             _ => manifest.unwrap_or(self.checkpoint),
         };
         let empty_log = RaftLog::new(self.group, self.id);
-        let log = std::mem::replace(self.raft.log_mut(), empty_log);
+        let log = std::mem::replace(self.consensus.raft.log_mut(), empty_log);
         let replica = Self::new(
             self.group,
             self.id,
@@ -181,44 +174,96 @@ impl Replica {
             && self.apply_queue.is_open()
             && !self.needs_reopen()
             && self.recovery.is_none();
-        if self.is_active && !is_active {
-            self.raft.step_down();
+        if self.consensus.is_active && !is_active {
+            self.consensus.raft.step_down();
         }
-        self.is_active = is_active;
+        self.consensus.is_active = is_active;
+    }
+
+    pub fn handle_raft_message(&mut self, message: RaftMessage) -> Result<()> {
+        match message.into_raft() {
+            Some(message) if self.admits_term(message.term) => {
+                self.consensus
+                    .handle_message(message, &mut self.snapshot, &self.directory)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Processes the output of Raft. Returns whether this replica gained or lost the leadership.
+    fn poll_consensus(&mut self, context: &mut Context, log: &mut SharedLog) -> bool {
+        let has_changed = self.consensus.poll_leadership();
+        if has_changed {
+            // Another leader's entries may commit at the indexes of the pending proposals.
+            self.requests.fail_all(context);
+            self.deferred_intakes.fail_all(context);
+            self.channels.reset();
+        }
+        self.consensus
+            .poll_output(context, log, |context, decision| match decision {
+                Decision::Read(read) => self.requests.confirm_read(&read.request_ctx, read.index),
+                Decision::Commit(entry, state) => {
+                    let kind = EntryKind::from_raft(entry);
+                    self.apply_queue.record_commit(entry.index, kind, state);
+                    if kind == EntryKind::Intake {
+                        self.requests
+                            .complete_intake(context, entry.index, state.phase);
+                    }
+                }
+            });
+        has_changed
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.consensus.is_caught_up()
+    }
+
+    pub fn iterate_member_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let members = self
+            .consensus
+            .state
+            .voters
+            .iter()
+            .chain(&self.consensus.state.learners);
+        members.map(|member| member.node())
+    }
+
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.iterate_member_nodes().any(|other| other == node)
     }
 
     pub fn is_active(&self) -> bool {
-        self.is_active
+        self.consensus.is_active
     }
 
     /// A recovery freezes a shard that has counts for lost rows, so skipping those is no defect.
     pub fn has_skipped_data(&self) -> bool {
-        self.progress.counters.malformed_messages > 0 && self.state.phase != Phase::Frozen
+        self.progress.counters.malformed_messages > 0 && self.consensus.state.phase != Phase::Frozen
     }
 
     pub fn term(&self) -> u64 {
-        self.raft.term()
+        self.consensus.raft.term()
     }
 
     pub fn is_leader(&self) -> bool {
-        self.raft.is_leader()
+        self.consensus.raft.is_leader()
     }
 
     pub fn leader(&self) -> Option<NodeId> {
-        self.raft.leader().map(ReplicaId::node)
+        self.consensus.raft.leader().map(ReplicaId::node)
     }
 
     pub fn voters(&self) -> &[ReplicaId] {
-        &self.state.voters
+        &self.consensus.state.voters
     }
 
     pub fn get_log_tail(&self) -> LogTail {
-        self.raft.get_tail()
+        self.consensus.raft.get_tail()
     }
 
     /// The index through which this replica knows its log to be committed.
     pub fn commit_index(&self) -> u64 {
-        self.raft.commit_index()
+        self.consensus.raft.commit_index()
     }
 
     /// Returns the bytes that the replica has yet to apply, process or deliver.
@@ -227,13 +272,14 @@ impl Replica {
     }
 
     pub fn get_credit(&self, tuning: &Tuning) -> Credit {
-        let (unapplied_bytes, log) = (self.get_unapplied_bytes(), self.raft.log());
+        let (unapplied_bytes, log) = (self.get_unapplied_bytes(), self.consensus.raft.log());
         let pending_bytes = self.progress.backlog_bytes;
         Credit::new(tuning, unapplied_bytes, pending_bytes, &self.throttle, log)
     }
 
     fn get_unapplied_bytes(&self) -> u64 {
-        self.raft
+        self.consensus
+            .raft
             .log()
             .get_bytes_after(self.apply_queue.applied_index)
     }
@@ -244,7 +290,8 @@ impl Replica {
         if !self.apply_queue.is_open() {
             return 0;
         }
-        self.raft
+        self.consensus
+            .raft
             .log()
             .get_needed_position()
             .unwrap_or(log.end_position())

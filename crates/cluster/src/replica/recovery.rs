@@ -42,13 +42,13 @@ impl Replica {
             self.recovery,
             Some(Recovery::Approved(_) | Recovery::Promoting)
         );
-        let tail = self.raft.get_tail();
+        let tail = self.consensus.raft.get_tail();
         (!is_promoting && !self.needs_reopen()).then(|| ReplicaSurvey {
             id: self.id,
             last_entry: (tail.term, tail.index),
-            voters: self.state.voters.clone(),
+            voters: self.consensus.state.voters.clone(),
             is_leader: self.is_leader(),
-            is_intake_closed: self.state.phase != Phase::Open,
+            is_intake_closed: self.consensus.state.phase != Phase::Open,
         })
     }
 
@@ -74,7 +74,7 @@ impl Replica {
         lost_shards: &[ShardId],
     ) -> Result<(), Unavailable> {
         let is_applied = |&peer| self.channels.has_applied_input(peer, &self.progress);
-        if self.state.phase != Phase::Frozen && !lost_shards.iter().all(is_applied) {
+        if self.consensus.state.phase != Phase::Frozen && !lost_shards.iter().all(is_applied) {
             return Err(Unavailable::Overloaded);
         }
         self.start_read(caller, None)
@@ -110,7 +110,7 @@ impl Replica {
     }
 
     pub(super) fn take_recovery_input(&mut self, now_ms: u64) -> Option<WorkerInput> {
-        let last_index = self.raft.last_index();
+        let last_index = self.consensus.raft.last_index();
         let (next, input) = match self.recovery.take()? {
             Recovery::Withdrawn => {
                 let input = self.take_entries(self.commit_index());
@@ -168,7 +168,8 @@ impl Replica {
 
     fn take_entries(&mut self, last_index: u64) -> WorkerInput {
         let first_index = std::mem::replace(&mut self.apply_queue.dispatched_index, last_index) + 1;
-        let entries = (self.raft.log()).iterate_entries(first_index..last_index + 1, u64::MAX);
+        let entries =
+            (self.consensus.raft.log()).iterate_entries(first_index..last_index + 1, u64::MAX);
         WorkerInput {
             first_index,
             entries: entries.cloned().collect(),
@@ -180,8 +181,8 @@ impl Replica {
     /// The checkpoint is beyond the log, like a snapshot, so reopening discards the log.
     fn plan_promoted_checkpoint(&self, promotion: &Promotion) -> Checkpoint {
         let (_, last_index) = promotion.last_entry;
-        let tail =
-            (self.raft.log()).iterate_entries(self.commit_index() + 1..last_index + 1, u64::MAX);
+        let tail = (self.consensus.raft.log())
+            .iterate_entries(self.commit_index() + 1..last_index + 1, u64::MAX);
         let phases = tail.map(|entry| match entry.kind() {
             EntryKind::CloseIntake => Phase::IntakeClosed,
             EntryKind::Freeze => Phase::Frozen,
@@ -189,7 +190,7 @@ impl Replica {
         });
         let phase = match promotion.is_frozen {
             true => Phase::Frozen,
-            false => phases.fold(self.state.phase, Phase::max),
+            false => phases.fold(self.consensus.state.phase, Phase::max),
         };
         Checkpoint {
             index: last_index + 1,

@@ -40,17 +40,19 @@ impl Replica {
         metric_count: u32,
         intake: Bytes,
     ) -> Result<(), Unavailable> {
-        if self.state.phase != Phase::Open {
+        if self.consensus.state.phase != Phase::Open {
             context.send_response(caller, Response::IntakeClosed);
             return Ok(());
         }
         if !self.has_intake_credit(&context.tuning) {
             return Err(Unavailable::Overloaded);
         }
-        self.define_metrics(metrics, metric_count)
+        self.channels
+            .define_metrics(&mut self.consensus, &self.progress, metrics, metric_count)
             .ok_or(Unavailable::NoQuorum)?;
         let entry = Command::Intake(intake).encode();
         let index = self
+            .consensus
             .propose_entry(EntryKind::Intake, entry)
             .ok_or(Unavailable::NoQuorum)?;
         self.requests.proposals.insert(index, caller);
@@ -74,6 +76,7 @@ impl Replica {
             .ok_or(Unavailable::NotReady)?;
         let entry = encode_replicated(version, &changes).into();
         let index = self
+            .consensus
             .propose_entry(EntryKind::Command, entry)
             .ok_or(Unavailable::NoQuorum)?;
         self.requests
@@ -88,14 +91,15 @@ impl Replica {
         caller: Caller,
         query: Option<ShardQuery>,
     ) -> Result<(), Unavailable> {
-        let is_leader = self.is_established_leader() && self.raft.has_committed_in_term();
+        let is_leader =
+            self.consensus.is_established_leader() && self.consensus.raft.has_committed_in_term();
         let requests = &mut self.requests;
         if requests.unconfirmed_reads.len() + requests.confirmed_reads.len()
             >= MAX_PENDING_READ_COUNT
         {
             return Err(Unavailable::Overloaded);
         }
-        if self.is_active && matches!(query, Some(ShardQuery::KeyFeed { .. })) {
+        if self.consensus.is_active && matches!(query, Some(ShardQuery::KeyFeed { .. })) {
             requests
                 .confirmed_reads
                 .push_front((0, Read { caller, query }));
@@ -104,7 +108,9 @@ impl Replica {
             requests
                 .unconfirmed_reads
                 .insert(requests.next_read_id, Read { caller, query });
-            self.raft.request_read_index(requests.next_read_id);
+            self.consensus
+                .raft
+                .request_read_index(requests.next_read_id);
         } else {
             return Err(Unavailable::NoQuorum);
         }

@@ -96,7 +96,12 @@ impl Inspector<'_> {
             metadata_version: self.sync.get_version(),
             led_groups: leaders
                 .map(|(&group, replica)| {
-                    (group, replica.describe_group(get_placement(group), is_up))
+                    (
+                        group,
+                        replica
+                            .consensus
+                            .describe_group(get_placement(group), is_up),
+                    )
                 })
                 .collect(),
             randomness: self.randomness.create_report(self.context, self.sync),

@@ -8,6 +8,7 @@ use super::*;
 use crate::checkpoint::Checkpoint;
 use crate::ids::RaftGroupId;
 use crate::log::RaftLog;
+use crate::replica::Replica;
 use crate::replica::raft_group::ELECTION_TICKS;
 
 const VOTER: NodeId = NodeId(1);
@@ -31,14 +32,15 @@ fn sole_voter_sends_nothing_before_its_term_is_durable() {
         &Default::default(),
     )
     .unwrap();
-    replica.is_active = true;
+    replica.consensus.is_active = true;
 
     for _ in 0..2 * ELECTION_TICKS.end {
-        replica.tick_consensus(context);
+        replica.consensus.handle_tick(context, &replica.snapshot, 0);
         replica.poll_consensus(context, &mut log);
     }
     assert!(
         replica
+            .consensus
             .propose_entry(EntryKind::Command, Bytes::new())
             .is_some()
     );

@@ -34,8 +34,13 @@ impl ReplicaSet {
                 replica.update_activity(log.is_writable(now_ms) && !is_paused);
                 has_leadership_changed |= replica.poll_consensus(context, log);
                 replica.poll_worker(context, log, disk.has_space());
-                replica.poll_fetch(context);
-                replica.poll_channels(context, |group| peers.find_leader(group, now_ms));
+                replica.consensus.poll_fetch(context);
+                replica.channels.poll_messages(
+                    context,
+                    &replica.consensus,
+                    &replica.progress,
+                    |group| peers.find_leader(group, now_ms),
+                );
             }
         }
         has_leadership_changed
@@ -115,15 +120,30 @@ impl ReplicaSet {
         let placement = metadata
             .as_ref()
             .and_then(|metadata| metadata.get_placement(group));
-        replica.tick_consensus(context);
+        replica.consensus.handle_tick(
+            context,
+            &replica.snapshot,
+            replica.apply_queue.applied_index,
+        );
         if !replica.is_leader() {
             let known_leader = peers.find_leader(group, context.now_ms());
             let may_lead = sync.is_ready() && !context.is_stopping;
-            replica.tick_follower(context, placement, known_leader, may_lead);
+            replica.throttle = Default::default();
+            replica.membership.tick_follower(
+                context,
+                &mut replica.consensus,
+                replica.apply_queue.applied_index,
+                placement,
+                known_leader,
+                may_lead,
+            );
         } else if context.is_stopping {
-            replica.resign_leadership();
+            replica.consensus.resign_leadership();
         } else {
-            replica.tick_leader(placement.filter(|_| sync.is_current()));
+            replica.membership.tick_leader(
+                &mut replica.consensus,
+                placement.filter(|_| sync.is_current()),
+            );
             if let Some(metadata) = &metadata
                 && let Some(epoch) = group.epoch().and_then(|epoch| metadata.epochs.get(&epoch))
             {
@@ -157,12 +177,21 @@ impl ReplicaSet {
         let Some(replica) = self.get_mut(&group) else {
             return;
         };
-        replica.measure_progress(now_ms);
+        replica.rate_meter.measure_progress(
+            replica.consensus.raft.log(),
+            replica.apply_queue.applied_index,
+            now_ms,
+        );
         if replica.is_leader() && group != RaftGroupId::Metadata {
             let get_progress = |node| peers.get_replica_progress(node, group, now_ms);
             let min_rate = context.tuning.get_min_log_rate_bytes_per_s() / replica_count;
             replica.update_throttle(context, min_rate, get_progress);
-            replica.resign_if_slow(context, get_progress);
+            replica.membership.resign_if_slow(
+                context,
+                &mut replica.consensus,
+                replica.apply_queue.applied_index,
+                get_progress,
+            );
         }
     }
 
@@ -192,7 +221,7 @@ impl ReplicaSet {
                 )
             })
             .filter(|&index| {
-                let retained_bytes = replica.get_retained_bytes(log, index);
+                let retained_bytes = replica.consensus.get_retained_bytes(log, index);
                 retained_bytes.is_some_and(|size_bytes| size_bytes < spare_bytes)
             })
             .min()

@@ -62,7 +62,7 @@ impl ReplicaSet {
 
     pub fn report_unreachable(&mut self, peer: NodeId) {
         for replica in self.replicas.values_mut() {
-            replica.report_unreachable(peer);
+            replica.consensus.report_unreachable(peer);
         }
     }
 

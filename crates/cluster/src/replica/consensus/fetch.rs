@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use asterism_storage::Result;
 use bytes::Bytes;
 
-use super::Replica;
+use super::Consensus;
 use crate::context::Context;
 use crate::job::{EntryFetch, Task};
 use crate::tuning::MIB;
 
 const FETCH_BYTES: u64 = 4 * MIB;
 
-impl Replica {
+impl Consensus {
     pub fn poll_fetch(&mut self, context: &mut Context) {
         let store = self.raft.log();
         if self.is_fetching {
