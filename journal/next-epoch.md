@@ -57,3 +57,9 @@ A run with a rollover evaluates 1.04 elements per report instead of 0.65. Single
 
 At first the spool still took the announced epoch for a future one. With a `max_delay` below 2 s it refused sessions, and it did not pin the envelope key
 that clients already had. It now uses the same lead.
+
+## What a relay can do with the prefetched document
+
+A review found that a relay could serve it to one client in mid-epoch. That client sent its held reports while the key existed, and then refused the current epoch at every relay,
+which made it recognizable for a week. Clients now refuse slot 0 while their clock is in the previous epoch. One with a slow clock waits for slot 1.
+Confirming the epoch with `/v1/keys` would also protect grossly wrong clocks, but costs a second connection.

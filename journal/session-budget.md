@@ -58,3 +58,22 @@ A minimum delay of 10 minutes was also wrong: with the longer expiry the backlog
 
 **Single values that are recorded at random times of long runs remain below 0.2.** Seven sessions cannot cover a run of unknown length as 12 to 48 did. And a new client's first Monday looks the same for a daily and a weekly user,
 so it must keep its reserve. An upload at exit would close most of the gap, but only the application knows of its exit, and it can already call `flush`.
+
+## Later sessions in the run
+
+Only a run's last session matters for a single value, so three variants of the model moved the spare sessions toward the run's expected end. None is in the clients or the script.
+
+| Percent of single values, Mondays | 10 s | 5 min | 2 h | 8 h | Varied | All patterns, as above |
+|---|---|---|---|---|---|---|
+| 0.2 | 21 | 3 | 96 | 100 | 86 | |
+| Chosen | 74 | 70 | 79 | 79 | 63 | 25 (24) |
+| Each delay is half the expected rest | 74 | 70 | 83 | 83 | 51 | 25 (35) |
+| The minimum delay is an eighth of the expected duration, and later delays grow with the overrun | 39 | 79 | 79 | 79 | 56 | 25 (30) |
+| Both | 39 | 85 | 85 | 83 | 45 | 23 (41) |
+
+What regular runs gain, runs of varied duration lose. About 8 of the 17 points are the first of the model's 12 epochs, in which no rule can borrow.
+
+## The count is the limit
+
+At first the count only selected the next session's time. A clock that was set back voided that time, and a slot frozen at 167 put the next epoch an hour away, again and again:
+12 runs had 12 uploads. A session now compares the count with the signed epoch before it evaluates. The request for the configuration remains, because only it can show a new epoch.

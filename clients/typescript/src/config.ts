@@ -4,6 +4,7 @@ import { ClientError, rejectUnknownKeys, validateInteger } from "./errors.js";
 import { validateVerificationKey } from "./protocol/configuration.js";
 import { DEFAULT_THRESHOLD, Metric, type MetricDefinition } from "./protocol/metric.js";
 import { Schedule, type ScheduleDefinition } from "./protocol/schedule.js";
+import { drawInteger } from "./random.js";
 import type { StateStore } from "./stores/store.js";
 import { FetchTransport, validateRelayUrl, validateUrl, type Transport } from "./transport.js";
 
@@ -91,6 +92,8 @@ export type Config = Required<
   maxIntervalMs: number;
   /** The application uses relays, and has not set `maxSendDelayMs`. */
   hasSessionBudget: boolean;
+  /** Random for each `Client`. It is stored with its measurements, and never sent. */
+  instanceId: number;
   schedule: Schedule;
 };
 
@@ -137,6 +140,7 @@ export function resolveConfig(options: ClientOptions): Config {
     maxIntervalMs: Math.min(Math.max(graceFractionMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS),
     maxSendDelayMs: Math.min(validateInteger("maxSendDelayMs", maxSendDelayMs, 0), graceFractionMs),
     hasSessionBudget: collectorUrls === undefined && options.maxSendDelayMs === undefined,
+    instanceId: drawInteger(2 ** 31),
     maxPendingCount: validateInteger("maxPendingCount", maxPendingCount, 1),
     store,
     transport,

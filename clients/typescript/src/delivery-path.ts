@@ -28,6 +28,8 @@ export interface Pass {
 }
 
 export interface DeliveryPath {
+  /** The epoch of the latest announcement allows no further session. */
+  readonly exceedsBudget?: boolean;
   /** Returns the time before which a pass must do nothing, and forgets what a pass must not reuse. */
   startPass(nowMs: number, isFlushing: boolean): number | Promise<number>;
   fetchAnnouncement(): Promise<Announcement>;

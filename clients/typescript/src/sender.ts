@@ -118,7 +118,7 @@ export class Sender {
         state.removeExpiredData(nowMs, announcement?.epoch);
       });
     }
-    if (!announcement) return;
+    if (!announcement || this.path.exceedsBudget) return;
     // Later measurements wait for the next pass, or continuous recording would postpone sending.
     const ids = this.selectRegisteredIds(pass, state, announcement);
     while (!pass.signal?.aborted && ids.size > 0) {

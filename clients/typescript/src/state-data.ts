@@ -49,7 +49,7 @@ export interface EpochKey {
 }
 
 export interface EpochState extends EpochKey {
-  /** From the first signed configuration of this epoch. */
+  /** From the latest signed configuration of this epoch. */
   envelopeKey?: string;
   localCloseMs: number;
   /** When the services last announced this epoch. */
@@ -76,6 +76,8 @@ export interface Entry {
   recordedMs: number;
   /** The latest pinned epoch at `recordedMs`. */
   recordedEpoch?: number;
+  /** That of the client that recorded it. */
+  instanceId?: number;
   /** Empty once the entry is sealed. */
   values: string[];
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */

@@ -23,7 +23,6 @@ import type {
   Entry,
   EpochKey,
   EpochState,
-  LatestSession,
   SealedReport,
   SessionBudget,
   StateData,
@@ -94,6 +93,7 @@ export class State {
       numbering: recordedEpoch === undefined ? undefined : this.numbering,
       recordedMs: nowMs,
       recordedEpoch,
+      instanceId: this.config.instanceId,
       values,
     });
   }
@@ -135,7 +135,8 @@ export class State {
         `the key announced for epoch ${epoch} contradicts the pinned epoch ${pinned.epoch}`,
       );
     }
-    epochs[epochs.length - 1].envelopeKey ??= signed?.envelopeKey;
+    // If each relay got its own key, an earlier one would identify the relay of an earlier session.
+    if (signed) epochs[epochs.length - 1].envelopeKey = signed.envelopeKey;
     if (signed?.standbyKey) this.data.activeStandbyKey = signed.standbyKey;
     for (const entry of this.listPendingEntries()) entry.numbering = this.numbering;
     for (const earlier of epochs.slice(0, -1)) {
@@ -167,7 +168,8 @@ export class State {
       }
     }
     for (const entry of this.data.entries) {
-      if (this.getAgeMs(entry) === undefined) entry.recordedMs = this.config.readUnixMs();
+      if (this.getAgeMs(entry) === undefined && !this.isRestoredSingleValue(entry))
+        entry.recordedMs = this.config.readUnixMs();
     }
     const isInAnnouncedEpoch = ({ numbering, recordedEpoch = -1 }: Entry) =>
       numbering === this.numbering && recordedEpoch === announcedEpoch;
@@ -191,11 +193,11 @@ export class State {
     return this.data.activeStandbyKey;
   }
 
-  /** Sealed reports wait for no window, because they cannot move to a later epoch. */
-  getLatestSession(): LatestSession | undefined {
+  /** The budget does not apply to sealed reports, because they cannot move to a later epoch. */
+  findApplicableBudget(): SessionBudget | undefined {
     return this.listPendingEntries().some(({ report }) => report)
       ? undefined
-      : this.data.sessionBudgets?.[this.numbering]?.latest;
+      : this.data.sessionBudgets?.[this.numbering];
   }
 
   countSession(windows: LaterWindows, isFlush: boolean): void {
@@ -356,12 +358,20 @@ export class State {
     for (const entry of this.listPendingEntries().reverse()) {
       if (this.getMetric(entry).mode === "all_values") continue;
       const ageMs = this.getAgeMs(entry);
-      const isOutdated =
-        ageMs === undefined ? metricIdsWithLaterAge.has(entry.metricId) : ageMs > elapsedMs;
+      let isOutdated = metricIdsWithLaterAge.has(entry.metricId);
+      if (ageMs !== undefined) isOutdated = ageMs > elapsedMs;
+      else if (this.isRestoredSingleValue(entry))
+        isOutdated = this.config.schedule.getEpoch(entry.recordedMs) !== epoch;
       if (isOutdated && entry.epoch === undefined && entry.recordedEpoch !== epoch)
         this.dropEntries("expired", (other) => other === entry);
       if (ageMs !== undefined) metricIdsWithLaterAge.add(entry.metricId);
     }
+  }
+
+  /** If the age of such a value is unknown, it may be of any epoch. */
+  private isRestoredSingleValue(entry: Entry): boolean {
+    const mode = this.findMetric(entry)?.mode ?? "all_values";
+    return mode !== "all_values" && entry.instanceId !== this.config.instanceId;
   }
 
   private dropEntries(reason: DropReason, shouldDrop: (entry: Entry) => boolean): void {

@@ -32,6 +32,7 @@ export class Timers {
 
   resetBackoffs(): void {
     this.retries.clear();
+    this.pauseEndsMs.delete("overload");
     this.invalidateAnnouncement();
   }
 

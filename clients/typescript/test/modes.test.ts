@@ -93,3 +93,32 @@ test("the digest and the sample equal those of the Rust client", () => {
     ["474556029f915594", [4, 9, 13, 16, 18, 36, 43, 46, 47, 48, 56, 63]],
   );
 });
+
+test("a single value of unknown age counts only in its own epoch", async () => {
+  const metrics = [METRICS[0], { ...METRICS[1], mode: "single_value" as const }];
+  // The clock's errors at the recording and after the restart, and the true days of both.
+  for (const { errorDays, days, expectedEpochs } of [
+    { errorDays: [-705, 0], days: [0, 1], expectedEpochs: [100, 100] },
+    { errorDays: [0, -705], days: [7, 8], expectedEpochs: [100, 101] },
+    { errorDays: [-705, 0], days: [0, 7], expectedEpochs: [100] },
+    { errorDays: [-30, 0], days: [0, 7], expectedEpochs: [100] },
+    { errorDays: [4000, 0], days: [0, 7], expectedEpochs: [100] },
+    { errorDays: [0, -705], days: [0, 7], expectedEpochs: [100] },
+  ]) {
+    for (const unreachablePattern of [undefined, "invalid"]) {
+      const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
+      const client = await mock.openClient({ metrics });
+      await mock.deliverValue("pin", client);
+      mock.trueMs += days[0] * DAY_MS;
+      mock.clockErrorMs = errorDays[0] * DAY_MS;
+      await client.record("m1", ["old"]);
+      mock.trueMs += (days[1] - days[0]) * DAY_MS;
+      Object.assign(mock, { clockErrorMs: errorDays[1] * DAY_MS, unreachablePattern });
+      await (await mock.openClient({ metrics })).processPending();
+      mock.unreachablePattern = undefined;
+      await mock.drainClient(await mock.openClient({ metrics }));
+      assert.deepEqual(mock.listEpochs(), expectedEpochs, [errorDays, days].join());
+      assert.equal(mock.drops.length, 2 - expectedEpochs.length);
+    }
+  }
+});

@@ -111,6 +111,49 @@ test("a returning client keeps one session in reserve", async () => {
       await client.processPending();
       mock.trueMs += 300_000;
     }
-    assert.equal(mock.uploads.length, 1 + 7);
+    const timesMs = mock.uploads.map(({ timeMs }) => timeMs);
+    assert.equal(timesMs.length, 1 + 7);
+    assert.ok(timesMs.slice(1).every((timeMs, index) => timeMs - timesMs[index] >= 600_000));
+    // The last intervals grow with the visit.
+    assert.ok(timesMs[7] - timesMs[1] >= 6_000_000, timesMs.join());
+  }
+});
+
+test("backward clock steps and a frozen slot add no session", async () => {
+  for (const isFrozen of [false, true]) {
+    const mock = Object.assign(new MockRelays(), { trueMs: SCHEDULE.getStartMs(101) - 1 });
+    if (isFrozen) mock.documents = { relay: await mock.signConfiguration() };
+    mock.trueMs -= 6 * DAY_MS;
+    const runApplication = async (value: string) => {
+      const client = await mock.openClient(OPTIONS);
+      await client.record("m0", [value]);
+      assert.ok((await client.processPending()).nextDelayMs > 0);
+      await client.processPending();
+    };
+    for (let index = 0; index < 12; index++, mock.trueMs += DAY_MS / 12) {
+      if (!isFrozen) mock.clockErrorMs -= DAY_MS;
+      await runApplication(`${index}`);
+    }
+    // Each further run only asks for the epoch.
+    assert.deepEqual([mock.uploads.length, mock.urls.length], [8, 3 * 8 + 4]);
+    await (await mock.openClient(OPTIONS)).flush();
+    mock.documents = {};
+    mock.trueMs += 6 * DAY_MS;
+    await runApplication("es");
+    assert.equal(mock.reports.length, 13);
+  }
+});
+
+test("an expired backlog uses no session of a rarely used client", async () => {
+  const mock = new MockRelays();
+  for (const runCount of [1, 2, 3]) {
+    const client = await mock.openClient(OPTIONS);
+    for (const durationMs of [60_000, DAY_MS / 24]) {
+      await client.processPending();
+      mock.trueMs += durationMs;
+      await client.record("m0", ["es"]);
+    }
+    assert.equal(mock.reports.length, runCount);
+    mock.trueMs += 36 * DAY_MS;
   }
 });

@@ -547,3 +547,50 @@ test("a held report waits for an epoch that is announced early", async () => {
   await mock.drainClient(client);
   assert.equal(mock.uploads[0].timeMs, SCHEDULE.getStartMs(101) + 2000);
 });
+
+test("a prefetched configuration neither ends the epoch nor releases held reports", async () => {
+  const nextEpoch = Object.assign(new MockRelays(), { trueMs: SCHEDULE.getStartMs(101) });
+  for (const holdUntilKeyDestroyed of [false, true]) {
+    const mock = new MockRelays();
+    const client = await mock.openClient({ holdUntilKeyDestroyed });
+    for (const isEarly of [false, true, false]) {
+      mock.documents = isEarly ? { relay: await nextEpoch.signConfiguration() } : {};
+      await client.record("m0", ["es"]);
+      await client.processPending();
+      mock.trueMs += 600_000;
+    }
+    assert.deepEqual(mock.listEpochs(), holdUntilKeyDestroyed ? [] : [100, 100, 100]);
+  }
+});
+
+test("the envelope key does not identify the relay of an earlier session", async () => {
+  const mock = new MockRelays();
+  for (mock.envelopeSeed of [0, 1000]) {
+    const client = await mock.openClient();
+    await client.record("m0", ["es"]);
+    await client.processPending();
+  }
+  assert.deepEqual(mock.listShareFlags(), [true, false]);
+});
+
+test("the online event ends the backoff of an offline client", async (context) => {
+  const page = new EventTarget();
+  const listenerMethods = {
+    addEventListener: page.addEventListener.bind(page),
+    removeEventListener: page.removeEventListener.bind(page),
+  };
+  // Node 20 has no `navigator`.
+  Object.assign(globalThis, listenerMethods, "navigator" in globalThis ? {} : { navigator: {} });
+  const mock = Object.assign(new MockRelays(), { lockName: "online" });
+  const [client, controller] = [await mock.openClient(), new AbortController()];
+  mock.unreachablePattern = "relay";
+  await client.record("m0", ["es"]);
+  await client.processPending();
+  context.after(() => controller.abort());
+  void client.run(controller.signal);
+  await setTimeout(0);
+  mock.unreachablePattern = undefined;
+  page.dispatchEvent(new Event("online"));
+  await client.processPending();
+  assert.equal(mock.reports.length, 1);
+});

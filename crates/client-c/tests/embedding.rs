@@ -77,9 +77,40 @@ fn value_of_an_earlier_epoch_is_dropped_and_the_new_one_is_not() {
         record_measurement(client, metric_name, "old", NOW_MS - 2000);
         record_measurement(client, metric_name, "new", NOW_MS);
         let mut reasons = Vec::new();
-        let report_count = perform_actions(client, NOW_MS, |reason| reasons.push(reason.to_vec()));
+        let report_count = perform_actions(client, NOW_MS, |action, _, body| {
+            reasons.extend((action.kind == Kind::Dropped).then(|| body.to_vec()));
+            action.kind == Kind::Dropped
+        });
         assert_eq!(reasons, [b"Expired"]);
         assert!(report_count == 1 || metric_name == "private");
+    }
+}
+
+#[test]
+fn retry_of_an_upload_is_no_repeat_only_after_a_connect_failure() {
+    let _guard = TEST_LOCK.lock();
+    let handlers = [
+        asterism_handle_connect_failure,
+        asterism_handle_request_failure,
+    ];
+    for (handle_failure, is_repeat) in handlers.into_iter().zip([false, true]) {
+        let (client, mut repeat_flags) = (open_client(), Vec::new());
+        record_value(client, "es-MX");
+        let mut fail_first_upload = |action: &AsterismAction, url: &[u8], body: &[u8]| {
+            if action.kind != Kind::SendPost || !url.ends_with(b"/v1/uploads") {
+                return action.kind == Kind::Failed;
+            }
+            repeat_flags.push(Upload::parse(body).unwrap().is_repeat);
+            if repeat_flags.len() == 1 {
+                // SAFETY: The range is valid.
+                unsafe { handle_failure(client, action.request_id, borrow_bytes(b"reset"), NOW_MS) }
+            }
+            repeat_flags.len() == 1
+        };
+        let report_counts = [NOW_MS, NOW_MS + 2000]
+            .map(|now_ms| perform_actions(client, now_ms, &mut fail_first_upload));
+        assert_eq!(report_counts, [0, 1]);
+        assert_eq!(repeat_flags, [false, is_repeat]);
     }
 }
 
@@ -112,14 +143,15 @@ fn record_measurement(client: &AsterismClient, metric_name: &str, value: &str, n
 }
 
 fn deliver_measurements(client: &AsterismClient, now_ms: u64) -> usize {
-    perform_actions(client, now_ms, |_| panic!("a measurement was dropped"))
+    perform_actions(client, now_ms, |_, _, _| false)
 }
 
-/// Performs the actions until `WAIT`. Returns the acknowledged count.
+/// Performs the actions until `WAIT`, except those for which `intercept_action`, which also gets their
+/// text and data, returns true. Returns the acknowledged count.
 fn perform_actions(
     client: &AsterismClient,
     now_ms: u64,
-    mut handle_drop: impl FnMut(&[u8]),
+    mut intercept_action: impl FnMut(&AsterismAction, &[u8], &[u8]) -> bool,
 ) -> usize {
     let mut acknowledged_count = 0;
     let randomness_key = ServerKey::derive(&[0; 32], b"");
@@ -131,6 +163,7 @@ fn perform_actions(
         let [url, body] = [action.text, action.data]
             .map(|bytes| unsafe { std::slice::from_raw_parts(bytes.data, bytes.size) });
         let response = match action.kind {
+            _ if intercept_action(&action, url, body) => continue,
             Kind::Wait => return acknowledged_count,
             Kind::SaveState => {
                 asterism_handle_save_result(client, true, now_ms);
@@ -138,10 +171,6 @@ fn perform_actions(
             }
             Kind::Acknowledged => {
                 acknowledged_count += action.report_count;
-                continue;
-            }
-            Kind::Dropped => {
-                handle_drop(body);
                 continue;
             }
             Kind::SendGet => sign_configuration(&randomness_key),

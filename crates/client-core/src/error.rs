@@ -77,6 +77,9 @@ pub enum ClientError {
     /// The services changed the key of this epoch, or returned to it from a later epoch.
     #[error("the services announce a key for epoch {0} that contradicts the pinned epoch and key")]
     PinViolation(Epoch),
+    /// A relay served the first slot of this epoch while the local clock is in the previous one.
+    #[error("a relay announces epoch {0} more than 300 s before its start on the local clock")]
+    EarlyConfiguration(Epoch),
     /// The randomness service sent an invalid key, element or proof.
     #[error("randomness: {0}")]
     Oprf(#[from] OprfError),

@@ -21,7 +21,7 @@ import type { Timers } from "../timers.js";
 import { REQUEST_TIMEOUT_MS } from "../transport.js";
 import { Relays, type PendingUpload } from "./relays.js";
 import { ServerPool, type Attempt } from "./server-pool.js";
-import { computeLaterWindows, type LaterWindows } from "./session-budget.js";
+import { computeLaterWindows, isExhausted, type LaterWindows } from "./session-budget.js";
 
 const MAX_SESSION_MS = 600_000;
 /** Browsers delay the timers of a hidden tab by up to a minute. */
@@ -46,6 +46,7 @@ interface Lease {
 }
 
 export class RelayPath implements DeliveryPath {
+  exceedsBudget = false;
   private readonly relays: Relays;
   private readonly randomness: ServerPool;
   /** Present if this pass counts as a session once it succeeds. One that only erases secrets does not. */
@@ -83,7 +84,7 @@ export class RelayPath implements DeliveryPath {
     // The pass itself reports a store that is unreadable.
     const state = await this.stored.readState().catch(() => undefined);
     const sessionMs = this.config.hasSessionBudget
-      ? this.getNextSessionMs(state?.getLatestSession(), nowMs)
+      ? this.getNextSessionMs(state?.findApplicableBudget()?.latest, nowMs)
       : this.timers.getPauseEndMs("upload_interval");
     const dueMs = Math.max(sessionMs, this.timers.getPauseEndMs("overload"));
     return Math.max(isFlushing ? -Infinity : dueMs, this.timers.getPauseEndMs("relay"));
@@ -119,6 +120,11 @@ export class RelayPath implements DeliveryPath {
     );
     const { epoch, signed } = announcement;
     this.isNewEpoch = epoch !== state.getPinnedEpoch();
+    // A clock that was set back, or a frozen slot, makes a session due that the count does not allow.
+    this.exceedsBudget =
+      this.config.hasSessionBudget &&
+      !this.isFlushing &&
+      isExhausted(state.findApplicableBudget(), epoch);
     if (signed && state.listPendingEntries().length > 0)
       this.windows = computeLaterWindows(this.config, epoch, signed.slot);
     return announcement;
@@ -157,6 +163,7 @@ export class RelayPath implements DeliveryPath {
 
   private async sendUploads(pass: Pass): Promise<number> {
     const announcement = await pass.getAnnouncement();
+    if (this.exceedsBudget) return Infinity;
     const startMs = this.config.schedule.getStartMs(announcement.epoch);
     const leadMs = startMs - this.config.readUnixMs();
     if (this.config.holdUntilKeyDestroyed && leadMs > 0 && leadMs <= MAX_ANNOUNCEMENT_LEAD_MS)

@@ -5,6 +5,7 @@ import type { Config, RelaySettings } from "../config.js";
 import type { Announcement } from "../delivery-path.js";
 import { ClientError, ConnectError, hasProblemType, StatusError } from "../errors.js";
 import { verifyConfiguration } from "../protocol/configuration.js";
+import { MAX_CLOCK_ERROR_MS } from "../protocol/schedule.js";
 import { computeReceipt, encodeUpload, type Upload } from "../protocol/upload.js";
 import { sendExchange, type Exchange } from "../requests.js";
 import type { Timers } from "../timers.js";
@@ -168,6 +169,16 @@ export class Relays {
       throw new ClientError(
         "pin_violation",
         `the configuration is for epoch ${epoch}, expected at least ${minimumEpoch}`,
+      );
+    }
+    // Relays have the next epoch's slot 0 in advance. A client that pinned it would release its held
+    // reports, and would be recognizable as the only one that refuses the current epoch.
+    const excessMs =
+      this.config.schedule.getStartMs(epoch) - MAX_CLOCK_ERROR_MS - this.config.readUnixMs();
+    if (slot === 0 && excessMs > 0 && excessMs < lengthS * 1000) {
+      throw new ClientError(
+        "epoch_disagreement",
+        `a relay announces epoch ${epoch} more than 300 s before its start on the local clock`,
       );
     }
     return {

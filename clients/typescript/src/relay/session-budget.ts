@@ -44,6 +44,10 @@ export function createSessionBudget(): SessionBudget {
   };
 }
 
+export function isExhausted(budget: SessionBudget | undefined, epoch: number): boolean {
+  return budget?.latest?.epoch === epoch && budget.sessionCount >= SESSIONS_PER_EPOCH;
+}
+
 export function observeActivity(budget: SessionBudget, { schedule }: Config, nowMs: number): void {
   const elapsedMs = Math.abs(nowMs - budget.visitStartMs);
   if (elapsedMs >= (schedule.lengthS * 1000 * MAX_VISIT_SLOTS) / SLOTS_PER_EPOCH) {

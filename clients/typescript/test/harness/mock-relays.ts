@@ -12,7 +12,7 @@ import { buildProblem, Mock } from "./mock.js";
 
 const SIGNING_SEED = new Uint8Array(32).fill(1);
 const suite = createCipherSuite();
-const deriveEnvelopeKeys = (epoch: number) => suite.DeriveKeyPair(encodeInteger(epoch, 32), true);
+const deriveEnvelopeKeys = (seed: number) => suite.DeriveKeyPair(encodeInteger(seed, 32), true);
 
 export const RELAY_URLS = [1, 2, 3].map((number) => `https://relay-${number}.invalid`);
 
@@ -25,6 +25,7 @@ export class MockRelays extends Mock {
   documents: Record<string, Uint8Array> = {};
   /** Empty for relays of release 0.2. */
   featureBytes = [2, 0];
+  envelopeSeed = 0;
   readonly urls: string[] = [];
   readonly uploads: { url: string; timeMs: number; isRepeat: boolean; envelopes: Buffer }[] = [];
 
@@ -62,7 +63,9 @@ export class MockRelays extends Mock {
       encodeInteger(schedule.getSlot(epoch, trueMs), 2),
       encodeInteger(1, 4),
       this.deriveKeys(epoch)[2].publicKey,
-      await suite.SerializePublicKey((await deriveEnvelopeKeys(epoch)).publicKey),
+      await suite.SerializePublicKey(
+        (await deriveEnvelopeKeys(epoch + this.envelopeSeed)).publicKey,
+      ),
       ...this.registeredMetrics
         .map((metric) => new Metric(metric).id)
         .sort()
@@ -90,7 +93,8 @@ export class MockRelays extends Mock {
         result,
         { 410: "epoch-closed", 425: "epoch-not-started" }[result] ?? "upload-refused",
       );
-    const reports = await openUpload(body, (await deriveEnvelopeKeys(epoch)).privateKey);
+    const { privateKey } = await deriveEnvelopeKeys(epoch + this.envelopeSeed);
+    const reports = await openUpload(body, privateKey);
     for (const report of reports.filter(({ length }) => length > 0)) {
       assert.equal(report.readUInt32BE(9), epoch);
       if (!this.reports.some((saved) => saved.equals(report))) this.reports.push(report);

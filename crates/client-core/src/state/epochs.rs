@@ -83,7 +83,7 @@ impl Partition {
             state.is_clock_wrong =
                 announcement.has_clock_offset || schedule.epoch_at(now_ms) != key.epoch;
             if state.key == key {
-                state.envelope_key = state.envelope_key.or(announcement.envelope_key);
+                state.envelope_key = announcement.envelope_key.or(state.envelope_key);
                 state.local_close_ms = estimate_local_close_ms(schedule, key.epoch, now_ms);
             }
         }

@@ -1,7 +1,8 @@
 //! Dropping the measurements that no longer describe the current epoch.
 //!
 //! An age is the difference of two readings of the local clock, so a constant error does not affect
-//! it. A correction between the readings does, and no age that shows signs of one drops anything.
+//! it. A correction between the readings does, so an age that shows signs of one is unknown. That drops
+//! only a single value of an earlier process, which may be of any epoch.
 
 use asterism_protocol::{Epoch, Mode};
 
@@ -27,7 +28,9 @@ impl Partition {
     ) {
         self.drop_entries(DropReason::Expired, drops, |entry| {
             let Some(age_ms) = entry.get_age_ms(numbering, now_ms) else {
-                entry.recorded_ms = Some(now_ms);
+                if !entry.is_restored_single_value {
+                    entry.recorded_ms = Some(now_ms);
+                }
                 return false;
             };
             // The client had already had a session in the epoch of the recording.
@@ -62,10 +65,14 @@ impl Partition {
             let mut has_later_age = false;
             for index in (0..queue.len()).rev() {
                 let (entry, age_ms) = (&queue[index], get_age_ms(&queue[index]));
-                if entry.epoch.is_none()
-                    && entry.earliest_epoch != Some(epoch)
-                    && age_ms.map_or(has_later_age, |age_ms| age_ms > elapsed_ms)
-                {
+                let is_outdated = match (age_ms, entry.recorded_ms) {
+                    (Some(age_ms), _) => age_ms > elapsed_ms,
+                    (_, Some(ms)) if entry.is_restored_single_value => {
+                        schedule.epoch_at(ms) != epoch
+                    }
+                    _ => has_later_age,
+                };
+                if is_outdated && entry.epoch.is_none() && entry.earliest_epoch != Some(epoch) {
                     queue.remove(index);
                     drops.push_back((metric.id(), DropReason::Expired));
                 }

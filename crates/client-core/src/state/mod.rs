@@ -50,7 +50,8 @@ pub(crate) struct State {
 #[derive(Serialize, Deserialize)]
 struct EpochState {
     key: EpochKey,
-    /// The first key that a signed configuration listed for this epoch.
+    /// From the latest signed configuration of this epoch. An earlier one could identify the relay
+    /// of an earlier session, if the collector gives each relay its own key.
     envelope_key: Option<EnvelopeKey>,
     /// The close on the local clock, as estimated when the services last announced this epoch.
     local_close_ms: u64,
@@ -94,6 +95,9 @@ pub(crate) struct Entry {
     /// The uptime at `recorded_ms`, if this process recorded it.
     #[serde(skip)]
     uptime_ms: Option<u64>,
+    /// An earlier process recorded it, for a metric with one value per epoch.
+    #[serde(skip)]
+    is_restored_single_value: bool,
     /// The latest pinned epoch at `recorded_ms`.
     earliest_epoch: Option<Epoch>,
     /// The epoch to which it is assigned.

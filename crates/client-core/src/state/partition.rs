@@ -49,7 +49,9 @@ impl Partition {
     pub(super) fn apply_metrics(&mut self, metrics: &[Metric], drops: &mut Drops) {
         for (&id, queue) in &mut self.queues {
             let metric = metrics.iter().find(|metric| metric.id() == id);
-            queue.retain(|entry| {
+            queue.retain_mut(|entry| {
+                entry.is_restored_single_value = entry.recorded_ms.is_some()
+                    && metric.is_some_and(|metric| metric.mode() != Mode::AllValues);
                 let is_kept = entry.report.is_some()
                     || metric.is_some_and(|metric| metric.validate_values(&entry.values).is_ok());
                 drops.extend((!is_kept).then_some((id, DropReason::MetricRemoved)));
@@ -81,6 +83,7 @@ impl Partition {
             values: values.into(),
             recorded_ms: Some(now_ms),
             uptime_ms,
+            is_restored_single_value: false,
             earliest_epoch: self.get_pinned_key().map(|key| key.epoch),
             epoch: None,
             report: None,

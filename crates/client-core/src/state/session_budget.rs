@@ -56,6 +56,10 @@ impl SessionBudget {
         (self.session_ms <= now_ms).then(|| self.next_session_ms.clone())
     }
 
+    pub fn is_exhausted(&self, epoch: Epoch) -> bool {
+        self.epoch == Some(epoch) && self.session_count == SESSIONS_PER_EPOCH
+    }
+
     pub fn observe_activity(&mut self, schedule: &EpochSchedule, now_ms: u64) {
         let max_visit_ms =
             schedule.length_s.saturating_mul(1000 * MAX_VISIT_SLOTS) / u64::from(SLOTS_PER_EPOCH);

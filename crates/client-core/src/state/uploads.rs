@@ -1,8 +1,6 @@
 //! What a session leaves for the next: its time, and an upload that a relay may have stored without
 //! the client learning of it.
 
-use std::ops::Range;
-
 use asterism_protocol::{Epoch, Metric};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,13 +18,13 @@ pub(crate) struct UnansweredUpload {
 }
 
 impl Partition {
-    /// Sealed reports wait for no window, because they cannot move to a later epoch.
-    pub fn get_next_session_ms(&self, metrics: &[Metric], now_ms: u64) -> Option<Range<u64>> {
+    /// The budget does not apply to sealed reports, because they cannot move to a later epoch.
+    pub fn find_applicable_budget(&self, metrics: &[Metric]) -> Option<&SessionBudget> {
         let queues = metrics
             .iter()
             .filter_map(|metric| self.queues.get(&metric.id()));
         let has_report = queues.flatten().any(|entry| entry.report.is_some());
-        (self.session_budget.as_ref()?.get_next_session_ms(now_ms)).filter(|_| !has_report)
+        self.session_budget.as_ref().filter(|_| !has_report)
     }
 
     pub fn get_session_budget(&mut self) -> &mut SessionBudget {

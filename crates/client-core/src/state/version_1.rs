@@ -52,6 +52,7 @@ impl State {
                 values: entry.values,
                 recorded_ms: epoch_state.map(|state| state.local_close_ms),
                 uptime_ms: None,
+                is_restored_single_value: false,
                 earliest_epoch: None,
                 epoch: entry.epoch,
                 report: entry.report,

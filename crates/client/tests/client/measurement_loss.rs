@@ -158,7 +158,7 @@ async fn drops_of_a_private_metric_do_not_disclose_the_sample() {
 }
 
 #[tokio::test]
-async fn correcting_the_clock_drops_nothing() {
+async fn correcting_the_clock_drops_only_a_single_value_of_an_earlier_process() {
     // The mock starts 705 days after the start of 1970.
     for (error_days, is_restart) in [(-705, true), (30, true), (4000, true), (-30, false)] {
         for mode in [Mode::AllValues, Mode::SingleValue] {
@@ -171,14 +171,23 @@ async fn correcting_the_clock_drops_nothing() {
                 client = profile.open_client();
             }
             profile.mock.drain_client(&client).await;
-            assert_eq!(profile.mock.list_epochs(), [100], "error_days={error_days}");
+            let drop_count = usize::from(is_restart && mode == Mode::SingleValue);
+            let outcome = (
+                profile.mock.list_epochs(),
+                profile.drop_reasons.lock().len(),
+            );
+            assert_eq!(
+                outcome,
+                (vec![100; 1 - drop_count], drop_count),
+                "error_days={error_days}"
+            );
         }
     }
 }
 
 #[tokio::test]
 async fn recording_time_before_the_pinned_epoch_is_not_trusted() {
-    let profile = Profile::new(Mode::SingleValue);
+    let profile = Profile::new(Mode::AllValues);
     profile.deliver_values(VALUES).await;
     profile.mock.advance_time(7 * DAY_MS);
     profile.mock.lock().client_clock_error_ms = -30 * DAY_MS;
@@ -186,6 +195,41 @@ async fn recording_time_before_the_pinned_epoch_is_not_trusted() {
     profile.mock.lock().client_clock_error_ms = 0;
     profile.mock.drain_client(&profile.open_client()).await;
     assert_eq!(profile.mock.list_epochs(), [100, 101]);
+}
+
+#[tokio::test]
+async fn single_value_of_unknown_age_counts_only_in_its_own_epoch() {
+    // The clock's errors at the recording and after the restart, and the true days of both.
+    for (error_days, days, expected_epochs) in [
+        ([-705, 0], [0, 1], &[100, 100][..]),
+        ([0, -705], [7, 8], &[100, 101]),
+        ([-705, 0], [0, 7], &[100]),
+        ([-30, 0], [0, 7], &[100]),
+        ([4000, 0], [0, 7], &[100]),
+        ([0, -705], [0, 7], &[100]),
+    ] {
+        for unreachable_pattern in [None, Some("invalid")] {
+            let profile = Profile::new(Mode::SingleValue);
+            let (mock, client) = (&profile.mock, profile.open_client());
+            client.record("m1", &VALUES).unwrap();
+            mock.drain_client(&client).await;
+            mock.advance_time(days[0] * DAY_MS);
+            mock.lock().client_clock_error_ms = error_days[0] * DAY_MS;
+            client.record("m0", &VALUES).unwrap();
+            mock.advance_time((days[1] - days[0]) * DAY_MS);
+            mock.lock().client_clock_error_ms = error_days[1] * DAY_MS;
+            mock.lock().unreachable_pattern = unreachable_pattern;
+            profile.open_client().process_pending().await;
+            mock.lock().unreachable_pattern = None;
+            mock.drain_client(&profile.open_client()).await;
+            assert_eq!(
+                mock.list_epochs(),
+                expected_epochs,
+                "{error_days:?}, {days:?}"
+            );
+            assert_eq!(profile.drop_reasons.lock().len(), 2 - expected_epochs.len());
+        }
+    }
 }
 
 #[tokio::test]

@@ -30,6 +30,9 @@ pub struct RelayState {
     /// Uploads of this epoch get 410.
     pub refused_epoch: Option<Epoch>,
     pub signing_seed: u8,
+    pub envelope_seed: u32,
+    /// The relays serve the configuration of this time instead of the current one.
+    pub configuration_ms: Option<u64>,
     /// The relays behave like those of release 0.2.
     pub lacks_features: bool,
     pub features: RelayFeatures,
@@ -102,6 +105,7 @@ impl MockRelays {
 
     fn sign_configuration(&self, fault: Option<Fault>) -> Vec<u8> {
         let (schedule, now_ms) = (EpochSchedule::default(), self.update_time());
+        let now_ms = self.lock().configuration_ms.unwrap_or(now_ms);
         let is_replayed = matches!(fault, Some(Fault::ReplayedConfiguration));
         let epoch = Epoch(schedule.epoch_at(now_ms).0 - u32::from(is_replayed));
         let mut metrics = create_config_with_mode(self.mock.lock().mode).metrics;
@@ -117,7 +121,7 @@ impl MockRelays {
                     .public_key()
                     .as_bytes(),
             ),
-            envelope_key: derive_envelope_secret(epoch).to_public_key(),
+            envelope_key: self.derive_envelope_secret(epoch).to_public_key(),
             metric_ids: metrics.iter().map(Metric::id).collect(),
         };
         let seed = match fault {
@@ -127,13 +131,18 @@ impl MockRelays {
         configuration.sign(&[SigningKey::from_seed(&[seed; 32])])
     }
 
+    fn derive_envelope_secret(&self, epoch: Epoch) -> EnvelopeSecret {
+        let seed = epoch.0 + self.lock().envelope_seed;
+        EnvelopeSecret::derive(&seed.to_be_bytes().repeat(8))
+    }
+
     fn store_upload(&self, body: &[u8]) -> HttpResponse {
         let upload = Upload::parse(body).unwrap();
         assert_eq!(upload.envelope_size.is_some(), self.lock().lacks_features);
         if self.lock().refused_epoch == Some(upload.epoch) {
             return build_refusal(410);
         }
-        let secret = derive_envelope_secret(upload.epoch);
+        let secret = self.derive_envelope_secret(upload.epoch);
         for envelope in upload.split_envelopes() {
             let report = secret.open_envelope(upload.epoch, envelope).unwrap();
             if !report.is_empty() {
@@ -206,8 +215,4 @@ fn build_response(status: u16, body: Vec<u8>) -> HttpResponse {
         retry_after: matches!(status, 429 | 503).then_some(Duration::from_secs(20)),
         body,
     }
-}
-
-fn derive_envelope_secret(epoch: Epoch) -> EnvelopeSecret {
-    EnvelopeSecret::derive(&epoch.0.to_be_bytes().repeat(8))
 }

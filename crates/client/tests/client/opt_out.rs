@@ -11,6 +11,9 @@ use tokio::time::{sleep, timeout};
 use crate::mock::{DAY_MS, Mock, VALUES, create_config};
 use crate::mock_relays::{Fault, MockRelays, create_relay_config};
 
+/// The public key, and then the version, schedule, epoch, flags and empty collections.
+const DISABLED_STATE_BYTES: usize = 65 + 32;
+
 #[tokio::test]
 async fn disabling_erases_everything_and_stops_requests_across_restarts() {
     let (mock, mut store) = (Mock::new(), MemoryStore::default());
@@ -20,9 +23,7 @@ async fn disabling_erases_everything_and_stops_requests_across_restarts() {
     client.process_pending().await;
     client.disable().unwrap();
     let state = store.load_state().unwrap().unwrap();
-    // The public key takes 65 bytes, and the version, schedule and epoch 8, which leaves no room
-    // for a secret of 32.
-    assert!(state.len() < 65 + 8 + 32, "{} bytes remain", state.len());
+    assert_eq!(state.len(), DISABLED_STATE_BYTES);
     assert!(state.windows(5).all(|bytes| bytes != b"es-MX"));
 
     let request_count = mock.lock().request_count;
@@ -68,7 +69,8 @@ async fn response_that_arrives_after_disabling_is_not_stored() {
     client.record("m0", &VALUES).unwrap();
     client.process_pending().await;
     assert_eq!(mock.lock().evaluation_sizes, [2]);
-    assert!(store.load_state().unwrap().unwrap().len() < 65 + 8 + 32);
+    let state = store.load_state().unwrap().unwrap();
+    assert_eq!(state.len(), DISABLED_STATE_BYTES);
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,10 +7,10 @@ use std::time::Duration;
 use asterism_client::*;
 use asterism_envelope::{CONFIGURATION_PATH, Upload};
 use asterism_protocol::Header;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::mock::{DAY_MS, VALUES};
-use crate::mock_relays::{MockRelays, create_relay_config};
+use crate::mock_relays::{Fault, MockRelays, create_relay_config};
 use crate::uploads::{DAY, SECOND, create_client, run_session};
 
 const RECORDS_PER_RUN: u32 = 20;
@@ -152,6 +152,11 @@ async fn returning_client_keeps_one_session_in_reserve() {
             run_application(run_minutes).await;
         }
         assert_eq!(relays.lock().uploads.len(), 1 + 7);
+        let mut times_ms = Vec::from_iter(relays.mock.lock().attempts.iter().map(|&(ms, _)| ms));
+        times_ms.dedup();
+        assert!(times_ms.windows(2).all(|ms| ms[1] - ms[0] >= 600_000));
+        // The last intervals grow with the visit.
+        assert!(times_ms[7] - times_ms[1] >= 6_000_000, "{times_ms:?}");
     }
 }
 
@@ -205,4 +210,64 @@ async fn continuous_recording_uploads_once_per_configured_interval() {
     assert_eq!(counts, [8, 256, 256, 88, 256, 256, 88]);
     let flags = relays.mock.extract_share_flags(VALUES);
     assert_eq!(flags.iter().filter(|flags| flags[1]).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backward_clock_steps_and_a_frozen_slot_add_no_session() {
+    let last_ms = EpochSchedule::default().end_ms(Epoch(100)) - 1;
+    for (step_ms, configuration_ms) in [(DAY_MS, None), (0, Some(last_ms))] {
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        relays.lock().configuration_ms = configuration_ms;
+        let open_client = || relays.open_client(create_relay_config(), &store);
+        for index in 0..12 {
+            relays.mock.lock().client_clock_error_ms -= step_ms;
+            let client = open_client();
+            client.record("m0", &["", &index.to_string()]).unwrap();
+            run_session(&client, DAY / 12).await;
+        }
+        assert_eq!(relays.lock().uploads.len(), 8, "step_ms={step_ms}");
+        // Each further run only asks for the epoch.
+        assert_eq!(relays.mock.lock().evaluation_sizes.len(), 8);
+        assert!(relays.lock().urls.len() <= 3 * 8 + 2 * 4);
+        timeout(SECOND, open_client().flush()).await.unwrap();
+        relays.lock().configuration_ms = None;
+        sleep(6 * DAY).await;
+        let client = open_client();
+        client.record("m0", &VALUES).unwrap();
+        run_session(&client, 10 * SECOND).await;
+        assert_eq!(relays.mock.lock().reports.len(), 13);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn session_that_starts_without_measurements_counts_if_it_uploads() {
+    let (relays, client) = create_client();
+    client.record("m0", &VALUES).unwrap();
+    run_session(&client, 10 * SECOND).await;
+    sleep(6 * DAY).await;
+    relays.lock().faults = [(CONFIGURATION_PATH, Fault::Frozen)].into();
+    let record_twice = async {
+        // During the request for the configuration, and after the upload.
+        for delay_s in [1, 10] {
+            sleep(delay_s * SECOND).await;
+            client.record("m0", &VALUES).unwrap();
+        }
+    };
+    tokio::join!(run_session(&client, 60 * SECOND), record_twice);
+    assert_eq!(relays.lock().uploads.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_backlog_uses_no_session_of_a_rarely_used_client() {
+    let (relays, store) = (MockRelays::new(), MemoryStore::default());
+    for run_count in 1..=3 {
+        let client = relays.open_client(create_relay_config(), &store);
+        run_session(&client, 60 * SECOND).await;
+        client.record("m0", &VALUES).unwrap();
+        run_session(&client, 10 * SECOND).await;
+        assert_eq!(relays.mock.lock().reports.len(), run_count);
+        sleep(DAY / 24).await;
+        client.record("m0", &VALUES).unwrap();
+        sleep(36 * DAY).await;
+    }
 }

@@ -472,6 +472,39 @@ async fn held_report_waits_for_an_epoch_that_is_announced_early() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn prefetched_configuration_neither_ends_the_epoch_nor_releases_held_reports() {
+    for is_holding in [false, true] {
+        let (relays, mut config) = (MockRelays::new(), create_relay_config());
+        config.hold_until_key_destroyed = is_holding;
+        let next_epoch_ms = config.schedule.start_ms(Epoch(101));
+        let client = relays.open_client(config, &MemoryStore::default());
+        for configuration_ms in [None, Some(next_epoch_ms), None] {
+            relays.lock().configuration_ms = configuration_ms;
+            client.record("m0", &VALUES).unwrap();
+            timeout(60 * SECOND, client.flush()).await.ok();
+            sleep(600 * SECOND).await;
+        }
+        let expected_count = if is_holding { 0 } else { 3 };
+        assert_eq!(relays.mock.list_epochs(), vec![100; expected_count]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn envelope_key_does_not_identify_the_relay_of_an_earlier_session() {
+    let (relays, store) = (MockRelays::new(), MemoryStore::default());
+    for envelope_seed in [0, 1000] {
+        relays.lock().envelope_seed = envelope_seed;
+        let client = relays.open_client(create_relay_config(), &store);
+        client.record("m0", &VALUES).unwrap();
+        client.flush().await;
+    }
+    assert_eq!(
+        relays.mock.extract_share_flags(VALUES),
+        [[true; 2], [false; 2]]
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn store_of_release_0_3_resumes_its_upload_and_keeps_its_session_count() {
     let (relays, directory) = (MockRelays::new(), copy_fixture("released-client-0.3"));
     sleep(60 * SECOND).await;

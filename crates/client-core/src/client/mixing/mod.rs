@@ -93,7 +93,8 @@ impl ClientCore {
             self.cancel_requests();
         }
         if was_suspended || !self.mixing.schedule.has_started() {
-            let session_ms = (self.state.active).get_next_session_ms(&self.config.metrics, now_ms);
+            let budget = (self.state.active).find_applicable_budget(&self.config.metrics);
+            let session_ms = budget.and_then(|budget| budget.get_next_session_ms(now_ms));
             self.mixing.schedule.observe_start(session_ms, now_ms);
         }
         if !self.in_flight.is_empty() {
@@ -156,6 +157,14 @@ impl ClientCore {
         schedule.observe_success(count_session, recheck_ms, &self.timers, now_ms);
     }
 
+    /// A clock that was set back, or a frozen slot, makes a session due that the count does not allow.
+    fn exceeds_budget(&self, session: &Session) -> bool {
+        let budget = (self.state.active).find_applicable_budget(&self.config.metrics);
+        !self.mixing.relays.is_flushing
+            && self.mixing.schedule.needs_budget()
+            && budget.is_some_and(|budget| budget.is_exhausted(session.windows.epoch))
+    }
+
     fn has_current_session(&self, now_ms: u64) -> bool {
         self.timers.is_epoch_valid(now_ms)
             && (self.mixing.session.as_ref())
@@ -199,6 +208,9 @@ impl ClientCore {
             return Ok(PlannedRequest::Configuration(relay.index));
         }
         let session = self.mixing.session.as_ref();
+        if session.is_some_and(|session| self.exceeds_budget(session)) {
+            return Err(u64::MAX);
+        }
         let (server, evaluation_ms) = match session.and_then(|session| session.forwarder_index) {
             Some(index) => (
                 (Service::Collector, index),
@@ -342,6 +354,13 @@ impl ClientCore {
         let latest_ms = get_latest_time_ms(&own, epoch, slot);
         let earliest_ms =
             get_slot_start_ms(&own, epoch, slot).saturating_sub(MAX_CLOCK_OFFSET_S * 1000);
+        // Relays have the next epoch's slot 0 in advance. A client that pinned it would release its
+        // held reports, and would be recognizable as the only one that refuses the current epoch.
+        if slot == Slot(0)
+            && (1..own.length_s.saturating_mul(1000)).contains(&earliest_ms.saturating_sub(now_ms))
+        {
+            return Err(ClientError::EarlyConfiguration(epoch));
+        }
         let is_plausible = (earliest_ms..latest_ms).contains(&now_ms);
         let announcement = Announcement {
             key: EpochKey::new(epoch, configuration.randomness_key)?,

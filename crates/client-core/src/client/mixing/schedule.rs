@@ -102,9 +102,19 @@ impl UploadSchedule {
         self.remaining_count = self.remaining_count.and(Some(0));
     }
 
+    /// The session is counted, even if all its measurements were recorded after its start.
+    pub fn observe_receipt(&mut self) {
+        self.remaining_count = self.remaining_count.max(Some(1));
+    }
+
     /// Whether the client is active for measurements, and not only to erase secrets.
     pub fn has_measurements(&self) -> bool {
         self.remaining_count > Some(0)
+    }
+
+    /// Whether the session budget applies, and has not counted this period of activity yet.
+    pub fn needs_budget(&self) -> bool {
+        self.interval_ms.is_none() && !self.is_counted
     }
 
     /// Schedules the session that follows a successful one. `count_session` returns its time, and

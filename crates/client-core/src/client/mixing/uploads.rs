@@ -202,6 +202,7 @@ impl ClientCore {
         self.state.active.set_unanswered_upload(step.epoch, None);
         let report_count = self.state.active.remove_reports(&step.reports);
         self.events.push_back(Event::Acknowledged(report_count));
+        self.mixing.schedule.observe_receipt();
         self.schedule_next_session(now_ms);
         let mixing = &mut self.mixing;
         mixing.relays.prefer_server(relay_index);
