@@ -43,8 +43,8 @@ mod store;
 mod transport;
 
 pub use asterism_client_core::{
-    Attribute, ClientConfig, ClientError, DropReason, DroppedMeasurement, Epoch, EpochSchedule,
-    HttpRequest, HttpResponse, Metric, Mode, Service, VerificationKey,
+    Attribute, Buckets, ClientConfig, ClientError, DropReason, DroppedMeasurement, Epoch,
+    EpochSchedule, HttpRequest, HttpResponse, Metric, Mode, Scale, Service, VerificationKey,
 };
 pub use bulk::{BulkSubmitter, Measurement};
 pub use client::{Client, Progress};
