@@ -250,7 +250,13 @@ impl Consensus {
             "snapshots are installed outside raft-rs"
         );
         let mut position = 0;
-        if ready.must_sync() || self.is_active && self.raft.log().needs_record(log) {
+        // After a restart, the stored commit index decides which configuration holds.
+        let commits_membership = (ready.committed_entries().iter())
+            .any(|entry| EntryKind::from_raft(entry) == EntryKind::Membership);
+        if ready.must_sync()
+            || commits_membership
+            || self.is_active && self.raft.log().needs_record(log)
+        {
             self.raft.append_record(log, ready.entries());
             position = log.end_position();
             if self.logged_term != self.raft.term() {
@@ -259,10 +265,15 @@ impl Consensus {
             }
         }
         // A heartbeat response promises nothing durable, so a slow fsync causes no election.
-        let (heartbeat_responses, mut messages): (Vec<_>, Vec<_>) = ready
+        let (mut heartbeat_responses, mut messages): (Vec<_>, Vec<_>) = ready
             .take_persisted_messages()
             .into_iter()
             .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+        // A retiring replica is deleted once all others report the commit of its removal, so that
+        // report must be durable.
+        if position > log.durable_position() || !self.unpersisted.is_empty() {
+            (heartbeat_responses.iter_mut()).for_each(|message| message.commit = 0);
+        }
         // raft-rs assumes that a leader's term is durable, but a sole voter leads before its fsync.
         // After a crash it would lead the same term again, with other entries than a learner has.
         if self.term_position > log.durable_position() {
@@ -285,7 +296,7 @@ impl Consensus {
             self.record_fast_followers();
         }
         for entry in committed_entries {
-            self.commit_entry(log, &entry);
+            self.commit_entry(&entry);
             handle_decision(context, Decision::Commit(&entry, &self.state));
             self.raft.record_applied(entry.index);
         }
@@ -330,15 +341,13 @@ impl Consensus {
         self.deferred.record_commit(followers, required_count);
     }
 
-    fn commit_entry(&mut self, log: &mut SharedLog, entry: &Entry) {
+    fn commit_entry(&mut self, entry: &Entry) {
         match EntryKind::from_raft(entry) {
             EntryKind::Empty | EntryKind::Command | EntryKind::Intake => {}
             EntryKind::CloseIntake => self.state.phase = self.state.phase.max(Phase::IntakeClosed),
             EntryKind::Freeze => self.state.phase = Phase::Frozen,
             EntryKind::Membership => {
                 (self.state.voters, self.state.learners) = self.raft.apply_membership(entry);
-                // After a restart, the stored commit index decides which configuration holds.
-                self.raft.append_record(log, &[]);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Replicas that are rebuilt, slow or stuck under load.
 
-use asterism_cluster::{JobQueue, RaftGroupId, Tuning};
-use asterism_cluster_api::NodeId;
+use asterism_cluster::{JobQueue, LogId, RaftGroupId, Tuning};
+use asterism_cluster_api::{AdminCommand, NodeId};
 
 use super::{create_scenario, get_current_epoch};
 use crate::simulation::Simulation;
@@ -105,4 +105,35 @@ fn slow_node_gives_up_its_leaderships_and_does_not_limit_the_intake() {
         status.nodes[2].leader_count > 0
     });
     simulation.finish_run();
+}
+
+#[test]
+fn retiring_replica_stays_until_the_commit_of_its_removal_is_durable() {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        storage_node_count: 4,
+        replication_factor: Some(3),
+        shard_count: 1,
+        ..create_scenario(170, 1)
+    });
+    simulation.run_for(5000);
+    for host in simulation.hosts.values_mut() {
+        host.get_job_delay_ms =
+            |queue| 1200 * u64::from(matches!(queue, JobQueue::Log(LogId::Epoch(_))));
+    }
+    simulation.execute_command(AdminCommand::RemoveNode(NodeId(2)), |_| {});
+    simulation.run_until("node 2 has no replica", 60_000, |simulation| {
+        let process = simulation.hosts[&NodeId(2)].process.as_ref().unwrap();
+        process.node.collect_gauges().replica_count == 0
+    });
+    simulation.hosts.remove(&NodeId(2));
+    for id in [1, 3, 4].map(NodeId) {
+        simulation.get_host_mut(id).get_job_delay_ms = |_| 0;
+        simulation.inject_power_loss(id, 100);
+    }
+    simulation.inject_empty_disk(NodeId(1), 100);
+    simulation.run_for(5000);
+    simulation.wait_for_status("the shard is rebuilt", 60_000, |status| {
+        status.epochs[0].tolerated_failure_count == 1
+    });
 }
