@@ -19,6 +19,7 @@
 mod acceptor;
 mod activity;
 mod body;
+mod cipher_suite;
 mod client_address;
 mod compression;
 mod config;
