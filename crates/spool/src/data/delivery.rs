@@ -26,7 +26,7 @@ pub(crate) fn read_batches(
     reads: &mut [SegmentRead],
     rng: &mut StdRng,
 ) -> Vec<Bytes> {
-    let mut envelopes = Vec::new();
+    let mut envelopes = Vec::with_capacity(reads.iter().map(|read| read.range.indexes.len()).sum());
     for read in reads {
         let length = envelopes.len();
         if let Err(error) = read.append_envelopes(disk, &mut envelopes) {

@@ -54,7 +54,9 @@ pub(crate) fn build_segment(
             result => result.map_err(|error| (input.range.id, error))?,
         }
     }
-    let mut envelopes = Vec::from_iter(loaded_envelopes.iter().map(Bytes::as_ref));
+    let mut envelopes =
+        Vec::with_capacity(inputs.iter().map(|input| input.range.indexes.len()).sum());
+    envelopes.extend(loaded_envelopes.iter().map(Bytes::as_ref));
     for input in inputs {
         let cached_envelopes = input.batches.iter().flatten().flat_map(split_batch);
         envelopes.extend(cached_envelopes.skip(input.range.indexes.start as usize));
