@@ -40,6 +40,8 @@ struct Replica {
     pending_bytes: AtomicUsize,
     /// A request has had no response since the last successful poll.
     is_unresponsive: AtomicBool,
+    /// The latest request has succeeded, which replaces the next poll.
+    has_succeeded: AtomicBool,
 }
 
 impl Replicas {
@@ -90,6 +92,7 @@ impl Replicas {
             if !matches!(result, Ok(Ok(_))) {
                 replica.is_unresponsive.store(true, Relaxed);
             }
+            (replica.has_succeeded).store(matches!(result, Ok(Ok((StatusCode::OK, _)))), Relaxed);
             problem = match result {
                 Ok(Ok((StatusCode::OK, body))) if body.len() == elements.len() => return Ok(body),
                 Ok(Ok((status @ StatusCode::GONE, _))) => {
@@ -143,7 +146,10 @@ impl Replicas {
     async fn poll_replica(self: Arc<Self>, index: usize) {
         let replica = &self.replicas[index];
         loop {
-            let result = self.check_replica(replica).await;
+            let result = match replica.has_succeeded.swap(false, Relaxed) {
+                true => Ok(()),
+                false => self.check_replica(replica).await,
+            };
             replica.is_unresponsive.store(result.is_err(), Relaxed);
             self.health.record_result(&replica.url, result);
             tokio::time::sleep(POLL_INTERVAL).await;
