@@ -11,7 +11,7 @@ use crate::data::{FileId, Pool};
 use crate::{Action, PreparedUpload, Refusal, UploadFailure};
 
 const MIN_COMMIT_INTERVAL_MS: i64 = 15;
-const MAX_COMMIT_INTERVAL_MS: i64 = 100;
+const MAX_COMMIT_INTERVAL_MS: i64 = 50;
 /// A commit costs two fsyncs and a request, which this many uploads should share.
 const COMMIT_UPLOAD_COUNT: i64 = 16;
 /// Limit on the uploads of a pool that wait. They form one commit, so none waits for more than two.

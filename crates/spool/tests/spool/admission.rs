@@ -207,10 +207,10 @@ fn uploads_share_commits_at_a_moderate_rate() {
     let (mut world, mut commit_count) = (World::start(), 0);
     for number in 0..800 {
         let answer_count = world.answers.len();
-        assert!(number as usize - answer_count < 20);
+        assert!(number as usize - answer_count < 11);
         world.submit_upload(0, number, EPOCH, false);
         world.run_for(6);
         commit_count += usize::from(world.answers.len() > answer_count);
     }
-    assert!(commit_count < 60, "{commit_count}");
+    assert!(commit_count < 100, "{commit_count}");
 }
