@@ -7,8 +7,9 @@ use crate::ids::DiskId;
 use crate::metadata::tests::{create_metadata, run_controller};
 use crate::metadata::{
     ClusterTime, GroupReport, NodeObservation, NodeReport, ObserverState, RecoveryChanges,
-    compute_status,
+    ResultId, Tombstone, compute_status,
 };
+use crate::recovery::NodeSurvey;
 
 /// It starts at 100 s, and its grace period ends at `CLOSE_S`.
 const EPOCH: Epoch = Epoch(1);
@@ -104,12 +105,12 @@ impl Fixture {
         self.apply_change(Change::Admin(AdminCommand::RemoveRelay { name, is_forced }));
     }
 
-    fn recover_metadata(&mut self) {
+    fn recover_metadata(&mut self, survey: Option<NodeSurvey>) {
         self.metadata = self.metadata.create_recovered(
             crate::recovery::Generation::default().get_next(),
             NodeId(1),
             &BTreeSet::new(),
-            &BTreeMap::new(),
+            &BTreeMap::from_iter(survey.map(|survey| (NodeId(1), survey))),
             &mut rand::SeedableRng::seed_from_u64(0),
         );
     }
@@ -337,7 +338,7 @@ fn next_epoch_keeps_its_key_and_waits_for_the_relays_after_an_outage_of_any_leng
 fn recovery_from_before_a_removal_does_not_return_the_relay_to_the_ring() {
     // The recovered state lacks the removals of d, e and f, and the join of f. Relay d is stopped.
     let mut fixture = Fixture::new("abcde");
-    fixture.recover_metadata();
+    fixture.recover_metadata(None);
     for name in ['e', 'f'] {
         fixture.get_relay(name).spool.is_removed = true;
         assert_eq!(fixture.get_directive(name).role, RelayRole::Removed);
@@ -345,6 +346,37 @@ fn recovery_from_before_a_removal_does_not_return_the_relay_to_the_ring() {
     let status = fixture.run_at(120, "abcef");
     assert_eq!(fixture.metadata.list_ring(), ["a", "b", "c"]);
     assert_eq!(list_relay_codes(&status), ["relay_silent"]);
+}
+
+#[test]
+fn recovery_marks_an_epoch_whose_lost_close_may_not_have_waited_for_the_relays() {
+    for (drained_names, is_incomplete) in [("a", true), ("abc", false)] {
+        let mut fixture = Fixture::new("abc");
+        fixture.run_at(CLOSE_S, drained_names);
+        let mut tombstone = Tombstone::default();
+        tombstone.insert(EPOCH);
+        let shards = fixture.metadata.epochs[&EPOCH].iterate_shards();
+        let results = BTreeSet::from_iter(shards.map(|(shard, _)| ResultId {
+            epoch: EPOCH,
+            shard,
+            digest: Default::default(),
+        }));
+        fixture.recover_metadata(Some(NodeSurvey {
+            disk_id: DiskId::INITIAL,
+            unix_ms: CLOSE_S * 1000,
+            metadata: None,
+            stored_members: Default::default(),
+            tombstone,
+            replicas: BTreeMap::new(),
+            results,
+            key_counts: BTreeMap::new(),
+        }));
+        let entry = &fixture.run_at(CLOSE_S + 1, "abc").epochs[0];
+        assert_eq!(
+            (entry.state, entry.is_incomplete),
+            (EpochState::Closed, is_incomplete)
+        );
+    }
 }
 
 #[test]
@@ -601,7 +633,7 @@ fn revision_from_before_a_recovery_blocks_no_batch_and_names_the_lost_metrics() 
     let has_cause =
         |status: ClusterStatus| status.health.find_cause(CauseCode::MetricsLost).is_some();
     assert!(!has_cause(fixture.run_at(101, "abc")));
-    fixture.recover_metadata();
+    fixture.recover_metadata(None);
     let revision = fixture.metadata.get_revision();
     assert!(revision > 1);
     fixture.get_relay('a').spool.revision = revision;
