@@ -39,9 +39,11 @@ async fn rows_beyond_the_memory_budget_survive_a_restart_and_a_snapshot() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
 async fn measure_continuous_random_shares() {
-    let flood = Flood::start(read_route(), "").await;
+    let mut flood = Flood::start(Route::Relays, "").await;
+    flood.set_route(Route::Direct).await;
     flood.fill_groups(14_000).await;
-    for _ in 0..3 {
+    for route in [Route::Direct, Route::Relays] {
+        flood.set_route(route).await;
         let build_batch = flood.create_random_batch_builder(14_000);
         let send_shares = async {
             let mut interval = tokio::time::interval(Duration::from_secs(1) / 12);
@@ -59,24 +61,38 @@ async fn measure_continuous_random_shares() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
 async fn measure_one_more_random_share() {
-    let flood = Flood::start(read_route(), "").await;
+    let mut flood = Flood::start(Route::Relays, "").await;
+    flood.set_route(Route::Direct).await;
     flood.fill_groups(60_000).await;
     flood
         .run_phase("first retries", flood.wait_for_retries())
         .await;
     flood.run_phase("idle", flood.wait_for_retries()).await;
-    let send_shares = async {
-        flood.send_random_shares(60_000, 1).await;
-        flood.wait_for_retries().await;
-    };
-    flood.run_phase("one more share", send_shares).await;
+    for route in [Route::Direct, Route::Relays] {
+        flood.set_route(route).await;
+        let send_shares = async {
+            flood.send_random_shares(60_000, 1).await;
+            flood.wait_for_retries().await;
+        };
+        flood.run_phase("one more share", send_shares).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
-async fn measure_wide_rows() {
-    let options = "--set cluster.memory_budget_mib=256 --epoch-length 270s --grace-period 10s";
-    let mut flood = Flood::start(read_route(), options).await;
+async fn measure_direct_wide_rows() {
+    measure_wide_rows(Route::Direct).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn measure_relayed_wide_rows() {
+    measure_wide_rows(Route::Relays).await;
+}
+
+async fn measure_wide_rows(route: Route) {
+    let options = "--set cluster.memory_budget_mib=256 --epoch-length 300s --grace-period 10s";
+    let mut flood = Flood::start(route, options).await;
     flood.publish_wide_rows(66_000).await;
     let wait_for_deletion = async {
         for name in TestCluster::NODE_NAMES {
@@ -90,11 +106,6 @@ async fn measure_wide_rows() {
     flood
         .measure_phase("closed reads", flood.check_wide_rows(66_000))
         .await;
-}
-
-/// A measurement goes through the relays if `ASTERISM_RELAYED` is set.
-fn read_route() -> Route {
-    std::env::var_os("ASTERISM_RELAYED").map_or(Route::Direct, |_| Route::Relays)
 }
 
 struct Flood {
@@ -134,6 +145,11 @@ impl Flood {
             metric,
             wide_metric,
         }
+    }
+
+    async fn set_route(&mut self, route: Route) {
+        println!("route: {route:?}");
+        self.sender = RawSender::new(&self.cluster, route).await;
     }
 
     async fn fill_groups(&self, group_count: usize) {
