@@ -63,6 +63,8 @@ async fn measure_continuous_random_shares() {
 async fn measure_one_more_random_share() {
     let mut flood = Flood::start(Route::Relays, "").await;
     flood.set_route(Route::Direct).await;
+    // Short reports keep the three nodes within 15 GB of disk.
+    flood.flooded_metric = flood.cluster.get_collector_config().await.metrics.remove(2);
     flood.fill_groups(60_000).await;
     flood
         .run_phase("first retries", flood.wait_for_retries())
@@ -112,6 +114,8 @@ struct Flood {
     cluster: TestCluster,
     sender: Arc<RawSender>,
     metric: Metric,
+    /// The metric of the random shares.
+    flooded_metric: Metric,
     wide_metric: Metric,
 }
 
@@ -124,7 +128,8 @@ impl Flood {
         let attributes = (0..WIDE_DEPTH)
             .map(|index| format!("{{ name = 'a{index}', max_bytes = {WIDE_VALUE_BYTES} }},"));
         let metrics = format!(
-            "{}[[metric]]\nname = 'wide'\nthreshold = 2\nattributes = [{}]",
+            "{}[[metric]]\nname = 'wide'\nthreshold = 2\nattributes = [{}]\n\
+             [[metric]]\nname = 'narrow'\nattributes = [{{ name = 'a', max_bytes = 1 }}]",
             directory.read_file("metrics.toml"),
             String::from_iter(attributes)
         );
@@ -138,10 +143,11 @@ impl Flood {
         let mut cluster = TestCluster::new(directory);
         cluster.start_missing_processes().await;
         let metrics = cluster.get_collector_config().await.metrics;
-        let [metric, wide_metric] = metrics.try_into().unwrap();
+        let [metric, wide_metric, _]: [Metric; 3] = metrics.try_into().unwrap();
         Self {
             sender: RawSender::new(&cluster, route).await,
             cluster,
+            flooded_metric: metric.clone(),
             metric,
             wide_metric,
         }
@@ -173,7 +179,7 @@ impl Flood {
         &self,
         group_count: usize,
     ) -> impl Fn(usize) -> Vec<Vec<u8>> + Clone + use<> {
-        let metric = self.metric.clone();
+        let metric = self.flooded_metric.clone();
         move |batch_index| {
             let indexes = (batch_index * RANDOM_BATCH_SIZE..).take(RANDOM_BATCH_SIZE);
             let tags = indexes.map(|index| Tag(((1 + index % group_count) as u128).to_le_bytes()));

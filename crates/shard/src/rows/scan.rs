@@ -69,34 +69,37 @@ impl RowTable {
     ) -> Result<impl Iterator<Item = Result<PublishedRow<'_>>> + use<'_>> {
         let mut positions = self.sort_key_range(start_key, end_key)?;
         let (table, mut pending) = (&*self, None::<PublishedRow<'_>>);
-        Ok(std::iter::from_fn(move || {
-            for position in &mut positions {
-                let row_index = table.prefetch_after(position);
-                let definition = match table.read_definition(row_index) {
-                    Ok(definition) => definition,
-                    Err(error) => return Some(Err(error)),
-                };
-                let (key, counts) = (definition.row_key(), table.rows[row_index].counts);
-                if counts.clients < definition.parse_threshold() {
-                    continue;
+        Ok(std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                for position in &mut positions {
+                    let row_index = table.prefetch_after(position);
+                    let definition = match table.read_definition(row_index) {
+                        Ok(definition) => definition,
+                        Err(error) => return Some(Err(error)),
+                    };
+                    let (key, counts) = (definition.row_key(), table.rows[row_index].counts);
+                    if counts.clients < definition.parse_threshold() {
+                        continue;
+                    }
+                    // Adjacent keys rarely have the same last byte, which spares most comparisons.
+                    if let Some(pending) = &mut pending
+                        && let pending_key = pending.definition.row_key()
+                        && key.last() == pending_key.last()
+                        && key == pending_key
+                    {
+                        pending.counts += counts;
+                    } else if let Some(row) = pending.replace(PublishedRow {
+                        row_index,
+                        definition,
+                        counts,
+                    }) {
+                        return Some(Ok(row));
+                    }
                 }
-                // Adjacent keys rarely have the same last byte, which spares most comparisons.
-                if let Some(pending) = &mut pending
-                    && let pending_key = pending.definition.row_key()
-                    && key.last() == pending_key.last()
-                    && key == pending_key
-                {
-                    pending.counts += counts;
-                } else if let Some(row) = pending.replace(PublishedRow {
-                    row_index,
-                    definition,
-                    counts,
-                }) {
-                    return Some(Ok(row));
-                }
-            }
-            pending.take().map(Ok)
-        }))
+                pending.take().map(Ok)
+            },
+        ))
     }
 
     /// Returns the row index at `position` in the key order, and prefetches the rows after it.
