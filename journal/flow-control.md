@@ -56,6 +56,8 @@ against 232, 241, 248, 252 and 263. So the difference is within the spread betwe
 
 ## Two earlier changes
 
+The [retry queue](retry-queue.md) and [spilled rows](row-spill.md) have since replaced both.
+
 **Retries.** Anyone can fill a group with random shares, and each further share then queues a retry. At 16 KiB each,
 2,048 retries on a shard refused every report. Not counting them would leave the queue unbounded, and a deferred reveal
 of an honest group waits in it for its turn. At 1 KiB, intake stops at 32,768 retries. If each is charged 2.5 ms, and

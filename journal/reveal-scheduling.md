@@ -18,6 +18,8 @@ These were compared by analysis; only the last was built.
 
 ## Choice
 
+In the epochs of 0.3, [a queue](retry-queue.md) replaces the backoffs below.
+
 - A step processes at most 512 KiB of one group. Unfinished reveals are served round-robin and are part of the checkpoint.
 - Work is a deterministic estimate. Each `Exchange` allows 25 ms for first attempts and 25 ms for the queue. Each stored
   layer adds 4 µs, so the allowance grows with the input.

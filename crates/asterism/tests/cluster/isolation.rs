@@ -370,7 +370,7 @@ impl Flood {
         let text = response.unwrap().text().await.unwrap();
         let mut lines = text
             .lines()
-            .filter(|line| line.starts_with("asterism_epoch_failed_recoveries"));
+            .filter(|line| line.starts_with(r#"asterism_epoch_failed_recoveries{epoch="0"}"#));
         lines
             .next()
             .map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
