@@ -124,7 +124,7 @@ impl Listener {
     }
 
     /// Like [`Listener::serve`], for many short TLS connections. They cost far less on `workers`,
-    /// whose first runtime should be the current one, and wait a few milliseconds longer.
+    /// whose first runtime should be the current one. Each waits up to 20 ms for a batch of handshakes.
     ///
     /// The connections of a backlog that has not drained for 250 ms are closed before their handshake.
     pub async fn serve_on_workers<S, B>(

@@ -4,8 +4,8 @@
 //!
 //! - Each thread has its own single-threaded runtime, so no thread wakes another to steal work.
 //! - Connections are packed on as few threads as the load needs, and migrate when it changes.
-//! - A thread that runs out of work sleeps briefly, so that one wake-up serves many requests.
-//!   Only [`run_without_wake_delay`] ends that sleep early.
+//! - A collector's thread that runs out of work sleeps briefly, so that one wake-up serves many
+//!   requests. Only [`run_without_wake_delay`] ends that sleep early.
 //!
 //! `journal/collector-threads.md` has the measurements.
 
@@ -52,19 +52,24 @@ pub struct Workers {
 }
 
 impl WorkerPool {
-    /// Starts a pool for a public listener, with up to one thread per core.
+    /// Starts a pool for a public listener, with up to one thread per core. It has no wake delay,
+    /// which would save up to 5% of the CPU time for 16 ms of session p99 (`journal/relay-cost.md`).
     pub fn for_clients() -> Result<Self, ListenerError> {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::start("client", core_count.min(MAX_CLIENT_THREAD_COUNT))
+        Self::start_with_hook("client", core_count.min(MAX_CLIENT_THREAD_COUNT), || {})
             .map_err(ListenerError::Thread)
     }
 
     /// Starts threads named `NAME-INDEX`, and on the first a task that follows their load.
     pub fn start(name: &str, thread_count: usize) -> io::Result<Self> {
+        Self::start_with_hook(name, thread_count, delay_wake_up)
+    }
+
+    fn start_with_hook(name: &str, thread_count: usize, park_hook: fn()) -> io::Result<Self> {
         let stop = CancellationToken::new();
         let stop_guard = stop.clone().drop_guard();
         let runtimes = (0..thread_count)
-            .map(|index| start_thread(format!("{name}-{index}"), stop.clone()))
+            .map(|index| start_thread(format!("{name}-{index}"), park_hook, stop.clone()))
             .collect::<io::Result<_>>()?;
         let workers = Arc::new(Workers {
             runtimes,
@@ -175,10 +180,10 @@ impl PoolSizer {
     }
 }
 
-fn start_thread(name: String, stop: CancellationToken) -> io::Result<Handle> {
+fn start_thread(name: String, park_hook: fn(), stop: CancellationToken) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(delay_wake_up)
+        .on_thread_park(park_hook)
         .build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new()
@@ -240,7 +245,9 @@ mod tests {
         let stop = CancellationToken::new();
         let _stop_guard = stop.clone().drop_guard();
         let runtimes = (0..2)
-            .map(|index| start_thread(format!("worker-{index}"), stop.clone()).unwrap())
+            .map(|index| {
+                start_thread(format!("worker-{index}"), delay_wake_up, stop.clone()).unwrap()
+            })
             .collect();
         let workers = Arc::new(Workers {
             runtimes,

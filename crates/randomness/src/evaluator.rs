@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use asterism_http::run_without_wake_delay;
 use asterism_oprf::{ELEMENT_SIZE_BYTES, OprfError, ServerKey, count_elements};
 use asterism_protocol::Epoch;
 use bytes::Bytes;
@@ -76,7 +75,7 @@ impl Evaluator {
     pub async fn evaluate_request(&self, request: Evaluation) -> Result<Bytes, EvaluationError> {
         let (sender, receiver) = oneshot::channel();
         self.0.push_job((request, sender))?;
-        (run_without_wake_delay(receiver).await).expect("the threads answer every awaited job")
+        (receiver.await).expect("the threads answer every awaited job")
     }
 }
 
