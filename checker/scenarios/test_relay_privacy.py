@@ -86,17 +86,20 @@ def test_order_and_time_of_arrival_do_not_group_an_upload(create_scenario):
     assert not find_files(cluster, [b"198.18.", b"client-identity"])
 
 
-def test_spool_has_no_address_or_plain_envelope(create_scenario):
+def test_spool_has_no_address_whole_receipt_or_plain_envelope(create_scenario):
     scenario, upload = create_scenario(), create_upload()
     cluster = scenario.cluster
     prepare_relays(cluster)
     scenario.start_with_relays(max_delay_ms=480_000)
     assert post_body(cluster, upload.encode_body(), 1).status == 200
-    patterns = [b"198.18.", b"client-identity", upload.envelopes[0][:16]]
+    patterns = [b"198.18.", b"client-identity", upload.compute_receipt(), upload.envelopes[0][:16]]
     for delay_s in (0, 4):  # The journal, then the segment.
         time.sleep(delay_s)
         assert not find_files(cluster, patterns)
     assert sum(bool(relay.list_files("spool/*")) for relay in cluster.relays.values()) >= 2
+    # `wait_for_empty_spools` ignores these files, and they outlive their epoch.
+    paths = [path for relay in cluster.relays.values() for path in relay.list_files("receipts-v1/*")]
+    assert b"".join(path.read_bytes() for path in paths) == upload.compute_receipt()[:9]
 
 
 def test_quota_and_shapes(create_scenario):
