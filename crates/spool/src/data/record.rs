@@ -117,8 +117,12 @@ impl Record {
 
     pub fn save(&self, disk: &dyn Disk, progress: &Progress) -> io::Result<()> {
         let payload = postcard::to_stdvec(&(self, progress)).expect("a record has an encoding");
-        write_atomic(disk, Path::new(FILE_NAME), FORMAT_VERSION, &payload)
-            .map_err(io::Error::other)?;
+        write_atomic(disk, Path::new(FILE_NAME), FORMAT_VERSION, &payload).map_err(|error| {
+            match &error {
+                StorageError::Io { source, .. } => io::Error::new(source.kind(), error),
+                _ => io::Error::other(error),
+            }
+        })?;
         let path = Path::new(LIST_MARKER_NAME);
         if disk.get_file_status(path).is_err() {
             disk.create_file(path)?;

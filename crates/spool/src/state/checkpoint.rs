@@ -34,11 +34,9 @@ impl Checkpoint {
         file.save_number >= Some(self.saved_number)
     }
 
-    /// Returns whether no save can succeed before listed files are erased.
-    pub fn is_out_of_space(&self, context: &Context) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        let failure = context.disk.find_failure(context.now_ms());
-        !self.is_saving && matches!(failure, Some(StorageFull | QuotaExceeded))
+    /// Returns whether the last save has failed. The next may need the space of the listed files.
+    pub fn has_failed(&self) -> bool {
+        !self.is_saving && self.saved_number < self.started_number
     }
 
     pub fn start_save(&mut self, context: &mut Context) {

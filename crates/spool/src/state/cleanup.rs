@@ -53,12 +53,12 @@ impl Cleanup {
         if self.is_running {
             return;
         }
-        let is_out_of_space = checkpoint.is_out_of_space(context);
+        let has_save_failed = checkpoint.has_failed();
         let (mut erasures, mut trims) = (Vec::new(), Vec::new());
         let files = (context.files.iter_mut()).filter(|(_, file)| {
             !file.is_locked
                 && match file.state {
-                    FileState::Obsolete => is_out_of_space || !checkpoint.is_listed(file),
+                    FileState::Obsolete => has_save_failed || !checkpoint.is_listed(file),
                     _ => is_trim_due(file),
                 }
         });
@@ -84,7 +84,7 @@ impl Cleanup {
                 tracing::warn!(%error, "cannot save receipts");
             }
             let erase_file = |&id| {
-                let result = match is_out_of_space {
+                let result = match has_save_failed {
                     true => Record::invalidate_file_list(disk),
                     false => Ok(()),
                 };

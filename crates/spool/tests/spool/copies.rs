@@ -344,6 +344,28 @@ fn disk_counts_as_new_only_if_files_were_removed_by_someone_else() {
 }
 
 #[test]
+fn disk_without_space_for_the_state_erases_its_delivered_files() {
+    for has_restart in [false, true] {
+        let mut world = World::start();
+        let disk_id = world.get_report(0).disk_id;
+        world.send_uploads(0, 0..10);
+        world.run_for(3000);
+        world.relays[0].disk.set_capacity(Some(0));
+        if has_restart {
+            world.restart_relay(0);
+        }
+        world.run_for(2 * DELAY_MS);
+        world.count_duplicates();
+        assert_eq!(world.count_files(), 0);
+        world.restart_relay(0);
+        assert_eq!(world.get_report(0).disk_id, disk_id);
+        world.run_for(100);
+        let refusal = asterism_spool::Refusal::Disk(std::io::ErrorKind::StorageFull);
+        assert_eq!(world.send_upload(0, 10), Err(refusal.into()));
+    }
+}
+
+#[test]
 fn failed_erasures_are_not_taken_for_lost_files() {
     for seed in 0..10 {
         let mut world = World::start_with(seed, 3, create_settings());
