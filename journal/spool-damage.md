@@ -4,7 +4,7 @@
 
 Seeds 8044 and 8296 of the joint simulation raised `relay_envelopes_lost` with one faulty disk. In both, a relay had a damaged file that no peer held, and concluded
 that every copy was damaged. In 8296 an old disk had brought back a file that was long delivered. In 8044 the disks of all relays had just failed writes, and the peers had discarded the file.
-A relay had three special rules to avoid such conclusions, and they were not enough.
+Both alarms were false: with the assertion removed, each marked epoch had every confirmed report. A relay had three special rules to avoid such conclusions, and they were not enough.
 
 Two real losses went unmarked: damage to the last commit in both copies of a journal, and a restored block snapshot beside an empty disk. `directed_tests/receipts.rs` lost a confirmed report in each.
 
@@ -27,6 +27,9 @@ takes its readable blocks. Otherwise it is erased once the relay is synchronized
 Marking every unreadable last commit would mark most power losses of two relays. A second fsync per commit would double the latency. Instead a commit has nonzero padding and an end marker, because a torn
 write lacks its end or has a sector of zeros. The state file, which is saved every second, also lists each file with its length.
 That list replaces a lower bound on the number of files, which failed erasures could undercut. The simulation now checks that an intact disk keeps its ID, and found that in 2 of about 100 seeds.
+
+A listed file is erased only after a save without it, or after the list is voided. At first only a full disk voided it, but the save's error had lost its kind, so a full btrfs image kept its
+delivered files for good. The simulation missed that, because its disks get their space back. Now any failed save voids the list.
 
 What remains cannot be decided: zeros or a truncation in a commit that no save has counted leave exactly the bytes of a power loss before the receipt.
 

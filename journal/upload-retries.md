@@ -33,3 +33,12 @@ a random choice at each poll would change the saved relay, and so cause a save a
 
 **But an upload with an unknown outcome goes to the next URL.** The collector sees which two relays delivered a duplicate. With a random second relay, the linking model gives 211 guesses at 3 relays and 16 at 30.
 With a fixed one it gives 411 at both. Behind one shared name a client cannot choose, and relays cannot make up for it: any relay may get the retry, so each would have to ask all others.
+
+**So a name has one relay, and a relay may have many names.** Capacity is added by moving names. The model's rows for listed relays then apply, without new code.
+
+| Option | Result |
+|---|---|
+| A longer spread for repeats | The first copy alone leaves 590 guesses (1% of 59,000), and the second relay's identity divides that by the number of relays. No spread exceeds 20 guesses at 30 relays. |
+| One pool for all repeats | Its relay's work grows with the fleet, it gets every retry of an outage, and all relays become its neighbors for the close |
+| A balancer that hashes the client's address | Helps only while the address stays the same |
+| **30 names, assigned in turn** | 411 and 258 guesses. With one of 3 relays down, 3% of the sessions draw three of its names and back off; with it frozen, 10% hedge to it. If the relay count does not divide 30, the last name's duplicates form a smaller set. |

@@ -87,7 +87,7 @@ pub struct FileArguments {
 pub struct UrlArguments {
     #[command(flatten)]
     pub service: DirectoryArgument,
-    /// Two or three URLs, because browsers fail over only between URLs.
+    /// At least two, because browsers fail over only between URLs. Each relay needs one of its own.
     #[arg(value_name = "URL", required = true, value_delimiter = ',')]
     pub urls: Vec<String>,
 }
