@@ -251,10 +251,8 @@ impl Consensus {
         );
         let mut position = 0;
         // After a restart, the stored commit index decides which configuration holds.
-        let commits_membership = (ready.committed_entries().iter())
-            .any(|entry| EntryKind::from_raft(entry) == EntryKind::Membership);
         if ready.must_sync()
-            || commits_membership
+            || self.raft.has_unapplied_membership()
             || self.is_active && self.raft.log().needs_record(log)
         {
             self.raft.append_record(log, ready.entries());

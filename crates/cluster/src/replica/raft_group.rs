@@ -323,6 +323,14 @@ impl RaftGroup {
         !self.node.raft.has_pending_conf() && self.node.raft.apply_to_current_term()
     }
 
+    /// Returns whether the log has a committed change of membership that is not applied. raft-rs
+    /// reports its commit to the leader at once, but omits it from each `Ready` until it is durable.
+    pub fn has_unapplied_membership(&self) -> bool {
+        let indexes = self.node.raft.raft_log.applied + 1..self.commit_index() + 1;
+        let mut entries = self.log().iterate_entries(indexes, u64::MAX);
+        entries.any(|entry| entry.kind() == EntryKind::Membership)
+    }
+
     /// Returns whether every member knows that the last change of membership is committed.
     pub fn is_membership_settled(&self) -> bool {
         let raft = &self.node.raft;

@@ -18,21 +18,9 @@ const LEARNER: NodeId = NodeId(2);
 fn sole_voter_sends_nothing_before_its_term_is_durable() {
     let context = &mut create_context();
     let mut log = SharedLog::new("log".into(), u64::MAX);
-    let (group, id) = (RaftGroupId::Metadata, ReplicaId::new_initial(VOTER));
     let mut checkpoint = Checkpoint::new_initial(&[VOTER]);
     checkpoint.state.learners = vec![ReplicaId::new_initial(LEARNER)];
-    let entries = RaftLog::new(group, id);
-    let mut replica = Replica::new(
-        group,
-        id,
-        "replica".into(),
-        None,
-        checkpoint,
-        entries,
-        &Default::default(),
-    )
-    .unwrap();
-    replica.consensus.is_active = true;
+    let mut replica = create_active_replica(checkpoint);
 
     for _ in 0..2 * ELECTION_TICKS.end {
         replica.consensus.handle_tick(context, &replica.snapshot, 0);
@@ -55,6 +43,72 @@ fn sole_voter_sends_nothing_before_its_term_is_durable() {
         context.messages.first(),
         Some((LEARNER, Message::Raft(_, message))) if message.is_append()
     ));
+}
+
+#[test]
+fn follower_with_a_slow_fsync_reports_a_membership_commit_only_once_it_is_durable() {
+    let (context, disk) = (&mut create_context(), MemoryDisk::new(0));
+    let mut log = SharedLog::new("log".into(), u64::MAX);
+    let nodes = [VOTER, NodeId(2), NodeId(3)];
+    let [follower, leader, removed] = nodes.map(|node| ReplicaId::new_initial(node).0);
+    let mut replica = create_active_replica(Checkpoint::new_initial(&nodes));
+    let change = eraftpb::ConfChange {
+        change_type: eraftpb::ConfChangeType::RemoveNode,
+        node_id: removed,
+        ..Default::default()
+    };
+    let entry = Entry {
+        entry_type: eraftpb::EntryType::EntryConfChange,
+        term: 2,
+        index: 2,
+        data: protobuf::Message::write_to_bytes(&change).unwrap().into(),
+        ..Default::default()
+    };
+    // The commit index arrives during the fsync of the entry.
+    let mut write = None;
+    for (index, entries) in [(1, vec![entry]), (2, Vec::new())] {
+        let append = RaftMessage::from_raft(eraftpb::Message {
+            msg_type: MessageType::MsgAppend,
+            from: leader,
+            to: follower,
+            term: 2,
+            log_term: index,
+            index,
+            commit: index,
+            entries: entries.into(),
+            ..Default::default()
+        });
+        replica.handle_raft_message(append).unwrap();
+        replica.poll_consensus(context, &mut log);
+        write = write.or_else(|| log.poll_write(0));
+    }
+    for expected_commit_index in [1, 2] {
+        let mut write = write.take().or_else(|| log.poll_write(0)).unwrap();
+        write.execute(&disk).unwrap();
+        log.finish_write(write, false);
+        replica.poll_consensus(context, &mut log);
+        let Some((_, Message::Raft(_, response))) = context.messages.pop() else {
+            panic!("expected an append response");
+        };
+        assert_eq!(response.into_raft().unwrap().commit, expected_commit_index);
+    }
+}
+
+fn create_active_replica(checkpoint: Checkpoint) -> Replica {
+    let (group, id) = (RaftGroupId::Metadata, ReplicaId::new_initial(VOTER));
+    let entries = RaftLog::new(group, id);
+    let mut replica = Replica::new(
+        group,
+        id,
+        "replica".into(),
+        None,
+        checkpoint,
+        entries,
+        &Default::default(),
+    )
+    .unwrap();
+    replica.consensus.is_active = true;
+    replica
 }
 
 fn create_context() -> Context {
