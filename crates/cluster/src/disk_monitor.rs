@@ -32,6 +32,8 @@ const RECOVERY_DIVISOR: u64 = 4;
 pub(crate) struct DiskMonitor {
     reserve_bytes: u64,
     available_bytes: u64,
+    /// The part of `available_bytes` that the result files of the open epochs will not need.
+    usable_bytes: u64,
     is_cluster_full: bool,
     cluster_scarcity: Option<ScarceResource>,
     reserve_file_bytes: u64,
@@ -48,6 +50,7 @@ impl DiskMonitor {
         Self {
             reserve_bytes: context.config.disk_reserve_mib.saturating_mul(MIB),
             available_bytes,
+            usable_bytes: available_bytes,
             is_cluster_full: false,
             cluster_scarcity: None,
             reserve_file_bytes,
@@ -81,17 +84,17 @@ impl DiskMonitor {
     }
 
     pub fn is_low(&self) -> bool {
-        self.available_bytes < self.reserve_bytes
+        self.usable_bytes < self.reserve_bytes
     }
 
     /// Returns the free space above the reserve.
     pub fn get_spare_bytes(&self) -> u64 {
-        self.available_bytes.saturating_sub(self.reserve_bytes)
+        self.usable_bytes.saturating_sub(self.reserve_bytes)
     }
 
     /// Returns whether checkpoints and compactions may use disk space. A close needs neither.
     pub fn has_space(&self) -> bool {
-        self.available_bytes >= self.reserve_bytes / 2
+        self.usable_bytes >= self.reserve_bytes / 2
     }
 
     /// Returns whether the other nodes accept reports that this disk has no space for. Its shard
@@ -120,6 +123,7 @@ impl DiskMonitor {
         peers: &mut PeerTable,
         available_bytes: u64,
         has_replicas: bool,
+        unwritten_result_bytes: u64,
     ) {
         let was_low = self.is_low();
         let has_epoch = |predicate: fn(&EpochRecord) -> bool| {
@@ -136,9 +140,11 @@ impl DiskMonitor {
             false => configured_bytes,
         };
         (self.available_bytes, self.is_measuring) = (available_bytes, false);
+        self.usable_bytes = available_bytes.saturating_sub(unwritten_result_bytes);
         if self.is_low() != was_low {
             tracing::warn!(
                 available_bytes,
+                unwritten_result_bytes,
                 is_low = !was_low,
                 "free space crossed disk_reserve_mib"
             );

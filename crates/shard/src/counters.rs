@@ -15,6 +15,8 @@ pub struct ShardProgress {
     pub trimmed_sequences: Vec<u64>,
     /// The size of unacknowledged output and withheld layers, plus an estimate for deferred reveals.
     pub backlog_bytes: u64,
+    /// An upper bound on the size of the rows in the result file.
+    pub max_result_bytes: u64,
     /// Whether an `Exchange` without deliveries would make progress.
     pub needs_exchange: bool,
     /// Whether all barrier rounds are complete. Rows and counters no longer change.

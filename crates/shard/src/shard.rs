@@ -171,6 +171,8 @@ impl Shard {
                 + state.channels.get_outbox_bytes()
                 + withheld_bytes
                 + reveal_bytes) as u64,
+            // The file's index can repeat nearly every byte of its keys.
+            max_result_bytes: 2 * self.tally.rows.get_definition_bytes() as u64,
             needs_exchange: pending_bytes > 0
                 || !state.combiner.is_empty()
                 || state.has_reveals()

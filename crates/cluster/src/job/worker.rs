@@ -229,6 +229,10 @@ impl Worker {
                         identity.shard,
                     )?);
                 }
+                if self.has_results {
+                    // The file needs no further disk space.
+                    output.progress.max_result_bytes = 0;
+                }
                 output.needs_maintenance =
                     !is_finished && input.may_run_maintenance && shard.run_maintenance()?;
             }

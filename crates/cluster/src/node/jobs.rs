@@ -38,13 +38,13 @@ impl Node {
                 }
             },
             Outcome::SpaceMeasured { available_bytes } => {
-                let (peers, has_replicas) = (&mut self.peers, !self.replicas.is_empty());
                 self.disk.finish_measurement(
                     context,
                     &self.sync,
-                    peers,
+                    &mut self.peers,
                     available_bytes,
-                    has_replicas,
+                    !self.replicas.is_empty(),
+                    self.replicas.sum_unwritten_result_bytes(),
                 );
             }
             Outcome::ReserveResized(result) => self.disk.finish_resize(result),

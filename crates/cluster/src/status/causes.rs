@@ -62,12 +62,13 @@ impl Inspector<'_> {
             add_cause(
                 CauseCode::DiskFull,
                 "Reports are refused, because a shard has no majority of replicas whose free \
-                 space is above disk_reserve_mib",
+                 space is above disk_reserve_mib, after twice the size of the published rows",
             );
         } else if self.disk.is_low() {
             add_cause(
                 CauseCode::DiskLow,
-                "Free space is below disk_reserve_mib, so the node's shard replicas are paused",
+                "Free space is below disk_reserve_mib, after twice the size of the published rows, \
+                 so the node's shard replicas are paused",
             );
         }
         if let Some(reason) = self.intakes.backpressure() {

@@ -10,6 +10,7 @@ mod public_keys;
 mod rebuilds;
 mod receipts;
 mod recovery;
+mod result_space;
 mod reveal_retry;
 mod rollbacks;
 

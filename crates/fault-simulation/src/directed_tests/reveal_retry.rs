@@ -22,11 +22,7 @@ const RETRY_DELAY_MS: u64 = 3600;
 const SHARE_END_OFFSET: usize = 27 + 16 + 31;
 
 /// Commits one report of the same value from each of `clients`.
-pub(super) fn send_reports(
-    simulation: &mut Simulation,
-    clients: impl Iterator<Item = u32>,
-    is_valid: bool,
-) {
+fn send_reports(simulation: &mut Simulation, clients: impl Iterator<Item = u32>, is_valid: bool) {
     let process = simulation.select_ready_process().unwrap();
     let view = &simulation.get_process_mut(process).unwrap().view;
     let hasher = ReportIdHasher::new(&view.epochs[&EPOCH].hash_key);

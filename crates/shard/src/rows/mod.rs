@@ -73,6 +73,10 @@ impl RowTable {
         self.rows.len()
     }
 
+    pub fn get_definition_bytes(&self) -> usize {
+        self.definitions.size_bytes()
+    }
+
     /// Adds a row with zero counts for `group`, which has none yet, and returns its index.
     pub fn insert_row(
         &mut self,

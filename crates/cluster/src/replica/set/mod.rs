@@ -93,6 +93,13 @@ impl ReplicaSet {
             .collect()
     }
 
+    pub fn sum_unwritten_result_bytes(&self) -> u64 {
+        let sizes = self
+            .values()
+            .map(|replica| replica.progress.max_result_bytes);
+        sizes.sum()
+    }
+
     /// Returns a sum that changes with each record.
     pub fn sum_log_sizes(&self) -> u64 {
         self.logs.values().map(SharedLog::end_position).sum()
