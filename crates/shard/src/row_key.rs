@@ -44,7 +44,6 @@ pub fn build_key(metric_index: u32, values: &[impl AsRef<[u8]>]) -> Vec<u8> {
 }
 
 /// Returns the range of all rows of a metric, at every depth.
-#[cfg(feature = "testing")]
 pub fn build_metric_range(metric_index: u32) -> Range<Vec<u8>> {
     build_prefix_range(metric_index.to_be_bytes().to_vec())
 }

@@ -22,7 +22,7 @@ use self::columns::{Column, list_columns};
 pub use self::labels::Labels;
 use self::parquet::ParquetEncoder;
 use self::text::{CsvEncoder, JsonlEncoder};
-use self::tree::encode_depth;
+use self::tree::encode_tree;
 use crate::documents::Figures;
 use crate::error::QueryError;
 use crate::scan::ScanPool;
@@ -186,18 +186,9 @@ fn encode_rows(
     options: &ExportOptions,
     mut encoder: impl RowEncoder,
 ) -> Result<(), QueryError> {
-    if let Some(breakdown) = &options.breakdown {
-        breakdown.encode_rows(&mut encoder)?;
-        return encoder.finish_file();
-    }
-    let prefix = &options.prefix;
-    let depths = match options.depth {
-        Some(depth) => depth..=depth,
-        None => prefix.len().max(1)..=source.metric().attributes().len(),
-    };
-    let has_shares = options.has_label_columns && !source.is_private();
-    for depth in depths {
-        encode_depth(source, prefix, depth, has_shares, &mut encoder)?;
+    match &options.breakdown {
+        Some(breakdown) => breakdown.encode_rows(&mut encoder)?,
+        None => encode_tree(source, options, &mut encoder)?,
     }
     encoder.finish_file()
 }

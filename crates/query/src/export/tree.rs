@@ -1,9 +1,9 @@
-//! The rows of a metric at one depth, as the rows of an export.
+//! The rows of a metric by depth, as the rows of an export.
 
 use asterism_shard::row_key;
 use futures::executor::block_on;
 
-use super::RowEncoder;
+use super::{ExportOptions, RowEncoder};
 use crate::delta_barrier::wait_for_ancestors;
 use crate::documents::Counts;
 use crate::error::QueryError;
@@ -19,7 +19,30 @@ struct Siblings {
     rows: Vec<(Vec<u8>, Counts)>,
 }
 
-pub(super) fn encode_depth(
+pub(super) fn encode_tree(
+    source: &MetricSource,
+    options: &ExportOptions,
+    encoder: &mut impl RowEncoder,
+) -> Result<(), QueryError> {
+    let (prefix, leaf_depth) = (&options.prefix, source.metric().attributes().len());
+    let has_shares = options.has_label_columns && !source.is_private();
+    // One scan saves a round trip to every shard per depth. It returns the stored rows, which a
+    // private metric may show only at `leaf_depth`.
+    if options.depth.is_none() && prefix.is_empty() && !has_shares && !source.is_private() {
+        let context = FigureContext::new(source, leaf_depth, false, None, 0);
+        let keys = row_key::build_metric_range(source.metric_index);
+        return scan_rows(&source.epoch, keys, |key, counts| {
+            encoder.write_row(key, context.compute_figures(counts))
+        });
+    }
+    let mut depths = match options.depth {
+        Some(depth) => depth..=depth,
+        None => prefix.len().max(1)..=leaf_depth,
+    };
+    depths.try_for_each(|depth| encode_depth(source, prefix, depth, has_shares, encoder))
+}
+
+fn encode_depth(
     source: &MetricSource,
     prefix: &[String],
     depth: usize,

@@ -163,6 +163,21 @@ async fn prefix_and_depth_select_rows() {
 }
 
 #[tokio::test]
+async fn small_metric_needs_one_read_per_shard_for_all_depths() {
+    let fixture = Fixture::start_with(&["a", "b", "c"], 64, |_| {})
+        .await
+        .unwrap();
+    for depth in 1..=3 {
+        let values = vec!["x"; depth];
+        fixture.cluster.add_row(EPOCH, depth, &values, (50, 50));
+    }
+    let text = fixture.get_text(&format!("{METRIC_PATH}/export")).await;
+    let depths = Vec::from_iter(parse_jsonl(&text).iter().map(|row| row.0.len()));
+    assert_eq!(depths, [1, 2, 3]);
+    assert_eq!(fixture.cluster.read_count.load(SeqCst), 64);
+}
+
+#[tokio::test]
 async fn failed_shard_is_an_error_before_and_after_the_first_chunk() {
     let fixture = Fixture::start().await;
     for index in 0..20_000 {
