@@ -179,8 +179,7 @@ impl Context {
             })
         }
         .await;
-        // A paused process has no time to read the bodies, and closes their connections instead.
-        if !matches!(result, Ok(_) | Err(Rejection::Body(_) | Rejection::Paused)) {
+        if !matches!(result, Ok(_) | Err(Rejection::Body(_))) {
             // Discarding the body costs less than the client's next connection and handshake.
             discard_body(body, max_bytes).await?;
             let refusal_time = self.admission.schedule_refusal(expected_bytes, start);
