@@ -4,6 +4,7 @@
 
 Each overload that a measurement found had got its own rule, 16 in all. None knew of metrics, and a request passed four timeouts,
 so one flooded metric refused all others and a batch could take over 8 s. [The model](../docs/architecture.md#flow-control) replaces a part of them.
+The [queue of unread batches](unread-queue.md) and the [disk shares](disk-shares.md) came later, and changed the timeouts below.
 
 ## Options
 

@@ -5,7 +5,7 @@
 //! 1. `dispatch` gives its connection to a worker thread, and `routes` selects the handler,
 //!    through the `gateway` if the request uses Oblivious HTTP, or through `mixing` if it carries
 //!    envelopes. `senders` checks its token.
-//! 2. `admission` refuses it early if the node or the cluster is overloaded.
+//! 2. `admission` delays or refuses it, unread, if the node or the cluster is overloaded.
 //! 3. `catalog` validates its header against the metrics and epochs, and `fair_share` refuses it if
 //!    its metric takes too much of a scarce resource.
 //! 4. `opening` hashes it. For a submitter, it also opens each layer whose key is among the

@@ -25,7 +25,7 @@ use crate::revealed_keys::pending::PendingKeys;
 use crate::server::envelopes::EnvelopeOpener;
 
 const PUBLIC_KEY_TIMEOUT: Duration = Duration::from_secs(2);
-/// Few large commits save the CPU that refusals take. See `journal/flow-control.md`.
+/// Few large commits save the CPU that refusals take. See `journal/unread-queue.md`.
 const BACKLOG_FLUSH_INTERVAL: Duration = REQUEST_TIMEOUT.checked_div(8).unwrap();
 
 /// The latest [`Catalog`].
