@@ -46,3 +46,6 @@ The outage IDs stay, because beside a dead relay they cover those snapshots too.
 A restart forgot all receipts, so each later retry was stored twice. They are now appended once per second to one file per hour, 9 bytes each. They had been kept off the disk
 because a receipt tests whether some envelopes form an upload. That takes about n^8 hashes for n envelopes, so it works only on a nearly idle relay, whose files have single uploads anyway.
 A duplicate, by contrast, is visible to every collector.
+
+The files outlive an epoch's deletion by up to two days, but hold no share, ciphertext or key. Loading the 27 million receipts of a relay with 13 million daily clients delayed its start by 13.6 s,
+and by 3.5 s once each hour was sorted by bucket (one run each, on a loaded machine).

@@ -29,7 +29,10 @@ impl Receipts {
         for age_hours in (0..=LIFETIME_HOURS).rev() {
             receipts.hour = ((now.monotonic_ms / HOUR_MS) as u8).wrapping_sub(age_hours);
             let unix_ms = now.unix_ms.wrapping_sub(u64::from(age_hours) * HOUR_MS);
-            for fingerprint in read_fingerprints(disk, unix_ms).unwrap_or_default() {
+            let mut fingerprints = read_fingerprints(disk, unix_ms).unwrap_or_default();
+            // In random order, each insertion misses the cache, and the start waits for all of them.
+            fingerprints.sort_unstable_by_key(|&fingerprint| split_fingerprint(fingerprint).0);
+            for fingerprint in fingerprints {
                 receipts.insert_fingerprint(fingerprint);
             }
         }
