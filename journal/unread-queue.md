@@ -64,3 +64,4 @@ Single reports at 90,000/s went to an empty epoch, and the one before it closed 
 | 200 M, 4.9 GB, deleted after 170 s | 45, 25, 27, 26, 25, 29, 23, 24, 23, 21, 24, 18, 19, 17, 16, 17, 14, 14, 14 |
 
 In the second run the p99 followed the VM's CPU use, which fell from 68% to 44% while the deletion rate stayed the same for 150 s. Two thirds of that was kernel time.
+With 25 reports per request, which spares most of the socket work, the 120 M run had a p99 of 13 to 16 ms in each 10 s, and 15 at the close.
