@@ -20,6 +20,9 @@ A sort step is bounded in bytes, and its searches skip the prefix that their bou
 The result file had the same fault. Its index has one key per 32 KiB block, so with such rows it is as large as the data. The writer now streams
 the index, and the reader keeps only the offsets of its keys. The bytes are the same as before.
 
+The row limit had also bounded the result files, which we overlooked. In the simulation, an epoch whose rows filled the disks then never closed.
+A node now subtracts twice the size of its row definitions from its free space, until their result file is written. For short rows that is far more than the file takes.
+
 ## Measurements
 
 Three nodes with `memory_budget_mib = 256` shared one 8-core VM with their load, and in the direct run with other work. Each column is one run of

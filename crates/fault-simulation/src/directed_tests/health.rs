@@ -64,17 +64,13 @@ impl Simulation {
     }
 
     fn submit_raw_intake(&mut self, id: NodeId, intake: &[u8]) -> IntakeOutcome {
-        self.submit_to_epoch(id, Epoch(0), intake)
-    }
-
-    fn submit_to_epoch(&mut self, id: NodeId, epoch: Epoch, intake: &[u8]) -> IntakeOutcome {
         let (process, intake) = (self.get_process_id(id), Bytes::copy_from_slice(intake));
         let outcome = self.wait_for_reply(|simulation, reply| {
             simulation.schedule_input(
                 process,
                 0,
                 Event::SubmitIntake {
-                    epoch,
+                    epoch: Epoch(0),
                     timeout: asterism_cluster_api::REQUEST_TIMEOUT,
                     metric_count: 0,
                     intake,
