@@ -20,7 +20,7 @@ fn sole_voter_sends_nothing_before_its_term_is_durable() {
     let mut log = SharedLog::new("log".into(), u64::MAX);
     let mut checkpoint = Checkpoint::new_initial(&[VOTER]);
     checkpoint.state.learners = vec![ReplicaId::new_initial(LEARNER)];
-    let mut replica = create_active_replica(checkpoint);
+    let mut replica = create_active_replica(VOTER, checkpoint);
 
     for _ in 0..2 * ELECTION_TICKS.end {
         replica.consensus.handle_tick(context, &replica.snapshot, 0);
@@ -51,7 +51,7 @@ fn follower_with_a_slow_fsync_reports_a_membership_commit_only_once_it_is_durabl
     let mut log = SharedLog::new("log".into(), u64::MAX);
     let nodes = [VOTER, NodeId(2), NodeId(3)];
     let [follower, leader, removed] = nodes.map(|node| ReplicaId::new_initial(node).0);
-    let mut replica = create_active_replica(Checkpoint::new_initial(&nodes));
+    let mut replica = create_active_replica(VOTER, Checkpoint::new_initial(&nodes));
     let change = eraftpb::ConfChange {
         change_type: eraftpb::ConfChangeType::RemoveNode,
         node_id: removed,
@@ -94,8 +94,29 @@ fn follower_with_a_slow_fsync_reports_a_membership_commit_only_once_it_is_durabl
     }
 }
 
-fn create_active_replica(checkpoint: Checkpoint) -> Replica {
-    let (group, id) = (RaftGroupId::Metadata, ReplicaId::new_initial(VOTER));
+#[test]
+fn only_one_of_two_simultaneous_pre_votes_is_granted() {
+    let nodes = [1, 2, 3].map(NodeId);
+    let mut groups = nodes.map(|node| {
+        create_active_replica(node, Checkpoint::new_initial(&nodes))
+            .consensus
+            .raft
+    });
+    groups[..2].iter_mut().for_each(RaftGroup::start_campaign);
+    for (source, destination) in [(0, 1), (1, 0), (0, 1), (1, 0)] {
+        let mut ready = groups[source].take_ready();
+        for message in ready.take_persisted_messages() {
+            if ReplicaId(message.to).node() == nodes[destination] {
+                groups[destination].handle_message(message);
+            }
+        }
+        groups[source].finish_ready(ready);
+    }
+    assert_eq!(groups.map(|group| group.is_leader()), [true, false, false]);
+}
+
+fn create_active_replica(node: NodeId, checkpoint: Checkpoint) -> Replica {
+    let (group, id) = (RaftGroupId::Metadata, ReplicaId::new_initial(node));
     let entries = RaftLog::new(group, id);
     let mut replica = Replica::new(
         group,
