@@ -3,7 +3,7 @@
 ## Problem
 
 Excess connections waited in the kernel's backlog of 8,192. An overloaded server then completed handshakes after their clients had hedged,
-which doubled its handshakes and prevented recovery. **This is solved for randomness replicas, and not for relays.**
+which doubled its handshakes and prevented recovery.
 
 ## Design
 
@@ -25,7 +25,7 @@ connections/s. Latencies include the handshake. Only the status of each response
 
 Without shedding the generator ran out of local ports in the last two rows, so it offered less.
 
-## Relays: not adopted
+## Relays: the first attempt failed
 
 `asterism benchmark --reports 520000 --rate 26000`, with the three relays pinned to one core (90% busy) and paused for 2 s. Both runs were verified, and
 neither recovered before the load ended.
@@ -40,10 +40,17 @@ The guess that a cheap refusal suffices was wrong. A refused client tries the ot
 connections. They also saturated the simulator, which may exaggerate the loss. A queue of 16 with 50 ms gave 19,403 reports/s, and one of 32 with 150 ms gave 22,975; these
 two ran at the same time and overloaded the machine, and were stopped unverified after two minutes.
 
-Shedding at relays probably needs a longer client backoff once all relays have refused. Clients must also treat a failed handshake as a refusal: for an upload it is
-an unknown outcome today.
+## Relays: adopted with the clients' backoff
 
-## The relay's main runtime
+A client now treats a failed handshake as a refusal, waits 30 to 150 s after three refusals, and hedges its configuration request only after 3 s. With that, the same rule works.
+Three relays on one core confirmed 39,700 reports/s of 44,000 offered, which is their capacity below. These are single runs of 396c63c or a build shortly before it.
 
-It runs the spool, and had one thread per core. At 30,000 reports/s with `TOKIO_WORKER_THREADS=1`, those threads took 272 µs per session instead of 350, and
-relays 45 µs per report instead of 51 (one run against three). Two threads gained nothing. It now has one thread per 8 cores.
+| Load | Result |
+|---|---|
+| 21,000/s, paused for 2 s | Normal latency from 4 s after the pause; 1.2 connections and 0.02 hedges per session. Verified. |
+| 78,000/s for 30 s | 33,900/s after the first 10 s, or 85% of the capacity. No hedge, and no admitted session above 2 s. Verified. |
+| 14,400/s, and a second simulator with 79,200/s for 30 s | 34,400/s, or 87%. No admitted session above 1.3 s. The full rate returned within 1 s. Unverified, because the second simulator was killed. |
+
+**The goodput misses its target of 90%.** A refusal costs about 25 µs here, by the difference, and each refused session causes three. On loopback that includes the client's side of the reset.
+
+The first row's relays were pinned after they had started, so each had up to seven threads on that core. A flood of such relays had a goodput of about 24,000/s and latencies of 7 s.
