@@ -19,7 +19,6 @@
 mod acceptor;
 mod activity;
 mod body;
-mod cipher_suite;
 mod client_address;
 mod compression;
 mod config;

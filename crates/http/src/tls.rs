@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use asterism_credentials::{TlsFileError, read_certificate_chain, read_private_key};
 use rustls::pki_types::CertificateDer;
 use rustls::server::NoServerSessionStorage;
-use rustls::{NamedGroup, ServerConfig};
+use rustls::{CipherSuite, NamedGroup, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
-use crate::cipher_suite::PREFERRED_SUITE;
 use crate::{ListenerError, TlsFiles};
 
 type CertificateChain = Vec<CertificateDer<'static>>;
@@ -70,8 +69,8 @@ fn build_acceptor(chain: CertificateChain, key_path: &Path) -> Result<TlsAccepto
     let key = read_private_key(key_path)?;
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     // Common processors accelerate SHA-256, but not the SHA-384 of the default first suite.
-    (provider.cipher_suites).retain(|suite| suite.suite() != PREFERRED_SUITE.common.suite);
-    provider.cipher_suites.insert(0, (&*PREFERRED_SUITE).into());
+    (provider.cipher_suites)
+        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     // rustls prefers P-384 to any other classical group, even at the cost of a HelloRetryRequest.
     // Every TLS 1.3 client supports P-256 (RFC 8446, section 9.1).
     (provider.kx_groups).retain(|group| group.name() != NamedGroup::secp384r1);
