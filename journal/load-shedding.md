@@ -43,14 +43,14 @@ two ran at the same time and overloaded the machine, and were stopped unverified
 ## Relays: adopted with the clients' backoff
 
 A client now treats a failed handshake as a refusal, waits 30 to 150 s after three refusals, and hedges its configuration request only after 3 s. With that, the same rule works.
-Three relays on one core confirmed 39,700 reports/s of 44,000 offered, which is their capacity below. These are single runs of 396c63c or a build shortly before it.
+Three relays on one core confirmed 39,700 reports/s of 44,000 offered, which is their capacity below. These are single runs of 396c63c, and of b86c6b2 for the pause.
 
 | Load | Result |
 |---|---|
-| 21,000/s, paused for 2 s | Normal latency from 4 s after the pause; 1.2 connections and 0.02 hedges per session. Verified. |
+| 32,000/s, paused for 2 s | Normal latency from 2 s after the pause; 1.2 connections per session, and no hedge at a relay. Verified. |
 | 78,000/s for 30 s | 33,900/s after the first 10 s, or 85% of the capacity. No hedge, and no admitted session above 2 s. Verified. |
 | 14,400/s, and a second simulator with 79,200/s for 30 s | 34,400/s, or 87%. No admitted session above 1.3 s. The full rate returned within 1 s. Unverified, because the second simulator was killed. |
 
 **The goodput misses its target of 90%.** A refusal costs about 25 µs here, by the difference, and each refused session causes three. On loopback that includes the client's side of the reset.
 
-The first row's relays were pinned after they had started, so each had up to seven threads on that core. A flood of such relays had a goodput of about 24,000/s and latencies of 7 s.
+Relays that were pinned only after their start had up to seven threads each on that core. A flood then had a goodput of about 24,000/s and latencies of 7 s.
