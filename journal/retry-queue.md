@@ -29,6 +29,8 @@ A retry still reads the group and interpolates its newest `t` shares. It skips t
   shares would wait for the whole flood.
 - A first attempt ends after one interpolation. Otherwise a deferred one would decode all the shares that had arrived meanwhile, outside the limit.
 - The close, a wait of 6 minutes or 16 MiB of queue raise the limit to half of the clock. A fixed share alone cannot keep P3.
+- Half of each exchange's budget for deferred work is reserved for retries. At first they got only what first attempts left. At a threshold of 1,024 those
+  cost more than their layers add to the budget, so no retry ran while their backlog lasted.
 
 These rules change what replicas decide. They apply to the epochs that are created once the whole cluster is upgraded. A digest of the earlier rules' decisions
 was recorded before the change, and the upgrade tests now send invalid shares.

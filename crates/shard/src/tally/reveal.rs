@@ -54,18 +54,26 @@ impl Tally {
 
     /// Runs steps of the queued reveals while the budget lasts.
     pub fn run_deferred_reveals(&mut self, state: &mut ShardState) -> Result<()> {
-        while let Some(task) = state.reveals.dequeue_task() {
-            self.run_step(task, state)?;
-        }
+        // Half is reserved for retries, so that neither queue can starve the other.
+        let reserved_us = (state.retries.as_ref()).map_or(0, |_| state.reveals.split_budget());
+        self.run_tasks(state)?;
         let Some(mut retries) = state.retries.take() else {
             return Ok(());
         };
+        state.reveals.restore_budget(reserved_us);
         while state.reveals.has_budget()
             && let Some((class_index, retry)) = retries.dequeue_retry(state.is_intake_closed)
         {
             self.run_retry_step(class_index, retry, &mut retries, state)?;
         }
         state.retries = Some(retries);
+        self.run_tasks(state)
+    }
+
+    fn run_tasks(&mut self, state: &mut ShardState) -> Result<()> {
+        while let Some(task) = state.reveals.dequeue_task() {
+            self.run_step(task, state)?;
+        }
         Ok(())
     }
 

@@ -154,6 +154,18 @@ impl RevealSchedule {
         self.budget_us = self.budget_us.saturating_sub_unsigned(work_us);
     }
 
+    /// Removes half of the remaining budget, and returns it.
+    pub(super) fn split_budget(&mut self) -> i64 {
+        let reserved_us = self.budget_us.max(0) / 2;
+        self.budget_us -= reserved_us;
+        reserved_us
+    }
+
+    /// Makes all of `reserved_us` available, even if the last step exceeded the budget.
+    pub(super) fn restore_budget(&mut self, reserved_us: i64) {
+        self.budget_us = self.budget_us.max(0) + reserved_us;
+    }
+
     pub(super) fn has_budget(&self) -> bool {
         self.budget_us > 0
     }

@@ -6,7 +6,7 @@ use asterism_protocol::{Share, Tag};
 use asterism_shard::{Command, row_key};
 use rand::RngExt;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, build_metric};
 use crate::sealing::build_layers;
 
 const GROUP_COUNT: u64 = 200;
@@ -65,6 +65,22 @@ fn close_and_long_wait_lift_the_rate_limit() {
         fixture.shards.replicas[0].apply_command(command.encode());
         assert!(count_exchanges_until_idle(&mut fixture) < 4 * EXCHANGES_PER_S);
         assert!(is_published(&mut fixture, "value"));
+    }
+}
+
+#[test]
+fn retry_does_not_wait_for_the_backlog_of_first_attempts() {
+    // At this threshold, a first attempt costs more than its layers add to the budget.
+    let mut fixture = Fixture::with_metrics(1, vec![build_metric("first", 1024, 1)]);
+    submit_value(&mut fixture, "value", 1);
+    fixture.submit_clients(50..1023, &["value"]);
+    fixture.shards.run_until_idle();
+    add_random_shares(&mut fixture, 0..100, 1024);
+    fixture.submit_clients(1023..1024, &["value"]);
+    while !is_published(&mut fixture, "value") {
+        assert!(fixture.shards.run_exchange_round());
+        let progress = fixture.shards.replicas[0].shard.get_progress();
+        assert_ne!(progress.backlog_bytes, 0);
     }
 }
 
