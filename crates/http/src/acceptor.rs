@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::io::unix::AsyncFd;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::Connection;
 use crate::connection::{ConnectionContext, ListenerState};
-use crate::tls::ReloadingAcceptor;
 
 /// This many handshakes share a wake-up and warm caches (`journal/relay-cost.md`).
 const BATCH_CONNECTION_COUNT: u32 = 8;
@@ -29,7 +29,7 @@ pub(crate) struct Acceptor {
     pub is_overloaded: Option<OverloadCheck>,
     pub socket: AsyncFd<mio::net::TcpListener>,
     pub local_address: SocketAddr,
-    pub tls: Option<ReloadingAcceptor>,
+    pub tls: Option<watch::Receiver<TlsAcceptor>>,
     pub state: Arc<ListenerState>,
     /// One for each connection that may be open.
     pub permits: Arc<Semaphore>,
@@ -69,11 +69,7 @@ impl Acceptor {
                     .count_dropped_connection("connection_limit");
                 continue;
             };
-            let reload_interval = self.state.limits.tls_reload_interval;
-            let tls_acceptor = self
-                .tls
-                .as_mut()
-                .map(|tls| tls.get_acceptor(reload_interval));
+            let tls_acceptor = self.tls.as_ref().map(|tls| tls.borrow().clone());
             let context = ConnectionContext::new(self.state.clone(), &self.shutdown, permit);
             let connection = Connection::new(accepted, self.sequence_number, tls_acceptor, context);
             self.sequence_number = self.sequence_number.wrapping_add(1);
@@ -135,6 +131,7 @@ mod tests {
 
     use super::*;
     use crate::TlsFiles;
+    use crate::tls::ReloadingAcceptor;
 
     #[test]
     fn batch_interval_shrinks_as_the_rate_grows() {
@@ -163,7 +160,7 @@ mod tests {
             is_overloaded: Some(Box::new(|| false)),
             socket: socket.unwrap(),
             local_address,
-            tls: Some(tls.unwrap()),
+            tls: Some(tls.unwrap().start_reloading(Duration::MAX).unwrap()),
             state: state.clone(),
             permits: Arc::new(Semaphore::new(1)),
             shutdown: CancellationToken::new(),

@@ -124,7 +124,7 @@ impl Default for ServerLimits {
             // client closes first and never sends a request into a closing connection.
             idle_timeout: Duration::from_secs(120),
             drain_period: Duration::from_secs(5),
-            tls_reload_interval: Duration::from_secs(10),
+            tls_reload_interval: Duration::from_secs(5),
         }
     }
 }

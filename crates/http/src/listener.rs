@@ -162,10 +162,11 @@ impl Listener {
             cause: cause.into(),
         })?;
         let permits = Arc::new(Semaphore::new(self.limits.max_connections as usize));
+        let tls = (self.tls).map(|tls| tls.start_reloading(self.limits.tls_reload_interval));
         let acceptor = Acceptor {
             socket,
             local_address: self.local_address,
-            tls: self.tls,
+            tls: tls.transpose()?,
             is_overloaded: self.is_overloaded,
             state: ListenerState::new(self.limits, self.metrics),
             permits: permits.clone(),

@@ -2,12 +2,13 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use asterism_credentials::{TlsFileError, read_certificate_chain, read_private_key};
 use rustls::pki_types::CertificateDer;
 use rustls::server::NoServerSessionStorage;
 use rustls::{CipherSuite, NamedGroup, ServerConfig};
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{ListenerError, TlsFiles};
@@ -20,7 +21,6 @@ pub(crate) struct ReloadingAcceptor {
     files: TlsFiles,
     chain: CertificateChain,
     acceptor: TlsAcceptor,
-    checked_at: Instant,
 }
 
 impl ReloadingAcceptor {
@@ -31,7 +31,6 @@ impl ReloadingAcceptor {
             files,
             chain,
             acceptor,
-            checked_at: Instant::now(),
         })
     }
 
@@ -41,15 +40,23 @@ impl ReloadingAcceptor {
         self.acceptor = Arc::new(config).into();
     }
 
-    /// Returns the acceptor, after a reload if the last check is older than `reload_interval`.
-    pub fn get_acceptor(&mut self, reload_interval: Duration) -> TlsAcceptor {
-        if self.checked_at.elapsed() >= reload_interval {
-            self.checked_at = Instant::now();
-            if let Err(error) = self.reload_files() {
-                tracing::warn!(%error, "TLS reload failed; the previous certificate stays in use");
+    /// Reloads the files every `interval` until the receiver is dropped. That takes a separate
+    /// thread, because a blocked read would stall every task of the accept loop's runtime.
+    pub fn start_reloading(
+        mut self,
+        interval: Duration,
+    ) -> Result<watch::Receiver<TlsAcceptor>, ListenerError> {
+        let (sender, receiver) = watch::channel(self.acceptor.clone());
+        let thread = std::thread::Builder::new().name("tls-reload".into());
+        let result = thread.spawn(move || {
+            while sender.send(self.acceptor.clone()).is_ok() {
+                std::thread::sleep(interval);
+                if let Err(error) = self.reload_files() {
+                    tracing::warn!(%error, "TLS reload failed; the previous certificate stays in use");
+                }
             }
-        }
-        self.acceptor.clone()
+        });
+        result.map(|_| receiver).map_err(ListenerError::Thread)
     }
 
     fn reload_files(&mut self) -> Result<(), ListenerError> {

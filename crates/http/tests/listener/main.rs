@@ -6,8 +6,10 @@ mod limits;
 mod tls_fast_path;
 
 use std::convert::Infallible;
+use std::fs::File;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use asterism_http::{
     Listener, ListenerConfig, OCTET_STREAM, Problem, Request, ServerLimits, TlsFiles,
@@ -250,7 +252,7 @@ async fn idle_connection_outlives_the_header_timeout() {
 }
 
 #[tokio::test]
-async fn certificate_is_replaced_once_its_key_matches() {
+async fn certificate_is_replaced_in_the_background_once_its_key_matches() {
     let directory = tempfile::tempdir().unwrap();
     let files = TlsFiles {
         certificate_path: directory.path().join("certificate.pem"),
@@ -276,7 +278,7 @@ async fn certificate_is_replaced_once_its_key_matches() {
     let server = Server::start(
         Some(files.clone()),
         ServerLimits {
-            tls_reload_interval: Duration::ZERO,
+            tls_reload_interval: Duration::from_millis(10),
             ..ServerLimits::default()
         },
     );
@@ -294,9 +296,29 @@ async fn certificate_is_replaced_once_its_key_matches() {
             .is_ok()
     };
     std::fs::write(&files.certificate_path, new.cert.pem()).unwrap();
+    sleep(SHORT_TIMEOUT).await;
     assert!(is_served(&old.cert).await && !is_served(&new.cert).await);
     std::fs::write(&files.private_key_path, new.signing_key.serialize_pem()).unwrap();
-    assert!(is_served(&new.cert).await && !is_served(&old.cert).await);
+    let reload = async {
+        while is_served(&old.cert).await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, reload).await.unwrap();
+
+    // A read of the FIFO blocks like one of an unresponsive disk, until its writer closes it.
+    std::fs::remove_file(&files.certificate_path).unwrap();
+    let status = Command::new("mkfifo").arg(&files.certificate_path).status();
+    assert!(status.unwrap().success());
+    let fifo = (File::options().read(true).write(true)).open(&files.certificate_path);
+    let (fifo, start_time) = (fifo.unwrap(), Instant::now());
+    std::thread::spawn(move || {
+        std::thread::sleep(TEST_TIMEOUT);
+        drop(fifo);
+    });
+    sleep(SHORT_TIMEOUT).await;
+    assert!(is_served(&new.cert).await);
+    assert!(start_time.elapsed() < TEST_TIMEOUT);
 }
 
 #[test]
