@@ -134,6 +134,13 @@ pub(crate) fn erase_path(disk: &dyn Disk, path: &Path) -> io::Result<()> {
     erase_file(disk, path, KEY_END_OFFSET as u64)
 }
 
+/// Destroys the key of the damaged file at `path`, which [`load_files`] then still reports.
+pub(crate) fn overwrite_key(disk: &dyn Disk, path: &Path) -> io::Result<()> {
+    let file = disk.open_file(path)?;
+    file.write_at(0, &[u8::MAX; KEY_END_OFFSET])?;
+    file.sync()
+}
+
 pub(crate) fn sync_directory(disk: &dyn Disk) -> io::Result<()> {
     disk.sync_directory(Path::new(DIRECTORY))
 }

@@ -5,7 +5,7 @@ use asterism_storage::{Disk, StorageError};
 use super::context::Context;
 use super::files::FileState;
 use super::receipts::Receipts;
-use crate::data::directory::{erase_path, load_files};
+use crate::data::directory::{erase_path, load_files, overwrite_key};
 use crate::data::journal::Tail;
 use crate::data::record::{Origin, Record};
 use crate::data::{FilePrefix, Layout};
@@ -72,12 +72,13 @@ pub(super) fn load_context(
     }
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new
-    // `disk_id` is saved, so that no crash hides them.
+    // `disk_id` is saved, so that no crash hides them. Their keys must not outlast their epochs.
     let is_saved = record.save(disk, &context.files.create_progress(0)).is_ok();
+    let destroy_key = if is_saved { erase_path } else { overwrite_key };
     for path in damaged_paths {
         tracing::error!(path = %path.display(), "a spool file is damaged; a peer's copy replaces it");
         context.files.damaged_file_total += 1;
-        if is_saved && let Err(error) = erase_path(disk, &path) {
+        if let Err(error) = destroy_key(disk, &path) {
             tracing::warn!(path = %path.display(), %error, "cannot erase a damaged spool file");
         }
     }

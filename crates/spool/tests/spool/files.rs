@@ -74,6 +74,27 @@ fn key_is_destroyed_with_its_file_also_after_a_restart() {
     assert_eq!((world.count_duplicates(), read_key()), (0, [0; 16]));
 }
 
+#[test]
+fn key_of_a_damaged_file_is_destroyed_on_a_full_disk() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..1);
+    let (disk, path) = (world.relays[0].disk.clone(), world.list_files(0).remove(0));
+    let (key, disk_id) = (
+        read_file(&disk, &path)[8..24].to_vec(),
+        world.get_report(0).disk_id,
+    );
+    disk.flip_bit(&path, 8 * 30).unwrap();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    world.restart_relay(0);
+    assert_ne!(read_file(&disk, &path)[8..24], key);
+
+    // The next start must still detect the damage.
+    disk.set_capacity(None);
+    world.restart_relay(0);
+    assert_ne!(world.get_report(0).disk_id, disk_id);
+    assert!(!world.list_files(0).contains(&path));
+}
+
 /// Release 0.2.0 wrote the fixture: a segment with uploads 0 to 19, one with the repeated uploads 20
 /// and 21, and a journal with 22 to 24.
 fn load_release_disk() -> MemoryDisk {
