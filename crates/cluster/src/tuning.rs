@@ -18,7 +18,7 @@ const METADATA_SEGMENT_BYTES: u64 = 64 << 10;
 pub struct Tuning {
     /// A log segment is closed at this size.
     pub segment_bytes: u64,
-    /// A replica writes a checkpoint after applying this much. It bounds the replay at restart.
+    /// A replica writes a checkpoint after applying this much, or more if it has a large backlog.
     pub checkpoint_interval_bytes: u64,
     /// A leader keeps this much log for a follower that is down or stuck, to avoid a snapshot.
     pub lagging_log_bytes: u64,

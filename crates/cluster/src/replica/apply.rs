@@ -19,6 +19,9 @@ const REOPEN_DELAY_MS: u64 = 1000;
 /// A replica with low traffic writes a checkpoint when it keeps this many checkpoint intervals of the shared
 /// log alive.
 const MAX_SHARED_LOG_INTERVAL_COUNT: u64 = 8;
+/// A checkpoint rewrites the whole backlog, so this multiple of it in log bytes must amortize that.
+/// It applies up to `backlog_limit_bytes`, which bounds the retained log (`journal/deep-cost.md`).
+const LOG_BYTES_PER_BACKLOG_BYTE: u64 = 8;
 /// The metadata is small, and a restart replays each change by copying it.
 const METADATA_CHECKPOINT_INTERVAL_BYTES: u64 = 32 << 10;
 
@@ -187,11 +190,10 @@ impl Replica {
 
     fn is_checkpoint_due(&self, context: &Context, log: &SharedLog) -> bool {
         let store = self.consensus.raft.log();
-        // A checkpoint rewrites the whole backlog, so as much log must amortize it.
-        let mut interval_bytes = context
-            .tuning
-            .checkpoint_interval_bytes
-            .max(self.progress.backlog_bytes);
+        let backlog_bytes = self.progress.backlog_bytes;
+        let mut interval_bytes = (context.tuning.checkpoint_interval_bytes)
+            .max(LOG_BYTES_PER_BACKLOG_BYTE * backlog_bytes.min(context.tuning.backlog_limit_bytes))
+            .max(backlog_bytes);
         if self.group == RaftGroupId::Metadata {
             interval_bytes = interval_bytes.min(METADATA_CHECKPOINT_INTERVAL_BYTES);
         }
