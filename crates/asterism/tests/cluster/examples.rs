@@ -12,7 +12,7 @@ const README: &str = include_str!("../../../../README.md");
 async fn readme_example_prints_its_documented_output() {
     let directory = TestDirectory::new();
     let [script, expected] = find_example(README);
-    // The functions select this build and free ports, and wait for the reveal instead of a fixed time.
+    // The functions select this build and free ports, and allow for a slow machine.
     let prelude = r#"
         set -e
         cargo() { :; }
@@ -20,6 +20,7 @@ async fn readme_example_prints_its_documented_output() {
           case $1 in
             init) "$BINARY" "$@" --base-port "$BASE_PORT" --set cluster.disk_reserve_mib=64 ;;
             up) exec "$BINARY" "$@" >&2 ;;
+            submit) for _ in {1..10}; do asterism status --directory cluster >&2 && break; done; "$BINARY" "$@" ;;
             *) "$BINARY" "$@" ;;
           esac
         }

@@ -95,27 +95,65 @@ fn key_of_a_damaged_file_is_destroyed_on_a_full_disk() {
     assert!(!world.list_files(0).contains(&path));
 }
 
-/// Release 0.2.0 wrote the fixture: a segment with uploads 0 to 19, one with the repeated uploads 20
-/// and 21, and a journal with 22 to 24.
-fn load_release_disk() -> MemoryDisk {
-    let fixture =
-        OsDisk::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.2.0")).unwrap();
-    let disk = MemoryDisk::new(0);
-    disk.create_directory("spool".as_ref()).unwrap();
-    for path in fixture.list_files("".as_ref()).unwrap() {
-        disk.create_file(&path)
-            .unwrap()
-            .write_at(0, &read_file(&fixture, &path))
+/// Each fixture has a segment with uploads 0 to 19, one with the repeated uploads 20 and 21, and a
+/// journal with 22 to 24.
+fn open_fixture(release: &str) -> OsDisk {
+    OsDisk::new(format!(
+        "{}/tests/fixtures/{release}",
+        env!("CARGO_MANIFEST_DIR")
+    ))
+    .unwrap()
+}
+
+fn copy_files(source: &dyn Disk, destination: &dyn Disk) {
+    for path in source.list_files("".as_ref()).unwrap() {
+        destination
+            .create_directory(path.parent().unwrap())
             .unwrap();
+        let file = destination.create_file(&path).unwrap();
+        file.write_at(0, &read_file(source, &path)).unwrap();
     }
+}
+
+fn load_release_disk(release: &str) -> MemoryDisk {
+    let disk = MemoryDisk::new(0);
+    copy_files(&open_fixture(release), &disk);
     disk
+}
+
+#[test]
+#[ignore = "writes the fixture of this release"]
+fn write_fixture() {
+    let mut world = World::start();
+    world.batch_permit_count = 0;
+    world.send_uploads(0, 0..20);
+    (20..22).for_each(|number| world.submit_upload(0, number, EPOCH, true));
+    world.run_for(2 * DELAY_MS);
+    world.send_uploads(0, 22..25);
+    copy_files(
+        &world.relays[0].disk,
+        &open_fixture(env!("CARGO_PKG_VERSION")),
+    );
+}
+
+#[test]
+fn spool_of_release_0_3_is_delivered_whole_and_remembers_its_receipts() {
+    let mut world = World::start_with(2, 3, create_settings());
+    world.run_for(3 * DELAY_MS);
+    world.replace_disk(0, load_release_disk("0.3.0"));
+    world.answers.extend((0..25).map(|number| (number, Ok(()))));
+    world.run_for(DELAY_MS);
+    world.send_uploads(0, 0..1);
+    world.run_for(CLOSE_MS - world.now_ms);
+    assert_eq!((world.count_duplicates(), world.deliveries.len()), (0, 200));
 }
 
 #[test]
 fn spools_of_release_0_2_are_delivered_whole_by_any_number_of_upgraded_relays() {
     for upgraded_count in 1..=3 {
         let mut world = World::start_with(1, upgraded_count, create_settings());
-        (0..upgraded_count.min(2)).for_each(|index| world.replace_disk(index, load_release_disk()));
+        (0..upgraded_count.min(2))
+            .for_each(|index| world.replace_disk(index, load_release_disk("0.2.0")));
         world.answers.extend((0..25).map(|number| (number, Ok(()))));
         world.run_for(21 * DELAY_MS);
         assert_eq!(
@@ -135,7 +173,7 @@ fn envelopes_of_release_0_2_that_the_close_did_not_await_are_a_loss() {
     world
         .epochs
         .insert(EPOCH, asterism_envelope::RelayEpochState::Closed);
-    world.replace_disk(0, load_release_disk());
+    world.replace_disk(0, load_release_disk("0.2.0"));
     world.run_for(DELAY_MS);
     assert_eq!(
         (world.get_report(0).lost_epochs, world.count_files()),
