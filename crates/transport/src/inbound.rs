@@ -10,7 +10,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::{KEEPALIVE_INTERVAL, MAX_QUEUED_BYTES, TransportEvent, limit_duration, tls};
+use crate::keepalive::Keepalive;
+use crate::{MAX_QUEUED_BYTES, TransportEvent, limit_duration, tls};
 
 const MAX_CONNECTION_COUNT: usize = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -56,10 +57,11 @@ async fn serve_connection(
     let peer = limit_duration(stream.read_u16()).await?;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     tls::verify_node_id(chain, peer).map_err(io::Error::other)?;
+    let keepalive = Keepalive::from_protocol(stream.get_ref().1.alpn_protocol());
     let (mut reader, writer) = tokio::io::split(stream);
     let forward_frames = async {
         loop {
-            let frame = read_frame(&mut reader).await?;
+            let frame = read_frame(&mut reader, keepalive).await?;
             if !frame.is_empty() {
                 events
                     .send(TransportEvent::Frame { peer, frame })
@@ -70,12 +72,15 @@ async fn serve_connection(
     };
     tokio::select! {
         result = forward_frames => result,
-        result = write_keepalives(writer) => result,
+        result = write_keepalives(writer, keepalive) => result,
     }
 }
 
-async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
-    let size_bytes = limit_duration(reader.read_u32()).await? as usize;
+async fn read_frame(
+    reader: &mut (impl AsyncRead + Unpin),
+    keepalive: Keepalive,
+) -> io::Result<Bytes> {
+    let size_bytes = keepalive.limit_read(reader.read_u32()).await? as usize;
     if size_bytes > MAX_QUEUED_BYTES {
         return Err(io::Error::other(format!(
             "frame size is {size_bytes}, expected at most {MAX_QUEUED_BYTES}"
@@ -83,16 +88,19 @@ async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> 
     }
     let mut frame = Vec::with_capacity(size_bytes).limit(size_bytes);
     while frame.has_remaining_mut() {
-        if limit_duration(reader.read_buf(&mut frame)).await? == 0 {
+        if keepalive.limit_read(reader.read_buf(&mut frame)).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
     Ok(frame.into_inner().into())
 }
 
-async fn write_keepalives(mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+async fn write_keepalives(
+    mut writer: impl AsyncWrite + Unpin,
+    keepalive: Keepalive,
+) -> io::Result<Infallible> {
     loop {
-        tokio::time::sleep(KEEPALIVE_INTERVAL).await;
+        tokio::time::sleep(keepalive.get_interval()).await;
         writer.write_u8(0).await?;
         writer.flush().await?;
     }

@@ -3,27 +3,28 @@
 //! A frame is delivered at most once, and in order within its connection. Each node dials one
 //! connection per peer and [`TrafficClass`], and sends only on those. After the handshake the
 //! dialer sends `u16(node ID)`, which its certificate must name, then `u32(size) || frame`
-//! repeatedly. Both ends send a keepalive when idle, so each notices a dead connection in seconds.
+//! repeatedly. Both ends send a keepalive when idle, so each notices a dead peer in seconds.
 
 mod inbound;
+mod keepalive;
 mod outbound;
 mod tls;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 pub use tls::format_node_name;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The limit on one frame, and on the frames that wait for one connection.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The identity of this node. The files are reloaded in the background, so they can be rotated.
@@ -99,6 +100,8 @@ pub struct Transport {
 struct Peer {
     address: String,
     links: BTreeMap<TrafficClass, outbound::Link>,
+    /// The end of the control connection also ends the others, which have a longer idle timeout.
+    control_failure: Arc<Notify>,
 }
 
 impl Transport {
@@ -143,6 +146,7 @@ impl Transport {
             peers.entry(id).or_insert_with(|| Peer {
                 address,
                 links: BTreeMap::new(),
+                control_failure: Arc::default(),
             });
         }
     }
@@ -151,15 +155,22 @@ impl Transport {
     /// full.
     pub fn send_frame(&self, peer: u16, class: TrafficClass, frame: Vec<Bytes>) -> bool {
         let mut peers = self.peers.lock();
-        let Some(Peer { address, links }) = peers.get_mut(&peer) else {
+        let Some(Peer {
+            address,
+            links,
+            control_failure,
+        }) = peers.get_mut(&peer)
+        else {
             return false;
         };
         let create_link = || {
             outbound::Link::start(
                 peer,
+                class,
                 address.clone(),
                 self.identity.clone(),
                 self.events.clone(),
+                control_failure.clone(),
             )
         };
         links

@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_rustls::client::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{KEEPALIVE_INTERVAL, MAX_QUEUED_BYTES, TransportEvent, limit_duration, tls};
+use crate::keepalive::{Keepalive, configure_socket};
+use crate::{MAX_QUEUED_BYTES, TrafficClass, TransportEvent, limit_duration, tls};
 
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
@@ -30,22 +31,31 @@ pub(crate) struct Link {
 impl Link {
     pub fn start(
         peer: u16,
+        class: TrafficClass,
         address: String,
         identity: tls::Identity,
         events: mpsc::Sender<TransportEvent>,
+        control_failure: Arc<Notify>,
     ) -> Self {
         let (queue, mut frames) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
             let mut last_error_kind = None;
             while let Some(first_frame) = frames.recv().await {
-                let error = match limit_duration(dial_peer(peer, &address, &identity)).await {
+                let error = match limit_duration(dial_peer(peer, class, &address, &identity)).await
+                {
                     Ok(stream) => {
                         last_error_kind = None;
+                        let keepalive =
+                            Keepalive::from_protocol(stream.get_ref().1.alpn_protocol());
                         let (reader, writer) = tokio::io::split(stream);
                         let Err(error) = tokio::select! {
-                            result = write_frames(writer, first_frame, &mut frames) => result,
-                            result = read_keepalives(reader) => result,
+                            result = write_frames(writer, keepalive, first_frame, &mut frames) => result,
+                            result = read_keepalives(reader, keepalive) => result,
+                            () = control_failure.notified() => Err(io::ErrorKind::ConnectionAborted.into()),
                         };
+                        if class == TrafficClass::Control {
+                            control_failure.notify_waiters();
+                        }
                         let _ = events.send(TransportEvent::Disconnected { peer }).await;
                         error
                     }
@@ -76,6 +86,7 @@ impl Link {
 
 async fn dial_peer(
     peer: u16,
+    class: TrafficClass,
     address: &str,
     identity: &tls::Identity,
 ) -> io::Result<TlsStream<TcpStream>> {
@@ -83,6 +94,7 @@ async fn dial_peer(
     socket.set_nodelay(true)?;
     let connector = identity.get_endpoints()?.connector;
     let mut stream = connector
+        .with_alpn(configure_socket(&socket, class))
         .connect(tls::create_server_name(peer), socket)
         .await?;
     stream.get_mut().1.set_buffer_limit(Some(WRITE_CHUNK_BYTES));
@@ -92,6 +104,7 @@ async fn dial_peer(
 
 async fn write_frames(
     writer: impl AsyncWrite + Unpin,
+    keepalive: Keepalive,
     first_frame: QueuedFrame,
     frames: &mut mpsc::UnboundedReceiver<QueuedFrame>,
 ) -> io::Result<std::convert::Infallible> {
@@ -111,7 +124,7 @@ async fn write_frames(
         if frames.is_empty() {
             limit_duration(writer.flush()).await?;
         }
-        next = match tokio::time::timeout(KEEPALIVE_INTERVAL, frames.recv()).await {
+        next = match tokio::time::timeout(keepalive.get_interval(), frames.recv()).await {
             Ok(frame) => Some(frame.ok_or(io::ErrorKind::BrokenPipe)?),
             Err(_) => None,
         };
@@ -120,8 +133,9 @@ async fn write_frames(
 
 async fn read_keepalives(
     mut reader: impl AsyncRead + Unpin,
+    keepalive: Keepalive,
 ) -> io::Result<std::convert::Infallible> {
     loop {
-        limit_duration(reader.read_u8()).await?;
+        keepalive.limit_read(reader.read_u8()).await?;
     }
 }

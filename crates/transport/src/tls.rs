@@ -13,6 +13,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::keepalive::LONG_KEEPALIVE_PROTOCOL;
 use crate::{TransportError, TransportOptions};
 
 /// Returns the DNS name that the certificate of node `node_id` must contain. It is never resolved.
@@ -86,6 +87,7 @@ fn read_endpoints(options: &TransportOptions) -> Result<Endpoints, TransportErro
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain.clone(), key.clone_key())?;
     server.send_tls13_tickets = 0;
+    server.alpn_protocols = vec![LONG_KEEPALIVE_PROTOCOL.to_vec()];
     let client = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots)

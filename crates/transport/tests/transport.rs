@@ -94,6 +94,58 @@ async fn frames_arrive_in_order_until_the_peer_stops() {
     ));
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn idle_bulk_connection_has_few_keepalives_and_ends_with_the_control_connection() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    let (sender, mut sender_events) =
+        start_transport(create_options(directory.path(), 1, &authority, &authority)).await;
+    let (receiver, mut events) =
+        start_transport(create_options(directory.path(), 2, &authority, &authority)).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    sender.set_peers([(2, proxy.local_addr().unwrap().to_string())].into());
+    // Returns the task that forwards the connection, and the count of the receiver's keepalives.
+    let mut open_connection = async |class| {
+        sender.send_frame(2, class, vec!["frame".into()]);
+        let (mut dialer, _) = proxy.accept().await.unwrap();
+        let mut upstream = TcpStream::connect(receiver.local_address()).await.unwrap();
+        let keepalive_count = tokio::sync::watch::Sender::new(0);
+        let counter = keepalive_count.clone();
+        let task = tokio::spawn(async move {
+            let (mut dialer_reader, mut dialer_writer) = dialer.split();
+            let (mut upstream_reader, mut upstream_writer) = upstream.split();
+            let forward_keepalives = async {
+                let mut buffer = [0; 4096];
+                while let Ok(size_bytes @ 1..) = upstream_reader.read(&mut buffer).await
+                    && dialer_writer.write_all(&buffer[..size_bytes]).await.is_ok()
+                {
+                    counter.send_modify(|count| *count += 1);
+                }
+            };
+            tokio::select! {
+                _ = tokio::io::copy(&mut dialer_reader, &mut upstream_writer) => {}
+                () = forward_keepalives => {}
+            }
+        });
+        receive_event(&mut events).await;
+        keepalive_count.send_replace(0);
+        (task, keepalive_count.subscribe())
+    };
+    let (bulk_task, bulk_count) = open_connection(TrafficClass::Bulk).await;
+    let (control_task, mut control_count) = open_connection(TrafficClass::Control).await;
+
+    // That takes longer than the idle timeout of the control connection.
+    control_count.wait_for(|&count| count >= 5).await.unwrap();
+    assert!(*bulk_count.borrow() <= 1);
+    assert!(sender_events.try_recv().is_err());
+    control_task.abort();
+    let end = tokio::time::timeout(Duration::from_secs(30), bulk_task).await;
+    end.unwrap().unwrap();
+}
+
 #[tokio::test]
 async fn certificate_of_another_authority_is_refused() {
     let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());

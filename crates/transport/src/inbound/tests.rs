@@ -8,7 +8,7 @@ const STREAM: &[u8] = b"\0\0\0\x05first\0\0\0\0\0\0\0\x06second";
 async fn read_frames(mut stream: &[u8]) -> (Vec<Bytes>, io::Error) {
     let mut frames = Vec::new();
     loop {
-        match read_frame(&mut stream).await {
+        match read_frame(&mut stream, Keepalive::from_protocol(None)).await {
             Ok(frame) => frames.push(frame),
             Err(error) => return (frames, error),
         }
