@@ -1,5 +1,5 @@
 //! The keys that are probably about to be revealed: this collector has sent a threshold of sealed
-//! layers with their tags.
+//! layers with their tags, at a high rate.
 //!
 //! A report costs many times more without its keys, and all sealed layers of one tag go to one
 //! shard. So a batch that needs pending keys waits for them (`journal/cold-start.md`). Shares may be
@@ -15,6 +15,8 @@ use crate::ingest::opening::CacheMiss;
 
 /// How long a key is pending. It exceeds the usual reveal lag and feed delay of a large cluster.
 pub(crate) const PENDING_KEY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A tag must reach its threshold within this time. At a lower rate its shard keeps up without a wait.
+const COUNTING_WINDOW: Duration = Duration::from_millis(50);
 /// A tag keeps its slot if it has more than about one in this many of the sealed layers.
 const SLOT_COUNT: usize = 4096;
 
@@ -30,6 +32,8 @@ struct Slot {
     tag_hash: u64,
     layer_count: u16,
     share_count: u16,
+    /// When `layer_count` restarts, unless it has reached the threshold.
+    window_end: Option<Instant>,
     /// Set once, when `layer_count` reaches the threshold.
     deadline: Option<Instant>,
 }
@@ -55,6 +59,7 @@ impl PendingKeys {
         );
         layers.sort_unstable_by_key(|&(tag_hash, _)| tag_hash);
         let groups = layers.chunk_by(|left, right| left.0 == right.0);
+        let now = Instant::now();
         for &(tag_hash, miss) in groups.filter(|group| group.len() > 1).flatten() {
             let slot = &mut self.slots[tag_hash as usize % SLOT_COUNT];
             if slot.tag_hash != tag_hash {
@@ -67,10 +72,14 @@ impl PendingKeys {
                     ..Slot::default()
                 };
             }
+            if slot.deadline.is_none() && slot.window_end.is_none_or(|end| now >= end) {
+                slot.window_end = Some(now + COUNTING_WINDOW);
+                slot.layer_count = 0;
+            }
             slot.share_count = slot.share_count.saturating_add(miss.has_share.into());
             slot.layer_count = miss.threshold.min(slot.layer_count.saturating_add(1));
             if slot.layer_count == miss.threshold && slot.deadline.is_none() {
-                slot.deadline = Some(Instant::now() + PENDING_KEY_TIMEOUT);
+                slot.deadline = Some(now + PENDING_KEY_TIMEOUT);
                 self.last_deadline = slot.deadline;
             }
         }
@@ -109,8 +118,8 @@ mod tests {
         (0..count).map(create_miss).collect()
     }
 
-    #[test]
-    fn key_is_pending_once_from_the_threshold_until_the_timeout() {
+    #[tokio::test(start_paused = true)]
+    async fn key_is_pending_once_from_the_threshold_until_the_timeout() {
         let (mut keys, misses) = (PendingKeys::new(), create_misses(0, true, 48));
         let start = Instant::now();
         keys.record_layers(&misses);
@@ -122,8 +131,21 @@ mod tests {
         assert_eq!(keys.count_pending(&misses, end), 0);
     }
 
-    #[test]
-    fn shares_that_a_reveal_may_need_do_not_wait_for_it() {
+    #[tokio::test(start_paused = true)]
+    async fn key_is_pending_only_if_the_threshold_is_reached_within_the_window() {
+        let almost_window = COUNTING_WINDOW - Duration::from_millis(1);
+        for (interval, expected_count) in [(almost_window, 25), (COUNTING_WINDOW, 0)] {
+            let (mut keys, misses) = (PendingKeys::new(), create_misses(0, true, 25));
+            for _ in 0..10 {
+                keys.record_layers(&misses);
+                tokio::time::advance(interval).await;
+            }
+            assert_eq!(keys.count_pending(&misses, Instant::now()), expected_count);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn shares_that_a_reveal_may_need_do_not_wait_for_it() {
         let (mut keys, mut misses) = (PendingKeys::new(), create_misses(0, false, 50));
         let start = Instant::now();
         keys.record_layers(&misses);
@@ -132,8 +154,8 @@ mod tests {
         assert_eq!(keys.count_pending(&misses, start), 0);
     }
 
-    #[test]
-    fn scattered_reports_of_a_rare_value_do_not_advance_the_wait() {
+    #[tokio::test(start_paused = true)]
+    async fn scattered_reports_of_a_rare_value_do_not_advance_the_wait() {
         let (mut keys, start) = (PendingKeys::new(), Instant::now());
         for _ in 0..49 {
             keys.record_layers(&create_misses(0, true, 1));
@@ -143,8 +165,8 @@ mod tests {
         assert_eq!(keys.count_pending(&probes, start), 0);
     }
 
-    #[test]
-    fn rare_tags_do_not_evict_a_common_tag() {
+    #[tokio::test(start_paused = true)]
+    async fn rare_tags_do_not_evict_a_common_tag() {
         let (mut keys, start) = (PendingKeys::new(), Instant::now());
         let common = create_misses(0, true, 2);
         for tag in 1..100_000 {
