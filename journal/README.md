@@ -22,14 +22,19 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Retrying an upload](upload-retries.md)
 - [A measurement's age, and silent drops](measurement-age.md)
 - [Sessions, padding and size classes](sessions-and-size-classes.md)
+- [Spending 8 sessions per epoch](session-budget.md)
+- [Clients under overload](client-backoff.md)
 
 ## Relay
 
 - [The mixing relay's spool](mixing-relay.md)
 - [The spool as a state machine with one delay](spool-state-machine.md)
 - [Takeover without duplicates](spool-takeover.md)
+- [One rule for every loss of a relay's data](spool-damage.md)
 - [The spool's cost per session](spool-cost.md)
+- [The relay's cost per session](relay-cost.md)
 - [What a relay admits and serves](relay-admission.md)
+- [Serving the next epoch](next-epoch.md)
 - [Keys are overwritten in place, or the server does not start](erasing-keys.md)
 - [Forwarding evaluations through the relay](forwarding.md)
 
@@ -40,6 +45,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Large batches wait for their keys in a cold start](cold-start.md)
 - [The collector packs its connections on few threads](collector-threads.md)
 - [The collector paces its refusals](collector-overload.md)
+- [Batches wait unread](unread-queue.md)
 - [Single reports bypass hyper](http-fast-path.md)
 - [A full listener evicts, and a rate limit finds the client](connection-limits.md)
 - [The cost of a new TLS connection](connection-cost.md)
@@ -55,6 +61,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [raft-rs and a node without I/O](consensus-library.md)
 - [The node dispatches to components that have no disk](node-components.md)
 - [The rules of flow control, and the design that could replace them](flow-control.md)
+- [A flood through relays, and the close that needs space](disk-shares.md)
 - [Acknowledging at the commit, ahead of the state machine](acknowledge-at-commit.md)
 - [The fixed cost of a small commit](commit-overhead.md)
 - [The allocator keeps free memory for 10 s](page-faults.md)
@@ -79,6 +86,8 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Sealed layers: sorted runs or per-group chains](sealed-store-layout.md)
 - [Exact share counts in bounded memory](sealed-share-counts.md)
 - [Reveals run in bounded steps on the log's clock](reveal-scheduling.md)
+- [Failed recoveries get a fixed share of time](retry-queue.md)
+- [Published rows spill to disk](row-spill.md)
 - [The cost of a `deep` report](deep-cost.md)
 
 ## Queries and operation
@@ -94,6 +103,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [What `/healthz` means](node-health.md)
 - [The cluster directory and its processes](cluster-directory.md)
 - [Shares as intervals, and one source of figures](share-intervals.md)
+- [Numeric attributes](numeric-attributes.md)
 - [Adding servers after clients have shipped](adding-capacity.md)
 - [A first start on empty volumes, and uneven zones](first-start-and-zones.md)
 
@@ -112,5 +122,6 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [One node with billions of reports](billion-reports.md)
 - [What failed on 48 and 96 machines](scale.md)
 - [The peak through relays on separate machines](peak-on-separate-machines.md)
+- [Thirty relays at ten times the peak](thirty-relays.md)
 - [Clients, relays and the cluster in one simulation](relay-simulation.md)
 - [Performance](performance-0.2.md) and [large runs](sizing-0.2.md) of releases 0.1 and 0.2
