@@ -27,3 +27,11 @@ measurement. Otherwise a backlog would be uploaded at once, and the measurements
 One activation delivers only as many reports as were pending at its start, or an application that records continuously would upload continuously.
 
 A standard relay needs 1,001 kB for the week in which mixing relays need 168 kB. It pads each report to 1,024 bytes, and fetches the JSON configuration of all 200 metrics in each of its nine sessions.
+
+## Platforms of the C interface
+
+| Platform | What was run |
+|---|---|
+| x86-64 Linux | `scripts/test cpp`: 50 profiles of the example reveal a value on a real cluster with TLS, some while a relay and a randomness replica are down |
+| x86-64 Windows | The static library for `x86_64-pc-windows-msvc`, cross-compiled and linked with MinGW into a WinHTTP program, revealed a value with 50 clients under Wine 8. That was run once. It was not run on Windows or linked with MSVC, and the example's store needs POSIX. |
+| AArch64 Android, iOS, macOS and Linux | The static library was built once on x86-64 Linux for `aarch64-linux-android`, `aarch64-apple-ios`, `aarch64-apple-darwin` and `aarch64-unknown-linux-gnu`, with `cargo rustc --profile embedded -p asterism-client-c --lib --crate-type staticlib --target TARGET`, on Rust 1.93.1 with `--ignore-rust-version`. For Linux, the tests of the C interface and of the protocol, with its vectors, passed under `qemu-aarch64`. The other three were not linked or run. |

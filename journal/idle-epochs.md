@@ -36,3 +36,5 @@ each batch sorted the memory accounts of all replicas.
 
 After a node failure with 1,411 epochs, the elections took 32 s, in which the current epoch's acknowledgements took seconds. Ticking busy old epochs
 only every 400 ms stretched that to 60 s or more and still left seconds of latency, so it was removed.
+
+An idle node with those 1,411 epochs used 3 GB of memory.

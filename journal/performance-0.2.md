@@ -167,10 +167,42 @@ User + system time in µs per report, over all three nodes, from `/proc/PID/task
 | Single reports | Mostly the [kernel's socket calls](http-fast-path.md), which on loopback include the client's receive path. [Small commits](commit-overhead.md) also spread each fsync and Raft message over few reports. |
 | `deep` | Each of the three replicas [stores, reads back and opens the sealed layers itself](deep-cost.md). |
 
+## Queries and exports
+
+Release 0.2 with 10 M published rows of 6 attributes, on one node that shared 2 cores of a busy VM with the client. Each cell is the range of three runs.
+The rows were in memory.
+
+| Request | Open epoch | Closed epoch |
+|---|---|---|
+| `values`, 1,000 children, uncached, p99 | 6 to 14 ms | 2 to 7 ms |
+| `values`, 1 M children, p99 | 93 to 145 ms | 5 to 20 ms, cached |
+| `search` in 1 M children, p99 | 144 to 175 ms | 39 to 55 ms, cached |
+| `breakdown` of 2 M rows | median 330 to 425 ms | first 202 to 398 ms, then below 1 ms |
+| Export as JSONL, rows per second | 2.8 to 4.3 M | 2.9 to 3.9 M |
+| Export as CSV | 2.1 to 3.1 M | 3.1 to 4.1 M |
+| Export as Parquet | 1.6 to 2.3 M | 2.3 to 2.7 M |
+
+```sh
+asterism init --directory large --nodes 1 --shard-count 6 --minimum-threshold 2 \
+  --set cluster.memory_budget_mib=4096
+asterism up --directory large &
+cargo run --release -p asterism-query --example large_results -- large  # after the close, add --epoch N
+```
+
+## The Rust client
+
+CPU time per report, for a client with 25 metrics, without network or disk. Medians of three runs on a shared 32-core AMD EPYC VM with the
+[AVX-512 backend](../docs/randomness.md#speed), at a load average of about 80, with `cargo run --release -p asterism-client --example client_cost`.
+
+| | 3 layers | 8 layers |
+|---|---|---|
+| New values, with proof verification and envelopes | 434 µs | 733 µs |
+| Values already reported in the epoch | 209 µs | 224 µs |
+| `BulkSubmitter`, 200,000 clients with 1,000 distinct values | 13 µs | 36 µs |
+
 ## Other figures
 
 - [Comparison with Constellation](../docs/comparison.md), back to back on the same measurements
 - [Sizing](sizing-0.2.md): [the peak through relays](sizing-0.2.md#the-peak-through-relays), a full epoch, and up to 96 separate machines
 - [Restart with two billion stored reports](sizing-0.2.md#one-node-under-a-memory-cap), on one node
 - [Randomness](../docs/randomness.md#speed)
-- [Queries and exports](../docs/operator-api.md#speed), the [client](../docs/rust-client.md#cost) and [Oblivious HTTP](../docs/oblivious-http.md#cost)

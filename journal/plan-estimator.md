@@ -33,3 +33,19 @@ trials for `girasol`, 55 of 60 for `deep` and 39 of 60 for `singletons`. In the 
 `singletons`) none did, though the largest error was 0.8 points. The probable cause there: a value that never repeats
 has one report and a rare value has several, but the estimator gives every prefix with one sampled client the same
 chance. The output therefore says "likely range" and states no confidence level.
+
+## Accuracy
+
+The table compares the estimate at the last depth with the [simulator's](../docs/simulator.md) plaintext model. Each sample size has the largest error
+of 10 disjoint samples, in percentage points, and in parentheses the number of ranges that held the true share.
+
+| Workload | Fleet | True share | Sample of 1,000 | 10,000 | 100,000 |
+|---|---|---|---|---|---|
+| `girasol` | 1 M | 89.5% | 1.3 (10) | 0.4 (10) | 0.2 (10) |
+| `girasol` | 40 M | 95.5% | 2.6 (10) | 0.9 (10) | 0.1 (10) |
+| `deep` | 1 M | 20.6% | 8.7 (10) | 0.7 (10) | 0.3 (10) |
+| `deep` | 40 M | 64.3% | 12.9 (10) | 7.5 (8) | 0.9 (7) |
+| `singletons` | 1 M | 44.5% | 4.4 (8) | 1.0 (10) | 0.1 (10) |
+| `singletons` | 40 M | 47.7% | 6.0 (9) | 2.1 (2) | 0.8 (0) |
+
+`cargo run --release -p asterism-simulator --example plan_accuracy` reproduces it.

@@ -28,5 +28,5 @@ sampling of both clients, and their documents. It checked the formulas against i
 
 - The interval analysis runs the production formulas, and its wrapping intervals are sound. Low-order and non-canonical inputs, the scalar recodings and the uses of `unsafe` are right.
 - A separate calculation gave the same δ, 6.5 × 10^-15 at threshold 20 and 2.6 × 10^-33 at 50. The lowest threshold with δ below 10^-8 is 11, not 20 as a comment said.
-  Of Nebula only the abstract was available, which confirms ε and δ. Bharadwaj and Cormode's paper was not, so the reviewer could not check the attribution. The author took p = 0.105, α = 1/6 and the threshold of 20 from the constants and comments of Brave's implementation.
+  Of Nebula only the abstract was available, which confirms ε and δ. Bharadwaj and Cormode's paper was not, so the review could not check the attribution. p = 0.105, α = 1/6 and the threshold of 20 come from the constants and comments of Brave's implementation.
 - Every read of a private metric's rows passes through the sum of its full-depth rows. A client's secret fixes its draw, and a stored mark prevents a second report.

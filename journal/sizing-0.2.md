@@ -154,3 +154,8 @@ a simulator. All rows matched the model 28 s after the last acknowledgement.
 | Reveals while every node dropped its page cache every 30 s | 10 min | 60,000 rows in the last 52 s; the last appeared within 2 s of the last acknowledgement |
 | `values` of 400 random prefixes in the open epoch | p99 200 ms | p50 40 ms, p99 108 ms |
 | JSONL export of all 175 metrics through one node, two at a time | 1 M rows/s | **378,000 rows/s**. Each request returns about 50,000 rows from 64 shards. |
+
+## The simulator's own cost
+
+In the [runs on separate machines](#nodes-on-separate-machines), the simulator's own CPU time per report was 2.7 µs for `girasol` and 13 µs for `deep` in batches of 1,000, and 30 µs for a single report.
+The example `generator_speed` of `asterism-simulator` measures it without a cluster.
