@@ -88,7 +88,7 @@ async fn read_frame(
     }
     let mut frame = Vec::with_capacity(size_bytes).limit(size_bytes);
     while frame.has_remaining_mut() {
-        if keepalive.limit_read(reader.read_buf(&mut frame)).await? == 0 {
+        if limit_duration(reader.read_buf(&mut frame)).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
