@@ -73,7 +73,7 @@ pub enum Command {
     Status(status::Arguments),
     /// Remove an incident from the health verdict, after applying its remedy.
     Acknowledge(acknowledge::Arguments),
-    /// Register and list metrics.
+    /// Register, list and retire metrics.
     #[command(subcommand)]
     Metrics(metrics::Arguments),
     /// Add and remove nodes, and check whether one is safe to stop.
@@ -84,7 +84,7 @@ pub enum Command {
     Epoch(epoch::Arguments),
     /// Continue from the surviving replicas after a majority of disks is lost.
     Recover(recover::Arguments),
-    /// Change the replication factor or the shard count.
+    /// Change the replication factor, the shard count or the drain timeout.
     Settings(settings::Arguments),
     /// Show and rotate the tokens of operators, senders and relays.
     #[command(subcommand)]
