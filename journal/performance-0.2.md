@@ -200,6 +200,11 @@ CPU time per report, for a client with 25 metrics, without network or disk. Medi
 | Values already reported in the epoch | 209 µs | 224 µs |
 | `BulkSubmitter`, 200,000 clients with 1,000 distinct values | 13 µs | 36 µs |
 
+## The TypeScript client
+
+Its bundle had 44 kB after gzip, or 55 kB with `ObliviousTransport`. Blinding 3 and 128 prefixes and verifying their proof took 33 and 780 ms,
+as medians of three runs in Node 20 on an overloaded 32-core AMD EPYC VM.
+
 ## Other figures
 
 - [Comparison with Constellation](../docs/comparison.md), back to back on the same measurements
