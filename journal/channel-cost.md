@@ -25,3 +25,18 @@ through eight layers takes 11 exchanges and should take less than 3 s.
 
 The gain is smaller than we expected. Most of the rest is probably each node's own small commits, which no pairing of shards affects.
 Routing through intermediate shards would cut the frames further, but doubles the exchanges of a reveal; it was not built.
+
+## Keepalives
+
+A saturated node among 96 sent twice the packets of one among three. We had expected channel frames, but the counters of its 570 peer sockets
+showed only about 420 of them among 2,900 segments a second. Each end of a connection sent a keepalive per second unless it had data, and the receiving end never has.
+With their TCP acknowledgements, keepalives were about 770 segments.
+
+| Option | Result |
+|---|---|
+| A longer interval on every connection | Not built: a dead peer would be noticed later. |
+| One connection for both directions | Not built: it needs a tie-break between dialers and a new handshake, and saves about half. |
+| 15 s on the bulk and transfer connections | Chosen: 20% fewer packets per report, and [11% more reports per second](scale.md#the-third-series) in the steady state, partly from faster machines |
+
+The control connection still detects a dead peer in 4 s, and its failure ends the other two. `TCP_USER_TIMEOUT` detects one broken connection in the same time once
+it has data to send; behind a TCP proxy, that can take 60 s. The ends negotiate the interval by ALPN, so a node of 0.2, or one without that socket option, keeps the short one.

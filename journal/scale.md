@@ -77,8 +77,45 @@ key cache that holds every key.
 We had sized the second series' scaling runs for about a minute. They took 23 to 41 s, so the start and the slowest simulator still decide
 the ratio. Twelve nodes (105% and 98% in the first series) and the full epoch were not repeated.
 
+## The third series
+
+The target is now 90% of the rate per core of three nodes, in runs of at least 3 minutes. **Both workloads miss it.**
+
+Each of 96 machines of 2 cores ran a node, and a simulator that sent only to it, from an empty epoch: `--batch-size 1000 --threads 2 --connections 56`.
+The machines' rates differed by a factor of three or more, so each 3-node column is the mean of five clusters on machines from that whole range. Every run was verified, and
+each 96-node column is one run. "After" (a2f8afb) has [fewer keepalives](channel-cost.md#keepalives) and [fewer waits for keys](cold-start.md#ten-times-the-peak).
+The other columns ran 7c51ee8 with the export change of 3cebb03.
+
+| | `girasol`: 3 nodes | 96 before | 96 after | `hot`: 3 nodes | 96 before | 96 after |
+|---|---|---|---|---|---|---|
+| Million reports per node | 33 to 47 | 38 | 38 | 47 to 66 | 50 | 27 |
+| Seconds until the last simulator finished | 231 | 325 | 300 | 268 | 335 | **163** |
+| Thousand reports/s per node while all sent: 120 s, or 60 s of `hot` | 211 | 142 | 154 | 277 | 195 | 215 |
+| Against 3 nodes | | 67% | **73%** | | 70% | **78%** |
+| The same in the steady state | | 73% | 81% | | 70% | 77% |
+| Steady state, µs per report: the node | 3.73 | 4.25 | 3.89 | 3.04 | 3.43 | 3.34 |
+| The simulator | 2.24 | 2.36 | 2.31 | 1.48 | 1.55 | 1.48 |
+| The rest of the machine, mostly its network tunnels | 1.96 | 3.75 | 3.25 | 1.34 | 2.92 | 2.46 |
+| Steal time | 0.93 | 1.96 | 1.66 | 0.70 | 1.59 | 1.28 |
+| Packets sent per 1,000 reports | 5.7 | 16.3 | 13.0 | 4.0 | 13.2 | 10.4 |
+| Bytes sent per report | 131 | 156 | 153 | 77 | 115 | 115 |
+
+Per CPU-second of the node's own process, 96 nodes reach 96% and 91%. Over four fifths of the gap is tunnel and steal time, which rises with packets and bytes.
+A real network card should cost far less, but none was measured. Not all of the gain is the change's: the simulator's row shows machines that were 2 to 5% faster, and
+the first `girasol` run had new machines, whose page faults are slow.
+
+Small clusters send fewer bytes because they [split an intake](intake-routing.md) among the shards of its reports, which saves one logged hop. With 96 shards,
+a collector would have to hold 1.5 MiB, or 0.3 s of reports, to do that.
+
+These trials on 96 nodes were stopped after 30 s, and **not verified**:
+
+| Option | Result |
+|---|---|
+| Exchanges every 400 ms instead of 200 | `hot` reached 228,000 reports/s per node, as it does without. Dropped. |
+| A shard's credit starts at 8 MiB and grows with its reports | `girasol` took 3.24 M reports per node, against 2.89 M, both with hardly any wait for keys. Waiting for every pending key gave 3.30 M. Dropped: a further rule for 2 s of each epoch. |
+
 ## Still open
 
-- `girasol` still needs about 10 s to reach its rate on 96 nodes. Its hundreds of moderately common tags seldom make a batch wait.
-- At 900,000 single reports/s, the first 2 s of an empty epoch have latencies of several hundred milliseconds.
+- Under saturation, `girasol` still needs about 10 s to reach its rate on 96 nodes. The slowest batch took 11 s with its retries.
+- At 900,000 single reports/s, the [first 2 s of an empty epoch](cold-start.md#ten-times-the-peak) have latencies of several hundred milliseconds.
 - Partitions have fixed sizes, so a run ends with its slowest simulator.
