@@ -6,7 +6,7 @@ use super::context::{Context, Purpose};
 use super::files::FileState;
 use super::peers::{OWN_INDEX, Peer};
 use crate::data::{FileId, FilePrefix};
-use crate::message::{Operation, PeerStatus, PollResponse};
+use crate::message::{FileStatus, Operation, PeerStatus, PollResponse};
 
 pub(super) fn send_polls(context: &mut Context) {
     let now_ms = context.now_ms();
@@ -70,8 +70,19 @@ pub(super) fn answer_poll(
             })
             .map(|peer| peer.status.instance_id),
         sender_disk: sender.and_then(|peer| record.peer_disks.get(&peer.name).copied()),
-        files: ids.iter().map(|&id| files.describe_file(id)).collect(),
+        files: ids.iter().map(|&id| describe_file(context, id)).collect(),
     }
+}
+
+/// Once the cluster has committed the loss of an epoch's key, its files count as absent. Otherwise a
+/// peer that never knew that key would wait for this relay to deliver them, and delay the close.
+fn describe_file(context: &Context, id: FileId) -> FileStatus {
+    let record = context.record.get_epoch(id.epoch);
+    let mut status = context.files.describe_file(id);
+    if record.has_unknown_key() && record.is_incomplete {
+        (status.held_count, status.is_claimed) = (0, false);
+    }
+    status
 }
 
 /// Applies the `response` to the poll about `ids` that was sent at `sent_ms`.

@@ -150,6 +150,24 @@ fn replaced_key_refuses_its_epoch_and_is_a_loss_only_where_envelopes_wait() {
     assert!(world.deliveries.is_empty());
 }
 
+#[test]
+fn relay_that_forgot_a_replaced_key_drains_once_the_loss_is_committed() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..1);
+    (world.epochs).insert(EPOCH, RelayEpochState::Open(EnvelopeKey([2; 32])));
+    world.batch_permit_count = 0;
+    world.run_for(5000);
+    asterism_storage::Disk::remove_file(&world.relays[1].disk, "spool-state".as_ref()).unwrap();
+    world.restart_relay(1);
+    world.batch_permit_count = u64::MAX;
+    world.run_for(2 * DELAY_MS);
+    assert_eq!(world.get_report(0).lost_epochs, [EPOCH].into());
+
+    world.has_double_loss = true;
+    world.run_for(4 * DELAY_MS);
+    assert_eq!(world.list_files(1).len(), 0);
+}
+
 fn measure_confirmation_ms(world: &mut World, index: usize, number: u32) -> u64 {
     let start_ms = world.now_ms;
     world.send_uploads(index, number..number + 1);

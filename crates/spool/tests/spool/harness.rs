@@ -168,7 +168,10 @@ impl World {
             slot: Slot(0),
             revision: 0,
             randomness_key: PublicKeyBytes([0; 32]),
-            envelope_key: KEY,
+            envelope_key: match self.epochs.get(&EPOCH) {
+                Some(&RelayEpochState::Open(key)) => key,
+                _ => KEY,
+            },
             metric_ids: BTreeSet::new(),
             retired_metric_ids: BTreeSet::new(),
         };
