@@ -145,8 +145,8 @@ export function resolveConfig(options: ClientOptions): Config {
     store,
     transport,
     holdUntilKeyDestroyed,
-    onError,
-    onDrop,
+    onError: isolateCallback(onError),
+    onDrop: isolateCallback(onDrop),
     readUnixMs,
   };
 }
@@ -201,4 +201,15 @@ function resolveMetrics(
     names.add(name);
   }
   return new Map(metrics.map((metric) => [metric.id, metric]));
+}
+
+/** An exception in the application's callback must not cancel later notices, or the client's pass. */
+function isolateCallback<T>(callback: (argument: T) => void): (argument: T) => void {
+  return (argument) => {
+    try {
+      callback(argument);
+    } catch (error) {
+      console.error(error);
+    }
+  };
 }

@@ -220,3 +220,12 @@ test("a client leaves a randomness replica whose key the collector does not conf
     assert.equal((await client.processPending()).acknowledgedCount, 1);
   }
 });
+
+test("every drop is reported although onDrop throws", async (context) => {
+  const [mock, logError] = [new Mock(), context.mock.method(console, "error", () => undefined)];
+  const client = await mock.openClient({ onDrop: () => assert.fail("defect in the callback") });
+  for (const value of ["a", "b"]) await client.record("m0", [value]);
+  mock.trueMs += 60 * DAY_MS;
+  await mock.drainClient(client);
+  assert.equal(logError.mock.callCount(), 2);
+});
