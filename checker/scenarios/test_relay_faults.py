@@ -107,6 +107,24 @@ def test_relay_disks_fail_in_turn(create_scenario, damage, max_delay_ms):
     scenario.check_promises()
 
 
+def test_truncated_overdue_journal_gets_an_owner(create_scenario):
+    """Its writer and the holder of the longer copy both claim it. The pause prevents an earlier takeover."""
+    scenario = create_scenario()
+    cluster = start_uploads(scenario)
+    writer, *peers = cluster.relays.values()
+    for _ in range(12):
+        for peer in peers:
+            peer.send_signal(signal.SIGSTOP)
+        truncate_files(writer)
+        time.sleep(MAX_DELAY_MS / 1000 + random.random())
+        writer.start_process()
+        for peer in peers:
+            peer.send_signal(signal.SIGCONT)
+        cluster.wait_for_relays()
+        time.sleep(1 + random.random())
+    scenario.check_promises()
+
+
 @pytest.mark.parametrize(
     "fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM], ids=lambda each: each.name
 )
