@@ -159,7 +159,9 @@ impl<'a> Arbiter<'a> {
                 }
                 // The peer still appends to it, so its count is out of date.
                 (Some(status), Contact::Current)
-                    if status.is_claimed && file.state == FileState::Open =>
+                    if status.is_claimed
+                        && file.state == FileState::Open
+                        && file.ownership == Ownership::Backup =>
                 {
                     true
                 }
