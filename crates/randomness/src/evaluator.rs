@@ -36,7 +36,8 @@ pub(crate) enum EvaluationError {
     Request(#[from] OprfError),
 }
 
-type Job = (Evaluation, oneshot::Sender<Result<Bytes, EvaluationError>>);
+type JobResult = Result<Bytes, EvaluationError>;
+type Job = (Evaluation, oneshot::Sender<JobResult>);
 
 struct Shared {
     /// `None` once the threads must stop.
@@ -73,9 +74,11 @@ impl Evaluator {
     }
 
     pub async fn evaluate_request(&self, request: Evaluation) -> Result<Bytes, EvaluationError> {
-        let (sender, receiver) = oneshot::channel();
-        self.0.push_job((request, sender))?;
-        (receiver.await).expect("the threads answer every awaited job")
+        let mut parts = Vec::new();
+        for receiver in self.0.push_jobs(request)? {
+            parts.push((receiver.await).expect("the threads answer every awaited job")?);
+        }
+        Ok(parts.concat().into())
     }
 }
 
@@ -87,20 +90,40 @@ impl Drop for Evaluator {
 }
 
 impl Shared {
-    fn push_job(&self, job: Job) -> Result<(), EvaluationError> {
-        let (element_count, now) = (count_elements(&job.0.elements)?, Instant::now());
+    /// Returns a receiver for each consecutive part of `request`.
+    fn push_jobs(
+        &self,
+        request: Evaluation,
+    ) -> Result<Vec<oneshot::Receiver<JobResult>>, EvaluationError> {
+        let (element_count, now) = (count_elements(&request.elements)?, Instant::now());
         let mut guard = self.queue.lock();
         let queue = guard.as_mut().filter(|queue| queue.get_occupancy() <= 1.0);
         let queue = queue.ok_or(EvaluationError::Overloaded)?;
         let previous_delay = queue.get_batch_delay(now);
-        if job.0.is_merged {
-            queue.end_merge_interval(now);
-        }
-        queue.push_request(job, element_count);
+        let part_size = match request.is_merged {
+            true => element_count
+                .div_ceil(queue.count_parts(element_count))
+                .next_multiple_of(8),
+            false => element_count,
+        };
+        let parts = request.elements.chunks(part_size * ELEMENT_SIZE_BYTES);
+        let receivers = Vec::from_iter(parts.map(|part| {
+            let (sender, receiver) = oneshot::channel();
+            let elements = request.elements.slice_ref(part);
+            let job = (
+                Evaluation {
+                    elements,
+                    ..request
+                },
+                sender,
+            );
+            queue.push_request(job, part.len() / ELEMENT_SIZE_BYTES, request.is_merged);
+            receiver
+        }));
         if queue.get_batch_delay(now) != previous_delay {
             self.queue_changed.notify_one();
         }
-        Ok(())
+        Ok(receivers)
     }
 
     fn run_thread(&self, replica: &SharedReplica) -> Option<()> {
@@ -120,7 +143,7 @@ impl Shared {
             }
             erase_stack();
             let element_count = size_bytes / ELEMENT_SIZE_BYTES;
-            (self.queue.lock().as_mut()?).record_cost(element_count, start_time.elapsed());
+            (self.queue.lock().as_mut()?).finish_batch(element_count, start_time.elapsed());
         }
     }
 
