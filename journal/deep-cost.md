@@ -54,7 +54,44 @@ The figures are estimates from the table above, except where measured.
 
 | Option | Gain, µs | Why not |
 |---|---|---|
-| Only the leader applies the log, and ships its checkpoints | 7.4, less about 3.5 for shipping 500 B twice | A new leader must first load the state and replay up to 64 MiB, for every workload. It still ends near 17 µs. |
+| Only the leader applies the log, and ships its checkpoints | 7.4, less about 3.5 for shipping 500 B twice | A new leader must first load the state and replay up to 64 MiB, for every workload. It still ends near 17 µs. It was [built and measured later](checkpoint-shipping.md). |
 | Only the leader reveals, and logs the results | About 3.5, less 2 for logging inner layers again | A reveal is no longer a function of the log, and a new leader must search for groups at their threshold |
 | Sealed layers stay in the log, with only an index | Negative | A reveal needs 50 reads instead of 9 |
 | `ring` for AES-GCM, which uses VAES without AVX-512 | About 1.5 on such processors | Measured without AVX-512: 247 against 346 ns for 416 B. It is slower with AVX-512, does not erase keys, and would be a second library. |
+
+## Release 0.3
+
+The target rose to 80,000, or 12.5 µs, with a reveal lag p99 of 3 s. **Both are missed.** Seven verified closed-loop runs of 10 M reports at `a87cdd6` gave 39,598 to
+74,582 reports per CPU-second, and a reveal lag p99 of 6.5 to 9.5 s. The three nodes and the clients saturated one VM with 8 AMD EPYC vCPUs (AVX-512), whose speed
+drifted that much within 40 minutes. At 150,000 reports/s, the lag stayed below 3 s even [with a node killed](checkpoint-shipping.md#measurement).
+
+This VM returns free pages to its host after 2 s, so an earlier run does not warm its memory: initializing pages was 22% of a profile of `e72ae1f`.
+With a process that held touched memory and released it as the run allocated, it was 5%. All runs of this section had that process.
+
+### Changes
+
+To cancel the drift, the three nodes of one run had different builds or settings, which rotated over three runs. Equal nodes differ by up to 3%.
+
+| Change | A node's CPU, % | Outcome |
+|---|---|---|
+| The checkpoint interval is at least 8 times the backlog, instead of equal to it | -4.0 / -4.9 / -3.7 | Built in `66ff9d7` |
+| `RWF_NOWAIT` reads replace one `fadvise` per run and reveal (`experiments/nonblocking-reads.patch`) | +0.4 / +2.0 / -1.0 | Dropped |
+| Channels retain 16 MB of buffers instead of 2 MiB | +1.3 / -1.3 / -1.5 | Dropped |
+| Files are written 1 MiB at a time instead of 256 KiB | +1.4 / +0.4 / -0.4 | Dropped |
+
+A saturated shard had copied and written up to 32 MiB of withheld layers for every 64 MiB of log. Now it may retain 256 MiB of log, and replay that after a crash.
+A shard with less than 8 MiB of backlog is unaffected. In one run of batched `girasol`, the node with the change used 0.6% more CPU.
+
+### The profile
+
+One run at `a87cdd6` with 68,148 reports per CPU-second, or 14.7 µs each:
+
+| Threads | % of the nodes' CPU | Largest parts, % |
+|---|---|---|
+| Replicas | 57 | Writes to the page cache 8.1, `memmove` 6.1, reads 3.9, interpolation 2.6, storing layers 2.6 |
+| Collectors | 20 | Opening loop 2.9, `memmove` 2.2, AES-GCM 1.8, SHA-256 1.4 |
+| Consensus | 19 | `memmove` 3.2, receiving 2.5, AES-GCM of TLS 2.1 |
+| Log | 4 | `memmove` 1.5, writes 1.3 |
+
+The target needs 15% less than this run. `memmove` totals 13%, but has more than 15 callers, of which the largest has about 1%. The one large item is that replicas
+do their work three times, and [removing that](checkpoint-shipping.md) costs the independence of their results.

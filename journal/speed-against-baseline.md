@@ -32,7 +32,7 @@ The baseline's first round was the VM's first use of its memory. In the second r
 total for the host, against 1 to 3 s in the other five.
 
 CPU and tail latency improved. Four figures became worse: disk usage after the single-report run and after `deep`, memory under
-`girasol` batches, and the reveal lag of single reports. We did not isolate their causes.
+`girasol` batches, and the reveal lag of single reports. The first three are [explained below](#why-short-runs-use-more-disk-and-memory).
 [Performance](../docs/performance.md) sets the figures against their targets.
 
 | µs per report in the median runs, before and after | Single `girasol` | Batched `girasol` | Batched `deep` |
@@ -41,6 +41,38 @@ CPU and tail latency improved. Four figures became worse: disk usage after the s
 | Node threads | 4.6, 3.2 | 1.00, 0.61 | 13.0, 5.1 |
 | Log threads | 2.9, 1.5 | 0.28, 0.17 | 2.4, 0.7 |
 | Replica threads | 2.3, 1.7 | 1.05, 0.83 | 16.9, 9.6 |
+
+## Why short runs use more disk and memory
+
+All three have one cause. A replica writes a checkpoint after 64 MiB of *log*, and a sealed layer is now [logged once instead of three times](sealed-layer-routing.md).
+So checkpoints are rarer, and each covers more reports. These are single verified runs of the baseline and of `a87cdd6` on a VM with 8 vCPUs, with the keyed hash.
+
+**Disk after single reports** is the phase of the log's truncation. The log grows to 350 to 450 MB in both versions before the six shards' checkpoints release it, and 3.6 M
+reports end just after a truncation in the baseline, and just before one now.
+
+| MB on one node, log + checkpoint files | `baseline` | `a87cdd6` |
+|---|---|---|
+| After 3.6 M reports | 47 + 181 | 344 + 96 |
+| After 5.4 M | 359 + 175 | 430 + 209 |
+| Largest log until then | 404 | 444 |
+
+**Disk after `deep`** is garbage that waits for the sealed store's first merge, at 64 runs per shard. Each checkpoint writes a run, so the baseline merges earlier. With `--nodes 1 --shard-count 6`,
+its files grew to 9.1 GB, peaked at 14.2 GB or more in that merge near 18 M reports, and fell to 6.9 GB. The newer store had 9.8 GB near the end and had not merged.
+That gives 374 against 513 B per report at 20 M.
+
+**Memory under `girasol` batches** is mostly the state that accumulates between checkpoints. Halving the interval returns it to the baseline's level.
+
+| Peak RSS of a node after 50 M reports | MiB |
+|---|---|
+| `baseline` | 962 to 1,035 |
+| `a87cdd6` | 1,291 to 1,299 |
+| With the baseline's [purge delay](page-faults.md) of 1 s | 1,184 to 1,202 |
+| `66ff9d7` with that delay and the former backlog rule | 1,172 and 1,213 |
+| The same with checkpoints every 32 MiB | 919 |
+| The same with withheld layers copied, instead of referencing their log entries | 1,129 |
+| The same with a memtable that grows by a quarter, instead of eightfold | 1,205 |
+
+The last two rows were wrong guesses. The interval stays: half of it cost no measurable CPU in this one run, but writes twice as many runs, which was not measured on `deep` or a long epoch.
 
 ## Intermediate commits
 
