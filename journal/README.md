@@ -89,6 +89,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Failed recoveries get a fixed share of time](retry-queue.md)
 - [Published rows spill to disk](row-spill.md)
 - [The cost of a `deep` report](deep-cost.md)
+- [Checkpoint shipping: only the leader applies the log](checkpoint-shipping.md)
 
 ## Queries and operation
 
