@@ -96,3 +96,7 @@ revision's upper half, so it never falls, and relays need no rule for the case.
 The former number of metrics is committed, because its only evidence is the relays' first report after the recovery, which a node forgets when it restarts.
 
 An epoch that had passed its close without any survivor's knowledge had neither results nor a mark. A recovery now creates up to 8 of those, empty and incomplete.
+
+A recovery can also lose the next epoch's reserved key (relay seed 50919 at 96a8c22). A paused relay later served that key, and a relay with the new key confirmed the
+upload, which names no key. A loss report from the first relay would not suffice, because an epoch closes without one relay. So a recovery creates and marks the next
+epoch if the survivor lacks its key. That mark is needless if the cluster has been down since before the current epoch, which no survivor can prove.

@@ -1,5 +1,6 @@
 //! The effects of a recovery on the metadata.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{EpochState, NodeId};
@@ -120,22 +121,23 @@ impl Metadata {
         (metadata.reserved_keys).retain(|&epoch, _| !is_deleted(surveys, epoch));
         metadata.clear_ring();
         // Relays may have confirmed reports under a lost metric or a lost ring, and a lost close may
-        // not have waited for them.
+        // not have waited for them. They may also serve the lost key of an epoch after `last_epoch`.
         let clocks = surveys.values().map(|node| node.unix_ms);
         let last_epoch = self
             .settings
             .schedule
             .epoch_at(clocks.fold(self.time_ms, u64::max));
-        let epochs = metadata
-            .epochs
-            .range(..=last_epoch)
-            .map(|(&epoch, _)| epoch);
-        let lossy_epochs = epochs.filter(|&epoch| {
+        let lossy_epochs = metadata.epochs.keys().copied().filter(|&epoch| {
             !metadata.relays.is_empty()
+                && (epoch <= last_epoch || !self.has_hash_key(epoch))
                 && (self.takes_batches(epoch) || metadata.takes_batches(epoch))
         });
         let changes = lossy_epochs.map(Change::MarkLostReports).collect();
         metadata.apply_changes(changes).expect(INVARIANT)
+    }
+
+    fn has_hash_key(&self, epoch: Epoch) -> bool {
+        self.epochs.contains_key(&epoch) || self.reserved_keys.contains_key(&epoch)
     }
 
     /// Closes each epoch that a node has deleted, if its result files remain.
@@ -156,9 +158,9 @@ impl Metadata {
         closes.collect()
     }
 
-    /// Creates the epochs that the lost majority may have created. They have no initial voters,
-    /// whose identities may be in use, so the recovery promotes their shards like any others and
-    /// marks them incomplete.
+    /// Creates the epochs that the lost majority may have created or reserved a key for. They have
+    /// no initial voters, whose identities may be in use, so the recovery promotes their shards like
+    /// any others and marks them incomplete.
     fn plan_lost_epochs(
         &self,
         surveys: &BTreeMap<NodeId, NodeSurvey>,
@@ -167,9 +169,20 @@ impl Metadata {
         let unix_ms = surveys.values().map(|node| node.unix_ms).min().unwrap_or(0);
         let current_epoch = self.settings.schedule.epoch_at(unix_ms);
         let groups = surveys.values().flat_map(|node| node.replicas.keys());
+        // One wrong clock must neither hide a reserved epoch nor create a distant one.
+        let mut clocks_ms = Vec::from_iter(surveys.values().map(|node| node.unix_ms));
+        clocks_ms.sort_unstable_by_key(|&clock_ms| Reverse(clock_ms));
+        let median_ms = clocks_ms.get(clocks_ms.len() / 2).copied().unwrap_or(0);
+        let median_epoch = self.settings.schedule.epoch_at(median_ms);
+        let reserved_epochs = (median_epoch.0..=median_epoch.0.saturating_add(1))
+            .map(Epoch)
+            .filter(|&epoch| {
+                !self.relays.is_empty() && !self.has_hash_key(epoch) && !is_deleted(surveys, epoch)
+            });
         // No node creates a replica of an epoch that it has deleted.
         let epochs: BTreeSet<_> = iterate_due_epochs(self, unix_ms, u64::MAX)
             .filter(|&epoch| epoch <= current_epoch && !is_deleted(surveys, epoch))
+            .chain(reserved_epochs)
             .chain(groups.copied().filter_map(RaftGroupId::epoch))
             .filter(|epoch| *epoch >= self.next_epoch && !self.epochs.contains_key(epoch))
             .collect();

@@ -284,6 +284,34 @@ fn uploads_after_a_recovery_has_replaced_the_key_count_or_are_refused() {
 }
 
 #[test]
+fn recovery_marks_the_next_epoch_only_if_its_reserved_key_is_lost() {
+    // The key of epoch 2 is reserved when epoch 1 starts, and the recovery runs in epoch 1.
+    for (lag_ms, is_key_lost) in [(55_000, true), (0, false)] {
+        let data_loss = Some(DataLoss::NodeMajority);
+        let mut simulation = start_fleet(50, 20, RelayScenario { data_loss, ..FLEET });
+        // This relay keeps serving the reserved key, and its peers deliver its uploads.
+        simulation.schedule_event(56_000, |simulation| {
+            simulation.block_relay_links(RELAYS[0], 130_000, |other| {
+                [f64::from(matches!(other, Address::Node(_))); 2]
+            })
+        });
+        simulation.run_sessions(1, 0);
+        simulation.run_for(55_000 - lag_ms);
+        simulation.recover_from_survivor(lag_ms);
+        let schedule = simulation.scenario.schedule;
+        simulation.run_for(schedule.start_ms(Epoch(2)) + 5000 - simulation.now_ms);
+        assert_eq!(simulation.run_sessions(30, 50), 30);
+        simulation.run_for(80_000);
+        let mut reports = simulation.model.reports.iter();
+        let has_lost_reports = reports
+            .any(|tracked| tracked.report.epoch == Epoch(2) && tracked.committed_ms.is_none());
+        assert_eq!(has_lost_reports, is_key_lost);
+        let marked_epochs = simulation.finish_relay_run();
+        assert_eq!(marked_epochs.contains(&Epoch(2)), is_key_lost);
+    }
+}
+
+#[test]
 fn epoch_that_no_survivor_knows_is_marked_even_after_its_grace_period() {
     let data_loss = Some(DataLoss::NodeMajority);
     let mut simulation = start_fleet(20, 5, RelayScenario { data_loss, ..FLEET });
