@@ -59,7 +59,7 @@ A saturated thread never sleeps, so the delay does not affect the capacity.
 ## Latency: a miss
 
 A merged evaluation now leaves with 12 clients or 768 elements, or after 40 ms, and the replica no longer delays it by up to 8 ms. Its median at the peak is 11 ms, yet it is most of the session's tail, and the
-target of 60 ms is missed. The probable cause is the workload's first day: 800 elements take one thread about 20 ms without IFMA. Splitting them among threads was not tried.
+target of 60 ms is missed. The probable cause is the workload's first day: 800 elements take one thread about 20 ms without IFMA. [Dividing them among threads](evaluation-distribution.md) later confirmed that.
 
 Commits are at most 50 ms apart instead of 100. At 12,000 reports/s, relays with limits of 100, 50 and 30 ms took 5.14, 5.11 and 5.49 s. That understates the cost, because each also stores its predecessor's commits.
 

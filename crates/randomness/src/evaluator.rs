@@ -196,8 +196,45 @@ mod tests {
     use futures::executor::block_on;
 
     use super::*;
-    use crate::replica::Replica;
+    use crate::replica::{Replica, StoredState};
     use crate::{Clock, RandomnessConfig, SystemClock};
+
+    #[test]
+    fn divided_request_has_the_response_of_the_whole() {
+        let (listener, time) = (ListenerConfig::new(""), SystemClock.read_time());
+        let config = RandomnessConfig::new(listener.clone(), listener, Default::default());
+        let disk = Arc::new(MemoryDisk::new(0));
+        StoredState::generate(&config.epochs, time.wall_ms)
+            .save(&*disk)
+            .unwrap();
+        let replica = Replica::open(&config, disk, time).unwrap();
+        let epoch = replica.get_keys_document().unwrap().current_epoch;
+        let key = replica.get_key(epoch).unwrap();
+        let mut queue = Queue::new(3, Instant::now());
+        queue.pop_batch(Instant::now());
+        queue.finish_batch(1000, std::time::Duration::from_millis(250));
+        let evaluator = Evaluator(Arc::new(Shared {
+            queue: Mutex::new(Some(queue)),
+            queue_changed: Condvar::new(),
+        }));
+        let inputs = (0..500).map(|index| index.to_string());
+        let batch = asterism_oprf::BlindedBatch::new(inputs, &mut rand::rng()).unwrap();
+        let mut response = Box::pin(evaluator.evaluate_request(Evaluation {
+            epoch,
+            elements: Bytes::copy_from_slice(batch.request()),
+            has_proof: false,
+            is_merged: true,
+        }));
+        assert!((&mut response).now_or_never().is_none());
+        let parts = [(); 3]
+            .map(|()| (evaluator.0.queue.lock().as_mut().unwrap()).pop_batch(Instant::now()));
+        for jobs in parts.into_iter().rev() {
+            assert_eq!(jobs.len(), 1);
+            answer_jobs(&key, jobs.into_iter());
+        }
+        let expected = key.multiply_elements(batch.request().as_chunks().0);
+        assert_eq!(block_on(response).unwrap(), expected.into_flattened());
+    }
 
     #[test]
     fn full_queue_refuses_at_once_answers_what_it_admitted_and_recovers() {
