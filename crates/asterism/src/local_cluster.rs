@@ -184,10 +184,10 @@ pub async fn wait_for_listeners(cluster: &ClusterFile) -> Result<()> {
     Ok(())
 }
 
-/// Returns the first of 100 unused loopback ports, below the range of ephemeral ports.
+/// Returns the first of 100 unused loopback ports. Ephemeral ports start at 16,384 on some hosts.
 pub fn find_free_base_port() -> Result<u16> {
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    std::iter::repeat_with(|| rand::random_range(10_000..32_000))
+    std::iter::repeat_with(|| rand::random_range(7_500..16_200))
         .take(200)
         .find(|&base_port| (base_port..base_port + PORT_COUNT).all(is_free))
         .with_context(|| format!("cannot find {PORT_COUNT} consecutive free loopback ports"))

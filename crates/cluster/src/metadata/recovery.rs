@@ -169,7 +169,7 @@ impl Metadata {
         let unix_ms = surveys.values().map(|node| node.unix_ms).min().unwrap_or(0);
         let current_epoch = self.settings.schedule.epoch_at(unix_ms);
         let groups = surveys.values().flat_map(|node| node.replicas.keys());
-        // One wrong clock must neither hide a reserved epoch nor create a distant one.
+        // Among three or more clocks, a wrong one neither hides a reserved epoch nor creates a distant one.
         let mut clocks_ms = Vec::from_iter(surveys.values().map(|node| node.unix_ms));
         clocks_ms.sort_unstable_by_key(|&clock_ms| Reverse(clock_ms));
         let median_ms = clocks_ms.get(clocks_ms.len() / 2).copied().unwrap_or(0);
