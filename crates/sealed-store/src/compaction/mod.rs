@@ -70,6 +70,16 @@ impl Compaction {
         Some(Self::new(runs, &[run], run.descriptor.range.level))
     }
 
+    /// Returns whether a key range has twice the number of runs at which its merge is due.
+    pub fn is_overdue(runs: &[Run]) -> bool {
+        let mut run_counts = BTreeMap::<KeyRange, usize>::new();
+        runs.iter().map(|run| run.descriptor.range).any(|range| {
+            let run_count = run_counts.entry(range).or_default();
+            *run_count += 1;
+            *run_count >= 2 * FAN_IN[usize::from(range.level)]
+        })
+    }
+
     fn new(runs: &[Run], inputs: &[&Run], output_level: u8) -> Self {
         let oldest = inputs[0].descriptor;
         let range = oldest.range;

@@ -71,3 +71,21 @@ fn space_of_removed_groups_is_reclaimed() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn file_count_stays_bounded_when_flushes_outpace_maintenance() -> Result<()> {
+    let mut harness = Harness::new(0, 4 << 10)?;
+    // Each record exceeds the memtable's limit, so each insert writes a run.
+    for key in harness.generate_keys(3000) {
+        harness.insert_record(key, true, 1000, 50)?;
+        let file_count = harness
+            .disk
+            .list_directory(DIRECTORY.as_ref())
+            .unwrap()
+            .len();
+        assert!(file_count < 400, "file_count={file_count}");
+    }
+    harness.commit_checkpoint()?;
+    harness.restart_store()?;
+    harness.verify_all_groups()
+}
