@@ -137,10 +137,16 @@ impl Inspector<'_> {
             };
             Some((node, now_ms - time_ms))
         });
+        // The peer table learns of a leadership that this node has lost only at the next poll.
+        let lost_groups = self.replicas.iter().filter_map(|(&group, replica)| {
+            let was_leader = self.peers.find_leader(group, now_ms) == Some(self.node_id());
+            (was_leader && !replica.is_leader()).then_some(group)
+        });
         ObserverState {
             electing_groups: self
                 .health
                 .iterate_electing_groups(metadata, self.peers, now_ms)
+                .chain(lost_groups)
                 .collect(),
             observer: self.node_id(),
             unix_ms: self.context.now.unix_ms,
