@@ -186,6 +186,7 @@ impl Context {
             state,
             ownership: Ownership::Backup,
             is_locked: false,
+            is_transferring: false,
             save_number: None,
             window,
             drawn_ms: i64::MIN,

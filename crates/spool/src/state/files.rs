@@ -34,6 +34,8 @@ pub(super) struct File {
     pub ownership: Ownership,
     /// Whether a job writes, replaces or copies the file. No other may start.
     pub is_locked: bool,
+    /// Whether a transfer to a peer holds the lock. It only reads, so delivery continues.
+    pub is_transferring: bool,
     /// The number of the last save that has listed it in [`Progress::stored`].
     pub save_number: Option<u64>,
     pub window: Window,

@@ -62,6 +62,7 @@ impl Repair {
             && let Some((id, peer_index)) = self.transfers.pop()
         {
             if try_lock_file(context, id, FileState::Complete) {
+                context.files[id].is_transferring = true;
                 self.running_transfer_count += 1;
                 context.run_job(move |disk| Output::CopyRead {
                     id,
@@ -105,7 +106,8 @@ impl Repair {
     }
 
     fn finish_transfer(&mut self, context: &mut Context, id: FileId) {
-        context.files[id].is_locked = false;
+        let file = &mut context.files[id];
+        (file.is_locked, file.is_transferring) = (false, false);
         self.running_transfer_count -= 1;
         self.start_transfers(context);
     }

@@ -227,7 +227,7 @@ fn draw_due_envelopes(context: &mut Context, epoch: Epoch, due_ms: i64) -> Vec<F
     let mut segments = Vec::from_iter(context.files.iterate_epoch(epoch).filter(|(_, file)| {
         file.is_segment
             && file.state != FileState::Damaged
-            && !file.is_locked
+            && (!file.is_locked || file.is_transferring)
             && file.count_pending() > 0
             && compute_due_probability(file, due_ms) > 0.0
             && arbiter.may_forward(file)

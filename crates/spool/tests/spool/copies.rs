@@ -399,3 +399,17 @@ fn first_report_after_a_restart_has_the_saved_state() {
         (true, expected_ids)
     );
 }
+
+#[test]
+fn unanswered_copy_request_does_not_delay_delivery() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    let deadline_ms = world.now_ms + DELAY_MS;
+    world.run_until(deadline_ms - TAKEOVER_MS - 2000);
+    // Relay 2 answers polls, but never receives the segment.
+    world.max_request_bytes = 4096;
+    world.kill_relay(1);
+    world.run_until(deadline_ms + 1000);
+    assert!(world.list_files(2).is_empty());
+    assert_eq!((world.deliveries.len(), world.count_duplicates()), (80, 0));
+}

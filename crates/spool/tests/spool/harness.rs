@@ -41,6 +41,8 @@ pub struct World {
     /// Directed links that lose everything.
     pub broken_links: BTreeSet<(usize, usize)>,
     pub link_delays_ms: BTreeMap<(usize, usize), u64>,
+    /// The links drop larger peer requests.
+    pub max_request_bytes: usize,
     pub used_links: BTreeSet<(usize, usize)>,
     pub is_cluster_up: bool,
     /// The collectors refuse all batches after this many further ones.
@@ -112,6 +114,7 @@ impl World {
             relays: Vec::new(),
             broken_links: BTreeSet::new(),
             link_delays_ms: BTreeMap::new(),
+            max_request_bytes: usize::MAX,
             used_links: BTreeSet::new(),
             is_cluster_up: true,
             batch_permit_count: u64::MAX,
@@ -385,7 +388,9 @@ impl World {
 
     fn send_event(&mut self, link: (usize, usize), process_id: Option<u64>, event: Event) {
         self.used_links.insert(link);
-        if !self.broken_links.contains(&link) {
+        let is_oversized = matches!(&event, Event::PeerRequest { request, .. }
+            if request.len() > self.max_request_bytes);
+        if !is_oversized && !self.broken_links.contains(&link) {
             let delay_ms =
                 self.rng.random_range(1..5) + self.link_delays_ms.get(&link).unwrap_or(&0);
             self.enqueue_entry(delay_ms, (link.1, process_id, Input::Event(event)));
