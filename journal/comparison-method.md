@@ -47,3 +47,45 @@ In the third `girasol` round, CPU time per report rose 1.3 to 1.8 times on both 
 the probable cause, but the load average did not rise. The mock broker used 1 to 101 CPU-seconds per run, so it says nothing about Kafka's
 cost, and is not counted. The measured Asterism commit precedes the spool's [last optimizations](whole-path.md) and the fix of the
 randomness replicas' early overload (d29d1fb).
+
+## Release 0.2
+
+Commit f894da3 received 350,000 `girasol` reports at 15,000/s, or 105,000 `deep` reports at 6,000/s, on eight cores of a shared VM at a
+load average of 5 to 43. Each cell has the runs in order. `ASTERISM_CURVE_BACKEND=avx2` gave the AVX2 rows.
+
+| Reports per server CPU-second | `girasol` | `deep` |
+|---|---|---|
+| Asterism, with AVX-512 IFMA | 7,625 / 7,533 / 4,199 | 1,548 / 1,582 / 1,620 |
+| Asterism, with its lanes set to AVX2 | 4,790 / 5,347 / 3,891 | 1,333 / 1,134 / 1,276 |
+| Constellation, Brave's pattern | 734 / 724 / 435 | 338 / 340 / 433 |
+| Constellation, batching pattern | 2,261 / 2,080 / 1,545 | 797 / 795 / 813 |
+
+| Ratio of medians (lowest within a round) | `girasol` | `deep` |
+|---|---|---|
+| IFMA to Brave's pattern | 10.4 (9.7) | 4.7 (3.7) |
+| IFMA to the batching pattern | 3.6 (2.7) | 2.0 (1.9) |
+| AVX2 to Brave's pattern | 6.6 (6.5) | 3.8 (2.9) |
+| AVX2 to the batching pattern | 2.3 (2.1) | 1.6 (1.4) |
+
+| µs per report in the median run | `girasol` | `deep` |
+|---|---|---|
+| Asterism with IFMA: relays + randomness + nodes | 60 + 35 + 38 | 232 + 176 + 224 |
+| Brave's pattern: nginx + randomness + collector + aggregator + PostgreSQL | 837 + 308 + 113 + 103 + 19 | 1,501 + 838 + 286 + 203 + 109 |
+| Batching pattern: the same | 117 + 236 + 48 + 68 + 12 | 219 + 648 + 105 + 184 + 98 |
+
+## Release 0.3, on an idle machine
+
+The targets were 7 times the batching pattern for `girasol`, and 4 times for `deep`. [The results](../docs/comparison.md) are 7.4 and 6.3.
+The runs are 4 and 5 times as large as before, the machine differs, and the driver was rewritten, so the rise from 3.6 and 2.0 is not the code's gain alone.
+Constellation's own medians rose by 4% and 21%. [Performance](../docs/performance.md) compares the two releases directly. The AVX2 rows were not repeated.
+
+Two defects in the new setup affected Constellation, and were fixed:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| In a trial of Brave's pattern with 50,000 reports on contended cores, nginx used 5,113 µs per report | The driver's TLS library preferred P-384 | X25519 only: 667 µs on idle cores |
+| The first `girasol` run of the series ended on a 502 response | Probably nginx reused a connection while the collector closed it after 5 idle seconds. The log was not kept. | An upstream idle timeout of 3 s, from the second round. It did not recur. |
+
+That round was repeated for both sides; Asterism's unpaired run gave 17,172 reports per CPU-second. Full-size trials before the series gave
+Constellation 2,280 for `girasol` and 1,123 for `deep`, its best runs, and Asterism 79aad37 16,845 for `girasol` at 20,000/s. The VM's speed
+drifted: `star-randsrv` went from 526 to 690 µs per `deep` report in 30 minutes. Asterism's worst runs are 7.0 and 5.1 times Constellation's best.
