@@ -52,6 +52,9 @@ In the sixth, two successors held a segment that its writer did not deliver. The
 With these rules, 30 seeds of `overlapping_partitions_and_pauses_repeat_under_one_percent` had 1,629 duplicates in 414,757 deliveries, or 0.39%. In a run before the second rule, the worst seed had 3.1%. Its schedule is new, because that
 of the 1.8% was not kept. Sending the progress to third relays while a holder is unreachable gave 0.26%. It was dropped, because it doubled the tests' duration and added a rule.
 
+Seed 60352 delivered after 37 s instead of at most 28. With 10% of its relay's messages lost, one file waited for four timeouts in a row: 6 s at each successor for the new segment, 6 s for a repair
+transfer, and 15 s for the batch. The transfer only reads, so it no longer blocks delivery. The other three waits prevent duplicates and remain, so a rare seed can still exceed the limit.
+
 ## Wrong guesses
 
 - Priority by envelope count let a successor claim a journal that was still growing, because its own count was newer than the writer's last answer. Its refusals then sent
