@@ -1,16 +1,22 @@
 """Overload and floods."""
 
+import json
 import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
 
 import pytest
+from test_product_clients import check_added_counts, reveal_values
 
 from asterism_check.client.sealing import Metric, seal_group
+from asterism_check.harness.scripted_client import build_options
 from asterism_check.polling import sleep_until, wait_until
 from asterism_check.record.history import Background
+from asterism_check.record.model import THRESHOLD
+from asterism_check.record.promises import MAX_REVEAL_LAG_S
 
 REPORT_COUNT = 200_000_000
 CLOSED_LOOP_OPTIONS = "--connections 4"
@@ -79,6 +85,47 @@ def test_three_times_the_capacity(create_scenario):
     assert refusal_count > 0
     assert throughput > 0.9 * capacity
     assert peak_rss_mib < MAX_RSS_MIB
+
+
+@pytest.mark.long
+def test_overloaded_relays_lose_no_session(create_scenario, start_client, tmp_path, monkeypatch):
+    """The relays share one core, and one loses power while they close excess connections."""
+    scenario, report_count = create_scenario("--tls"), 2_000_000
+    cluster = scenario.cluster
+    for relay in cluster.relays.values():
+        relay.command[:0] = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
+    scenario.start_with_relays(max_delay_ms=4000)
+    values, url = reveal_values(scenario), cluster.list_urls("operator")[0]
+    (tmp_path / "roots.pem").write_text(
+        "".join(json.loads(cluster.run_command("client-config"))["root_certificates"])
+    )
+    for name in ("SSL_CERT_FILE", "NODE_EXTRA_CA_CERTS"):
+        monkeypatch.setenv(name, str(tmp_path / "roots.pem"))
+
+    def run_session(index):
+        client = start_client()
+        time.sleep(index / 2)
+        client.open_store(tmp_path / f"store-{index}", build_options(cluster, "mixing"))
+        client.record_values(values)
+        assert client.flush_reports(MAX_REVEAL_LAG_S) == 0
+
+    options = f"--path mixing --first-day --reports {report_count} --rate 200000"
+    with ThreadPoolExecutor(21) as pool:
+        output = pool.submit(
+            cluster.run_command, "simulate", "--json", "--stall-timeout-s=600", *options.split()
+        )
+        wait_until(lambda: cluster.sum_relay_series("stored_envelopes_total"), "the load starts")
+        sessions = pool.map(run_session, range(20))
+        time.sleep(6)
+        cluster.relays[1].simulate_power_loss()
+        cluster.relays[1].start_process()
+        list(sessions)
+    scenario.measurements |= json.loads(output.result())["simulation"]["sessions"]
+    assert scenario.measurements["confirmation_latency"]["p99_ms"] > 30_000, "no session backed off"
+    scenario.wait_for_empty_spools()
+    check_added_counts(scenario, {values: (20, 20)})
+    assert scenario.client.read_totals(url, 0).reports["accepted"] == report_count + THRESHOLD + 20
+    cluster.check_no_crash()
 
 
 def generate_random_reports():

@@ -1,6 +1,7 @@
 """Crashes, pauses and power loss."""
 
 import operator
+import os
 import random
 import signal
 import subprocess
@@ -8,7 +9,9 @@ import time
 
 import pytest
 
+from asterism_check.client.sealing import Metric, seal_group
 from asterism_check.polling import wait_until
+from asterism_check.record.model import THRESHOLD
 
 
 @pytest.mark.short
@@ -108,9 +111,10 @@ def test_crashes_across_checkpoints(create_scenario):
         pytest.param("--workload girasol --reports 600000 --rate 10000 --connections 256", id="single"),
     ],
 )
-def test_every_row_of_a_large_run_survives_crashes(create_scenario, options):
+@pytest.mark.parametrize("memory_budget_mib", [64, 1])
+def test_every_row_of_a_large_run_survives_crashes(create_scenario, options, memory_budget_mib):
     """The history bounds only the totals of the simulator's load, so here its own model checks each row."""
-    scenario = create_scenario("--shard-count 3 --set cluster.memory_budget_mib=64")
+    scenario = create_scenario(f"--shard-count 3 --set cluster.memory_budget_mib={memory_budget_mib}")
     cluster = scenario.cluster
     scenario.start_servers()
     options += " --replay-fraction 0.05 --randomness keyed-hash --threads 2 --seed 1 --verify"
@@ -126,6 +130,37 @@ def test_every_row_of_a_large_run_survives_crashes(create_scenario, options):
         cluster.wait_until_replicated()
         cluster.kill_nodes(1)
     assert simulator.returncode == 0
+    cluster.check_no_crash()
+
+
+@pytest.mark.long
+def test_spilled_rows_survive_crashes(create_scenario):
+    """The values of the rows take 62 MiB, and the memory budget is 16 MiB."""
+    scenario = create_scenario("--shard-count 1 --set cluster.memory_budget_mib=16")
+    cluster, client, expected = scenario.cluster, scenario.client, {}
+    metric = Metric("check.wide", tuple((f"attribute_{index}", 1980) for index in range(16)))
+    scenario.start_servers()
+    cluster.register_metric(metric)
+
+    def has_all_rows(url):
+        export = client.read_export(url, 0, metric)
+        return export and export.get_counts() == expected
+
+    for node_ids in ((1,), (1, 2, 3), (2,), (1, 2, 3)):
+        for _ in range(60):
+            values = tuple(os.urandom(size // 2).hex() for _, size in metric.attributes)
+            reports = seal_group(metric, 0, values, THRESHOLD)
+            assert sum(client.deliver_reports(reports[index::2]) for index in (0, 1)) == THRESHOLD
+            expected |= {values[: index + 1]: (THRESHOLD, THRESHOLD) for index in range(len(values))}
+        cluster.simulate_power_loss(*node_ids)
+        if node_ids == (2,):
+            cluster.nodes[2].erase_disk()
+        cluster.start_nodes(*node_ids)
+        cluster.wait_until_replicated()
+        wait_until(lambda: all(map(has_all_rows, cluster.list_urls("operator"))), "all exports are exact")
+    used_bytes = max(cluster.sum_series("asterism_memory_budget_used", each) for each in cluster.nodes)
+    scenario.measurements["used_bytes"] = used_bytes
+    assert 0 < used_bytes < sum(len(value) for prefix in expected for value in prefix), "no row has spilled"
     cluster.check_no_crash()
 
 
