@@ -431,5 +431,6 @@ def test_client_that_is_killed_in_each_session_counts_once(create_scenario, star
                 pool.submit(client.flush_reports)
                 time.sleep(random.expovariate(20))
                 client.process.kill()
+            client.process.wait()  # It holds the store's lock until it has exited.
     scenario.wait_for_empty_spools()
     check_added_counts(scenario, {values: (1, 40)})
