@@ -41,6 +41,11 @@ fn promises_hold_from_the_receipt_of_a_relay() {
 }
 
 #[test]
+fn key_is_erased_after_a_metadata_replica_was_added_and_removed_on_a_full_disk() {
+    assert!(run_scenario(&Scenario::from_seed(71077)).epoch_count > 8);
+}
+
+#[test]
 fn seed_reproduces_every_frame() {
     let scenarios = (0..3).map(Scenario::from_seed);
     for scenario in scenarios.chain([Scenario::from_seed_with_relays(4)]) {

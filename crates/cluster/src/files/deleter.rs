@@ -106,11 +106,11 @@ impl Deleter {
         replicas: &mut ReplicaSet,
         disk: &DiskMonitor,
     ) {
+        self.key_eraser.update_replica(&state.current);
         if let Some(metadata) = sync.metadata()
             && disk.available_bytes() >= MIN_ERASURE_SPACE_BYTES
         {
-            self.key_eraser
-                .poll_start(&state.current, metadata, replicas);
+            self.key_eraser.poll_start(metadata, replicas);
         }
         if self.swept_logs.contains(&LogId::Metadata)
             && self.queue.iter().all(|deletion| deletion.epoch.is_some())

@@ -30,13 +30,8 @@ impl KeyEraser {
                 .is_none_or(|closed| self.replica.is_some() && !closed.contains(epoch))
     }
 
-    /// Starts an erasure if one is due, and the replica has applied the closes of `metadata`.
-    pub fn poll_start(
-        &mut self,
-        state: &NodeState,
-        metadata: &Metadata,
-        replicas: &mut ReplicaSet,
-    ) {
+    /// Must run on every tick: a replica can come and go while a full disk prevents any erasure.
+    pub fn update_replica(&mut self, state: &NodeState) {
         let replica = get_replica_id(state);
         if self.replica != replica {
             *self = Self {
@@ -44,8 +39,12 @@ impl KeyEraser {
                 ..Self::default()
             };
         }
+    }
+
+    /// Starts an erasure if one is due, and the replica has applied the closes of `metadata`.
+    pub fn poll_start(&mut self, metadata: &Metadata, replicas: &mut ReplicaSet) {
         let closed = Some(metadata.get_tombstone());
-        let is_due = match replica {
+        let is_due = match self.replica {
             None => self.completed.is_none(),
             Some(_) => replicas.get(&RaftGroupId::Metadata).is_some_and(|replica| {
                 let applied_version = replica.metadata.as_ref().map(|applied| applied.version);
