@@ -70,7 +70,13 @@ def test_no_file_has_the_key_of_a_deleted_epoch(create_scenario, fault):
         node.erase_disk()
     scenario.wait_for_close(0, 1, 2)
     node.send_signal(signal.SIGCONT) if node.process else node.start_process()
-    wait_until(lambda: not fetch_epoch_status(cluster, 0)["pending_deletions"], "every node confirms")
+
+    def is_confirmed():
+        # A node that has not learned of the close yet lists no pending deletion either.
+        status = fetch_epoch_status(cluster, 0)
+        return status["state"] == "closed" and not status["pending_deletions"]
+
+    wait_until(is_confirmed, "every node confirms")
     assert not find_files(cluster, keys + [key.hex().encode() for key in keys])
 
 
