@@ -255,3 +255,53 @@ The scenarios ran on 8-core VMs, first at `6f25830` and then with the first fix 
 | In seed 8988, a node stays down after the faults have ended | [Fixed](rollback-detection.md) |
 | Three times the capacity: 73,038 against 102,538 reports/s, and 90,705 against 163,500 | Open. These are 65% and 71% of the same cluster's 25 s reading, where the six runs above had 94 to 116%, so noise is unlikely. |
 | After a disk's replacement and 38 s of downtime, the smallest spool had 69%, 91% and 65% of the largest | Open. The single sample may include segments that are being rewritten. |
+
+## The last check of 0.3
+
+Another model that had written none of the code compared the documentation with the scenarios, and ran them on three commits, 8 to 13 at a time on 8-core VMs, and the heavy ones alone or in pairs.
+Two statements had no scenario, and now have one: relays close excess connections and clients back off (`overloaded_relays`), and rows spill (`spilled_rows`).
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| A livelock between the holders of a truncated journal | In `overlapping_relay_faults[1]` on `e329046`, two relays stayed unhealthy and one journal undelivered. Once it was overdue, both holders claimed it, and both yielded, for as long as their polls were in phase. | Fixed in `dcdc276`, by the model that ran this check. The new `truncated_overdue_journal` failed in 5 of 6 runs before, and in none of 6 after. |
+| Compaction fell behind the flushes | With `memory_budget_mib = 1`, a node in `every_row_of_a_large_run` had 21,000 files and ran out of descriptors. The run was stopped after 10 minutes. | Fixed in `aaa94a6`. That variant now passes in 93 s. |
+| The overload scenario is noisier than its limit of 90% | The ratios below range from 89.5 to 146%. The 25 s readings of two identical clusters differed by 19 to 37%, so one run cannot resolve 10%. | The scenario is unchanged |
+
+| Scenarios | `e329046` | `a4bb38e` | `5e5fdc6` |
+|---|---|---|---|
+| Passed | 339 of 340 | 342 of 344 | 342 of 343 |
+| Not run | | The 1 MiB variant in batches | The three 20-minute outages |
+| Reports/s under overload, and of the control | 172,318 and 176,994 | 142,842 and 159,518 | 229,421 and 156,711 |
+| Duplicates after pauses and partitions | 0.16 to 0.25% | 0.13 to 0.26% | 0.15 to 0.28% |
+| Longest reveal lag with production settings | 508 s | Within the limit | 514 s |
+
+On the later `e6947fa`, only the 8 scenarios of key erasure and full disks ran. All passed.
+
+On separate machines, three parties were set up as in `docs/production.md`, with forwarding, on eight VMs of 1 or 2 cores. Two deployments shared them and their faults, because
+`simulate --verify` needs an epoch to itself. It sent 5,000 reports/s. The other had the recorders, 2,000 direct reports/s, raised quotas, and cohorts of 49 to 51 Rust and TypeScript clients.
+On `5e5fdc6` the faults were, in order:
+
+1. A node and a randomness replica were cut off for 70 s. Meanwhile one relay was paused for 30 s, and then another was destroyed and replaced.
+2. Both randomness replicas lost power.
+3. All nodes lost power for 70 s, across the end of the epoch.
+4. All relays lost power, and a node was destroyed.
+5. The runbook followed: `node add`, `relay update`, `node remove`, `acknowledge`, and a restart of each relay across the close.
+
+The earlier runs had similar faults. That of `a4bb38e` had a one-way partition, and that of `e329046` erased disks instead of destroying machines.
+
+| Separate machines | `e329046` | `a4bb38e` | `5e5fdc6` |
+|---|---|---|---|
+| Acknowledged reports of both deployments, all in the final totals | 2,400,170 | 2,396,245 | 2,336,014 |
+| Rust and TypeScript clients, each counted once | 7,100 | 8,742 | 8,792 |
+| Their longest session | 56 s | 38 s | 12 s |
+| Longest reveal lag, including repeated uploads | 312 s | 283 s | 192 s |
+| Of 12 sampled shares, on each node before and after the close | Not searched | 12 and 0 | 11 and 0 |
+
+Mistakes of the check:
+
+- `client_that_is_killed_in_each_session` reopened the store before the killed process had exited, and so once found it locked. It now waits for the exit.
+- `no_file_has_the_key_of_a_deleted_epoch` once found the key, because it searched too early. A resumed node first lists the epoch as open, without pending deletions,
+  as 6 of 6 probes showed. No data file had the key 0.3 s later. The scenario now waits for `closed` too.
+- The first history on separate machines was checked before the close, and lacked 2 of 685,170 reports: repeated uploads wait 20 times `max_delay`, which exceeded the check's
+  2 minutes. After the close it lacked none.
+- A budget of 1 MiB was meant to make short rows spill, which nothing verified. `spilled_rows` uses wide ones, and checks the memory in use.
