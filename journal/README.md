@@ -33,6 +33,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [One rule for every loss of a relay's data](spool-damage.md)
 - [The spool's cost per session](spool-cost.md)
 - [The relay's cost per session](relay-cost.md)
+- [Distributing evaluations among threads and replicas](evaluation-distribution.md)
 - [What a relay admits and serves](relay-admission.md)
 - [Serving the next epoch](next-epoch.md)
 - [Keys are overwritten in place, or the server does not start](erasing-keys.md)
@@ -123,6 +124,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [One node with billions of reports](billion-reports.md)
 - [What failed on 48 and 96 machines](scale.md)
 - [The peak through relays on separate machines](peak-on-separate-machines.md)
+- [The peak on ten cores](peak-on-ten-cores.md)
 - [Thirty relays at ten times the peak](thirty-relays.md)
 - [Clients, relays and the cluster in one simulation](relay-simulation.md)
 - [Performance](performance-0.2.md) and [large runs](sizing-0.2.md) of releases 0.1 and 0.2

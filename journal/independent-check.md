@@ -250,11 +250,11 @@ The scenarios ran on 8-core VMs, first at `6f25830` and then with the first fix 
 |---|---|
 | Collectors announced a restored randomness replica's outdated key for the next epoch. Relays prefetched and pinned it, and refused that whole epoch. | Fixed in `2f94f7f`. A reseed that relays could not learn of had the same effect, [fixed later](next-epoch.md). |
 | A removal during another node's outage shrank groups to two voters (seed 2611, relay seed 1166) | Fixed in `d035601` |
-| Relay seeds 1131, 1281, 1311, 6111, 6252 and 6272 deliver 1 to 20 s later than the simulation allows | Open |
-| Relay seeds 8044 and 8296 raise `relay_envelopes_lost` although the faults are within the tolerance | Open |
+| Relay seeds 1131, 1281, 1311, 6111, 6252 and 6272 deliver 1 to 20 s later than the simulation allows | Open at that commit |
+| Relay seeds 8044 and 8296 raise `relay_envelopes_lost` although the faults are within the tolerance | Open at that commit |
 | In seed 8988, a node stays down after the faults have ended | [Fixed](rollback-detection.md) |
-| Three times the capacity: 73,038 against 102,538 reports/s, and 90,705 against 163,500 | Open. These are 65% and 71% of the same cluster's 25 s reading, where the six runs above had 94 to 116%, so noise is unlikely. |
-| After a disk's replacement and 38 s of downtime, the smallest spool had 69%, 91% and 65% of the largest | Open. The single sample may include segments that are being rewritten. |
+| Three times the capacity: 73,038 against 102,538 reports/s, and 90,705 against 163,500 | Open at that commit. These are 65% and 71% of the same cluster's 25 s reading, where the six runs above had 94 to 116%, so noise is unlikely. |
+| After a disk's replacement and 38 s of downtime, the smallest spool had 69%, 91% and 65% of the largest | Open at that commit. The single sample may include segments that are being rewritten. |
 
 ## The last check of 0.3
 
