@@ -285,6 +285,10 @@ impl ReadBuffer {
         offset: u64,
         size_bytes: usize,
     ) -> Result<&[u8], ReadError> {
+        // A block size from a damaged header must not cause a large allocation.
+        if size_bytes > crate::MAX_PEER_REQUEST_BYTES {
+            return Err(ReadError::Damaged);
+        }
         let end_offset = (offset + size_bytes as u64).next_multiple_of(PAGE_BYTES);
         if offset < self.offset || end_offset > self.offset + self.pages.len() as u64 {
             let start_offset =
