@@ -59,3 +59,23 @@ Seed 8072 reported a resurrected epoch. A node that was catching up had started 
 before the replica's first job created the directory, and the check took the absent directory for a deletion. The node
 did delete it before confirming. The first correction was weaker than the original, as a second reader showed; the
 check now exempts only a directory that never existed and whose deletion is not confirmed.
+
+## The sweeps of release 0.3
+
+A seed costs about 3 CPU-seconds, and 7 to 9 with relays. Each sweep used new seeds.
+
+| Commit | Without relays | With relays | Failures |
+|---|---|---|---|
+| `96a8c22` | 2,500 | 1,500 | Relay seeds 50049, 50919 and 51114 |
+| `f590e86` | | 1,225 | Relay seed 60352 |
+| `5e5fdc6` | 2,675 | 400 | 71077 |
+| `e6947fa` | 6,800 | 1,000 | 85662 |
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 50049 | After a recovery, a relay that never knew the lost key waited for a peer that could not deliver | Fixed in `1aceefa`. The peer gives up its claim only once the loss is committed, or the loss could go unmarked. |
+| 50919 | A recovery lost the next epoch's reserved key without marking that epoch | Fixed in `e9175dd` |
+| 51114 | Two holders of a journal yielded to each other | Fixed in `dcdc276` |
+| 60352 | Four consecutive timeouts delayed one file | One of them is removed in `5e5fdc6` |
+| 71077 | A metadata replica was added and removed on a full disk, and the node confirmed a deletion before it had removed that replica's files. The first guess, an abandoned download, was wrong. | Fixed in `e6947fa` |
+| 85662 | A count fell from 58 clients to 57, at 62 reports both times | **Open.** A disk was restored, and its witnesses crashed, about 2 s after a membership change. The log suggests that the restored node and a lagging one then elected a leader without the last committed entries. |
