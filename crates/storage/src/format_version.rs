@@ -39,10 +39,12 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// Release 0.2.
     pub const V2: Self = Self(2);
-    /// Release 0.3.
+    /// Release 0.3.0.
     pub const V3: Self = Self(3);
+    /// Release 0.3.1.
+    pub const V4: Self = Self(4);
     /// The latest version that this build supports.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 
     /// Returns whether this build can decode the version.
     pub fn is_supported(self) -> bool {
@@ -114,3 +116,4 @@ macro_rules! define_field_codec {
 
 define_field_codec!(since_v2, V2);
 define_field_codec!(since_v3, V3);
+define_field_codec!(since_v4, V4);

@@ -69,7 +69,7 @@ async fn direct_reports_are_exact_after_a_rolling_upgrade_from_0_1() {
     );
     check_relays_can_be_added(&mut upgrade.cluster).await;
     upgrade
-        .check_downgrade_is_refused(1, "frame version is Some(3), expected 1")
+        .check_downgrade_is_refused(1, "frame version is Some(4), expected 1")
         .await;
 }
 
@@ -114,7 +114,7 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
     upgrade.cluster.wait_for_relays(&[1, 2, 3]).await;
     upgrade.check_released_client().await;
     upgrade
-        .check_downgrade_is_refused(2, "frame version is 3, expected 1 to 2")
+        .check_downgrade_is_refused(2, "frame version is 4, expected 1 to 2")
         .await;
 }
 
@@ -321,7 +321,7 @@ impl Upgrade {
         cluster.terminate_process("node-3").await;
         cluster.directory.binary = self.released_binary;
         let serve = "serve --config node-3/config.toml";
-        let expected = "format version 3, which this build does not support";
+        let expected = "format version 4, which this build does not support";
         cluster.directory.assert_failure(serve, expected).await;
 
         fs::remove_dir_all(cluster.directory.get_path("node-3/data")).unwrap();

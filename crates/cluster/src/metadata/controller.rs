@@ -185,6 +185,7 @@ pub(super) fn create_epoch(
         drain: None,
         has_metric_counters: metadata.supports_v2(),
         has_retry_queue: metadata.supports_v3(),
+        has_v4_rules: metadata.supports_v4(),
     }
 }
 

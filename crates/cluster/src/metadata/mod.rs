@@ -142,6 +142,9 @@ pub(crate) struct EpochRecord {
     /// Set while the grace period is over and the close waits for relays.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub drain: Option<relays::Drain>,
+    /// Whether the shards apply the rules of version 4. It is fixed at the creation.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub has_v4_rules: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -302,6 +305,7 @@ impl Metadata {
             shard_count: record.shards.len() as u16,
             hash_key: record.hash_key,
             version: match (record.has_retry_queue, record.has_metric_counters) {
+                _ if record.has_v4_rules => FormatVersion::V4,
                 (true, _) => FormatVersion::V3,
                 (false, true) => FormatVersion::V2,
                 (false, false) => FormatVersion::V1,

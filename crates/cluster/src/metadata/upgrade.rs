@@ -25,7 +25,7 @@ pub(super) fn plan_upgrade(metadata: &Metadata, observations: &Observations) -> 
 impl Metadata {
     /// Returns whether every member supports the changes, entries and fields of this build.
     pub fn is_upgraded(&self) -> bool {
-        self.supports_v3()
+        self.supports_v4()
     }
 
     /// Returns whether every member runs release 0.2 or later.
@@ -36,6 +36,11 @@ impl Metadata {
     /// Returns whether every member runs release 0.3 or later.
     pub fn supports_v3(&self) -> bool {
         self.cluster_version >= FormatVersion::V3
+    }
+
+    /// Returns whether every member runs release 0.3.1 or later.
+    pub fn supports_v4(&self) -> bool {
+        self.cluster_version >= FormatVersion::V4
     }
 
     /// Returns the version in which to propose `changes`, or `None` if a member could not apply them.
@@ -82,9 +87,9 @@ mod tests {
             };
             run_controller(metadata.clone(), &observations).is_upgraded()
         };
-        assert!(!is_upgraded(&[3, 3]));
-        assert!(!is_upgraded(&[3, 3, 2]));
-        assert!(is_upgraded(&[3, 3, 3]));
+        assert!(!is_upgraded(&[4, 4]));
+        assert!(!is_upgraded(&[4, 4, 3]));
+        assert!(is_upgraded(&[4, 4, 4]));
     }
 
     #[test]

@@ -19,9 +19,10 @@ use crate::metadata::Tombstone;
 use crate::stored::{read_value, write_value};
 
 /// Also the version of the directory layout.
-const STATE_VERSION: u32 = 3;
-/// The file version that has the fields of [`FormatVersion::V1`].
-const V1_STATE_VERSION: u32 = 2;
+const STATE_VERSION: u32 = 4;
+/// Each earlier file version, and the version whose fields it has.
+const EARLIER_STATE_VERSIONS: [(u32, FormatVersion); 2] =
+    [(3, FormatVersion::V3), (2, FormatVersion::V1)];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NodeState {
@@ -142,12 +143,13 @@ impl NodeState {
 
     pub fn read_file(disk: &dyn Disk) -> Result<Option<Self>> {
         let path = Path::new(NODE_STATE_FILE);
-        match read_value(disk, path, STATE_VERSION) {
-            Err(StorageError::UnsupportedVersion { .. }) => {
-                FormatVersion::V1.run_codec(|| read_value(disk, path, V1_STATE_VERSION))
+        let mut result = read_value(disk, path, STATE_VERSION);
+        for (file_version, field_version) in EARLIER_STATE_VERSIONS {
+            if let Err(StorageError::UnsupportedVersion { .. }) = result {
+                result = field_version.run_codec(|| read_value(disk, path, file_version));
             }
-            result => result,
         }
+        result
     }
 
     pub fn write_file(&self, disk: &dyn Disk) -> Result<()> {

@@ -310,7 +310,7 @@ struct ReplicatedShard {
 
 impl ReplicatedShard {
     fn new(shard: ShardId, shard_count: u16, seed: u64) -> Self {
-        let version = FormatVersion(1 + (seed % 3) as u8);
+        let version = FormatVersion(1 + (seed % 4) as u8);
         let identity = ShardIdentity {
             epoch: EPOCH,
             shard,

@@ -537,6 +537,9 @@ fn reported_loss_marks_the_epoch() {
 #[test]
 fn relay_joins_only_when_it_and_every_node_are_upgraded() {
     let mut fixture = Fixture::new("");
+    for record in fixture.metadata.epochs.values_mut() {
+        record.has_v4_rules = false;
+    }
     fixture.metadata.cluster_version = FormatVersion::V2;
     fixture.run_at(101, "a");
     fixture.metadata.cluster_version = FormatVersion::V3;
