@@ -40,7 +40,7 @@ pub trait Disk: Send + Sync + Debug {
     /// Returns the attributes that tell a file from its copy.
     fn get_file_status(&self, path: &Path) -> io::Result<FileStatus>;
     /// Returns a value that changes when the machine boots or the volume is mounted again, as far
-    /// as the operating system shows that.
+    /// as the operating system shows that. A bind mount or a new mount namespace does not change it.
     fn get_mount_id(&self) -> String;
 }
 

@@ -17,6 +17,8 @@ mod hash_index;
 mod memory_budget;
 #[cfg(feature = "testing")]
 mod memory_disk;
+#[cfg(target_os = "linux")]
+mod mount_identity;
 mod os_disk;
 #[cfg(target_os = "linux")]
 mod overwrite_in_place;

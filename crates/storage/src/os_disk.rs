@@ -129,13 +129,7 @@ impl Disk for OsDisk {
 
     #[cfg(target_os = "linux")]
     fn get_mount_id(&self) -> String {
-        use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-        // Linux before 6.8 ignores `STATX_MNT_ID_UNIQUE`, and returns an ID that it may reuse.
-        const MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
-        let mask = StatxFlags::MNT_ID | MNT_ID_UNIQUE;
-        let mount_id = statx(CWD, &self.root, AtFlags::empty(), mask).map(|root| root.stx_mnt_id);
-        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        format!("{}/{}", boot_id.trim(), mount_id.unwrap_or(0))
+        crate::mount_identity::read_mount_id(&self.root)
     }
 
     #[cfg(not(target_os = "linux"))]

@@ -9,10 +9,10 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 // The values of `f_type` in statfs(2).
-const BTRFS: u32 = 0x9123_683e;
-const EXT4: u32 = 0xef53;
-const TMPFS: u32 = 0x0102_1994;
-const XFS: u32 = 0x5846_5342;
+pub(crate) const BTRFS: u32 = 0x9123_683e;
+pub(crate) const EXT4: u32 = 0xef53;
+pub(crate) const TMPFS: u32 = 0x0102_1994;
+pub(crate) const XFS: u32 = 0x5846_5342;
 
 /// Prepares the empty `file`, as far as its file system permits.
 pub(crate) fn enable_overwrite_in_place(file: &File) -> io::Result<()> {
@@ -50,11 +50,15 @@ fn is_data_journaled(file: &File) -> io::Result<bool> {
     Ok(options.contains("data=journal") || ioctl_getflags(file)?.contains(IFlags::JOURNALING))
 }
 
+/// Returns the kernel's name for the block device whose `device_number` is `MAJOR:MINOR`.
+pub(crate) fn read_device_name(device_number: &str) -> io::Result<String> {
+    let path = fs::read_link(format!("/sys/dev/block/{device_number}"))?;
+    Ok(path.file_name().unwrap_or_default().display().to_string())
+}
+
 fn read_ext4_options(device_number: &str) -> io::Result<String> {
-    let all_options = fs::read_link(format!("/sys/dev/block/{device_number}")).and_then(|path| {
-        let device_name = path.file_name().unwrap_or_default().display();
-        fs::read_to_string(format!("/proc/fs/ext4/{device_name}/options"))
-    });
+    let all_options = read_device_name(device_number)
+        .and_then(|name| fs::read_to_string(format!("/proc/fs/ext4/{name}/options")));
     // A sandbox may hide those paths. The mount table omits only the superblock's default options.
     all_options.or_else(|_| {
         let mounts = fs::read("/proc/self/mountinfo")?;
