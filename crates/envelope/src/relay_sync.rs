@@ -125,8 +125,9 @@ pub struct RelayDirective {
     /// The relays with which it may share copies of an epoch that is not closed: its successors, its
     /// predecessors, and those of earlier rings unless removed. It takes copies only from these.
     pub peers: BTreeSet<String>,
-    /// For each of `peers`, the time since the answering node started or last got a report with
-    /// [`SpoolReport::is_forwarding`]. It is not committed, and changes within a `version`.
+    /// For each of `peers` that has sent the answering process a report with
+    /// [`SpoolReport::is_forwarding`], the time since the last one. It is not committed, and changes
+    /// within a `version`.
     pub peer_idle_ms: BTreeMap<String, u64>,
     /// Every epoch that takes batches, and each of [`SpoolReport::stored_epochs`] that is closed.
     /// Any other epoch is unknown: the relay neither admits nor deletes it.

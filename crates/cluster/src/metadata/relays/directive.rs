@@ -59,7 +59,7 @@ impl Metadata {
                 .collect(),
             peers: peers.clone().cloned().collect(),
             peer_idle_ms: peers
-                .map(|name| (name.clone(), get_idle_ms(name)))
+                .filter_map(|name| Some((name.clone(), get_idle_ms(name)?)))
                 .collect(),
             epochs: open_epochs.chain(closed_epochs).collect(),
         }

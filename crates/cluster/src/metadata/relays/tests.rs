@@ -600,6 +600,20 @@ fn restarted_collector_expects_relays_that_it_has_never_heard() {
 }
 
 #[test]
+fn only_a_forwarding_report_counts_as_activity_of_a_peer() {
+    let mut fixture = Fixture::new("abc");
+    fixture.get_relay('b').spool.is_forwarding = true;
+    fixture.run_at(101, "abc");
+    fixture.run_at(111, "ac");
+    let expected_times_ms = BTreeMap::from([("b".to_owned(), 10_000)]);
+    assert_eq!(fixture.get_directive('a').peer_idle_ms, expected_times_ms);
+    // The collector restarts.
+    fixture.tracker = RelayTracker::default();
+    fixture.run_at(112, "ac");
+    assert_eq!(fixture.get_directive('a').peer_idle_ms, BTreeMap::new());
+}
+
+#[test]
 fn verdict_tells_whether_clients_can_upload() {
     assert_eq!(Fixture::new("").run_at(110, "").can_upload, None);
     let mut fixture = Fixture::new("ab");
@@ -608,7 +622,6 @@ fn verdict_tells_whether_clients_can_upload() {
         list_relay_codes(&fixture.run_at(110, "a")),
         ["relay_silent"]
     );
-    assert_eq!(fixture.get_directive('a').peer_idle_ms["b"], 10_000);
     fixture.get_relay('a').spool.accepts_uploads = false;
     assert_eq!(fixture.run_at(112, "a").can_upload, Some(true));
     fixture.get_relay('a').spool.is_below_min_sources = true;

@@ -124,13 +124,10 @@ impl RelayTracker {
         }
     }
 
-    pub(super) fn get_idle_ms(&self, name: &str, disk_id: u64, now_ms: u64) -> u64 {
-        let entry = self.entries.get(&(name.to_owned(), Some(disk_id)));
-        now_ms
-            - (entry
-                .and_then(|entry| entry.forwarding_time_ms)
-                .or(self.start_ms))
-            .unwrap_or(now_ms)
+    /// Returns `None` if this process has no such report. Its own start shows no activity of a relay.
+    pub(super) fn get_idle_ms(&self, name: &str, disk_id: u64, now_ms: u64) -> Option<u64> {
+        let entry = self.entries.get(&(name.to_owned(), Some(disk_id)))?;
+        Some(now_ms - entry.forwarding_time_ms?)
     }
 
     pub(super) fn get_disk_version(&self, name: &str, disk_id: u64) -> DiskVersion {
