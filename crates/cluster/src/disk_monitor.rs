@@ -1,5 +1,4 @@
-//! The data disk: when reports are refused for lack of space, the reserve that lets a full cluster
-//! close, and whether the disk keeps failing.
+//! The data disk: when reports are refused for lack of space, and whether the disk keeps failing.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -13,15 +12,22 @@ use crate::message::Ping;
 use crate::metadata::EpochRecord;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
+use crate::reserve_file::{ReserveFile, ReserveInputs};
 use crate::time::Interval;
 use crate::tuning::MIB;
 
 const CHECK_INTERVAL_MS: u64 = 200;
-/// The reserve file takes this fraction of `disk_reserve_mib`. The setting protects against this
-/// node's own growth; the file protects against other programs that fill the disk.
-const RESERVE_FILE_DIVISOR: u64 = 32;
-/// The reserve is divided by this while an epoch drains and closes, because only that frees space.
-const DRAIN_RESERVE_DIVISOR: u64 = 3;
+/// A measurement that takes longer counts as failed.
+const MEASUREMENT_TIMEOUT_MS: u64 = 10_000;
+/// The reserve shrinks to this fraction while an epoch drains and closes, because only that frees
+/// space. An epoch above its share stops at 1.5 times as much, a third of `disk_reserve_mib`.
+const DRAIN_RESERVE_FRACTION: (u64, u64) = (2, 9);
+/// A sealed report enters the logs of two shards, a checkpoint's backlog and the sealed store.
+const WRITE_AMPLIFICATION: u64 = 4;
+/// Disks of equal size fill together, so a node waits this long for the pings that show it.
+const PAUSE_DELAY_MS: u64 = 500;
+/// A shard without a leader for this long may need the vote of a paused replica.
+const LEADERLESS_TIMEOUT_MS: u64 = 5000;
 /// Failures that are at most this far apart form a series. It exceeds the interval of the scrub.
 const MAX_FAILURE_INTERVAL_MS: u64 = 30_000;
 /// A series that lasts this long is reported.
@@ -31,43 +37,83 @@ const RECOVERY_DIVISOR: u64 = 4;
 
 pub(crate) struct DiskMonitor {
     reserve_bytes: u64,
-    available_bytes: u64,
-    /// The part of `available_bytes` that the result files of the open epochs will not need.
-    usable_bytes: u64,
+    /// The last measurement of the free space, unless it has failed or the next one hangs.
+    measured_bytes: Option<u64>,
+    /// The size of the log writes that `measured_bytes` may not include.
+    unmeasured_bytes: u64,
+    /// The time and `unmeasured_bytes` at the start of the measurement in progress.
+    measurement_start: Option<(u64, u64)>,
+    unwritten_result_bytes: u64,
+    /// `is_low` and the scarcity in the last pings.
+    announced_space: (bool, Option<ScarceResource>),
+    /// Since when this disk has been low while one of its shards has no leader.
+    leaderless_since_ms: Option<u64>,
+    /// After an election, the leader needs until this time to learn which voters answer.
+    needed_until_ms: u64,
+    needs_low_voter: bool,
+    /// When this disk last had space, or the cluster was full.
+    unpaused_ms: u64,
+    should_pause_shards: bool,
     is_cluster_full: bool,
     cluster_scarcity: Option<ScarceResource>,
-    reserve_file_bytes: u64,
-    is_measuring: bool,
-    is_resizing_reserve: bool,
+    reserve_file: ReserveFile,
     check_interval: Interval,
     /// The times of the first and the last failure of the latest series.
     series_ms: Option<Range<u64>>,
 }
 
+/// What the replicas of this node show about the need for disk space.
+pub(crate) struct ReplicaDemand {
+    pub has_replicas: bool,
+    pub unwritten_result_bytes: u64,
+    pub has_leaderless_shard: bool,
+    /// Whether this node leads a shard that can commit only with a voter on a low disk.
+    pub needs_low_voter: bool,
+}
+
 /// Free space.
 impl DiskMonitor {
     pub fn new(context: &Context, available_bytes: u64, reserve_file_bytes: u64) -> Self {
+        let reserve_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
         Self {
-            reserve_bytes: context.config.disk_reserve_mib.saturating_mul(MIB),
-            available_bytes,
-            usable_bytes: available_bytes,
+            reserve_bytes,
+            measured_bytes: Some(available_bytes),
+            unmeasured_bytes: 0,
+            measurement_start: None,
+            unwritten_result_bytes: 0,
+            announced_space: (false, None),
+            leaderless_since_ms: None,
+            needed_until_ms: 0,
+            needs_low_voter: false,
+            unpaused_ms: 0,
+            should_pause_shards: false,
             is_cluster_full: false,
             cluster_scarcity: None,
-            reserve_file_bytes,
-            is_measuring: false,
-            is_resizing_reserve: false,
+            reserve_file: ReserveFile::new(reserve_file_bytes, reserve_bytes),
             check_interval: Interval::default(),
             series_ms: None,
         }
     }
 
     pub fn available_bytes(&self) -> u64 {
-        self.available_bytes
+        (self.measured_bytes.unwrap_or(0)).saturating_sub(self.unmeasured_bytes)
+    }
+
+    /// Returns the free space that the result files of the open epochs will not need.
+    fn get_usable_bytes(&self) -> u64 {
+        (self.available_bytes())
+            .saturating_add(self.reserve_file.get_result_bytes())
+            .saturating_sub(self.unwritten_result_bytes)
     }
 
     /// True if some shard lacks a majority of replicas with free space.
     pub fn is_cluster_full(&self) -> bool {
         self.is_cluster_full
+    }
+
+    /// True if this node knows a shard whose existing voters with free space are no majority.
+    pub fn needs_low_voter(&self) -> bool {
+        self.needs_low_voter
     }
 
     /// The worst scarcity that no majority of some shard's replicas is free of.
@@ -84,48 +130,83 @@ impl DiskMonitor {
     }
 
     pub fn is_low(&self) -> bool {
-        self.usable_bytes < self.reserve_bytes
+        self.get_usable_bytes() < self.reserve_bytes
+    }
+
+    /// Returns whether `node`, which may be this one, is up and below its reserve.
+    pub fn is_node_low(&self, context: &Context, peers: &PeerTable, node: NodeId) -> bool {
+        match peers.get_ping(node, context.now_ms()) {
+            Some((ping, _)) => ping.is_disk_low,
+            None => node == context.node_id && self.is_low(),
+        }
     }
 
     /// Returns the free space above the reserve.
     pub fn get_spare_bytes(&self) -> u64 {
-        self.usable_bytes.saturating_sub(self.reserve_bytes)
+        self.get_usable_bytes().saturating_sub(self.reserve_bytes)
     }
 
     /// Returns whether checkpoints and compactions may use disk space. A close needs neither.
     pub fn has_space(&self) -> bool {
-        self.usable_bytes >= self.reserve_bytes / 2
+        self.get_usable_bytes() >= self.reserve_bytes / 2
+    }
+
+    /// Returns the backlog that the shards of an epoch may have in all, so that it fits into the
+    /// upper half of the reserve after the intake has stopped.
+    pub fn get_backlog_limit_bytes(&self) -> u64 {
+        let half_bytes = self.reserve_bytes / 2;
+        let local_bytes = self.get_usable_bytes().saturating_sub(half_bytes);
+        // The followers may have less space than this node.
+        let headroom_bytes = match self.cluster_scarcity {
+            Some(_) => local_bytes.min(half_bytes),
+            None => local_bytes,
+        };
+        headroom_bytes / WRITE_AMPLIFICATION
+    }
+
+    /// Returns the largest write to an epoch's log that leaves space for the metadata and the node
+    /// state. Without a measurement, only the write itself can tell.
+    pub fn get_shard_write_limit_bytes(&self) -> u64 {
+        self.measured_bytes.map_or(u64::MAX, |_| {
+            (self.available_bytes()).saturating_sub(self.reserve_file.get_remainder_bytes())
+        })
+    }
+
+    pub fn record_log_write(&mut self, size_bytes: u64) {
+        self.unmeasured_bytes += size_bytes;
     }
 
     /// Returns whether the other nodes accept reports that this disk has no space for. Its shard
     /// replicas then pause, so that the reserve stays free.
     pub fn should_pause_shards(&self) -> bool {
-        self.is_low() && !self.is_cluster_full
+        self.should_pause_shards
     }
 
-    /// The other nodes' space is checked here, so that a measurement that hangs does not hide it.
-    pub fn handle_tick(&mut self, context: &mut Context, sync: &MetadataSync, peers: &PeerTable) {
-        if self
-            .check_interval
-            .poll_due(context.now_ms(), CHECK_INTERVAL_MS)
-        {
-            self.update_cluster_space(context, sync, peers);
-            if !std::mem::replace(&mut self.is_measuring, true) {
-                context.start_job(Task::MeasureSpace);
-            }
-        }
+    /// Returns true if [`Self::check_space`] is due.
+    pub fn poll_check(&mut self, now_ms: u64) -> bool {
+        self.check_interval.poll_due(now_ms, CHECK_INTERVAL_MS)
+            || self.announced_space != (self.is_low(), self.get_local_scarcity())
     }
 
-    pub fn finish_measurement(
+    /// Starts a measurement, and acts on the last one, so that one that hangs blocks nothing.
+    pub fn check_space(
         &mut self,
         context: &mut Context,
         sync: &MetadataSync,
         peers: &mut PeerTable,
-        available_bytes: u64,
-        has_replicas: bool,
-        unwritten_result_bytes: u64,
+        demand: &ReplicaDemand,
     ) {
-        let was_low = self.is_low();
+        let now_ms = context.now_ms();
+        match self.measurement_start {
+            Some((start_ms, _)) if now_ms >= start_ms + MEASUREMENT_TIMEOUT_MS => {
+                self.measured_bytes = None;
+            }
+            Some(_) => {}
+            None => {
+                self.measurement_start = Some((now_ms, self.unmeasured_bytes));
+                context.start_job(Task::MeasureSpace);
+            }
+        }
         let has_epoch = |predicate: fn(&EpochRecord) -> bool| {
             let mut epochs = sync
                 .metadata()
@@ -136,28 +217,56 @@ impl DiskMonitor {
         let is_closing = has_epoch(|record| record.state == EpochState::Closing);
         let configured_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
         self.reserve_bytes = match is_closing || has_epoch(|record| record.drain.is_some()) {
-            true => configured_bytes / DRAIN_RESERVE_DIVISOR,
+            true => configured_bytes / DRAIN_RESERVE_FRACTION.1 * DRAIN_RESERVE_FRACTION.0,
             false => configured_bytes,
         };
-        (self.available_bytes, self.is_measuring) = (available_bytes, false);
-        self.usable_bytes = available_bytes.saturating_sub(unwritten_result_bytes);
-        if self.is_low() != was_low {
+        self.unwritten_result_bytes = demand.unwritten_result_bytes;
+        let inputs = ReserveInputs {
+            available_bytes: self.available_bytes(),
+            unwritten_result_bytes: demand.unwritten_result_bytes,
+            is_closing,
+            may_shrink: sync.is_ready(),
+            has_replicas: demand.has_replicas,
+        };
+        self.reserve_file.update_size(context, &inputs);
+
+        let space = (self.is_low(), self.get_local_scarcity());
+        if space.0 != self.announced_space.0 {
             tracing::warn!(
-                available_bytes,
-                unwritten_result_bytes,
-                is_low = !was_low,
+                inputs.available_bytes,
+                inputs.unwritten_result_bytes,
+                is_low = space.0,
                 "free space crossed disk_reserve_mib"
             );
+        }
+        let needs_low_voter = self.poll_own_vote(now_ms, demand) || demand.needs_low_voter;
+        if (space, needs_low_voter) != (self.announced_space, self.needs_low_voter) {
+            (self.announced_space, self.needs_low_voter) = (space, needs_low_voter);
             peers.request_pings();
-            self.update_cluster_space(context, sync, peers);
         }
-        let full_size = configured_bytes / RESERVE_FILE_DIVISOR;
-        if available_bytes < full_size && is_closing {
-            // The rest is for the tombstone, which must be saved before the deletion.
-            self.resize_reserve(context, self.reserve_file_bytes.min(full_size / 8));
-        } else if available_bytes >= configured_bytes.saturating_add(full_size) && has_replicas {
-            self.resize_reserve(context, full_size);
+        self.update_cluster_space(context, sync, peers);
+        if !self.is_low() || self.is_cluster_full {
+            self.unpaused_ms = now_ms;
         }
+        self.should_pause_shards = now_ms >= self.unpaused_ms + PAUSE_DELAY_MS;
+    }
+
+    /// Returns whether a shard may need this low disk for an election. Only a leader knows the
+    /// existing voters, since a paused replica misses their changes.
+    fn poll_own_vote(&mut self, now_ms: u64, demand: &ReplicaDemand) -> bool {
+        let since_ms = self.leaderless_since_ms.unwrap_or(now_ms);
+        self.leaderless_since_ms =
+            (self.is_low() && demand.has_leaderless_shard).then_some(since_ms);
+        if self.leaderless_since_ms.is_some() && now_ms >= since_ms + LEADERLESS_TIMEOUT_MS {
+            self.needed_until_ms = now_ms + LEADERLESS_TIMEOUT_MS;
+        }
+        self.is_low() && now_ms < self.needed_until_ms
+    }
+
+    pub fn finish_measurement(&mut self, available_bytes: Option<u64>) {
+        let (_, included_bytes) = self.measurement_start.take().unwrap_or_default();
+        self.unmeasured_bytes -= included_bytes;
+        self.measured_bytes = available_bytes;
     }
 
     fn update_cluster_space(&mut self, context: &Context, sync: &MetadataSync, peers: &PeerTable) {
@@ -169,7 +278,12 @@ impl DiskMonitor {
                 }
             })
         };
-        self.is_cluster_full = lacks_majority(self.is_low(), &|ping| ping.is_disk_low);
+        let mut pings = (peers.iterate_nodes())
+            .filter(|&node| !sync.is_removed(node))
+            .filter_map(|node| peers.get_ping(node, context.now_ms()));
+        self.is_cluster_full = self.needs_low_voter
+            || pings.any(|(ping, _)| ping.needs_low_voter)
+            || lacks_majority(self.is_low(), &|ping| ping.is_disk_low);
         let levels = [ScarceResource::CriticalDiskSpace, ScarceResource::DiskSpace];
         self.cluster_scarcity = levels.into_iter().find(|&level| {
             lacks_majority(self.get_local_scarcity() >= Some(level), &|ping| {
@@ -178,26 +292,15 @@ impl DiskMonitor {
         });
     }
 
-    /// Frees half of the reserve file after a write failed on a full disk.
+    /// Frees part of the reserve file after a write failed on a full disk.
     pub fn shrink_reserve(&mut self, context: &mut Context) {
-        if !self.has_space() {
-            self.resize_reserve(context, self.reserve_file_bytes / 2);
-        }
-    }
-
-    fn resize_reserve(&mut self, context: &mut Context, size_bytes: u64) {
-        if size_bytes != self.reserve_file_bytes && !self.is_resizing_reserve {
-            self.is_resizing_reserve = true;
-            context.start_job(Task::ResizeReserve { size_bytes });
+        if self.available_bytes() < self.reserve_bytes / 2 {
+            self.reserve_file.release_part(context);
         }
     }
 
     pub fn finish_resize(&mut self, result: std::io::Result<u64>) {
-        self.is_resizing_reserve = false;
-        match result {
-            Ok(size_bytes) => self.reserve_file_bytes = size_bytes,
-            Err(error) => tracing::debug!(%error, "cannot resize the reserve file"),
-        }
+        self.reserve_file.finish_resize(result);
     }
 }
 

@@ -17,6 +17,7 @@
 //! | `files` | Serves, downloads, verifies and deletes snapshots and results |
 //! | `replica` | Consensus, apply, checkpoints and channels |
 //! | `disk_monitor` | Free space and disk failures |
+//! | `reserve_file` | Space that is released on a full disk |
 //! | `peers`, `metadata_sync` | The other nodes, and this node's copy of the metadata |
 //! | `state_file`, `boot` | Save the node state, and read the data directory at the start |
 //! | `context` | The time, random numbers, and the queues of the components' effects |
@@ -52,6 +53,7 @@ mod peers;
 mod recovery;
 mod replica;
 mod requests;
+mod reserve_file;
 mod rollback;
 mod runtime;
 mod state_file;

@@ -14,6 +14,7 @@ use crate::ids::{LogId, RaftGroupId};
 use crate::job::{DeletionProgress, DeletionStep, Task};
 use crate::layout;
 use crate::metadata_sync::MetadataSync;
+use crate::peers::PeerTable;
 use crate::replica::{Replica, ReplicaSet};
 use crate::state_file::StateFile;
 use crate::tuning::MIB;
@@ -34,6 +35,8 @@ pub(crate) struct Deleter {
     swept_logs: BTreeSet<LogId>,
     /// The log whose directories a job is listing, unless that listing is outdated.
     sweeping_log: Option<LogId>,
+    /// True while the files of former replicas may leave no space for their replacements.
+    is_space_scarce: bool,
     key_eraser: KeyEraser,
     /// The sum of the logs' end positions, and when it last changed.
     last_log_write: (u64, u64),
@@ -58,6 +61,7 @@ impl Deleter {
             retry_ms: 0,
             swept_logs: BTreeSet::new(),
             sweeping_log: None,
+            is_space_scarce: false,
             key_eraser: KeyEraser::default(),
             last_log_write: (0, 0),
         }
@@ -103,9 +107,11 @@ impl Deleter {
         context: &mut Context,
         state: &StateFile,
         sync: &MetadataSync,
+        peers: &PeerTable,
         replicas: &mut ReplicaSet,
         disk: &DiskMonitor,
     ) {
+        self.is_space_scarce = disk.get_local_scarcity().is_some();
         self.key_eraser.update_replica(&state.current);
         if let Some(metadata) = sync.metadata()
             && disk.available_bytes() >= MIN_ERASURE_SPACE_BYTES
@@ -135,7 +141,7 @@ impl Deleter {
             }
         }
         let Some(deletion) = self.queue.front() else {
-            return self.start_sweep(context, state, sync, replicas);
+            return self.start_sweep(context, state, sync, peers, replicas);
         };
         if !context.has_finished_jobs_before(deletion.first_safe_job_id) {
             return;
@@ -197,12 +203,16 @@ impl Deleter {
         context: &mut Context,
         state: &StateFile,
         sync: &MetadataSync,
+        peers: &PeerTable,
         replicas: &ReplicaSet,
     ) {
         let epoch_logs = self.stored_epochs.iter().copied().map(LogId::Epoch);
         self.sweeping_log = std::iter::once(LogId::Metadata)
             .chain(epoch_logs)
-            .find(|&log| !self.swept_logs.contains(&log) && may_sweep(state, sync, replicas, log));
+            .find(|&log| {
+                !self.swept_logs.contains(&log)
+                    && self.may_sweep(context, state, sync, peers, replicas, log)
+            });
         if let Some(log) = self.sweeping_log {
             context.start_job(Task::ListDirectories(vec![
                 layout::get_root_directory(log),
@@ -218,11 +228,13 @@ impl Deleter {
         context: &Context,
         state: &StateFile,
         sync: &MetadataSync,
+        peers: &PeerTable,
         replicas: &ReplicaSet,
         listed: std::io::Result<Vec<PathBuf>>,
     ) {
         self.is_running = false;
-        let log = (self.sweeping_log.take()).filter(|&log| may_sweep(state, sync, replicas, log));
+        let log = (self.sweeping_log.take())
+            .filter(|&log| self.may_sweep(context, state, sync, peers, replicas, log));
         let Some((log, directories)) = log.zip(listed.ok()) else {
             return;
         };
@@ -248,21 +260,34 @@ impl Deleter {
             step_bytes: None,
         });
     }
-}
 
-/// Old files stay until their replacements have caught up. After a crash, the node must not expect
-/// a replica that it has deleted.
-fn may_sweep(state: &StateFile, sync: &MetadataSync, replicas: &ReplicaSet, log: LogId) -> bool {
-    let current = &state.current;
-    // A member's new disk gets its replicas only once it is the current one.
-    let has_all_replicas = sync.metadata().is_some_and(|metadata| {
-        metadata.is_current_disk(current.node_id, current.disk_id)
-            || sync.is_removed(current.node_id)
-    });
-    let mut groups = current.replicas.range(log.groups()).map(|(group, _)| group);
-    has_all_replicas
-        && groups.all(|group| replicas.get(group).is_some_and(Replica::is_caught_up))
-        && state.saved().is_some_and(|saved| {
-            (saved.disk_id, &saved.replicas) == (current.disk_id, &current.replicas)
-        })
+    /// Old files stay until their replacements have caught up, unless these need their space and the
+    /// other replicas have a majority. After a crash, the node must not expect a replica that it has deleted.
+    fn may_sweep(
+        &self,
+        context: &Context,
+        state: &StateFile,
+        sync: &MetadataSync,
+        peers: &PeerTable,
+        replicas: &ReplicaSet,
+        log: LogId,
+    ) -> bool {
+        let is_replaced = |replica: &Replica| {
+            replica.is_caught_up()
+                || self.is_space_scarce
+                    && peers.find_leader(replica.group, context.now_ms()).is_some()
+        };
+        let current = &state.current;
+        // A member's new disk gets its replicas only once it is the current one.
+        let has_all_replicas = sync.metadata().is_some_and(|metadata| {
+            metadata.is_current_disk(current.node_id, current.disk_id)
+                || sync.is_removed(current.node_id)
+        });
+        let mut groups = current.replicas.range(log.groups()).map(|(group, _)| group);
+        has_all_replicas
+            && groups.all(|group| replicas.get(group).is_some_and(is_replaced))
+            && state.saved().is_some_and(|saved| {
+                (saved.disk_id, &saved.replicas) == (current.disk_id, &current.replicas)
+            })
+    }
 }

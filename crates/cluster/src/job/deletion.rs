@@ -111,8 +111,12 @@ pub(super) fn resize_reserve_file(disk: &dyn Disk, size_bytes: u64) -> std::io::
     let path = Path::new(RESERVE_FILE);
     let file = disk.open_file(path).or_else(|_| disk.create_file(path))?;
     // Extending a file allocates no blocks, so the zeros are written.
-    for offset in (file.get_size()?..size_bytes).step_by(MIB as usize) {
-        file.write_at(offset, &vec![0; (size_bytes - offset).min(MIB) as usize])?;
+    let previous_bytes = file.get_size()?;
+    for offset in (previous_bytes..size_bytes).step_by(MIB as usize) {
+        let zeros = vec![0; (size_bytes - offset).min(MIB) as usize];
+        // The caller would never release the blocks of a partial growth.
+        file.write_at(offset, &zeros)
+            .inspect_err(|_| _ = file.set_size(previous_bytes))?;
     }
     file.set_size(size_bytes)?;
     file.sync()

@@ -102,7 +102,7 @@ pub(crate) enum Outcome {
     LogWritten(LogId, DiskId, Box<LogWrite>, Result<()>),
     StateSaved(Result<Box<NodeState>>),
     SpaceMeasured {
-        available_bytes: u64,
+        available_bytes: Option<u64>,
     },
     ReserveResized(io::Result<u64>),
     ManifestRead(RaftGroupId, DiskId, ReplicaId, Result<Option<Checkpoint>>),
@@ -186,7 +186,7 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
         }
         Task::SaveState(state) => Outcome::StateSaved(state.write_file(disk).map(|()| state)),
         Task::MeasureSpace => Outcome::SpaceMeasured {
-            available_bytes: disk.get_available_bytes().unwrap_or(0),
+            available_bytes: disk.get_available_bytes().ok(),
         },
         Task::ResizeReserve { size_bytes } => Outcome::ReserveResized(
             deletion::resize_reserve_file(disk, size_bytes).map(|()| size_bytes),

@@ -185,6 +185,13 @@ impl SharedLog {
         }
     }
 
+    /// Treats the next write as failed, because the disk has no space for it.
+    pub fn postpone_write(&mut self, now_ms: u64) {
+        if self.writer.is_some() {
+            (self.has_failed, self.write_start_ms) = (true, now_ms);
+        }
+    }
+
     /// Returns the next write, if there is work and no write is in progress.
     pub fn poll_write(&mut self, now_ms: u64) -> Option<LogWrite> {
         if self.writer.is_none() || self.has_failed && now_ms < self.write_start_ms + RETRY_DELAY_MS

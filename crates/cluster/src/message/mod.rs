@@ -222,6 +222,9 @@ pub(crate) struct Ping {
     pub rollback: RollbackPing,
     #[serde(default, with = "asterism_storage::since_v3")]
     pub disk_scarcity: Option<ScarceResource>,
+    /// Whether some shard has no majority without a voter whose disk is low.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub needs_low_voter: bool,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

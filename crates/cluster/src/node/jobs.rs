@@ -38,14 +38,7 @@ impl Node {
                 }
             },
             Outcome::SpaceMeasured { available_bytes } => {
-                self.disk.finish_measurement(
-                    context,
-                    &self.sync,
-                    &mut self.peers,
-                    available_bytes,
-                    !self.replicas.is_empty(),
-                    self.replicas.sum_unwritten_result_bytes(),
-                );
+                self.disk.finish_measurement(available_bytes);
             }
             Outcome::ReserveResized(result) => self.disk.finish_resize(result),
             Outcome::ManifestRead(group, disk_id, id, manifest) => {
@@ -102,8 +95,14 @@ impl Node {
                 self.downloader.finish_removal(context, id, remaining)
             }
             Outcome::DirectoriesListed(listed) => {
-                self.deleter
-                    .finish_sweep(context, &self.state, &self.sync, &self.replicas, listed);
+                self.deleter.finish_sweep(
+                    context,
+                    &self.state,
+                    &self.sync,
+                    &self.peers,
+                    &self.replicas,
+                    listed,
+                );
             }
             Outcome::PartDeleted(result) => self.deleter.finish_step(context, result),
             Outcome::PartVerified(step, result) => {

@@ -154,15 +154,13 @@ impl Node {
     ) -> Result<Option<Response>, Unavailable> {
         let (context, replicas) = (&mut self.context, &mut self.replicas);
         match request {
-            Request::Intake { .. } if self.disk.is_cluster_full() => {
-                return Err(Unavailable::DiskFull);
-            }
             Request::Intake {
                 group,
                 metric_count,
                 intake,
                 is_deferrable,
             } => {
+                replicas.check_intake_space(&self.disk, group)?;
                 let metrics = &self.sync.metadata().ok_or(Unavailable::NotReady)?.metrics;
                 let replica = replicas.wake_replica(group)?;
                 replica.handle_intake(

@@ -272,7 +272,11 @@ impl Node {
         let witness_ms = self.randomness.read_service_time(&self.peers, now_ms);
         self.clock
             .handle_tick(context.now, &mut self.state, witness_ms);
-        self.disk.handle_tick(context, &self.sync, &self.peers);
+        if self.disk.poll_check(now_ms) {
+            let demand = (self.replicas).describe_demand(context, &self.peers, &self.disk);
+            self.disk
+                .check_space(context, &self.sync, &mut self.peers, &demand);
+        }
         if self.peers.poll_ping_interval(now_ms) {
             self.peers
                 .publish_addresses(context, &self.state.current.addresses);
@@ -341,6 +345,7 @@ impl Node {
             context,
             &self.state,
             &self.sync,
+            &self.peers,
             &mut self.replicas,
             &self.disk,
         );
@@ -368,8 +373,11 @@ impl Node {
                 break;
             }
         }
-        self.replicas
-            .poll_logs(&mut self.context, self.state.current.disk_id);
+        self.replicas.poll_logs(
+            &mut self.context,
+            &mut self.disk,
+            self.state.current.disk_id,
+        );
         self.state.poll_save(&mut self.context);
         self.send_frames(remote_messages);
         self.replicas

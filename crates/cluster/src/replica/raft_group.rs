@@ -195,6 +195,11 @@ impl RaftGroup {
         self.node.report_unreachable(member.0);
     }
 
+    /// Returns the size of the entries that the next poll adds to [`Self::log`].
+    pub fn get_proposed_bytes(&self) -> u64 {
+        self.node.raft.raft_log.unstable.entries_size as u64
+    }
+
     pub fn has_ready(&self) -> bool {
         self.node.has_ready()
     }

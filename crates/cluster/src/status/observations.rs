@@ -31,6 +31,7 @@ impl Inspector<'_> {
             unix_ms: self.context.now.unix_ms,
             is_disk_low: self.disk.is_low(),
             disk_scarcity: self.disk.get_local_scarcity(),
+            needs_low_voter: self.disk.needs_low_voter(),
             replica_progress: self
                 .replicas
                 .describe_progress(self.now_ms(), self.disk.get_spare_bytes()),

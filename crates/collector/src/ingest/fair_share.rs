@@ -75,13 +75,26 @@ impl Context {
 }
 
 impl FlowAccounts {
-    /// Each of `layers` is a metric index and a size in bytes.
-    pub fn charge_layers(&self, epoch: Epoch, layers: impl Iterator<Item = (u32, u32)>) {
+    /// Charges layers that are submitted. Each of `layers` is a metric index and a size in bytes.
+    pub fn charge_credit(&self, epoch: Epoch, layers: &[(u32, u32)]) {
+        self.charge_layers(epoch, layers, |account| &mut account.recent_bytes);
+    }
+
+    /// Charges layers that are committed. A refused attempt takes no space, however often it repeats.
+    pub fn charge_disk_space(&self, epoch: Epoch, layers: &[(u32, u32)]) {
+        self.charge_layers(epoch, layers, |account| &mut account.total_bytes);
+    }
+
+    fn charge_layers(
+        &self,
+        epoch: Epoch,
+        layers: &[(u32, u32)],
+        select_balance: impl Fn(&mut Account) -> &mut u64,
+    ) {
         let mut accounts = self.0.lock();
-        for (metric_index, size_bytes) in layers {
+        for &(metric_index, size_bytes) in layers {
             let account = accounts.entry((epoch, metric_index)).or_default();
-            account.total_bytes += u64::from(size_bytes);
-            account.recent_bytes += u64::from(size_bytes);
+            *select_balance(account) += u64::from(size_bytes);
         }
     }
 
@@ -172,7 +185,9 @@ mod tests {
             (DiskSpace, [100, 100, 100], &[]),
         ] {
             let accounts = FlowAccounts::default();
-            accounts.charge_layers(Epoch(0), (0..).zip(sizes_mib.map(|size| size << 20)));
+            let layers = Vec::from_iter((0..).zip(sizes_mib.map(|size| size << 20)));
+            accounts.charge_credit(Epoch(0), &layers);
+            accounts.charge_disk_space(Epoch(0), &layers);
             let flows = accounts.find_excess_flows(resource).flows;
             let actual = Vec::from_iter(flows.iter().map(|((_, index), _)| *index));
             assert_eq!(actual, expected, "{resource:?} {sizes_mib:?}");

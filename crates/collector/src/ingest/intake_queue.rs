@@ -42,6 +42,8 @@ struct QueueState {
 struct Intake {
     payload: Vec<u8>,
     counts: OpeningCounts,
+    /// The metric index and the size in bytes of each sealed layer.
+    sealed_layers: Vec<(u32, u32)>,
     metric_count: u32,
     created_at: Instant,
     /// The earliest deadline of its requests.
@@ -91,10 +93,12 @@ impl IntakeQueue {
         self: &Arc<Self>,
         payload: &[u8],
         counts: OpeningCounts,
+        sealed_layers: &[(u32, u32)],
         metric_count: u32,
         deadline: Option<Instant>,
     ) -> PendingOutcome {
         let runtime = Handle::current();
+        (self.context.flow_accounts).charge_credit(self.epoch, sealed_layers);
         let mut state = self.state.lock();
         let capacity_bytes = state.last_size_bytes.max(payload.len()).next_power_of_two();
         let intake = state
@@ -102,6 +106,7 @@ impl IntakeQueue {
             .get_or_insert_with(|| Intake::new(capacity_bytes, deadline));
         intake.payload.extend_from_slice(payload);
         intake.counts += counts;
+        intake.sealed_layers.extend_from_slice(sealed_layers);
         intake.metric_count = intake.metric_count.max(metric_count);
         intake.deadline = intake.deadline.min(deadline.unwrap_or(intake.deadline));
         let outcome = intake.get_outcome_cell(&runtime);
@@ -121,11 +126,6 @@ impl IntakeQueue {
             epoch: self.epoch,
             outcome,
         }
-    }
-
-    /// See [`FlowAccounts::charge_layers`](super::fair_share::FlowAccounts::charge_layers).
-    pub fn charge_layers(&self, layers: impl Iterator<Item = (u32, u32)>) {
-        self.context.flow_accounts.charge_layers(self.epoch, layers);
     }
 
     /// Tells the key feed that `report_count` more reports lack a key.
@@ -182,6 +182,7 @@ impl IntakeQueue {
                 .observe(intake.created_at.elapsed().as_secs_f64());
             if outcome == IntakeOutcome::Accepted {
                 metrics.acknowledged_reports.inc_by(counts.reports);
+                (self.context.flow_accounts).charge_disk_space(self.epoch, &intake.sealed_layers);
             }
             for (runtime, thread, cell) in intake.outcomes {
                 runtime.spawn(async move { cell.set(outcome) });
@@ -198,6 +199,7 @@ impl Intake {
         Self {
             payload: Vec::with_capacity(capacity_bytes),
             counts: OpeningCounts::default(),
+            sealed_layers: Vec::new(),
             metric_count: 0,
             created_at: Instant::now(),
             deadline: deadline.unwrap_or_else(|| Instant::now() + REQUEST_TIMEOUT),

@@ -56,9 +56,15 @@ impl ReportOpener {
         metric_count: u32,
         deadline: Option<Instant>,
     ) -> PendingOutcome {
-        queue.charge_layers(self.sealed_layers.drain(..));
         let counts = std::mem::take(&mut self.counts);
-        let pending = queue.append_reports(self.builder.as_bytes(), counts, metric_count, deadline);
+        let pending = queue.append_reports(
+            self.builder.as_bytes(),
+            counts,
+            &self.sealed_layers,
+            metric_count,
+            deadline,
+        );
+        self.sealed_layers.clear();
         self.builder.clear();
         pending
     }

@@ -372,6 +372,18 @@ async fn scarce_disk_space_refuses_the_flooded_metric_and_then_its_epoch() {
 }
 
 #[tokio::test]
+async fn refused_reports_do_not_count_toward_the_share_of_disk_space() {
+    let fixture = Fixture::start();
+    let reports = vec![create_report(EPOCH, 0); 5000];
+    *fixture.cluster.min_commit_timeout.write() = Duration::MAX;
+    let response = fixture.post_body("/v1/reports/batch", encode_batch(&reports));
+    assert_eq!(response.await.status(), 503);
+    *fixture.cluster.min_commit_timeout.write() = Duration::ZERO;
+    *fixture.cluster.scarce_resource.write() = Some(ScarceResource::CriticalDiskSpace);
+    assert_eq!(fixture.post_batch(&reports[..1]).await, [204]);
+}
+
+#[tokio::test]
 async fn relay_drains_into_a_cluster_that_is_too_slow_for_direct_reports() {
     let mixing = MixingFixture::start().await;
     let (fixture, reports) = (&mixing.fixture, create_reports(20));

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod commit_rate;
+mod disk_space;
 mod health;
 mod idle_epochs;
 mod node_health;
@@ -10,7 +11,6 @@ mod public_keys;
 mod rebuilds;
 mod receipts;
 mod recovery;
-mod result_space;
 mod reveal_retry;
 mod rollbacks;
 

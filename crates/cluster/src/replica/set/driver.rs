@@ -46,10 +46,16 @@ impl ReplicaSet {
         has_leadership_changed
     }
 
-    pub fn poll_logs(&mut self, context: &mut Context, disk_id: DiskId) {
+    pub fn poll_logs(&mut self, context: &mut Context, disk: &mut DiskMonitor, disk_id: DiskId) {
         for &log_id in &self.activity.active_logs {
-            let log = self.logs.get_mut(&log_id);
-            if let Some(write) = log.and_then(|log| log.poll_write(context.now_ms())) {
+            let Some(log) = self.logs.get_mut(&log_id) else {
+                continue;
+            };
+            let size_bytes = log.end_position() - log.durable_position();
+            if log_id != LogId::Metadata && size_bytes > disk.get_shard_write_limit_bytes() {
+                log.postpone_write(context.now_ms());
+            } else if let Some(write) = log.poll_write(context.now_ms()) {
+                disk.record_log_write(size_bytes);
                 context.start_job(Task::WriteLog(log_id, disk_id, Box::new(write)));
             }
         }

@@ -1,10 +1,12 @@
 //! The replicas on this node and their shared logs.
 //!
-//! `lifecycle` creates and removes them, `driver` runs them, and `activity` skips the idle ones.
+//! `lifecycle` creates and removes them, `driver` runs them, `activity` skips the idle ones, and
+//! `space` relates them to the free disk space.
 
 mod activity;
 mod driver;
 mod lifecycle;
+mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
@@ -91,13 +93,6 @@ impl ReplicaSet {
         let logs = self.activity.active_logs.iter();
         logs.filter_map(|&log| Some((log, self.logs.get(&log)?.durable_position())))
             .collect()
-    }
-
-    pub fn sum_unwritten_result_bytes(&self) -> u64 {
-        let sizes = self
-            .values()
-            .map(|replica| replica.progress.max_result_bytes);
-        sizes.sum()
     }
 
     /// Returns a sum that changes with each record.

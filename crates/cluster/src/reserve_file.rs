@@ -1,0 +1,95 @@
+//! A file whose blocks the node releases after another program has filled the disk.
+//!
+//! It has a base size for the logs and the node state, and grows with the result files that the open
+//! epochs will need.
+
+use crate::context::Context;
+use crate::job::Task;
+
+/// The base size is this fraction of `disk_reserve_mib`.
+const BASE_DIVISOR: u64 = 32;
+/// This fraction of the base size stays through a close, for the tombstone.
+const REMAINDER_DIVISOR: u64 = 8;
+
+pub(crate) struct ReserveFile {
+    size_bytes: u64,
+    base_bytes: u64,
+    is_resizing: bool,
+}
+
+/// What decides the size of the file.
+pub(crate) struct ReserveInputs {
+    pub available_bytes: u64,
+    pub unwritten_result_bytes: u64,
+    pub is_closing: bool,
+    /// False while `unwritten_result_bytes` may lack some replicas.
+    pub may_shrink: bool,
+    pub has_replicas: bool,
+}
+
+impl ReserveFile {
+    pub fn new(size_bytes: u64, disk_reserve_bytes: u64) -> Self {
+        Self {
+            size_bytes,
+            base_bytes: disk_reserve_bytes / BASE_DIVISOR,
+            is_resizing: false,
+        }
+    }
+
+    /// Returns the space that is allocated for result files.
+    pub fn get_result_bytes(&self) -> u64 {
+        self.size_bytes.saturating_sub(self.base_bytes)
+    }
+
+    pub fn get_remainder_bytes(&self) -> u64 {
+        self.base_bytes / REMAINDER_DIVISOR
+    }
+
+    pub fn update_size(&mut self, context: &mut Context, inputs: &ReserveInputs) {
+        let (base_bytes, remainder_bytes) = (self.base_bytes, self.get_remainder_bytes());
+        let result_bytes = (inputs.unwritten_result_bytes)
+            .checked_next_multiple_of(remainder_bytes)
+            .unwrap_or(0);
+        let full_bytes = base_bytes + result_bytes;
+        // A close must keep the space that it has released.
+        let growth_limit_bytes = match inputs.is_closing {
+            true => base_bytes,
+            false => full_bytes,
+        };
+        if inputs.is_closing && inputs.available_bytes < full_bytes {
+            self.resize_file(context, self.size_bytes.min(remainder_bytes));
+        } else if self.size_bytes > full_bytes && inputs.may_shrink {
+            self.resize_file(context, full_bytes);
+        } else if self.size_bytes < growth_limit_bytes
+            && inputs.available_bytes >= (BASE_DIVISOR + 1).saturating_mul(base_bytes)
+            && inputs.has_replicas
+        {
+            // A release waits for the job in progress, so each job is short.
+            self.resize_file(
+                context,
+                growth_limit_bytes.min(self.size_bytes + base_bytes),
+            );
+        }
+    }
+
+    /// Releases half of the base size, or of the file if that is smaller.
+    pub fn release_part(&mut self, context: &mut Context) {
+        let released_bytes = self.size_bytes.min(self.base_bytes).div_ceil(2);
+        self.resize_file(context, self.size_bytes - released_bytes);
+    }
+
+    fn resize_file(&mut self, context: &mut Context, size_bytes: u64) {
+        if size_bytes != self.size_bytes && !self.is_resizing {
+            self.is_resizing = true;
+            context.start_job(Task::ResizeReserve { size_bytes });
+        }
+    }
+
+    pub fn finish_resize(&mut self, result: std::io::Result<u64>) {
+        self.is_resizing = false;
+        match result {
+            Ok(size_bytes) => self.size_bytes = size_bytes,
+            Err(error) => tracing::debug!(%error, "cannot resize the reserve file"),
+        }
+    }
+}

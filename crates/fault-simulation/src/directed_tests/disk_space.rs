@@ -1,0 +1,248 @@
+//! Disks that are short of space: the intake, the pause of replicas, rebuilds and the close.
+
+use std::path::Path;
+
+use asterism_cluster::{Event, JobQueue, RaftGroupId, Tuning};
+use asterism_cluster_api::{
+    AdminCommand, EpochState, IntakeOutcome, NodeId, REQUEST_TIMEOUT, ScarceResource, Unavailable,
+};
+use asterism_protocol::{Attribute, Epoch, Metric, split_report};
+use asterism_shard::{IntakeBuilder, ReportIdHasher};
+use asterism_storage::Disk;
+use rand::RngExt;
+
+use super::create_scenario;
+use crate::simulation::Simulation;
+use crate::{Profile, Scenario};
+
+const EPOCH: Epoch = Epoch(0);
+const RESERVE_BYTES: u64 = 8 << 20;
+const STORAGE_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const DISK_FULL: IntakeOutcome = IntakeOutcome::Unavailable(Unavailable::DiskFull);
+
+/// Returns a cluster without clients, whose last metric has reports of 32 kB.
+fn start_cluster(scenario: Scenario) -> Simulation {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        ..scenario
+    });
+    simulation.restart_with_budget(3);
+    let attributes = (0..16).map(|index| Attribute::new(format!("attribute_{index}"), 1980));
+    let metric = Metric::new("wide", 2, attributes.collect()).unwrap();
+    simulation.workload.metrics.push(metric.clone());
+    simulation.execute_command(AdminCommand::ApplyMetrics(vec![metric]), |_| {});
+    simulation.run_for(2000);
+    simulation
+}
+
+fn set_free_bytes(simulation: &Simulation, id: NodeId, free_bytes: u64) {
+    let disk = &simulation.hosts[&id].disk;
+    disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+}
+
+fn wait_for_replication(simulation: &mut Simulation) {
+    simulation.run_for(3000);
+    simulation.wait_for_status("each shard tolerates a failure", 60_000, |status| {
+        status.epochs[0].tolerated_failure_count == 1
+    });
+}
+
+fn wait_for_close(simulation: &mut Simulation) {
+    simulation.wait_for_status("the epoch closes", 180_000, |status| {
+        status.epochs[0].state == EpochState::Closed
+    });
+}
+
+#[test]
+fn burst_of_intakes_leaves_a_quarter_of_the_reserve_free() {
+    let mut simulation = start_cluster(Scenario {
+        tuning: Tuning::default(),
+        ..create_scenario(600, 1)
+    });
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, RESERVE_BYTES * 3 / 2);
+    }
+    simulation.run_for(1000);
+    for _ in 0..400 {
+        submit_reports(&mut simulation, None, Box::new(|_| {}));
+    }
+    for _ in 0..100 {
+        simulation.run_for(50);
+        let free_bytes = (simulation.hosts[&NodeId(1)].disk.get_available_bytes()).unwrap();
+        assert!(free_bytes >= RESERVE_BYTES / 4, "free_bytes={free_bytes}");
+    }
+    assert_eq!(publish_value(&mut simulation, 0), DISK_FULL);
+}
+
+#[test]
+fn shards_leave_the_last_free_bytes_to_the_metadata() {
+    let mut simulation = start_cluster(create_scenario(600, 1));
+    for id in STORAGE_NODES {
+        simulation.get_host_mut(id).get_job_delay_ms =
+            |queue| 1000 * u64::from(matches!(queue, JobQueue::Replica(RaftGroupId::Shard(..))));
+    }
+    // The reveals of these values still write to the logs after the disks have filled.
+    for number in 0..8 {
+        submit_reports(&mut simulation, Some(number), Box::new(|_| {}));
+    }
+    simulation.run_for(200);
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, 64 << 10);
+    }
+    simulation.run_for(30_000);
+    for id in STORAGE_NODES {
+        let free_bytes = simulation.hosts[&id].disk.get_available_bytes().unwrap();
+        assert!(free_bytes >= 16 << 10, "free_bytes={free_bytes}");
+    }
+}
+
+#[test]
+fn epoch_above_its_share_may_use_two_thirds_of_the_reserve_after_its_grace_period() {
+    let mut simulation = start_cluster(create_scenario(20, 1));
+    for id in STORAGE_NODES {
+        simulation.get_host_mut(id).get_job_delay_ms =
+            |queue| 60_000 * u64::from(matches!(queue, JobQueue::Replica(RaftGroupId::Shard(..))));
+    }
+    simulation.wait_for_status("the epoch is closing", 30_000, |status| {
+        status.epochs[0].state == EpochState::Closing
+    });
+    use ScarceResource::{CriticalDiskSpace, DiskSpace};
+    for (percentage, expected) in [(37, DiskSpace), (30, CriticalDiskSpace)] {
+        for id in STORAGE_NODES {
+            set_free_bytes(&simulation, id, RESERVE_BYTES * percentage / 100);
+        }
+        simulation.run_for(1000);
+        let process = simulation.hosts[&NodeId(1)].process.as_ref().unwrap();
+        assert_eq!(process.node.get_scarce_resource(), Some(expected));
+    }
+}
+
+#[test]
+fn hung_measurements_of_free_space_stop_the_intake() {
+    let mut simulation = start_cluster(create_scenario(600, 1));
+    for id in STORAGE_NODES {
+        simulation.get_host_mut(id).get_job_delay_ms =
+            |queue| 60_000 * u64::from(queue == JobQueue::DiskSpace);
+    }
+    simulation.run_for(15_000);
+    assert_eq!(publish_value(&mut simulation, 0), DISK_FULL);
+}
+
+#[test]
+fn full_disks_are_replaced_in_turn() {
+    let mut simulation = start_cluster(create_scenario(600, 1));
+    assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, RESERVE_BYTES * 7 / 8);
+    }
+    simulation.inject_empty_disk(NodeId(1), 100);
+    wait_for_replication(&mut simulation);
+    simulation.inject_empty_disk(NodeId(2), 100);
+    simulation.run_for(20_000);
+    assert_eq!(publish_value(&mut simulation, 1), IntakeOutcome::Accepted);
+}
+
+#[test]
+fn low_disk_votes_until_the_replicas_of_a_dead_node_have_moved() {
+    let mut simulation = start_cluster(Scenario {
+        storage_node_count: 5,
+        replication_factor: Some(3),
+        shard_count: 1,
+        ..create_scenario(600, 1)
+    });
+    let replicas = simulation.fetch_status().unwrap().epochs[0].shards[0]
+        .replicas
+        .clone();
+    set_free_bytes(&simulation, replicas[0], RESERVE_BYTES * 7 / 8);
+    simulation.run_for(5000);
+    simulation.inject_crash(replicas[1], 600_000);
+    // The new replica is slower than the change of the placement.
+    for host in simulation.hosts.values_mut() {
+        host.get_job_delay_ms =
+            |queue| 1000 * u64::from(matches!(queue, JobQueue::Replica(RaftGroupId::Shard(..))));
+    }
+    simulation.run_for(40_000);
+    assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
+}
+
+#[test]
+fn rebuild_fits_into_a_disk_that_is_more_than_half_full() {
+    let mut simulation = start_cluster(create_scenario(600, 1));
+    let (id, disk) = (NodeId(3), simulation.hosts[&NodeId(3)].disk.clone());
+    while disk.get_used_bytes() < 2 * RESERVE_BYTES {
+        submit_reports(&mut simulation, None, Box::new(|_| {}));
+        simulation.run_for(50);
+    }
+    simulation.run_for(2000);
+    set_free_bytes(&simulation, id, RESERVE_BYTES * 9 / 8);
+    simulation.inject_crash(id, 100);
+    simulation.faults.damaged_nodes.push(id);
+    let paths = disk.list_files(Path::new("epochs/0/0000000000000000/log"));
+    disk.flip_bit(&paths.unwrap()[0], 0).unwrap();
+    wait_for_replication(&mut simulation);
+}
+
+#[test]
+fn epoch_closes_after_another_program_has_filled_the_disks() {
+    let mut simulation = start_cluster(create_scenario(60, 1));
+    for number in 0..10 {
+        let outcome = publish_value(&mut simulation, number);
+        assert_eq!(outcome, IntakeOutcome::Accepted);
+    }
+    simulation.run_for(10_000);
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, 0);
+    }
+    wait_for_close(&mut simulation);
+}
+
+#[test]
+fn epoch_whose_rows_fill_the_disks_closes() {
+    let mut simulation = start_cluster(Scenario {
+        shard_count: 1,
+        ..create_scenario(120, 1)
+    });
+    // The reserve is 8 MiB.
+    (simulation.hosts.values()).for_each(|host| host.disk.set_capacity(Some(32 << 20)));
+
+    let value_count = (0..200).find(|&number| publish_value(&mut simulation, number) == DISK_FULL);
+    assert!(value_count > Some(10), "value_count={value_count:?}");
+    wait_for_close(&mut simulation);
+}
+
+/// Submits two reports of the last metric, which create rows of 270 kB.
+fn publish_value(simulation: &mut Simulation, number: u32) -> IntakeOutcome {
+    let outcome = simulation
+        .wait_for_reply(|simulation, reply| submit_reports(simulation, Some(number), reply));
+    simulation.run_for(500);
+    outcome.unwrap()
+}
+
+/// Submits two reports of the value `number`, or of two values that stay sealed.
+fn submit_reports(
+    simulation: &mut Simulation,
+    number: Option<u32>,
+    reply: Box<dyn FnOnce(IntakeOutcome)>,
+) {
+    let process = simulation.select_ready_process().unwrap();
+    let view = &simulation.get_process_mut(process).unwrap().view;
+    let hasher = ReportIdHasher::new(&view.epochs[&EPOCH].hash_key);
+    let (workload, mut builder) = (&mut simulation.workload, IntakeBuilder::new());
+    let metric_index = workload.metrics.len() - 1;
+    for client in 0..2 {
+        let number = number.unwrap_or_else(|| simulation.rng.random());
+        let row = (metric_index, vec![format!("{number:-<1980}"); 16]);
+        let mut report = workload.seal_measurement(EPOCH, client, row, &mut simulation.rng);
+        let encoder = builder.begin_report(hasher.hash_report(&report.bytes), report.slot);
+        let (context, layer) = split_report(&mut report.bytes).unwrap();
+        encoder.finish_sealed(metric_index as u32, &context, layer);
+    }
+    let event = Event::SubmitIntake {
+        epoch: EPOCH,
+        timeout: REQUEST_TIMEOUT,
+        metric_count: metric_index as u32 + 1,
+        intake: builder.take_payload(),
+        reply,
+    };
+    simulation.schedule_input(process, 0, event);
+}
