@@ -29,19 +29,27 @@ pub struct OperatorClient {
 impl OperatorClient {
     /// Reads `cluster.json` in `directory`. The variable `ASTERISM_TOKEN` replaces its token.
     pub fn load(directory: &Path) -> Result<Self> {
+        Self::load_with_retry_period(directory, RETRY_PERIOD)
+    }
+
+    pub fn load_with_retry_period(directory: &Path, retry_period: Duration) -> Result<Self> {
         let mut cluster = ClusterFile::load(directory)?;
         if let Ok(token) = std::env::var("ASTERISM_TOKEN") {
             cluster.operator_token = token;
         }
-        Self::new(cluster)
+        Self::with_retry_period(cluster, retry_period)
     }
 
     pub fn new(cluster: ClusterFile) -> Result<Self> {
+        Self::with_retry_period(cluster, RETRY_PERIOD)
+    }
+
+    fn with_retry_period(cluster: ClusterFile, retry_period: Duration) -> Result<Self> {
         Ok(Self {
             nodes: Replicas::with_read_timeout(
                 &cluster,
                 ListenerKind::Operator,
-                RETRY_PERIOD,
+                retry_period,
                 READ_TIMEOUT,
             )?,
             token: cluster.operator_token,

@@ -97,6 +97,9 @@ pub enum ClientError {
         /// The status of the last one.
         status: u16,
     },
+    /// An import has sent the measurements with these indexes, and not all are acknowledged.
+    #[error("measurements {} to {} of the import were sent, but not all are acknowledged", .0.start + 1, .0.end)]
+    Unconfirmed(std::ops::Range<usize>),
 }
 
 impl ClientError {

@@ -46,7 +46,7 @@ pub use asterism_client_core::{
     Attribute, Buckets, ClientConfig, ClientError, DropReason, DroppedMeasurement, Epoch,
     EpochSchedule, HttpRequest, HttpResponse, Metric, Mode, Scale, Service, VerificationKey,
 };
-pub use bulk::{BulkSubmitter, Measurement};
+pub use bulk::{BulkSubmitter, Measurement, UnconfirmedAction};
 pub use client::{Client, Progress};
 pub use clock::{Clock, SystemClock};
 pub use oblivious::ObliviousTransport;

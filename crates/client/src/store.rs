@@ -68,6 +68,8 @@ impl FileStore {
             !(has_part(LOCK_NAME)? || has_part(FILE_NAME)? || has_part(SEGMENT_DIRECTORY)?);
         let mut options = File::options();
         options.write(true).create(true).truncate(false);
+        #[cfg(unix)]
+        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
         let mut lock = options.open(directory.join(LOCK_NAME))?;
         match lock.try_lock() {
             Ok(()) => {}

@@ -46,9 +46,10 @@ impl MeasurementFile {
             path.display(),
             attribute_names.len()
         );
-        let attribute_indexes = (attribute_names.iter())
-            .map(|name| csv.find_column(name))
-            .collect::<Result<_>>()?;
+        let mut names = Vec::from_iter(attribute_names.iter().map(String::as_str));
+        names.extend(client_index.map(|_| CLIENT_ID_COLUMN));
+        let mut attribute_indexes = csv.find_columns(&names)?;
+        attribute_indexes.truncate(attribute_names.len());
         Ok(Self {
             csv,
             client_index,
@@ -88,18 +89,11 @@ impl MeasurementFile {
         let mut row_count = 0;
         // The index and location of the first row that has the form of a summary row.
         let mut summary_row = None;
+        let mut period_uses = vec![PeriodUse::default(); self.numeric_indexes.len()];
         while self.csv.advance_record()? {
             let (csv, record) = (&self.csv, self.csv.record());
-            // Spreadsheets write semicolons in the locales where a period groups thousands.
-            let mut numbers = self.numeric_indexes.iter().map(|&index| &record[index]);
-            if csv.delimiter() == b';'
-                && let Some(number) = numbers.find(|number| may_group_thousands(number))
-            {
-                bail!(
-                    "{}: {number:?} is ambiguous in a file with semicolons; remove thousands \
-                     separators, or use commas as delimiters",
-                    csv.format_location()
-                );
+            for (&index, period_use) in self.numeric_indexes.iter().zip(&mut period_uses) {
+                period_use.record_number(&record[index], csv);
             }
             let client_id = self.client_index.map(|index| record[index].trim());
             let values: Vec<_> = (self.attribute_indexes.iter())
@@ -126,6 +120,12 @@ impl MeasurementFile {
             row_count += 1;
             spinner.inc(1);
         }
+        // Spreadsheets avoid the comma as a delimiter in the locales where a period groups thousands.
+        if self.csv.delimiter() != b',' {
+            period_uses
+                .iter()
+                .try_for_each(PeriodUse::check_unambiguous)?;
+        }
         // Outside the client_id column a label can be a real value, as it is in any earlier row.
         if let Some((_, location)) = summary_row.filter(|&(index, _)| index + 1 == row_count) {
             bail!("{location}: delete this summary row, or move it up if it is a report");
@@ -148,6 +148,35 @@ fn validate_client_id(client_id: &str) -> Result<()> {
     Ok(())
 }
 
+/// What the numbers of one column show about the meaning of a period.
+#[derive(Clone, Default)]
+struct PeriodUse {
+    /// The first number whose period may group thousands, and its location.
+    ambiguous_number: Option<(String, String)>,
+    has_decimal_point: bool,
+}
+
+impl PeriodUse {
+    fn record_number(&mut self, number: &str, csv: &CsvFile) {
+        if !may_group_thousands(number) {
+            // Semicolons show a locale with a decimal comma, where such a cell is text.
+            self.has_decimal_point |= number.contains('.') && csv.delimiter() != b';';
+        } else if self.ambiguous_number.is_none() {
+            self.ambiguous_number = Some((number.to_owned(), csv.format_location()));
+        }
+    }
+
+    fn check_unambiguous(&self) -> Result<()> {
+        match &self.ambiguous_number {
+            Some((number, location)) if !self.has_decimal_point => bail!(
+                "{location}: {number:?} is ambiguous, because its period may group thousands; \
+                 remove thousands separators, or use commas as delimiters"
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
 fn may_group_thousands(number: &str) -> bool {
     let parts = number.trim().trim_start_matches(['-', '+']).split_once('.');
     parts.is_some_and(|(integer, fraction)| {
@@ -166,4 +195,63 @@ fn has_summary_form(record: &StringRecord) -> bool {
 
 fn is_summary_label(cell: &str) -> bool {
     SUMMARY_LABELS.contains(&fold_name(cell).as_str())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_rows(attributes: &str, contents: &str) -> Result<usize> {
+        let directory = tempfile::tempdir()?;
+        let [metrics_path, path] = ["m.toml", "rows.csv"].map(|name| directory.path().join(name));
+        std::fs::write(
+            &metrics_path,
+            format!("[[metric]]\nname = 'm'\nattributes = [{attributes}]"),
+        )?;
+        std::fs::write(&path, contents)?;
+        let metrics = crate::input::read_metrics(&metrics_path)?.metrics;
+        let mut row_count = 0;
+        MeasurementFile::open_for_metric(&path, &metrics[0], None)?.read_rows(|_, _| {
+            row_count += 1;
+            Ok(())
+        })?;
+        Ok(row_count)
+    }
+
+    #[test]
+    fn period_that_may_group_thousands_is_refused_unless_its_column_has_a_decimal_point() {
+        let attribute =
+            "{ name = 'ms', buckets = { scale = 'exponential', min = 0, max = 100, step = 50 } }";
+        for delimiter in ['\t', '|'] {
+            let contents = format!("client_id{delimiter}ms\n1{delimiter}870\n2{delimiter}12.500\n");
+            let message = count_rows(attribute, &contents).unwrap_err().to_string();
+            assert!(
+                message.contains("line 3: \"12.500\" is ambiguous"),
+                "{message}"
+            );
+            let contents = format!("{contents}3{delimiter}0.125\n");
+            assert_eq!(count_rows(attribute, &contents).unwrap(), 3);
+        }
+    }
+
+    #[test]
+    fn one_column_does_not_fill_two_attributes() {
+        let attributes = "{ name = 'v1_1' }, { name = 'v11' }";
+        assert_eq!(
+            count_rows(attributes, "client_id,v11,v1_1\n1,a,b\n").unwrap(),
+            1
+        );
+        for (header, missing_name) in [("v1_1", "v11"), ("v11", "v1_1")] {
+            let error = count_rows(attributes, &format!("client_id,{header}\n1,a\n")).unwrap_err();
+            assert!(
+                error
+                    .to_string()
+                    .contains(&format!("no column {missing_name:?}")),
+                "{error}"
+            );
+        }
+        let contents = "client_id,v1_1,v11\n1,a,b\nclient_id,v11,v1_1\n2,b,a\n";
+        let error = count_rows(attributes, contents).unwrap_err();
+        assert!(error.to_string().contains("line 3"), "{error}");
+    }
 }

@@ -16,6 +16,7 @@ use super::tokens::generate_token;
 use super::{
     ClusterOptions, Endpoint, Gateways, NodePlan, NodeRole, NodeTemplate, PortAllocator,
     RandomnessService, RelayService, create_randomness_service, initialize_forwarding, layout,
+    open_submit_store,
 };
 use crate::files::{populate_directory, write_json_file};
 use crate::input::read_metrics;
@@ -96,6 +97,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
             0
         };
         save_cluster_file(directory, &cluster)?;
+        open_submit_store(directory)?;
         let endpoints = ports.allocate_endpoints(&options.relay_hosts, local_count)?;
         if let Some(first) = endpoints.first() {
             let settings = select_relay_settings(genesis.settings.schedule, first.is_loopback());

@@ -12,6 +12,7 @@
 //! relay-authority.pem       the relay operator's CA with its private key
 //! relay-N/                  everything that relay N needs on its machine
 //! submit/                   the state of the clients of `submit`
+//! submit.marker             shows that `submit/` has existed
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -26,6 +27,7 @@ pub const RELAY_AUTHORITY_FILE: &str = "relay-authority.pem";
 pub const RELAY_SERVICE_FILE: &str = "relays.json";
 pub const GATEWAYS_FILE: &str = "gateways.json";
 pub const SUBMIT_DIRECTORY: &str = "submit";
+pub const SUBMIT_MARKER_FILE: &str = "submit.marker";
 
 pub const CONFIG_FILE: &str = "config.toml";
 pub const LOG_FILE: &str = "serve.log";

@@ -15,6 +15,7 @@ mod randomness;
 mod relay;
 mod replicas;
 pub mod signing_keys;
+mod submit_store;
 pub mod tokens;
 
 pub use cluster::{create_cluster, save_cluster_file};
@@ -29,3 +30,4 @@ pub use party::{Party, print_copy_instruction};
 pub use randomness::{RandomnessService, create_randomness_service};
 pub use relay::RelayService;
 pub use replicas::{add_replica, remove_replica};
+pub use submit_store::open_submit_store;

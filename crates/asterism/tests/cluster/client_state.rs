@@ -7,10 +7,12 @@ use asterism_client::{
     Client, ClientConfig, DropReason, FileStore, HttpRequest, HttpResponse, HttpTransport,
     MemoryStore, Metric, Transport, TransportError,
 };
+use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::harness::{
-    Fleet, METRIC_NAME, TIMEOUT, TestCluster, build_rows, read_unix_ms, wait_until_equal,
+    Fleet, METRIC_NAME, TIMEOUT, TestCluster, TestDirectory, build_rows, read_unix_ms,
+    wait_until_equal,
 };
 
 const VALUES: [&str; 3] = ["8-30d", "es-MX", "1"];
@@ -59,9 +61,7 @@ async fn one_store_is_one_client_on_two_schedules_and_after_an_opt_out() {
 async fn submit_refuses_after_a_partial_loss_or_an_erasure_of_its_store() {
     let cluster = TestCluster::start("--nodes 1").await;
     let directory = &cluster.directory;
-    let mut csv = "client_id,install_age,locale,count\n".to_owned();
-    csv.extend((0..25).map(|index| format!("{index},8-30d,es-MX,1\n")));
-    directory.write_file("rows.csv", &csv);
+    write_rows(directory, 25);
     let command = "submit --metric extensions rows.csv";
     directory.run_command(command).await;
 
@@ -77,6 +77,62 @@ async fn submit_refuses_after_a_partial_loss_or_an_erasure_of_its_store() {
     let path = VALUES.join("/");
     Fleet::new(&cluster).await.report_once(&path, 25).await;
     cluster.wait_for_rows(0, &build_rows(&path, 50, 75)).await;
+}
+
+fn write_rows(directory: &TestDirectory, client_count: u32) {
+    let mut csv = "client_id,install_age,locale,count\n".to_owned();
+    csv.extend((0..client_count).map(|index| format!("{index},8-30d,es-MX,1\n")));
+    directory.write_file("rows.csv", &csv);
+}
+
+#[tokio::test]
+async fn submit_refuses_in_a_backup_that_omits_its_store() {
+    let cluster = TestCluster::start("--nodes 1").await;
+    let directory = &cluster.directory;
+    write_rows(directory, 25);
+    // The backup precedes the first submission, and has the files at the top of the directory.
+    let backup = directory.get_path("backup");
+    std::fs::create_dir(&backup).unwrap();
+    for entry in std::fs::read_dir(directory.get_path("")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_file() {
+            std::fs::copy(&path, backup.join(path.file_name().unwrap())).unwrap();
+        }
+    }
+    let command = "submit --metric extensions rows.csv";
+    directory.run_command(command).await;
+    let mut restored_command = Command::new(&directory.binary);
+    restored_command
+        .current_dir(backup)
+        .args(command.split(' '));
+    let output = restored_command
+        .args(["--directory", "."])
+        .output()
+        .await
+        .unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("second share"), "{output:?}");
+}
+
+#[tokio::test]
+async fn submit_that_cannot_print_its_result_is_repeated_without_counting_twice() {
+    let cluster = TestCluster::start("--nodes 1").await;
+    let directory = &cluster.directory;
+    write_rows(directory, 49);
+    let command = "submit --metric extensions rows.csv";
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let status = directory
+        .build_command(command)
+        .stdout(writer)
+        .status()
+        .await;
+    assert!(!status.unwrap().success());
+    directory.run_command(command).await;
+
+    let path = VALUES.join("/");
+    Fleet::new(&cluster).await.report_once(&path, 1).await;
+    cluster.wait_for_rows(0, &build_rows(&path, 50, 50)).await;
 }
 
 /// What a proxy in front of the collector does with a report.

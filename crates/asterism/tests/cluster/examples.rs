@@ -12,15 +12,15 @@ const README: &str = include_str!("../../../../README.md");
 async fn readme_example_prints_its_documented_output() {
     let directory = TestDirectory::new();
     let [script, expected] = find_example(README);
-    // The functions select this build and free ports, and allow for a slow machine.
+    // The functions select this build and free ports, delay the start as a slow machine
+    // would, and let `sleep` last until the values appear.
     let prelude = r#"
         set -e
         cargo() { :; }
         asterism() {
           case $1 in
             init) "$BINARY" "$@" --base-port "$BASE_PORT" --set cluster.disk_reserve_mib=64 ;;
-            up) exec "$BINARY" "$@" >&2 ;;
-            submit) for _ in {1..10}; do asterism status --directory cluster >&2 && break; done; "$BINARY" "$@" ;;
+            up) command sleep 8 && exec "$BINARY" "$@" >&2 ;;
             *) "$BINARY" "$@" ;;
           esac
         }

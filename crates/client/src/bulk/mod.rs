@@ -1,11 +1,12 @@
 //! Reporting for many clients from one process.
 
+mod imports;
 mod requests;
 mod services;
 mod shares;
 mod state;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::thread;
 
@@ -20,19 +21,22 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sha2::{Digest, Sha256};
 
+use self::imports::ChunkOutcome;
+pub use self::imports::UnconfirmedAction;
 use self::requests::{
-    Retries, deliver_batch, describe_refusals, retry_evaluation, retry_request, run_concurrently,
+    Refusal, Retries, deliver_batch, describe_refusals, get_metric_id, retry_evaluation,
+    retry_request, run_concurrently,
 };
 use self::services::Services;
 use self::shares::SegmentedShareSet;
-use self::state::{BulkState, Import};
+use self::state::BulkState;
 use crate::{
     ClientConfig, ClientError, Clock, Result, SegmentStore, SystemClock, Transport,
     create_generator,
 };
 
 /// The format of the state and of its segments.
-const STORE_VERSION: u8 = 2;
+const STORE_VERSION: u8 = 3;
 const BATCH_SIZE_BYTES: usize = 512 << 10;
 const MAX_CACHED_PREFIXES: usize = 1 << 20;
 const MIN_MEASUREMENTS_PER_THREAD: usize = 256;
@@ -85,13 +89,19 @@ impl BulkSubmitter {
             resumption_error: None,
             config,
         };
-        submitter.resumption_error = submitter.deliver_outbox(None).await?;
+        submitter.resumption_error = submitter.deliver_outbox(None, false).await?;
         Ok(submitter)
     }
 
     /// Returns why [`Self::connect`] dropped reports of an interrupted run, if it did.
     pub fn resumption_error(&self) -> Option<&ClientError> {
         self.resumption_error.as_ref()
+    }
+
+    /// Saves a first state if `store` is empty. `has_existed` says that it was initialized before, so
+    /// that an empty store has lost its secret, and refuses to submit until the next epoch.
+    pub fn initialize_store(store: &mut impl SegmentStore, has_existed: bool) -> Result<()> {
+        BulkState::initialize_store(store, has_existed)
     }
 
     /// Erases the secret, the record of shares and the unsent reports of `store`, and sends nothing.
@@ -102,29 +112,41 @@ impl BulkSubmitter {
 
     /// Starts an import that spans any number of [`Self::submit`] calls. If an earlier import had
     /// the same `content` and did not finish, returns how many of its measurements are already
-    /// delivered. The caller skips those, or they count twice.
+    /// sent. The caller skips those, or they count twice.
     pub fn begin_import<'a>(&mut self, content: impl IntoIterator<Item = &'a str>) -> usize {
         let hasher = content.into_iter().fold(Sha256::new(), |hasher, text| {
             hasher
                 .chain_update((text.len() as u64).to_le_bytes())
                 .chain_update(text)
         });
-        let content_digest: [u8; 32] = hasher.finalize().into();
-        let suspended_imports = &mut self.state.suspended_imports;
-        if let Some(previous) = &self.state.import {
-            suspended_imports.insert(previous.content_digest, previous.sealed_count);
-        }
-        let sealed_count = suspended_imports.remove(&content_digest).unwrap_or(0);
-        self.state.import = Some(Import {
-            content_digest,
-            sealed_count,
-        });
-        sealed_count
+        self.state.imports.begin_import(hasher.finalize().into())
     }
 
-    /// Ends the import, so that the next one sends all of its measurements.
+    /// Returns once every report that the import has sent of `metric_name` is acknowledged.
+    ///
+    /// [`ClientError::Unconfirmed`] names measurements that a collector has refused after an attempt
+    /// with an unknown outcome. The import then continues only after [`Self::resolve_unconfirmed`].
+    pub async fn confirm_reports(&mut self, metric_name: &str) -> Result<()> {
+        let metric_id = Some(self.config.find_metric(metric_name)?.id());
+        let mut refusal = None;
+        if (self.state.outbox.iter()).any(|report| get_metric_id(report) == metric_id) {
+            refusal = self.deliver_outbox(metric_id, false).await?;
+        }
+        self.state.imports.check_acknowledged()?;
+        refusal.map_or(Ok(()), Err)
+    }
+
+    /// Applies `action` to the import's unconfirmed measurements, if it has any. Returns how many
+    /// measurements the caller skips, like [`Self::begin_import`].
+    pub fn resolve_unconfirmed(&mut self, action: UnconfirmedAction) -> usize {
+        self.state.imports.resolve_unconfirmed(action)
+    }
+
+    /// Ends the import, so that the next one sends all of its measurements. Fails while one of its
+    /// reports is not acknowledged.
     pub fn finish_import(&mut self) -> Result<()> {
-        self.state.import = None;
+        self.state.imports.check_acknowledged()?;
+        self.state.imports.finish_import();
         self.state.save(&mut *self.store)
     }
 
@@ -150,6 +172,7 @@ impl BulkSubmitter {
                 measurement.values = metric.encode_values(&measurement.values)?;
             }
         }
+        self.confirm_reports(metric_name).await?;
         let mut retries = Retries::new();
         let (epoch, selected) = loop {
             let key = self.pin_epoch(&metric).await?;
@@ -165,12 +188,11 @@ impl BulkSubmitter {
         };
         self.fill_outbox(epoch, &metric, &selected);
         self.excluded_count += measurements.len() - selected.len();
-        if let Some(import) = &mut self.state.import {
-            import.sealed_count += measurements.len();
-        }
-        self.deliver_outbox(Some(metric.id()))
-            .await?
-            .map_or(Ok(epoch), Err)
+        let pending_id = (!selected.is_empty()).then(|| metric.id());
+        (self.state.imports).record_sealed(measurements.len(), pending_id);
+        let refusal = self.deliver_outbox(Some(metric.id()), true).await?;
+        self.state.imports.check_acknowledged()?;
+        refusal.map_or(Ok(epoch), Err)
     }
 
     async fn pin_epoch(&mut self, metric: &Metric) -> Result<EpochKey> {
@@ -272,10 +294,11 @@ impl BulkSubmitter {
     /// Sends the outbox. Returns `Some` if the collector refused reports permanently.
     ///
     /// The reports of an unregistered metric other than `awaited_id` stay without being retried, so
-    /// that they block no other metric.
+    /// that they block no other metric. `is_first_attempt` says that those of `awaited_id` are new.
     async fn deliver_outbox(
         &mut self,
         awaited_id: Option<MetricId>,
+        is_first_attempt: bool,
     ) -> Result<Option<ClientError>> {
         let outbox = &self.state.outbox;
         let Some(max_report_bytes) = outbox.iter().map(|report| report.bytes.len()).max() else {
@@ -287,19 +310,33 @@ impl BulkSubmitter {
         let (postponed, refusals): (Vec<_>, Vec<_>) = (run_concurrently(requests.collect())
             .await?)
             .into_iter()
-            .partition(|&(report, status)| {
-                status == ReportStatus::UnknownMetric && !self.has_epoch_closed(report)
+            .partition(|refusal| {
+                refusal.status == ReportStatus::UnknownMetric
+                    && !self.has_epoch_closed(refusal.report)
             });
-        for (report, _) in &refusals {
-            self.state.shares.release_shares(report);
+        for refusal in &refusals {
+            self.state.shares.release_shares(refusal.report);
+        }
+        let mut report_counts = BTreeMap::<MetricId, usize>::new();
+        for metric_id in outbox.iter().filter_map(get_metric_id) {
+            *report_counts.entry(metric_id).or_default() += 1;
+        }
+        for (metric_id, report_count) in report_counts {
+            let has_metric = |refusal: &&Refusal| get_metric_id(refusal.report) == Some(metric_id);
+            let metric_refusals = Vec::from_iter(refusals.iter().filter(has_metric));
+            let is_certain = is_first_attempt
+                && awaited_id == Some(metric_id)
+                && metric_refusals.iter().all(|refusal| !refusal.is_repeat);
+            let outcome = match metric_refusals.len() {
+                0 if postponed.iter().any(|refusal| has_metric(&refusal)) => continue,
+                0 => ChunkOutcome::Acknowledged,
+                count if count == report_count && is_certain => ChunkOutcome::Refused,
+                _ => ChunkOutcome::Unconfirmed,
+            };
+            self.state.imports.record_outcome(metric_id, outcome);
         }
         let error = describe_refusals(&refusals);
-        let postponed = postponed
-            .into_iter()
-            .map(|(report, _)| report.clone())
-            .collect();
-        // A repetition must not skip the measurements of refused reports.
-        self.state.import.take_if(|_| error.is_some());
+        let postponed = Vec::from_iter(postponed.iter().map(|refusal| refusal.report.clone()));
         self.state.replace_outbox(postponed, &mut *self.store)?;
         Ok(error)
     }

@@ -1,5 +1,6 @@
 //! Concurrent requests, with retries for a limited time.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use asterism_client_core::sealing::SealedReport;
@@ -16,7 +17,16 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RATE_LIMITED_STATUS: u16 = 429;
 
-type Refusal<'a> = (&'a SealedReport, ReportStatus);
+pub struct Refusal<'a> {
+    pub report: &'a SealedReport,
+    pub status: ReportStatus,
+    /// Whether an earlier request had the report too, and may have stored it.
+    pub is_repeat: bool,
+}
+
+pub fn get_metric_id(report: &SealedReport) -> Option<MetricId> {
+    Some(Header::parse(&report.bytes).ok()?.metric_id)
+}
 
 /// Sends `reports` until each is acknowledged or permanently refused, and returns the latter.
 /// An unknown metric counts as a permanent refusal, unless it is `awaited_id`.
@@ -28,38 +38,43 @@ pub async fn deliver_batch<'a>(
     let mut pending: Vec<_> = reports.iter().collect();
     let mut permanent_refusals = Vec::new();
     let mut retries = Retries::new();
+    let request_count = AtomicUsize::new(0);
     loop {
-        let statuses = retry_request(|| services.send_batch(&pending)).await?;
+        let send_batch = || {
+            request_count.fetch_add(1, Ordering::Relaxed);
+            services.send_batch(&pending)
+        };
+        let statuses = retry_request(send_batch).await?;
         let mut temporary_refusals = Vec::new();
         for (report, status) in pending.into_iter().zip(statuses) {
-            let metric_id = Header::parse(&report.bytes).map(|header| header.metric_id);
+            let refusal = Refusal {
+                report,
+                status,
+                is_repeat: request_count.load(Ordering::Relaxed) > 1,
+            };
             match status {
                 ReportStatus::Accepted => {}
                 ReportStatus::Malformed | ReportStatus::EpochClosed | ReportStatus::TooLarge => {
-                    permanent_refusals.push((report, status))
+                    permanent_refusals.push(refusal)
                 }
-                ReportStatus::UnknownMetric if metric_id.ok() != awaited_id => {
-                    permanent_refusals.push((report, status))
+                ReportStatus::UnknownMetric if get_metric_id(report) != awaited_id => {
+                    permanent_refusals.push(refusal)
                 }
-                _ => temporary_refusals.push((report, status)),
+                _ => temporary_refusals.push(refusal),
             }
         }
         match describe_refusals(&temporary_refusals) {
             Some(error) => retries.wait_after(error).await?,
             None => return Ok(permanent_refusals),
         }
-        pending = temporary_refusals
-            .into_iter()
-            .map(|(report, _)| report)
-            .collect();
+        pending = Vec::from_iter(temporary_refusals.iter().map(|refusal| refusal.report));
     }
 }
 
 pub fn describe_refusals(refusals: &[Refusal]) -> Option<ClientError> {
-    let &(_, status) = refusals.last()?;
     Some(ClientError::ReportsRefused {
         report_count: refusals.len(),
-        status: status as u16,
+        status: refusals.last()?.status as u16,
     })
 }
 

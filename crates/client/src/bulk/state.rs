@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::STORE_VERSION;
+use super::imports::{ContentDigest, ImportV1, Imports};
+use super::requests::get_metric_id;
 use super::shares::{Consistency, SegmentedShareSet};
 use crate::store::read_state;
 use crate::{ClientError, Result, SegmentStore, create_generator};
@@ -28,16 +30,20 @@ pub struct BulkState {
     #[serde(skip)]
     has_lost_segment: bool,
     pub outbox: Vec<SealedReport>,
-    pub import: Option<Import>,
-    /// The `sealed_count` of each earlier import that did not finish, by its `content_digest`.
-    pub suspended_imports: BTreeMap<[u8; 32], usize>,
+    pub imports: Imports,
 }
 
-/// The progress of an unfinished import. It is saved in one write with the outbox.
-#[derive(Serialize, Deserialize)]
-pub struct Import {
-    pub content_digest: [u8; 32],
-    pub sealed_count: usize,
+/// The state of releases 0.2.0 and 0.3.0.
+#[derive(Deserialize)]
+struct Version2 {
+    numbering: Option<Numbering>,
+    key: Option<EpochKey>,
+    root_secret: Option<SecretBytes>,
+    has_lost_secret: bool,
+    shares: SegmentedShareSet,
+    outbox: Vec<SealedReport>,
+    import: Option<ImportV1>,
+    suspended_imports: BTreeMap<ContentDigest, usize>,
 }
 
 /// The state of release 0.1.0.
@@ -47,11 +53,21 @@ struct Version1 {
     root_secret: SecretBytes,
     shares: SegmentedShareSet,
     outbox: Vec<SealedReport>,
-    import: Option<Import>,
-    suspended_imports: BTreeMap<[u8; 32], usize>,
+    import: Option<ImportV1>,
+    suspended_imports: BTreeMap<ContentDigest, usize>,
 }
 
 impl BulkState {
+    /// Saves a first state if `store` is empty. If `has_existed`, that state has lost its secret.
+    pub fn initialize_store(store: &mut dyn SegmentStore, has_existed: bool) -> Result<()> {
+        if !matches!(read_state(store), Ok(None)) {
+            return Ok(());
+        }
+        let mut state = Self::load(store)?;
+        state.has_lost_secret |= has_existed;
+        state.save(store)
+    }
+
     pub fn load(store: &mut dyn SegmentStore) -> Result<Self> {
         let state = match StoredState::from_read_result(&read_state(store))? {
             StoredState::New => {
@@ -60,6 +76,7 @@ impl BulkState {
             }
             StoredState::Saved(bytes) => match read_version(bytes, STORE_VERSION)? {
                 Some(1) => decode_state(bytes).map(Self::from_version_1),
+                Some(2) => decode_state(bytes).map(Self::from_version_2),
                 _ => decode_state(bytes),
             },
             StoredState::Lost => None,
@@ -134,14 +151,29 @@ impl BulkState {
     }
 
     fn from_version_1(state: Version1) -> Self {
-        Self {
+        Self::from_version_2(Version2 {
+            numbering: None,
             key: state.key,
             root_secret: state.key.map(|_| state.root_secret),
+            has_lost_secret: false,
             shares: state.shares,
             outbox: state.outbox,
             import: state.import,
             suspended_imports: state.suspended_imports,
-            ..Self::default()
+        })
+    }
+
+    fn from_version_2(state: Version2) -> Self {
+        let pending_id = state.outbox.last().and_then(get_metric_id);
+        Self {
+            numbering: state.numbering,
+            key: state.key,
+            root_secret: state.root_secret,
+            has_lost_secret: state.has_lost_secret,
+            shares: state.shares,
+            has_lost_segment: false,
+            outbox: state.outbox,
+            imports: Imports::from_version_1(state.import, state.suspended_imports, pending_id),
         }
     }
 }

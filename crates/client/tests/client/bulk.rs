@@ -290,3 +290,96 @@ async fn next_run_is_told_of_the_dropped_reports_of_an_interrupted_one() {
         })
     ));
 }
+
+/// Runs an import of three chunks of one measurement each, and cuts the link before `failing_index`.
+async fn run_import(
+    mock: &Arc<Mock>,
+    store: impl SegmentStore + 'static,
+    failing_index: Option<usize>,
+    action: Option<UnconfirmedAction>,
+) -> Result<(), ClientError> {
+    mock.lock().unreachable_pattern = None;
+    let mut submitter = BulkSubmitter::connect(create_config(), mock.clone(), store).await?;
+    let mut sent_count = submitter.begin_import(["file"]);
+    if let Some(action) = action {
+        sent_count = submitter.resolve_unconfirmed(action);
+    }
+    for index in sent_count..3 {
+        mock.lock().unreachable_pattern = (failing_index == Some(index)).then_some("reports");
+        let measurement = Measurement {
+            client_id: index.to_string(),
+            values: VALUES.map(String::from).into(),
+        };
+        submitter.submit("m0", &[measurement]).await?;
+    }
+    submitter.confirm_reports("m0").await?;
+    submitter.finish_import()
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_does_not_finish_while_a_collector_refuses_its_reports() {
+    let (mock, store) = (Mock::new(), MemoryStore::default());
+    run_import(&mock, store.clone(), Some(2), None)
+        .await
+        .unwrap_err();
+    mock.lock().unreachable_pattern = None;
+    mock.lock().report_statuses = [422].into();
+    let connection = BulkSubmitter::connect(create_config(), mock.clone(), store.clone());
+    let mut submitter = connection.await.unwrap();
+    assert_eq!(submitter.begin_import(["file"]), 3);
+    assert!(submitter.finish_import().is_err());
+
+    mock.lock().report_statuses = [422, 422].into();
+    run_import(&mock, store, None, None).await.unwrap();
+    assert_eq!(mock.lock().reports.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_that_resumes_after_the_close_repeats_no_acknowledged_report() {
+    for (action, expected_epochs) in [
+        (UnconfirmedAction::Resend, &[100, 101, 101][..]),
+        (UnconfirmedAction::Skip, &[100, 101]),
+    ] {
+        let (mock, store) = (Mock::new(), MemoryStore::default());
+        run_import(&mock, store.clone(), Some(1), None)
+            .await
+            .unwrap_err();
+        mock.advance_time(7 * DAY_MS);
+        for _ in 0..2 {
+            let result = run_import(&mock, store.clone(), None, None).await;
+            assert!(
+                matches!(&result, Err(ClientError::Unconfirmed(indexes)) if *indexes == (1..2)),
+                "{result:?}"
+            );
+        }
+        run_import(&mock, store, None, Some(action)).await.unwrap();
+        assert_eq!(mock.list_epochs(), expected_epochs);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_repeats_a_chunk_only_if_none_of_it_can_count() {
+    for (statuses, is_repeated) in [(vec![204, 410], true), (vec![204, 503, 410], false)] {
+        let (mock, store) = (Mock::new(), MemoryStore::default());
+        mock.lock().report_statuses = statuses.into();
+        run_import(&mock, store.clone(), None, None)
+            .await
+            .unwrap_err();
+        let result = run_import(&mock, store, None, None).await;
+        assert_eq!(result.is_ok(), is_repeated);
+        assert_eq!(mock.lock().reports.len(), if is_repeated { 3 } else { 1 });
+    }
+}
+
+/// The fixture is the store of `run_import` with `failing_index` 1.
+#[tokio::test(start_paused = true)]
+async fn store_of_release_0_3_opens_with_its_outbox_import_and_share_marks() {
+    let (mock, directory) = (Mock::new(), copy_fixture("released-bulk-0.3"));
+    let open_store = || FileStore::open(&directory).unwrap();
+    run_import(&mock, open_store(), None, None).await.unwrap();
+    assert_eq!(count_shares(&mock), [2, 2, 2]);
+    submit_values(&mock, open_store(), &[0, 1, 2, 3])
+        .await
+        .unwrap();
+    assert_eq!(count_shares(&mock), [6, 3, 3]);
+}

@@ -6,23 +6,26 @@ mod transport;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use asterism_client::{BulkSubmitter, ClientConfig, FileStore};
+use anyhow::{Result, anyhow};
+use asterism_client::{BulkSubmitter, ClientConfig, ClientError, UnconfirmedAction};
 use asterism_deployment::ClusterFile;
 use asterism_protocol::Metric;
-use clap::Args;
+use clap::{Args, ValueEnum};
 
 use self::rows::Rows;
 use self::transport::ClusterTransport;
 use super::DirectoryArgument;
 use crate::input::parse_delimiter;
 use crate::operator_client::OperatorClient;
-use crate::setup::layout;
+use crate::setup::open_submit_store;
 use crate::terminal::{create_progress_bar, format_list, print_line};
 
 /// Bounds the sealed reports that are in memory at once.
 const CHUNK_SIZE_BYTES: usize = 64 << 20;
+/// Covers a cluster that is still starting, like the retries of the reports.
+const RETRY_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -40,16 +43,27 @@ pub struct Arguments {
     /// Validate the file and print its rows as they would be sent.
     #[arg(long)]
     dry_run: bool,
+    /// What to do with rows of an interrupted run whose epoch closed before their outcome was known.
+    #[arg(long, value_name = "ACTION")]
+    unconfirmed: Option<UnconfirmedArgument>,
     /// Erase the clients' secrets and unsent reports. Submission resumes in the next epoch.
-    #[arg(long, conflicts_with_all = ["metric", "file", "delimiter", "dry_run"])]
+    #[arg(long, conflicts_with_all = ["metric", "file", "delimiter", "dry_run", "unconfirmed"])]
     erase: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum UnconfirmedArgument {
+    /// Send them in the current epoch. Some may then count in both epochs.
+    Resend,
+    /// Continue after them. Some may then count in no epoch.
+    Skip,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let directory = &arguments.cluster.directory;
-    let client = OperatorClient::load(directory)?;
+    let client = OperatorClient::load_with_retry_period(directory, RETRY_PERIOD)?;
     let Some((metric_name, path)) = arguments.metric.zip(arguments.file) else {
-        BulkSubmitter::erase_store(open_store(directory)?)?;
+        BulkSubmitter::erase_store(open_submit_store(directory)?)?;
         return print_line("The clients' secrets and unsent reports were erased.");
     };
     let metric = client.find_metric(&metric_name).await?;
@@ -66,32 +80,61 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     let mut submitter = create_submitter(directory, &client, &metric).await?;
     if let Some(error) = submitter.resumption_error() {
-        eprintln!("Reports of an interrupted run were dropped: {error}");
+        eprintln!("Reports of an interrupted run were refused: {error}");
     }
-    let delivered_count = submitter.begin_import(rows.iterate_fields().chain([metric.name()]));
-    if delivered_count > 0 {
+    let mut sent_count = submitter.begin_import(rows.iterate_fields().chain([metric.name()]));
+    let unconfirmed_count = match submitter.confirm_reports(metric.name()).await {
+        Err(ClientError::Unconfirmed(indexes)) if let Some(action) = arguments.unconfirmed => {
+            sent_count = submitter.resolve_unconfirmed(match action {
+                UnconfirmedArgument::Resend => UnconfirmedAction::Resend,
+                UnconfirmedArgument::Skip => UnconfirmedAction::Skip,
+            });
+            sent_count - indexes.start
+        }
+        result => result.map(|()| 0).map_err(describe_failure)?,
+    };
+    if unconfirmed_count > 0 {
         print_line(format_args!(
-            "The {delivered_count} reports of an interrupted run with this file were acknowledged."
+            "{unconfirmed_count} unconfirmed rows were skipped."
         ))?;
     }
-    let remaining_count = rows.len() - delivered_count;
-    if remaining_count == 0 {
-        return Ok(submitter.finish_import()?);
+    if sent_count > unconfirmed_count {
+        print_line(format_args!(
+            "The {} reports of an interrupted run with this file were acknowledged.",
+            sent_count - unconfirmed_count
+        ))?;
     }
+    if sent_count < rows.len() {
+        send_rows(&mut submitter, &metric, &rows, sent_count).await?;
+    }
+    // After any failure the command is repeated, so the import ends last, and its end cannot fail it.
+    if let Err(error) = submitter.finish_import() {
+        tracing::warn!(%error, "the next run with this file may send nothing");
+    }
+    Ok(())
+}
+
+async fn send_rows(
+    submitter: &mut BulkSubmitter,
+    metric: &Metric,
+    rows: &Rows,
+    first_index: usize,
+) -> Result<()> {
+    let remaining_count = rows.len() - first_index;
     let bar = create_progress_bar(remaining_count as u64, "reports");
     let chunk_row_count = CHUNK_SIZE_BYTES / metric.report_size_bytes();
     let mut epochs = BTreeSet::new();
-    for start_index in (delivered_count..rows.len()).step_by(chunk_row_count) {
+    for start_index in (first_index..rows.len()).step_by(chunk_row_count) {
         let indexes = (start_index..rows.len()).take(chunk_row_count);
         let chunk: Vec<_> = indexes.map(|index| rows.get_measurement(index)).collect();
         let result = submitter.submit(metric.name(), &chunk).await;
-        epochs.insert(result.with_context(|| {
-            format!("the first {start_index} rows were acknowledged; repeat the command to resume")
+        epochs.insert(result.map_err(|error| {
+            describe_failure(error)
+                .context(format!("the first {start_index} rows were acknowledged"))
         })?);
         bar.inc(chunk.len() as u64);
     }
     drop(bar);
-    submitter.finish_import()?;
     let excluded_count = submitter.excluded_count();
     if excluded_count > 0 {
         let mode = metric.mode().as_str();
@@ -105,6 +148,20 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         metric.name(),
         format_list(epochs)
     ))
+}
+
+/// Adds the next step to the error of a submission.
+fn describe_failure(error: ClientError) -> anyhow::Error {
+    match error {
+        ClientError::Unconfirmed(indexes) => anyhow!(
+            "data rows {} to {} were sent, but a collector refused some before their outcome was \
+             known, as after the close of their epoch; any of them may count. Repeat the command \
+             with `--unconfirmed resend`, which may count them twice, or `--unconfirmed skip`",
+            indexes.start + 1,
+            indexes.end
+        ),
+        error => anyhow!(error).context("repeat the command to resume"),
+    }
 }
 
 async fn create_submitter(
@@ -122,10 +179,6 @@ async fn create_submitter(
         vec![metric.clone()],
     );
     config.minimum_threshold = settings.minimum_threshold;
-    let store = open_store(directory)?;
+    let store = open_submit_store(directory)?;
     Ok(BulkSubmitter::connect(config, Arc::new(transport), store).await?)
-}
-
-fn open_store(directory: &Path) -> Result<FileStore> {
-    Ok(FileStore::open(directory.join(layout::SUBMIT_DIRECTORY))?)
 }

@@ -9,6 +9,10 @@ pub struct Header {
     pub delimiter: u8,
     pub row_index: usize,
     pub cells: Vec<String>,
+    /// The rows above the header that are not blank, by their index.
+    pub title_rows: Vec<(usize, Vec<String>)>,
+    /// The rows of the sample below the header.
+    pub data_rows: Vec<Vec<String>>,
     /// The expected columns found, how early it is, the rows that split like it, and its width.
     pub score: [usize; 4],
 }
@@ -26,8 +30,14 @@ impl Header {
                 .filter(|name| names.contains(&fold_name(name)))
                 .count()
         };
-        let (row_index, cells) = (rows.iter().enumerate().rev())
-            .max_by_key(|(_, row)| (count_expected(row), row.len() >= usual_width))?;
+        // The width only separates a header from titles. A wider second header must not win.
+        let (row_index, cells) = (rows.iter().enumerate().rev()).max_by_key(|(_, row)| {
+            let expected_count = count_expected(row);
+            (
+                expected_count,
+                expected_count > 1 || row.len() >= usual_width,
+            )
+        })?;
         let split_row_count = if cells.len() > 1 {
             count_rows(cells.len())
         } else {
@@ -44,9 +54,40 @@ impl Header {
             delimiter,
             row_index,
             cells: cells.clone(),
+            title_rows: (rows[..row_index].iter().cloned().enumerate())
+                .filter(|(_, row)| !row.is_empty())
+                .collect(),
+            data_rows: rows[row_index + 1..].to_vec(),
             score: [expected_count, position_score, split_row_count, cells.len()],
         })
     }
+
+    /// Returns whether `title` could be a data row: it fills the same cells as the header or such a
+    /// row, and another title does too or one of its cells is like those below it.
+    pub fn resembles_data(&self, title: &[String]) -> bool {
+        let list_filled = |row: &[String]| list_filled_indexes(row.iter().map(String::as_str));
+        let filled_indexes = list_filled(title);
+        let has_same_cells = |row: &Vec<String>| list_filled(row) == filled_indexes;
+        // A single cell is the usual title, which a later export of a concatenation repeats.
+        let data_rows = self.data_rows.iter().filter(|_| filled_indexes.len() > 1);
+        let has_digit = |cell: &str| cell.contains(|character: char| character.is_ascii_digit());
+        let is_like_column = |&index: &usize| {
+            let mut cells = self.data_rows.iter().filter_map(|row| row.get(index));
+            cells.any(|cell| *cell == title[index] || has_digit(cell) && has_digit(&title[index]))
+        };
+        let similar_titles = self
+            .title_rows
+            .iter()
+            .filter(|(_, row)| has_same_cells(row));
+        data_rows.chain([&self.cells]).any(has_same_cells)
+            && (similar_titles.count() > 1 || filled_indexes.iter().any(is_like_column))
+    }
+}
+
+/// Returns the indexes of the cells that are not blank.
+pub fn list_filled_indexes<'a>(cells: impl IntoIterator<Item = &'a str>) -> Vec<usize> {
+    let filled = cells.into_iter().enumerate();
+    (filled.filter_map(|(index, cell)| (!is_blank(cell)).then_some(index))).collect()
 }
 
 /// Returns the first rows of `sample` without their trailing blank cells.

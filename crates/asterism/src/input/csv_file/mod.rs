@@ -2,18 +2,21 @@
 //!
 //! The delimiter and the header line are detected, column names are normalized, and empty rows and
 //! repeated headers are skipped. Values are exact, unless the header itself is padded with spaces.
+//! A line that could be either data or something to skip is refused.
 
 mod header;
+#[cfg(test)]
+mod tests;
 mod validator;
 
 use std::io::{Cursor, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use asterism_deployment::escape_control_characters;
-use csv::{ErrorKind, Reader, ReaderBuilder, StringRecord};
+use csv::{ByteRecord, ErrorKind, Reader, ReaderBuilder, StringRecord};
 
-use self::header::Header;
+use self::header::{Header, list_filled_indexes};
 use self::validator::RowValidator;
 use crate::terminal::format_list;
 
@@ -25,14 +28,20 @@ pub struct CsvFile {
     path: PathBuf,
     reader: Reader<Box<dyn Read + Send>>,
     columns: Vec<String>,
+    /// `columns` without case and punctuation.
+    folded_columns: Vec<String>,
+    /// The column that identifies a row, if the header has it.
+    key_index: Option<usize>,
     delimiter: u8,
     is_padded: bool,
+    /// The filled cells of the last title line above the header.
+    title_indexes: Option<Vec<usize>>,
     record: StringRecord,
 }
 
 impl CsvFile {
     /// Opens `path`. The header is the first row with the most `expected_columns`, preferably one
-    /// with at least the usual number of cells.
+    /// with at least the usual number of cells. The first expected column identifies a row.
     pub fn open(path: &Path, expected_columns: &[&str], delimiter: Option<u8>) -> Result<Self> {
         let mut text = super::open_text(path)?;
         let mut sample = Vec::new();
@@ -53,25 +62,56 @@ impl CsvFile {
         let delimiter = (header.as_ref()).map_or(delimiters[0], |header| header.delimiter);
         let text = RowValidator::new(Cursor::new(sample).chain(text), delimiter);
         let text: Box<dyn Read + Send> = Box::new(text);
-        let mut reader = create_reader(text, delimiter);
-        // Without a header the first row is still read, because its size may be the cause.
-        let header_index = header.as_ref().map_or(0, |header| header.row_index);
-        let header_record = reader.byte_records().nth(header_index).transpose();
-        header_record.with_context(|| format!("cannot read {}", path.display()))?;
-        let header = header
-            .with_context(|| format!("{} is empty, expected a header line", path.display()))?;
-        Ok(Self {
+        let mut file = Self {
             path: path.to_owned(),
-            reader,
+            reader: create_reader(text, delimiter),
             delimiter,
-            columns: header
-                .cells
-                .iter()
-                .map(|cell| normalize_name(cell))
-                .collect(),
-            is_padded: header.cells.iter().any(|cell| cell.trim() != cell),
+            columns: Vec::new(),
+            folded_columns: Vec::new(),
+            key_index: None,
+            is_padded: false,
+            title_indexes: None,
             record: StringRecord::new(),
-        })
+        };
+        let Some(header) = header else {
+            // The size of the first row may be the cause.
+            file.skip_record()?;
+            bail!("{} is empty, expected a header line", path.display());
+        };
+        file.columns = Vec::from_iter(header.cells.iter().map(|cell| normalize_name(cell)));
+        file.folded_columns = Vec::from_iter(header.cells.iter().map(|cell| fold_name(cell)));
+        file.key_index = (expected_columns.first()).and_then(|name| file.find_column(name).ok());
+        file.is_padded = header.cells.iter().any(|cell| cell.trim() != cell);
+        file.skip_header(&header)?;
+        Ok(file)
+    }
+
+    fn skip_header(&mut self, header: &Header) -> Result<()> {
+        let mut title_rows = header.title_rows.iter().peekable();
+        for row_index in 0..=header.row_index {
+            self.skip_record()?;
+            if let Some((_, title)) = title_rows.next_if(|(index, _)| *index == row_index) {
+                let cells = || title.iter().map(String::as_str);
+                ensure!(
+                    !header.resembles_data(title) && !self.resembles_header(cells()),
+                    "{}: the line looks like a row or a header, but precedes the header {:?}; \
+                     move that header to the top, or delete the line if it is a title",
+                    self.format_location(),
+                    self.format_columns()
+                );
+                self.title_indexes = Some(list_filled_indexes(cells()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Skips a row in any encoding, and keeps only its position.
+    fn skip_record(&mut self) -> Result<()> {
+        let mut record = ByteRecord::new();
+        (self.reader.read_byte_record(&mut record))
+            .with_context(|| format!("cannot read {}", self.path.display()))?;
+        self.record.set_position(record.position().cloned());
+        Ok(())
     }
 
     pub fn delimiter(&self) -> u8 {
@@ -113,27 +153,90 @@ impl CsvFile {
                 return Ok(index);
             }
         }
-        let columns: String = format_list(self.columns()).chars().take(400).collect();
-        bail!(
+        Err(self.describe_missing_column(name))
+    }
+
+    /// Like [`Self::find_column`] for each of `names`, of which no two may match one column.
+    pub fn find_columns(&self, names: &[&str]) -> Result<Vec<usize>> {
+        let indexes: Vec<_> =
+            (names.iter().map(|name| self.find_column(name))).collect::<Result<_>>()?;
+        for (name, &index) in names.iter().zip(&indexes) {
+            let mut matches = names.iter().zip(&indexes);
+            let Some((other, _)) =
+                matches.find(|&(other, &other_index)| other != name && other_index == index)
+            else {
+                continue;
+            };
+            let is_exact = normalize_name(name) == self.columns[index];
+            return Err(self.describe_missing_column(if is_exact { other } else { name }));
+        }
+        Ok(indexes)
+    }
+
+    fn describe_missing_column(&self, name: &str) -> anyhow::Error {
+        anyhow!(
             "{} has no column {name:?}; its columns are: {}",
             self.path.display(),
-            escape_control_characters(&columns)
+            self.format_columns()
         )
+    }
+
+    fn format_columns(&self) -> String {
+        let columns: String = format_list(self.columns()).chars().take(400).collect();
+        escape_control_characters(&columns)
     }
 
     /// Reads the next data row. Returns false at the end of the file.
     pub fn advance_record(&mut self) -> Result<bool> {
+        let mut is_after_title = (self.title_indexes.as_ref())
+            .is_some_and(|indexes| *indexes == list_filled_indexes(&self.record));
         while self.read_raw_record()? {
-            let is_header = self.record.len() >= self.columns.len()
-                && self.columns.len() > 1
-                && (self.record.iter().zip(&self.columns))
-                    .all(|(cell, column)| normalize_name(cell) == *column);
-            if !is_header && !self.record.iter().all(is_blank) {
+            if self.is_repeated_header() {
+                ensure!(
+                    !std::mem::take(&mut is_after_title),
+                    "{}: the header repeats after a line that looks like a title; delete both",
+                    self.format_location()
+                );
+            } else if !self.record.iter().all(is_blank) {
+                ensure!(
+                    !self.resembles_header(self.record.iter()),
+                    "{}: the line is a header that differs from the first, {:?}; give each header \
+                     its own file",
+                    self.format_location(),
+                    self.format_columns()
+                );
                 self.normalize_record()?;
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// A concatenation leaves a byte order mark in the first cell, which is punctuation here.
+    fn is_repeated_header(&self) -> bool {
+        let column_count = self.columns.len();
+        let is_name = |(index, column): (usize, &String)| {
+            let cell = &self.record[index];
+            match_name(cell, &self.folded_columns[index])
+                && normalize_name(cell.trim_start_matches('\u{feff}').trim_matches('"')) == *column
+        };
+        column_count > 1
+            && self.record.len() >= column_count
+            && self.columns.iter().enumerate().all(is_name)
+            && self.record.iter().skip(column_count).all(is_blank)
+    }
+
+    /// Returns whether `cells` name the key column and another, or without a key most columns.
+    fn resembles_header<'a>(&self, cells: impl Iterator<Item = &'a str> + Clone) -> bool {
+        let has_name =
+            |name: &&String| !name.is_empty() && cells.clone().any(|cell| match_name(cell, name));
+        let count_names = || self.folded_columns.iter().filter(has_name).count();
+        let Some(key_index) = self.key_index else {
+            return count_names() > (self.columns.len() / 2).max(1);
+        };
+        let key = &self.folded_columns[key_index];
+        let key_cell = cells.clone().nth(key_index);
+        has_name(&key) && (count_names() > 1 || key_cell.is_some_and(|cell| match_name(cell, key)))
     }
 
     /// Returns the file name and the line of the last record, for an error message.
@@ -235,151 +338,15 @@ fn normalize_name(cell: &str) -> String {
 
 /// Converts both `clientID` and `client_id` to `clientid`.
 pub fn fold_name(name: &str) -> String {
-    name.to_lowercase()
-        .replace(|character: char| !character.is_alphanumeric(), "")
+    iterate_folded(name).collect()
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// Returns whether [`fold_name`] converts `cell` to `folded_name`, without an allocation.
+fn match_name(cell: &str, folded_name: &str) -> bool {
+    iterate_folded(cell).eq(folded_name.chars())
+}
 
-    const COLUMNS: [&str; 2] = ["client_id", "locale"];
-
-    fn read_rows(contents: &[u8], expected_columns: &[&str]) -> Result<Vec<[String; 2]>> {
-        let file = tempfile::NamedTempFile::new()?;
-        std::fs::write(&file, contents)?;
-        let mut csv = CsvFile::open(file.path(), expected_columns, None)?;
-        let indexes = [csv.find_column(COLUMNS[0])?, csv.find_column(COLUMNS[1])?];
-        let mut rows = Vec::new();
-        while csv.advance_record()? {
-            rows.push(indexes.map(|index| csv.record()[index].to_owned()));
-        }
-        Ok(rows)
-    }
-
-    #[test]
-    fn saved_variants_give_the_same_rows() {
-        let utf16: Vec<u8> = "\u{feff}client_id\tlocale\r\n1\té\r\n2\tb\r\n"
-            .encode_utf16()
-            .flat_map(u16::to_le_bytes)
-            .collect();
-        let variants = [
-            "client_id,locale\n1,é\n2,b",
-            "\u{feff}Client ID;LOCALE\r\n1;é\r\n;\r\n\r\n2;b\r\n",
-            "sep=;\nclientId;locale\n1;é\n2;b\n",
-            "Weekly export,,\n,,\nlocale,note,client-id,\né,x,1,\nb,y,2,\n",
-            "client_id, \"locale\"\n1, é \n2, \"b\"\n",
-            "client_id|locale\r1|é\rclient_id|locale\r2|b\r",
-        ];
-        for contents in variants.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
-            for expected_columns in [&COLUMNS[..], &[]] {
-                let rows = read_rows(contents, expected_columns).unwrap();
-                assert_eq!(
-                    rows,
-                    [["1", "é"], ["2", "b"]],
-                    "{}",
-                    contents.escape_ascii()
-                );
-            }
-        }
-    }
-
-    #[test]
-    fn values_are_exact() {
-        let rows = read_rows(
-            b"client_id,locale\n1, a \n2,\n3,\"x,\"\"y\n\"\n4,007\n",
-            &COLUMNS,
-        )
-        .unwrap();
-        let values: Vec<_> = rows.iter().map(|[_, value]| value).collect();
-        assert_eq!(values, [" a ", "", "x,\"y\n", "007"]);
-    }
-
-    #[test]
-    fn quoted_value_cannot_replace_the_header() {
-        let value = "a\nclient_id;locale\n2;b\n3;c";
-        let contents = format!("client_id,locale\n1,\"{value}\"\n");
-        let rows = read_rows(contents.as_bytes(), &COLUMNS).unwrap();
-        assert_eq!(rows, [["1", value]]);
-    }
-
-    #[test]
-    fn errors_name_the_cause_and_the_line() {
-        let cases: [(&[u8], &str); 6] = [
-            (b"\n\n", "is empty"),
-            (
-                b"client_id,language\n1,a\n",
-                "no column \"locale\"; its columns are: client_id, language",
-            ),
-            (
-                b"client_id,locale,Locale\n1,a,b\n",
-                "more than one column \"locale\"",
-            ),
-            (
-                b"client_id,locale\r\n1,a\r\n\r\n2\r\n",
-                "line 4: the row has 1 fields, expected 2",
-            ),
-            (
-                b"client_id,locale\n1,a,b\n",
-                "line 2: the row has 3 fields, expected 2",
-            ),
-            (
-                b"client_id,locale\n1,a\n2,\xe9\n",
-                "line 3: the text is not UTF-8",
-            ),
-        ];
-        for (contents, expected) in cases {
-            let message = read_rows(contents, &COLUMNS).unwrap_err().to_string();
-            assert!(message.contains(expected), "{message}");
-        }
-    }
-
-    #[test]
-    fn unclosed_quote_is_refused_instead_of_absorbing_rows() {
-        for later_rows in ["2,b,\n3,c,\n", "2,b,\n3,c,\"y\"\n", "2,b,6\" wide\n3,c,\n"] {
-            let contents =
-                format!("client_id,locale,note\n0,a,\"x\r\n\"\"\"\r\n1,a,\"x\n{later_rows}");
-            let error = read_rows(contents.as_bytes(), &COLUMNS).unwrap_err();
-            let message = format!("{error:#}");
-            assert!(
-                message.contains("line 4: a field's opening quote"),
-                "{message}"
-            );
-        }
-    }
-
-    #[test]
-    fn row_size_is_limited() {
-        let build_file = |size_bytes: usize| {
-            format!(
-                "client_id,locale\r\n1,{}\r\n2,b\r\n",
-                "a".repeat(size_bytes - 2)
-            )
-        };
-        let limit_bytes = validator::MAX_ROW_BYTES;
-        let rows = read_rows(build_file(limit_bytes).as_bytes(), &COLUMNS).unwrap();
-        assert_eq!(rows.len(), 2);
-        let error = read_rows(build_file(limit_bytes + 1).as_bytes(), &COLUMNS).unwrap_err();
-        let message = format!("{error:#}");
-        assert!(
-            message.contains("line 2: the row exceeds 1048576 bytes"),
-            "{message}"
-        );
-    }
-
-    #[test]
-    fn mutated_files_give_rows_or_an_error() {
-        use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-        for seed in 0..1000 {
-            let mut rng = StdRng::seed_from_u64(seed);
-            let mut contents = b"Title\nclient_id, locale\n1, \"a\"\n\n2,b\n".to_vec();
-            for _ in 0..3 {
-                let index = rng.random_range(..contents.len());
-                contents[index] = *b",;\"\r\n \xff\xfe\0".choose(&mut rng).unwrap();
-            }
-            contents.truncate(rng.random_range(..=contents.len()));
-            let row_count = read_rows(&contents, &COLUMNS).map_or(0, |rows| rows.len());
-            assert!(row_count <= 3, "seed={seed}");
-        }
-    }
+fn iterate_folded(name: &str) -> impl Iterator<Item = char> {
+    let characters = name.chars().flat_map(char::to_lowercase);
+    characters.filter(|character| character.is_alphanumeric())
 }

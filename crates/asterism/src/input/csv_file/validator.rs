@@ -6,8 +6,8 @@ use std::io::{self, Read};
 /// Far above the size of a report, which leaves room for columns that are not attributes.
 pub const MAX_ROW_BYTES: usize = 1 << 20;
 
-/// Passes text through. Fails if a row exceeds [`MAX_ROW_BYTES`], or if a quoted field spans lines
-/// without ending at its closing quote.
+/// Passes text through. Fails if a row exceeds [`MAX_ROW_BYTES`], if the text ends in a quoted field,
+/// or if a quoted field spans lines without ending at its closing quote.
 pub struct RowValidator<R> {
     text: R,
     delimiter: u8,
@@ -89,6 +89,7 @@ impl<R: Read> Read for RowValidator<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let size_bytes = self.text.read(buffer)?;
         if size_bytes == 0 && !buffer.is_empty() && self.state == FieldState::Quoted {
+            self.multiline_start.get_or_insert(self.line_number);
             self.refuse_multiline_field()?;
         }
         for &byte in &buffer[..size_bytes] {

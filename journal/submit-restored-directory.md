@@ -1,0 +1,17 @@
+# A restored cluster directory gave each client a second share
+
+**Found by** an independent, model-run test of backups and upgrades.
+
+**Symptom.** After the runbook's restore, which omits `submit/`, the same file published a value of 25 clients.
+
+**Cause.** All evidence that the store had existed was inside the store.
+
+**Fix.** `submit.marker` lies beside the store, so a backup has it. With the marker, an empty store counts as lost and refuses until the next epoch. `init` creates
+both, because a backup may precede the first submission. In an older directory, the first `submit` adds the marker, so back that directory up again.
+
+Deriving the secret from the backed-up files would give equal shares, but a repeated share raises `clients`, and `--erase` would erase nothing. Asking the cluster fails because
+other clients and other directories report the same metric.
+
+**Test.** `client_state::submit_refuses_in_a_backup_that_omits_its_store`.
+
+**Cost.** After a restore, `submit` refuses for the rest of the epoch of its first attempt, even if it was not used in it.
