@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
+use super::format::split_batch;
 use super::segment::SegmentReader;
 use super::{FileDecoder, FileRange, PooledBuffer, ReadError};
 
@@ -46,6 +47,19 @@ pub(crate) fn read_batches(
         batches.push(batch);
     }
     batches.into_iter().map(Bytes::from).collect()
+}
+
+/// Removes and returns the leading envelopes of `batch` that fit in `max_bytes`, and at least one.
+pub(crate) fn split_off_envelopes(batch: &mut Bytes, max_bytes: usize) -> Bytes {
+    let mut size_bytes = 0;
+    for envelope in split_batch(batch) {
+        let end_offset = size_bytes + 2 + envelope.len();
+        if size_bytes > 0 && end_offset > max_bytes {
+            break;
+        }
+        size_bytes = end_offset;
+    }
+    batch.split_to(size_bytes)
 }
 
 impl SegmentRead {

@@ -150,6 +150,11 @@ impl Context {
         Ok(())
     }
 
+    /// Returns whether a job has hung for so long that the peers must not wait for its result.
+    pub fn is_disk_hung(&self) -> bool {
+        (self.disk).has_hung_job(self.settings.get_takeover_delay_ms(), self.now_ms())
+    }
+
     pub fn is_full(&self) -> bool {
         self.files.size_bytes() >= self.settings.max_size_bytes
             || self.disk.available_bytes < self.settings.disk_reserve_bytes
@@ -187,6 +192,7 @@ impl Context {
             ownership: Ownership::Backup,
             is_locked: false,
             is_transferring: false,
+            has_partial_step: false,
             save_number: None,
             window,
             drawn_ms: i64::MIN,
@@ -259,13 +265,14 @@ impl Context {
 
     pub fn run_job(&mut self, work: impl FnOnce(&dyn Disk) -> Output + Send + 'static) {
         let (id, work) = (self.allocate_action_id(), Box::new(work));
+        self.disk.start_job(id, self.now_ms());
         self.actions.push_back(Action::RunJob(Job { id, work }));
     }
 
     /// Like [`Self::run_job`], for a small write whose duration shows the health of the disk.
     pub fn run_timed_job(&mut self, work: impl FnOnce(&dyn Disk) -> Output + Send + 'static) {
         self.run_job(work);
-        self.disk.start_write(self.last_action_id, self.now_ms());
+        self.disk.mark_small_write(self.last_action_id);
     }
 
     pub fn call_peer(

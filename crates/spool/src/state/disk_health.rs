@@ -1,4 +1,4 @@
-//! What the results and durations of recent writes say about the local disk.
+//! What the results and durations of recent jobs say about the local disk.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,29 +8,46 @@ pub(super) const SLOW_WRITE_MS: i64 = 150;
 /// A shorter stall, which the disks of all relays may share, is no reason to refuse uploads.
 const SUSTAINED_SLOWNESS_MS: i64 = 3000;
 const WRITE_TIMEOUT_MS: i64 = 2000;
+/// The same for any other job, which may read or erase many files.
+const JOB_TIMEOUT_MS: i64 = 20_000;
 /// Uploads are refused for this long after an error.
 const RETRY_DELAY_MS: i64 = 1000;
 
 #[derive(Default)]
 pub(super) struct DiskHealth {
     pub available_bytes: u64,
-    /// The start times of the small writes in progress, by job ID.
-    start_times_ms: BTreeMap<u64, i64>,
+    /// By job ID.
+    running_jobs: BTreeMap<u64, RunningJob>,
     /// When the first and the last of the latest uninterrupted slow writes ended.
     slow_period_ms: Option<(i64, i64)>,
     last_error: Option<(i64, io::ErrorKind)>,
 }
 
+struct RunningJob {
+    start_ms: i64,
+    is_small_write: bool,
+}
+
 impl DiskHealth {
-    pub fn start_write(&mut self, job_id: u64, now_ms: i64) {
-        self.start_times_ms.insert(job_id, now_ms);
+    pub fn start_job(&mut self, job_id: u64, now_ms: i64) {
+        let job = RunningJob {
+            start_ms: now_ms,
+            is_small_write: false,
+        };
+        self.running_jobs.insert(job_id, job);
+    }
+
+    pub fn mark_small_write(&mut self, job_id: u64) {
+        (self.running_jobs.entry(job_id)).and_modify(|job| job.is_small_write = true);
     }
 
     pub fn finish_job(&mut self, job_id: u64, now_ms: i64) {
-        if let Some(start_ms) = self.start_times_ms.remove(&job_id) {
+        if let Some(job) = self.running_jobs.remove(&job_id)
+            && job.is_small_write
+        {
             let first_ms = self.slow_period_ms.map_or(now_ms, |(first_ms, _)| first_ms);
             self.slow_period_ms =
-                (now_ms - start_ms >= SLOW_WRITE_MS).then_some((first_ms, now_ms));
+                (now_ms - job.start_ms >= SLOW_WRITE_MS).then_some((first_ms, now_ms));
         }
     }
 
@@ -40,11 +57,23 @@ impl DiskHealth {
     }
 
     pub fn find_failure(&self, now_ms: i64) -> Option<io::ErrorKind> {
-        let oldest_write = self.start_times_ms.first_key_value();
         match self.last_error {
             Some((time_ms, kind)) if now_ms - time_ms < RETRY_DELAY_MS => Some(kind),
-            _ => (now_ms - oldest_write?.1 >= WRITE_TIMEOUT_MS).then_some(io::ErrorKind::TimedOut),
+            _ => self
+                .has_hung_job(0, now_ms)
+                .then_some(io::ErrorKind::TimedOut),
         }
+    }
+
+    /// Returns whether a job has exceeded both its timeout and `min_duration_ms`.
+    pub fn has_hung_job(&self, min_duration_ms: i64, now_ms: i64) -> bool {
+        self.running_jobs.values().any(|job| {
+            let timeout_ms = match job.is_small_write {
+                true => WRITE_TIMEOUT_MS,
+                false => JOB_TIMEOUT_MS,
+            };
+            now_ms - job.start_ms >= timeout_ms.max(min_duration_ms)
+        })
     }
 
     pub fn has_error_since(&self, time_ms: i64) -> bool {

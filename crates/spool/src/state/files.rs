@@ -36,6 +36,8 @@ pub(super) struct File {
     pub is_locked: bool,
     /// Whether a transfer to a peer holds the lock. It only reads, so delivery continues.
     pub is_transferring: bool,
+    /// Whether the cluster has committed a part of its current step, which a new owner would repeat.
+    pub has_partial_step: bool,
     /// The number of the last save that has listed it in [`Progress::stored`].
     pub save_number: Option<u64>,
     pub window: Window,
@@ -144,6 +146,11 @@ impl File {
     /// Returns whether the peer had all of the file at its last answer, if that is known.
     pub fn is_held_by(&self, peer_index: usize) -> Option<bool> {
         Some(self.get_view(peer_index).status?.held_count >= self.envelope_count)
+    }
+
+    /// Returns whether any peer had all of the file at its last answer.
+    pub fn has_copy(&self) -> bool {
+        (self.views.iter()).any(|view| self.is_held_by(view.peer_index) == Some(true))
     }
 
     pub fn lacks_copy(&self, peers: &Peers) -> bool {
@@ -273,9 +280,7 @@ impl Files {
         let Some(file) = self.get_mut(id).filter(|file| !file.inputs.is_empty()) else {
             return;
         };
-        let has_copy =
-            (file.views.iter()).any(|view| file.is_held_by(view.peer_index) == Some(true));
-        if (has_copy && file.state == FileState::Complete)
+        if (file.has_copy() && file.state == FileState::Complete)
             || file.released_count >= file.envelope_count
         {
             let stored_ms = file.stored_ms;

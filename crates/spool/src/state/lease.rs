@@ -165,6 +165,10 @@ impl<'a> Arbiter<'a> {
                 {
                     true
                 }
+                // A preferred peer waits for the end of the step.
+                (_, Contact::Current) if is_owner && file.has_partial_step && self.can_deliver => {
+                    false
+                }
                 (Some(status), Contact::Current) => {
                     is_confirmed &= (is_owner || view.time_ms > since_ms) && !status.is_claimed;
                     // A peer without a claim may be waiting for a relay that only it cannot reach.

@@ -255,6 +255,11 @@ impl Mixer {
             context.disk.record_error(&error, now_ms);
             return self.abandon_segment(context, id);
         }
+        // A peer may have mixed the inputs again while the write hung.
+        let is_yielded = |input: &FileRange| context.files[input.id].ownership == Ownership::Backup;
+        if self.mixes[&id].inputs.iter().any(is_yielded) && !context.files[id].has_copy() {
+            return self.abandon_segment(context, id);
+        }
         let mix = self.end_mix(context, id);
         for input in &mix.inputs {
             if context.files[input.id].state == FileState::Damaged {

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod cleanup;
+mod congestion;
 mod context;
 mod copies;
 mod disk_health;
@@ -134,15 +135,14 @@ impl SpoolState {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
         let settings = &context.settings;
         self.next_tick_ms = now_ms + settings.get_tick_interval_ms();
+        let is_stalled = (self.sender).detect_stall(settings.get_takeover_delay_ms(), now_ms);
         context.can_deliver = context
             .lease
             .is_some_and(|lease| lease.is_valid(settings, now_ms))
             && context.disk.find_failure(now_ms).is_none()
             // Reclaiming files between two retries would keep a peer from ever owning them.
             && !context.disk.has_error_since(now_ms - settings.get_takeover_delay_ms())
-            && !self
-                .sender
-                .is_stalled(settings.get_takeover_delay_ms(), now_ms);
+            && !is_stalled;
         context.is_forwarding = context.create_arbiter().is_forwarding();
         context
             .sources
@@ -215,9 +215,10 @@ impl SpoolState {
         }
     }
 
-    /// A file stays claimed while a mix or a batch forwards its envelopes.
+    /// A file stays claimed while a batch or a job uses it, unless the disk hangs.
     fn update_ownership(&mut self) {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
+        let is_disk_hung = context.is_disk_hung();
         let arbiter = Arbiter::new(
             &context.settings,
             &context.peers,
@@ -231,10 +232,13 @@ impl SpoolState {
             if file.state == FileState::Creating && context.disk.find_failure(now_ms).is_some() {
                 file.ownership = Ownership::Backup;
             }
-            if file.is_locked || file.count_pending() == 0 || sent_files.contains(&id) {
+            if file.count_pending() == 0 || sent_files.contains(&id) {
                 continue;
             }
             let ownership = arbiter.decide_ownership(file);
+            if file.is_locked && !(is_disk_hung && ownership == Ownership::Backup) {
+                continue;
+            }
             if ownership == Ownership::Owner && file.ownership != ownership {
                 file.drawn_ms = file
                     .window

@@ -79,6 +79,10 @@ pub(super) fn answer_poll(
 fn describe_file(context: &Context, id: FileId) -> FileStatus {
     let record = context.record.get_epoch(id.epoch);
     let mut status = context.files.describe_file(id);
+    // The segment that replaces the file has no other copy, and a hung disk may never yield it.
+    if context.files.is_replaced(id) && context.is_disk_hung() {
+        (status.held_count, status.is_claimed) = (0, false);
+    }
     if record.has_unknown_key() && record.is_incomplete {
         (status.held_count, status.is_claimed) = (0, false);
     }

@@ -12,10 +12,11 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_distr::Binomial;
 
+use super::congestion::CongestionWindow;
 use super::context::{Context, Purpose};
 use super::files::{File, FileState};
 use crate::Action;
-use crate::data::delivery::{SegmentRead, read_batches};
+use crate::data::delivery::{SegmentRead, read_batches, split_off_envelopes};
 use crate::data::segment::SegmentReader;
 use crate::data::{FileId, FileRange, Output};
 use crate::message::Operation;
@@ -24,6 +25,8 @@ use crate::message::Operation;
 const MAX_STEP_SEGMENT_COUNT: usize = 2;
 /// A peer that takes over repeats the committed batches of a step, so such a step gets more time.
 const PARTIAL_STEP_TIMEOUT_FACTOR: i64 = 4;
+/// After a stall, the peers keep the files for this many takeover delays before the next attempt.
+const STALL_BACKOFF_FACTOR: i64 = 2;
 const MIN_RETRY_DELAY_MS: i64 = 50;
 const MAX_RETRY_DELAY_MS: i64 = 2000;
 
@@ -33,6 +36,10 @@ pub(super) struct Sender {
     steps: BTreeMap<Epoch, Option<Step>>,
     /// Each is positioned at or before the first unreleased envelope of its segment.
     readers: BTreeMap<FileId, SegmentReader>,
+    /// When each epoch last had a stalled step, unless a batch was committed since. It outlasts the
+    /// step, which ends when a peer takes its files.
+    stall_times_ms: BTreeMap<Epoch, i64>,
+    window: CongestionWindow,
     pub delivered_envelope_total: u64,
 }
 
@@ -41,11 +48,18 @@ struct Step {
     reads: Vec<SegmentRead>,
     unsent_batches: Vec<Bytes>,
     /// By action ID.
-    sent_batches: BTreeMap<u64, Bytes>,
+    sent_batches: BTreeMap<u64, SentBatch>,
     has_committed_batch: bool,
     /// When it started, or a batch was last committed.
     progress_ms: i64,
     retry_ms: i64,
+}
+
+struct SentBatch {
+    envelopes: Bytes,
+    sent_ms: i64,
+    /// The size of the step's unanswered batches when it was sent, including its own.
+    flight_bytes: usize,
 }
 
 impl Sender {
@@ -58,9 +72,10 @@ impl Sender {
                 .get(id)
                 .is_some_and(|file| arbiter.may_forward(file))
         });
+        let limit_bytes = self.window.limit_bytes();
         (self.steps).retain(|&epoch, step| {
             step.as_mut()
-                .is_none_or(|step| step.send_batches(context, epoch))
+                .is_none_or(|step| step.send_batches(context, epoch, limit_bytes))
         });
         for epoch in Vec::from_iter(context.record.epochs.keys().copied()) {
             self.start_step(context, epoch, context.now_ms());
@@ -74,23 +89,23 @@ impl Sender {
         steps.flat_map(|step| &step.reads).map(|read| read.range.id)
     }
 
-    /// Returns whether a step has had no batch committed for `timeout_ms`.
-    pub fn is_stalled(&self, timeout_ms: i64, now_ms: i64) -> bool {
-        self.steps.values().flatten().any(|step| {
-            let factor = if step.has_committed_batch {
-                PARTIAL_STEP_TIMEOUT_FACTOR
-            } else {
-                1
-            };
-            now_ms - step.progress_ms > factor * timeout_ms
-        })
+    /// Returns whether a step has had no batch committed for `timeout_ms`, now or within the backoff.
+    pub fn detect_stall(&mut self, timeout_ms: i64, now_ms: i64) -> bool {
+        for (&epoch, step) in &self.steps {
+            if (step.as_ref()).is_some_and(|step| step.is_stalled(timeout_ms, now_ms)) {
+                self.stall_times_ms.insert(epoch, now_ms);
+            }
+        }
+        (self.stall_times_ms)
+            .retain(|_, time_ms| now_ms - *time_ms < STALL_BACKOFF_FACTOR * timeout_ms);
+        !self.stall_times_ms.is_empty()
     }
 
     fn start_step(&mut self, context: &mut Context, epoch: Epoch, due_ms: i64) {
         if self.steps.contains_key(&epoch) || context.record.create_batch_query(epoch).is_none() {
             return;
         }
-        let ranges = draw_due_envelopes(context, epoch, due_ms);
+        let ranges = draw_due_envelopes(context, epoch, due_ms, self.window.limit_bytes());
         let mut reads = Vec::from_iter(ranges.into_iter().map(|range| SegmentRead {
             reader: self.readers.remove(&range.id),
             error: None,
@@ -135,7 +150,7 @@ impl Sender {
         self.steps.remove(&epoch);
         if step.is_committed() {
             self.release_step(context, step);
-        } else if step.send_batches(context, epoch) {
+        } else if step.send_batches(context, epoch, self.window.limit_bytes()) {
             self.steps.insert(epoch, Some(step));
         }
     }
@@ -160,8 +175,15 @@ impl Sender {
         let now_ms = context.now_ms();
         if result == Some(DeliveryResult::Committed) {
             (step.has_committed_batch, step.progress_ms) = (true, now_ms);
+            self.stall_times_ms.remove(&epoch);
+            step.mark_files(context, !step.is_committed());
+            (self.window).record_commit(batch.envelopes.len(), now_ms - batch.sent_ms);
+            if !step.unsent_batches.is_empty() {
+                step.send_batches(context, epoch, self.window.limit_bytes());
+            }
         } else {
-            step.unsent_batches.push(batch);
+            (self.window).record_failure(batch.flight_bytes, now_ms - batch.sent_ms);
+            step.unsent_batches.push(batch.envelopes);
             step.retry_ms =
                 now_ms + (now_ms - step.progress_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
         }
@@ -201,28 +223,73 @@ impl Step {
         self.unsent_batches.is_empty() && self.sent_batches.is_empty()
     }
 
-    /// Sends the unsent batches if that is due. Returns false if the step must be dropped instead.
-    fn send_batches(&mut self, context: &mut Context, epoch: Epoch) -> bool {
+    fn mark_files(&self, context: &mut Context, has_partial_step: bool) {
+        for read in &self.reads {
+            if let Some(file) = context.files.get_mut(read.range.id) {
+                file.has_partial_step = has_partial_step;
+            }
+        }
+    }
+
+    fn is_stalled(&self, timeout_ms: i64, now_ms: i64) -> bool {
+        let factor = if self.has_committed_batch {
+            PARTIAL_STEP_TIMEOUT_FACTOR
+        } else {
+            1
+        };
+        now_ms - self.progress_ms > factor * timeout_ms
+    }
+
+    /// Sends the unsent batches if that is due, until `limit_bytes` are unanswered. Returns false if
+    /// the step must be dropped instead.
+    fn send_batches(&mut self, context: &mut Context, epoch: Epoch, limit_bytes: usize) -> bool {
         let query = context.record.create_batch_query(epoch);
         let ranges = self.reads.iter().map(|read| &read.range);
         let Some(query) = query.filter(|_| context.may_forward_ranges(ranges)) else {
+            self.mark_files(context, false);
             return !self.sent_batches.is_empty();
         };
-        if context.now_ms() >= self.retry_ms {
-            for batch in self.unsent_batches.drain(..) {
-                let id = context.allocate_action_id();
-                self.sent_batches.insert(id, batch.clone());
-                context
-                    .actions
-                    .push_back(Action::Deliver { id, query, batch });
+        if context.now_ms() < self.retry_ms {
+            return true;
+        }
+        let sent_batches = self.sent_batches.values();
+        let mut flight_bytes = sent_batches.map(|batch| batch.envelopes.len()).sum();
+        let mut batches = Vec::new();
+        while let Some(mut batch) = self
+            .unsent_batches
+            .pop_if(|batch| flight_bytes == 0 || flight_bytes + batch.len() <= limit_bytes)
+        {
+            if batch.len() > limit_bytes {
+                let prefix = split_off_envelopes(&mut batch, limit_bytes);
+                let suffix = std::mem::replace(&mut batch, prefix);
+                (self.unsent_batches).extend((!suffix.is_empty()).then_some(suffix));
             }
+            flight_bytes += batch.len();
+            batches.push(batch);
+        }
+        for batch in batches {
+            let id = context.allocate_action_id();
+            let sent_batch = SentBatch {
+                envelopes: batch.clone(),
+                sent_ms: context.now_ms(),
+                flight_bytes,
+            };
+            self.sent_batches.insert(id, sent_batch);
+            context
+                .actions
+                .push_back(Action::Deliver { id, query, batch });
         }
         true
     }
 }
 
-/// Returns the envelopes whose departure times are the earliest, up to `due_ms` and the size limit.
-fn draw_due_envelopes(context: &mut Context, epoch: Epoch, due_ms: i64) -> Vec<FileRange> {
+/// Returns the envelopes whose departure times are the earliest, up to `due_ms` and the size limits.
+fn draw_due_envelopes(
+    context: &mut Context,
+    epoch: Epoch,
+    due_ms: i64,
+    limit_bytes: usize,
+) -> Vec<FileRange> {
     let arbiter = context.create_arbiter();
     let mut segments = Vec::from_iter(context.files.iterate_epoch(epoch).filter(|(_, file)| {
         file.is_segment
@@ -236,7 +303,8 @@ fn draw_due_envelopes(context: &mut Context, epoch: Epoch, due_ms: i64) -> Vec<F
         .iter()
         .map(|(_, file)| get_drawn_ms(file))
         .fold(due_ms, i64::min);
-    let max_step_bytes = (MAX_STEP_SEGMENT_COUNT * context.settings.segment_size_bytes) as f64;
+    let max_step_bytes =
+        (MAX_STEP_SEGMENT_COUNT * context.settings.segment_size_bytes).min(limit_bytes) as f64;
     let mut end_ms = due_ms;
     let expected_bytes = loop {
         let expected_bytes: f64 = segments

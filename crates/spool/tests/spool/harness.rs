@@ -30,6 +30,9 @@ pub const SCHEDULE: EpochSchedule = EpochSchedule {
 pub const EPOCH: Epoch = Epoch(5000);
 pub const NEXT_EPOCH: Epoch = Epoch(5001);
 pub const CLOSE_MS: u64 = 1_200_000;
+pub const HANG_MS: u64 = 300_000;
+const GATEWAY_TIMEOUT_MS: u64 = 15_000;
+const UPLINK_STEPS_PER_S: usize = 10;
 pub const KEY: EnvelopeKey = EnvelopeKey([1; 32]);
 
 /// The upload number and the index within that upload.
@@ -70,6 +73,12 @@ pub struct Relay {
     pub job_duration_ms: u64,
     pub paused_until_ms: u64,
     pub reaches_cluster: bool,
+    /// Its collectors answer its reports, but commit none of its batches.
+    pub is_refused: bool,
+    /// The number of jobs that start normally before one hangs for [`HANG_MS`].
+    pub job_count_before_hang: Option<u32>,
+    /// The rate of its link to the collectors, which its batches share equally.
+    pub uplink_bytes_per_s: Option<usize>,
     pub committed_outage_ids: BTreeMap<String, u32>,
     state: Option<SpoolState>,
     process_id: u64,
@@ -77,6 +86,16 @@ pub struct Relay {
     forwarding_ms: u64,
     last_report: Option<SpoolReport>,
     has_lost_data: bool,
+    transfers: Vec<Transfer>,
+}
+
+/// A batch on a link with a limited rate.
+struct Transfer {
+    id: u64,
+    query: BatchQuery,
+    batch: Bytes,
+    sent_bytes: usize,
+    start_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +108,7 @@ enum Input {
     Event(Event),
     Job(Job),
     SyncTimer,
+    UplinkTimer,
 }
 
 pub fn create_settings() -> SpoolSettings {
@@ -144,6 +164,10 @@ impl World {
             job_duration_ms: 2,
             paused_until_ms: 0,
             reaches_cluster: true,
+            is_refused: false,
+            job_count_before_hang: None,
+            uplink_bytes_per_s: None,
+            transfers: Vec::new(),
             committed_outage_ids: BTreeMap::new(),
             state: None,
             process_id: 0,
@@ -336,7 +360,35 @@ impl World {
                 }
                 self.schedule_input(index, 1000, Input::SyncTimer);
             }
+            Input::UplinkTimer => self.advance_transfers(index),
         }
+    }
+
+    fn advance_transfers(&mut self, index: usize) {
+        let transfers = std::mem::take(&mut self.relays[index].transfers);
+        let step_bytes = self.relays[index].uplink_bytes_per_s.unwrap() / UPLINK_STEPS_PER_S;
+        let share_bytes = step_bytes / transfers.len();
+        for mut transfer in transfers {
+            transfer.sent_bytes += share_bytes;
+            let result = if transfer.sent_bytes >= transfer.batch.len() {
+                self.commit_batch(index, transfer.query, &transfer.batch)
+            } else if self.now_ms - transfer.start_ms >= GATEWAY_TIMEOUT_MS {
+                None
+            } else {
+                self.add_transfer(index, transfer);
+                continue;
+            };
+            let id = transfer.id;
+            let event = Event::DeliveryResponse { id, result };
+            self.schedule_input(index, 10, Input::Event(event));
+        }
+    }
+
+    fn add_transfer(&mut self, index: usize, transfer: Transfer) {
+        if self.relays[index].transfers.is_empty() {
+            self.schedule_input(index, 1000 / UPLINK_STEPS_PER_S as u64, Input::UplinkTimer);
+        }
+        self.relays[index].transfers.push(transfer);
     }
 
     fn apply_event(&mut self, index: usize, event: Event) {
@@ -349,7 +401,26 @@ impl World {
                     _ = self.answers.insert(id as u32, result.map(drop))
                 }
                 Action::RunJob(job) => {
-                    self.schedule_input(index, self.relays[index].job_duration_ms, Input::Job(job))
+                    let relay = &mut self.relays[index];
+                    let count = relay.job_count_before_hang;
+                    relay.job_count_before_hang = count.and_then(|count| count.checked_sub(1));
+                    let duration_ms = match count {
+                        Some(0) => HANG_MS,
+                        _ => relay.job_duration_ms,
+                    };
+                    self.schedule_input(index, duration_ms, Input::Job(job))
+                }
+                Action::Deliver { id, query, batch }
+                    if self.relays[index].uplink_bytes_per_s.is_some() =>
+                {
+                    let transfer = Transfer {
+                        id,
+                        query,
+                        batch,
+                        sent_bytes: 0,
+                        start_ms: self.now_ms,
+                    };
+                    self.add_transfer(index, transfer);
                 }
                 Action::Deliver { id, query, batch } => {
                     let result = self.commit_batch(index, query, &batch);
@@ -480,7 +551,8 @@ impl World {
         batch: &Bytes,
     ) -> Option<DeliveryResult> {
         self.batch_permit_count = self.batch_permit_count.checked_sub(1)?;
-        let is_reachable = self.is_cluster_up && self.relays[index].reaches_cluster;
+        let relay = &self.relays[index];
+        let is_reachable = self.is_cluster_up && relay.reaches_cluster && !relay.is_refused;
         Some(
             match self.epochs.get(&query.epoch).filter(|_| is_reachable)? {
                 RelayEpochState::Closed => DeliveryResult::Closed,

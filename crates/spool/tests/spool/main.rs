@@ -6,4 +6,5 @@ mod copies;
 mod delay;
 mod files;
 mod harness;
+mod stalls;
 mod takeover;

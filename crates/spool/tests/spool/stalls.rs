@@ -1,0 +1,95 @@
+//! A relay that runs but makes no progress does not keep envelopes from the cluster.
+
+use asterism_spool::SpoolSettings;
+
+use crate::harness::*;
+
+/// The time after which the spool treats any job as hung.
+const JOB_TIMEOUT_MS: u64 = 20_000;
+
+#[test]
+fn peer_delivers_the_open_journal_of_a_relay_whose_disk_hangs() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    world.relays[0].job_duration_ms = HANG_MS;
+    world.submit_upload(0, 10, EPOCH, false);
+    world.run_for(DELAY_MS + 1000);
+    assert_eq!(world.count_duplicates(), 0);
+    world.relays[0].job_duration_ms = 2;
+    world.run_for(HANG_MS);
+    assert_eq!((world.count_duplicates(), world.count_files()), (0, 0));
+    world.send_uploads(0, 11..12);
+}
+
+/// The jobs save the record, and mix, write, read and truncate the segment.
+#[test]
+fn peer_delivers_whichever_single_job_hangs() {
+    for job_count in 0..150 {
+        let mut world = World::start_with(job_count.into(), 3, create_settings());
+        world.send_uploads(0, 0..100);
+        world.relays[0].job_count_before_hang = Some(job_count);
+        world.run_for(DELAY_MS + JOB_TIMEOUT_MS + TAKEOVER_MS);
+        assert_eq!(world.count_duplicates(), 0, "job_count={job_count}");
+        assert!(!world.get_report(0).accepts_uploads);
+        world.run_for(HANG_MS);
+        let counts = (world.count_duplicates(), world.count_files());
+        assert_eq!(counts, (0, 0), "job_count={job_count}");
+    }
+}
+
+#[test]
+fn peer_delivers_a_journal_whose_segment_is_only_on_a_hung_disk() {
+    // The disk hangs before, while or after it stores the segment.
+    for hang_ms in (1900..17_000).step_by(250) {
+        let mut world = World::start_with(hang_ms, 2, create_settings());
+        world.send_uploads(0, 0..100);
+        world.max_request_bytes = 4096;
+        world.run_for(hang_ms);
+        world.relays[0].job_duration_ms = HANG_MS;
+        world.run_for(DELAY_MS + JOB_TIMEOUT_MS);
+        world.count_duplicates();
+    }
+}
+
+#[test]
+fn peer_delivers_in_time_for_a_relay_whose_batches_all_fail() {
+    for seed in 0..5 {
+        let mut world = World::start_with(seed, 3, create_settings());
+        world.relays[0].is_refused = true;
+        let receipt_times_ms = Vec::from_iter((0..40).map(|number| {
+            world.run_for(TAKEOVER_MS + 70 * seed);
+            world.send_uploads(0, number..number + 1);
+            world.now_ms
+        }));
+        world.run_for(DELAY_MS + 2 * TAKEOVER_MS);
+        assert_eq!(world.count_duplicates(), 0);
+        for delivery in &world.deliveries {
+            let delay_ms = delivery.time_ms - receipt_times_ms[delivery.id.0 as usize];
+            assert!(delay_ms <= DELAY_MS + 2 * TAKEOVER_MS, "{delay_ms} ms");
+        }
+        world.relays[0].is_refused = false;
+        world.wait_until(3 * TAKEOVER_MS, |world| world.get_status(0).can_deliver);
+    }
+}
+
+#[test]
+fn backlog_is_delivered_over_a_link_on_which_concurrent_or_full_batches_time_out() {
+    // Each upload has 1 KiB. At the lower rate, a single batch of 1 MiB times out too.
+    for (bytes_per_s, upload_count) in [(500_000, 20_000), (20_000, 3000)] {
+        let settings = SpoolSettings {
+            segment_size_bytes: SpoolSettings::MAX_SEGMENT_SIZE_BYTES,
+            ..create_settings()
+        };
+        let mut world = World::start_with(1, 2, settings);
+        world.is_cluster_up = false;
+        for number in (0..upload_count).step_by(1000) {
+            world.send_uploads(0, number..number + 1000);
+        }
+        world.run_for(DELAY_MS);
+        (world.relays.iter_mut()).for_each(|relay| relay.uplink_bytes_per_s = Some(bytes_per_s));
+        world.is_cluster_up = true;
+        let transfer_ms = u64::from(upload_count) * 1040 * 1000 / bytes_per_s as u64;
+        world.run_for(2 * transfer_ms + 30_000);
+        assert!(world.count_duplicates() < upload_count as usize);
+    }
+}
