@@ -45,6 +45,12 @@ impl ShardIdentity {
     pub(crate) fn has_retry_queue(&self) -> bool {
         self.version >= FormatVersion::V3
     }
+
+    /// Returns whether the totals of a result file include the rows that are not published, which
+    /// exist if the shard froze during a reveal.
+    pub(crate) fn has_unpublished_reports_in_results(&self) -> bool {
+        self.version >= FormatVersion::V4
+    }
 }
 
 impl fmt::Debug for ShardIdentity {

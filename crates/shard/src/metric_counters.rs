@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
-use asterism_storage::Result;
+use asterism_protocol::Metric;
 use serde::{Deserialize, Serialize};
 
-use crate::row_key;
+use crate::ShardIdentity;
 use crate::rows::RowTable;
 
 /// One shard's terms of the totals of one metric.
@@ -17,7 +17,8 @@ use crate::rows::RowTable;
 pub struct MetricCounters {
     /// Reports in the published rows of depth 1.
     pub counted: u64,
-    /// Reports whose first layer is stored sealed. It decreases at a reveal.
+    /// Reports whose first layer is stored sealed, or in a row that is not published yet. It
+    /// decreases at a reveal.
     pub sealed: u64,
     /// Reports whose first layer is invalid under its group's revealed key.
     pub invalid: u64,
@@ -64,36 +65,49 @@ impl UncountedReports {
         }
     }
 
-    /// Takes time proportional to the metric's rows at depth 1.
+    /// Reads one count in memory per row of the metric at depth 1.
     pub fn compute_counters(
         &self,
         metric_index: u32,
-        rows: &mut RowTable,
-    ) -> Result<MetricCounters> {
-        let entry = self
-            .0
-            .get(metric_index as usize)
-            .copied()
-            .unwrap_or_default();
-        let keys = row_key::build_descendant_range(metric_index, 1, &[""; 0]);
-        let first_rows = rows.scan_key_range(&keys.start, Some(&keys.end))?;
-        Ok(MetricCounters {
-            counted: first_rows
-                .map(|row| Ok(row?.counts.reports))
-                .sum::<Result<_>>()?,
+        metrics: &[Metric],
+        rows: &RowTable,
+    ) -> MetricCounters {
+        let index = metric_index as usize;
+        let Some((entry, metric)) = self.0.get(index).zip(metrics.get(index)) else {
+            return MetricCounters::default();
+        };
+        let mut counters = MetricCounters {
+            counted: 0,
             sealed: entry.sealed_count,
             invalid: entry.invalid_count,
-        })
+        };
+        // A reveal moves reports into their row long before that has the clients to be published.
+        for counts in rows.iterate_first_layer_counts(metric_index) {
+            match counts.clients >= metric.threshold().into() {
+                true => counters.counted += counts.reports,
+                false => counters.sealed += counts.reports,
+            }
+        }
+        counters
     }
 
     /// Omits the metrics without reports: a final shard still learns new metrics, and its replicas
     /// write their results at different log positions.
-    pub fn compute_results(&self, rows: &mut RowTable) -> Result<BTreeMap<u32, MetricCounters>> {
+    pub fn compute_results(
+        &self,
+        identity: &ShardIdentity,
+        metrics: &[Metric],
+        rows: &RowTable,
+    ) -> BTreeMap<u32, MetricCounters> {
         let mut results = BTreeMap::new();
-        for index in 0..self.0.len() as u32 {
-            results.insert(index, self.compute_counters(index, rows)?);
+        for (index, entry) in (0..).zip(&self.0) {
+            let mut counters = self.compute_counters(index, metrics, rows);
+            if !identity.has_unpublished_reports_in_results() {
+                counters.sealed = entry.sealed_count;
+            }
+            results.insert(index, counters);
         }
         results.retain(|_, counters| *counters != MetricCounters::default());
-        Ok(results)
+        results
     }
 }

@@ -221,16 +221,12 @@ impl Shard {
                     received_sequences: channels.get_received_sequences(),
                 })
             }
-            ShardQuery::MetricCounters(metric_index) => ShardResponse::MetricCounters(
-                self.identity
-                    .has_metric_counters()
-                    .then(|| {
-                        self.state
-                            .uncounted_reports
-                            .compute_counters(*metric_index, rows)
-                    })
-                    .transpose()?,
-            ),
+            ShardQuery::MetricCounters(metric_index) => {
+                let state = &self.state;
+                ShardResponse::MetricCounters(self.identity.has_metric_counters().then(|| {
+                    (state.uncounted_reports).compute_counters(*metric_index, &state.metrics, rows)
+                }))
+            }
         })
     }
 
@@ -274,9 +270,9 @@ impl Shard {
     /// `writer`. All final replicas of a shard write identical bytes.
     pub fn write_results(&mut self, writer: &mut BlockWriter) -> Result<()> {
         let (state, rows) = (&self.state, &mut self.tally.rows);
-        let metric_counters = (self.identity.has_metric_counters())
-            .then(|| state.uncounted_reports.compute_results(rows))
-            .transpose()?;
+        let metric_counters = (self.identity.has_metric_counters()).then(|| {
+            (state.uncounted_reports).compute_results(&self.identity, &state.metrics, rows)
+        });
         write_result_file(writer, rows, &state.counters, metric_counters)
     }
 

@@ -9,6 +9,7 @@ mod definition_store;
 mod key_order;
 mod scan;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use asterism_protocol::{Metric, RecoveredGroup};
@@ -41,6 +42,8 @@ pub(crate) struct RowTable {
     rows: Vec<Row>,
     group_index: HashIndex,
     key_order: KeyOrder,
+    /// By metric index, the indexes of the rows at depth 1.
+    first_layer_rows: BTreeMap<u32, Vec<u32>>,
     /// One bit per row, set if its counts differ from those in `count_log`.
     dirty_words: Vec<u64>,
     count_log: CountLog,
@@ -62,6 +65,7 @@ impl RowTable {
             rows: Vec::new(),
             group_index: HashIndex::default(),
             key_order: KeyOrder::default(),
+            first_layer_rows: BTreeMap::new(),
             dirty_words: Vec::new(),
             count_log: CountLog::default(),
             account: budget.register_account(),
@@ -134,6 +138,12 @@ impl RowTable {
         self.mark_dirty(row_index);
     }
 
+    /// Returns the counts of a metric's rows at depth 1, published or not, without a disk read.
+    pub fn iterate_first_layer_counts(&self, metric_index: u32) -> impl Iterator<Item = Counts> {
+        let row_indexes = self.first_layer_rows.get(&metric_index).into_iter();
+        (row_indexes.flatten()).map(|&row_index| self.rows[row_index as usize].counts)
+    }
+
     /// Prefetches for [`Self::find_row`]. Each pass loads the addresses that the next one needs.
     /// Returns one bit for each of at most 32 `keys`, which is clear if the group has no row.
     #[inline]
@@ -191,6 +201,10 @@ impl RowTable {
         let mut trailer = Reader(&unread.0[..max_trailer_bytes]);
         let group = RowDefinition::read(key, &mut trailer)?.group;
         reader.0 = &unread.0[max_trailer_bytes - trailer.0.len()..];
+        if group.layer_index == 0 {
+            let row_indexes = self.first_layer_rows.entry(group.metric_index).or_default();
+            row_indexes.push(self.rows.len() as u32);
+        }
         self.rows.push(Row {
             key_location: (key_offset as u64) << KEY_SIZE_BITS | key.len() as u64,
             counts: Counts::default(),
@@ -204,8 +218,10 @@ impl RowTable {
 
     /// Spills definitions, or loads one chunk of them and then returns true.
     fn enforce_memory_limit(&mut self) -> Result<bool> {
-        let index_bytes =
-            self.len() * (size_of::<Row>() + size_of::<u32>()) + self.group_index.size_bytes();
+        let first_layer_count: usize = self.first_layer_rows.values().map(Vec::len).sum();
+        let index_bytes = self.len() * (size_of::<Row>() + size_of::<u32>())
+            + first_layer_count * size_of::<u32>()
+            + self.group_index.size_bytes();
         let limit_bytes = (self.account.get_allowance_bytes()).saturating_sub(index_bytes);
         self.definitions.spill_chunks(limit_bytes)?;
         let has_loaded = self.definitions.load_chunk(limit_bytes)?;

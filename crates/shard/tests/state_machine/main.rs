@@ -5,6 +5,7 @@ mod collector;
 mod counting;
 mod decoders;
 mod fixture;
+mod large_reveals;
 mod reads;
 mod released_rules;
 mod replication;
