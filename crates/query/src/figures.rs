@@ -5,9 +5,10 @@
 use std::ops::RangeInclusive;
 
 use asterism_cluster_api::EpochState;
-use asterism_protocol::Estimate;
+use asterism_protocol::{Estimate, Mode};
 
-use crate::documents::{Absence, Counts, Figures, Interval};
+use crate::documents::{Absence, ClientBounds, Counts, Figures, Interval};
+use crate::ranking::RowSum;
 use crate::source::MetricSource;
 
 /// The normal quantile of a two-sided 95% interval.
@@ -18,6 +19,11 @@ const Z_SCORE: f64 = 1.96;
 pub struct FigureContext {
     is_sampled: bool,
     pub is_lower_bound: bool,
+    /// Whether one client can count in several rows.
+    has_overlapping_rows: bool,
+    is_summed: bool,
+    /// The distinct clients with the prefix, if it has a row.
+    pub parent_clients: Option<u64>,
     /// Whether each value is one stored row that has lost no report.
     has_exact_rows: bool,
     /// Until the close, a report that the parent has counted may be in transit to any child.
@@ -49,6 +55,9 @@ impl FigureContext {
         Self {
             is_closed,
             is_sampled,
+            has_overlapping_rows: source.metric().mode() == Mode::AllValues,
+            is_summed,
+            parent_clients: None,
             is_lower_bound: is_incomplete || is_rollup || (is_summed && !is_covered),
             has_exact_rows: has_totals && !is_summed,
             parent_reports: parent_reports.map(|bounds| Interval {
@@ -80,9 +89,34 @@ impl FigureContext {
         Figures {
             counts,
             estimate: (self.is_sampled).then(|| Estimate::from_sample(counts.clients)),
+            distinct_clients: None,
             is_lower_bound: self.is_lower_bound,
             share: self.compute_share(counts.reports as f64, !self.has_final_counts()),
         }
+    }
+
+    /// Returns the figures of one value of a ranking.
+    pub fn compute_sum_figures(&self, sum: RowSum) -> Figures {
+        Figures {
+            distinct_clients: (self.compute_client_bounds(sum)).filter(|_| self.is_summed),
+            ..self.compute_figures(sum.counts)
+        }
+    }
+
+    /// Returns whether the figures of each value have `distinct_clients`.
+    pub fn has_client_bounds(&self) -> bool {
+        self.has_overlapping_rows && self.is_summed
+    }
+
+    /// Returns `None` if the rows of `sum` have no client in common. At one extreme its largest row has
+    /// all clients. At the other, the rows are disjoint and each sealed report adds a client.
+    pub fn compute_client_bounds(&self, sum: RowSum) -> Option<ClientBounds> {
+        let min = sum.max_row_clients;
+        let max = self.get_max_report_count().map(|report_count| {
+            let max = sum.counts.clients + (report_count - self.revealed_reports as u64);
+            max.min(self.parent_clients.unwrap_or(u64::MAX)).max(min)
+        });
+        (self.has_overlapping_rows).then_some(ClientBounds { min, max })
     }
 
     /// Returns whether every report of the remainder has a value that is not published.
@@ -128,9 +162,8 @@ impl FigureContext {
     }
 }
 
-/// Returns the relative change of `clients`, widened by the sampling error of estimates.
+/// Returns the relative change of the distinct clients, widened by the sampling error of estimates.
 pub fn compute_change(old: Figures, new: Figures) -> Interval<Option<f64>> {
-    let ratio = new.counts.clients as f64 / old.counts.clients as f64;
     let estimates = [old.estimate, new.estimate].into_iter().flatten();
     let log_variance: f64 = estimates
         .map(|estimate| {
@@ -138,8 +171,9 @@ pub fn compute_change(old: Figures, new: Figures) -> Interval<Option<f64>> {
         })
         .sum();
     let error_factor = (Z_SCORE * log_variance.sqrt()).exp();
+    let (old, new) = (old.get_client_bounds(), new.get_client_bounds());
     Interval {
-        min: (!old.is_lower_bound).then_some(ratio / error_factor - 1.0),
-        max: (!new.is_lower_bound).then_some(ratio * error_factor - 1.0),
+        min: (old.max).map(|old_max| new.min as f64 / old_max as f64 / error_factor - 1.0),
+        max: (new.max).map(|new_max| new_max as f64 / old.min as f64 * error_factor - 1.0),
     }
 }

@@ -1,8 +1,10 @@
 //! Formats the figures that the operator API has computed.
 
-use asterism_query::documents::{Absence, Figures, Interval};
+use asterism_query::documents::{Absence, ClientBounds, Figures, Interval};
 
 pub const SHARE_DEFINITION: &str = "Share is of the reports with the prefix. Its interval allows for any content of the sealed ones.";
+
+pub const ROW_SUM_DEFINITION: &str = "Clients are distinct. In the row sum, a client counts once for each summed row that it reported.";
 
 pub fn name_count_columns(is_sampled: bool) -> [&'static str; 2] {
     match is_sampled {
@@ -22,7 +24,22 @@ pub fn format_counts(figures: Figures, is_lower_bound: bool) -> [String; 2] {
         None => figures.counts.reports.to_string(),
     };
     let bound_sign = if is_lower_bound { "≥" } else { "" };
-    [figures.counts.clients.to_string(), second].map(|text| format!("{bound_sign}{text}"))
+    let clients = match figures.distinct_clients {
+        None => format!("{bound_sign}{}", figures.counts.clients),
+        Some(ClientBounds { min, max: None }) => format!("≥{min}"),
+        Some(ClientBounds {
+            min,
+            max: Some(max),
+        }) if min < max => format!("{min} to {max}"),
+        Some(ClientBounds { min, .. }) => min.to_string(),
+    };
+    [clients, format!("{bound_sign}{second}")]
+}
+
+/// Returns an empty text unless `figures` is a sum in which a client can count several times.
+pub fn format_row_sum(figures: Option<Figures>) -> String {
+    let sum = figures.filter(|figures| figures.distinct_clients.is_some());
+    sum.map_or_else(String::new, |sum| sum.counts.clients.to_string())
 }
 
 pub fn format_share(share: Option<Interval>) -> String {
@@ -65,6 +82,16 @@ fn format_interval(interval: Interval<Option<f64>>, format_percent: fn(f64) -> S
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sum_over_rows_is_printed_as_bounds_of_the_distinct_clients() {
+        for (max, expected) in [(None, "≥60"), (Some(60), "60"), (Some(130), "60 to 130")] {
+            let mut figures = Figures::default();
+            (figures.counts.clients, figures.counts.reports) = (120, 140);
+            figures.distinct_clients = Some(ClientBounds { min: 60, max });
+            assert_eq!(format_counts(figures, true), [expected, "≥140"]);
+        }
+    }
 
     #[test]
     fn printed_share_contains_the_exact_share() {

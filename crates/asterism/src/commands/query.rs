@@ -5,7 +5,10 @@ use asterism_query::documents::{Absence, Figures, Finality, Quantile, ValuesPage
 use clap::Args;
 
 use super::DirectoryArgument;
-use super::figures::{SHARE_DEFINITION, format_counts, format_share, name_count_columns};
+use super::figures::{
+    ROW_SUM_DEFINITION, SHARE_DEFINITION, format_counts, format_row_sum, format_share,
+    name_count_columns,
+};
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
 use crate::terminal::{format_table, print_json, print_line};
@@ -88,6 +91,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if page.is_lower_bound && !page.is_incomplete && !page.values.is_empty() {
         eprintln!("≥ marks a lower bound: sealed reports may have the same value.");
     }
+    if has_row_sums(&page) {
+        eprintln!("{ROW_SUM_DEFINITION}");
+    }
     if let Some(reports) = page.metric_reports {
         eprintln!(
             "The metric has {} accepted reports: {} counted, {} sealed at the first attribute, {} invalid.",
@@ -115,14 +121,26 @@ fn print_values(page: &ValuesPage, rows: &[(&str, Option<Figures>)], has_bars: b
         let share = format_share(figures.map_or(page.unpublished_share, |figures| figures.share));
         let bar_width = (get_reports(figures) * MAX_BAR_WIDTH).div_ceil(max_reports);
         let bar = "█".repeat(if has_bars { bar_width as usize } else { 0 });
-        [value.to_owned(), first, second, share, bar]
+        [
+            value.to_owned(),
+            first,
+            second,
+            share,
+            format_row_sum(figures),
+            bar,
+        ]
     });
     let is_sampled = page.values.iter().any(|row| row.figures.estimate.is_some());
     let [first, second] = name_count_columns(is_sampled);
+    let row_sum = if has_row_sums(page) { "row sum" } else { "" };
     print_line(format_table(
-        [&page.attribute, first, second, "share", ""],
+        [&page.attribute, first, second, "share", row_sum, ""],
         rows,
     ))
+}
+
+fn has_row_sums(page: &ValuesPage) -> bool {
+    (page.values.iter()).any(|row| row.figures.distinct_clients.is_some())
 }
 
 fn print_quantiles(quantiles: &[Quantile]) -> Result<()> {

@@ -13,7 +13,7 @@ const MAX_MARKER_COUNT = 16;
  * @property {string} description
  * @property {number} widthPx
  * @property {{label: string, isProvisional?: boolean}[]} columns
- * @property {{color: string, values: (number | undefined)[]}[]} series A missing value is a gap.
+ * @property {{color: string, values: (number | undefined)[], tooltips?: string[]}[]} series A missing value is a gap.
  * @property {number} [selectedIndex] The column that gets a vertical line.
  */
 
@@ -52,13 +52,17 @@ export function renderLineChart({ description, widthPx, columns, series, selecte
       columns[index].label,
     );
   });
-  const lines = series.map(({ color, values }) => {
+  const lines = series.map(({ color, values, tooltips }) => {
     const shapes = values.flatMap((value, index) => {
       if (value === undefined) return [];
       const { label, isProvisional } = columns[index];
       const [x, y, previous] = [computeX(index), computeY(value), values[index - 1]];
       const style = { class: isProvisional && "provisional" };
-      const tooltip = createSvgElement("title", {}, `${label}: ${formatInteger(value)}`);
+      const tooltip = createSvgElement(
+        "title",
+        {},
+        `${label}: ${tooltips?.[index] ?? formatInteger(value)}`,
+      );
       return [
         previous !== undefined &&
           createSvgElement("line", {

@@ -2,7 +2,7 @@
 
 import { formatCount, formatInteger, formatShare } from "./format.js";
 
-/** @import { Absence, Figures, Interval, Metric } from "./types.js" */
+/** @import { Absence, ClientBounds, Figures, Interval, Metric } from "./types.js" */
 
 const formatSignedPercent = new Intl.NumberFormat("en", {
   style: "percent",
@@ -16,12 +16,30 @@ export function isPrivate(metric) {
 }
 
 /**
- * Formats the clients of the whole fleet: a count, or an estimate with its standard error.
+ * Formats the distinct clients of the whole fleet: a count, its bounds, or an estimate with its
+ * standard error.
  * @param {Figures} figures
  */
-export function formatClients({ clients, estimated_clients, standard_error, is_lower_bound }) {
+export function formatClients(figures) {
+  const { clients, distinct_clients, estimated_clients, standard_error, is_lower_bound } = figures;
+  if (distinct_clients) return formatClientBounds(distinct_clients);
   const count = formatCount(estimated_clients ?? clients, is_lower_bound);
   return standard_error === undefined ? count : `${count} ±${formatInteger(standard_error)}`;
+}
+
+/** @param {ClientBounds} bounds */
+export function formatClientBounds({ min, max }) {
+  if (max === null || max === min) return formatCount(min, max === null);
+  return `${formatInteger(min)}–${formatInteger(max)}`;
+}
+
+/**
+ * Like `formatClients`, with the sum over rows that a bar or a line shows, if there is one.
+ * @param {Figures} figures
+ */
+export function describeClients(figures) {
+  const rowSum = figures.distinct_clients ? `, row sum ${formatInteger(figures.clients)}` : "";
+  return `${formatClients(figures)} clients${rowSum}`;
 }
 
 /**

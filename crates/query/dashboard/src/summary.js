@@ -9,7 +9,7 @@ import {
   renderSwatch,
 } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
-import { formatAbsence, formatClients, isPrivate } from "./figures.js";
+import { formatAbsence, formatClientBounds, formatClients, isPrivate } from "./figures.js";
 import {
   formatCompact,
   formatCount,
@@ -138,7 +138,7 @@ export function updateStatistics(view, page) {
  */
 function describeTotals(
   { metric, route },
-  { parent, parent_absence, revealed, coverage, metric_reports, is_incomplete },
+  { parent, parent_absence, revealed, distinct_clients, coverage, metric_reports, is_incomplete },
 ) {
   if (parent) {
     const figures = [formatClients(parent), formatCount(parent.reports, parent.is_lower_bound)];
@@ -162,7 +162,12 @@ function describeTotals(
       ? [formatCount(count, isLowerBound), note]
       : ["Unknown", "nothing is published"];
   return [
-    describeSum(revealed.clients, "summed over published rows"),
+    distinct_clients && revealed.reports
+      ? [
+          formatClientBounds(distinct_clients),
+          `distinct; row sum ${formatInteger(revealed.clients)}`,
+        ]
+      : describeSum(revealed.clients, "summed over published rows"),
     metric_reports
       ? [formatCount(metric_reports.accepted, is_incomplete), "accepted for this metric"]
       : describeSum(revealed.reports, "in published rows"),

@@ -5,6 +5,7 @@ import { findColumnIndex, renderLineChart } from "./chart.js";
 import { renderNote, renderSwatch } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
 import {
+  describeClients,
   formatAbsence,
   formatChange,
   formatClients,
@@ -120,8 +121,9 @@ function updateTrend() {
   const { view, trend } = displayed;
   const { values, points } = trend;
   const selectedIndex = findSelectedIndex(points);
+  const hasRowSums = points.some(({ counts }) => counts.some((entry) => entry?.distinct_clients));
   const chart = renderLineChart({
-    description: "Clients by epoch",
+    description: `${hasRowSums ? "Row sums" : "Clients"} by epoch`,
     widthPx: getElement("trend").clientWidth,
     columns: points.map((point) => ({
       label: formatShortTime(point),
@@ -132,6 +134,7 @@ function updateTrend() {
       values: points.map(
         ({ counts }) => counts[index]?.estimated_clients ?? counts[index]?.clients,
       ),
+      tooltips: points.map(({ counts }) => (counts[index] ? describeClients(counts[index]) : "")),
     })),
     selectedIndex,
   });
@@ -179,6 +182,7 @@ function updateTrend() {
       compared.length > 0 && `Change from epoch ${compared[0].epoch} to ${compared[1].epoch}. `,
       compared.length > 0 && isPrivate(view.metric) && "It is a 95% confidence interval. ",
       changes.includes("?") && "?: unknown. ",
+      hasRowSums && "Lines are row sums, in which a client counts once for each of its rows. ",
       "Dotted: provisional or a lower bound. Gap: not published.",
     ),
   );

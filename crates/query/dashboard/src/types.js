@@ -4,7 +4,8 @@
 /** @typedef {{name: string, threshold: number, mode?: string, attributes: {name: string}[], lastEpoch?: number, annotations?: Annotations}} Metric */
 /** @typedef {{clients: number, reports: number}} Counts */
 /** @typedef {{min: number | null, max: number | null}} Interval */
-/** @typedef {Counts & {estimated_clients?: number, standard_error?: number, is_lower_bound: boolean, share: Interval | null}} Figures */
+/** @typedef {{min: number, max: number | null}} ClientBounds */
+/** @typedef {Counts & {distinct_clients?: ClientBounds, estimated_clients?: number, standard_error?: number, is_lower_bound: boolean, share: Interval | null}} Figures */
 /** @typedef {Figures & {value: string}} ValueCount */
 /** @typedef {{description: string, owner: string, expires_ms: number | null}} Annotations */
 /** @typedef {{percent: number, at_least: number | null, below: number | null}} Quantile */
@@ -37,6 +38,7 @@
  * @property {Figures | null} parent
  * @property {Absence} parent_absence
  * @property {Counts} revealed
+ * @property {ClientBounds} [distinct_clients]
  * @property {Counts | null} sealed
  * @property {number | null} coverage
  * @property {number | null} max_coverage

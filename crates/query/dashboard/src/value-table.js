@@ -2,7 +2,7 @@
 
 import { renderBadge, renderBar, renderSwatch } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
-import { formatClients, formatShareInterval, isPrivate } from "./figures.js";
+import { describeClients, formatClients, formatShareInterval, isPrivate } from "./figures.js";
 import { formatCount, formatInteger, formatQuantity } from "./format.js";
 import { buildLink, buildValuesLink } from "./route.js";
 import { getSeriesColor } from "./trend.js";
@@ -66,9 +66,10 @@ export function updateValueTable(view, page, trendValues, newValues) {
   style.setProperty("--value-length", String(valueLength));
   const rows = sortedRows.map((row, index) => {
     const isNew = newValues.has(row.value);
+    const title = !!row.distinct_clients && describeClients(row);
     return createElement(
       "tr",
-      { "data-key": row.value, tabindex: index ? -1 : 0, class: isNew && "new" },
+      { "data-key": row.value, tabindex: index ? -1 : 0, class: isNew && "new", title },
       renderValueCell(view, row.value, values, trendValues.indexOf(row.value), isNew),
       ...renderCountCells(row, scale, rowTexts[index]),
     );
@@ -126,6 +127,8 @@ function listDefinitions({ metric }, page) {
       (isSingle
         ? "Each client counts once, with its first answer of the epoch."
         : "A client that changed its answer counts in each of its rows."),
+    page.values.some((row) => row.distinct_clients) &&
+      "Clients are the bounds of the distinct clients. The order and the bars follow the row sum.",
     page.unpublished_share &&
       `Share is of the ${base} ${parent ? "with this prefix" : "of this metric"}.`,
     page.unpublished_share &&

@@ -83,19 +83,24 @@ describe("three closed epochs", () => {
 
   test("a breakdown that lacks a sealed part is a lower bound", async (context) => {
     const page = await openPage(context, cluster, `attribute=locale&epoch=${epochs[1]}`);
-    await expectTexts(page, CLIENTS, ["≥90"]);
-    await expectTexts(page, STATISTICS, ["≥90", "139", "1", "64.7%"]);
-    await expectTexts(page, LEGEND, ["≥90", "≥-30.8%"]);
+    await expectTexts(page, CLIENTS, ["90–139"]);
+    await expectTexts(page, STATISTICS, ["90–139", "139", "1", "64.7%"]);
+    await expectTexts(page, LEGEND, ["90–139", "-30.8% to +98.6%"]);
     const options = ["--metric=usage", `--epoch=${epochs[1]}`, "--attribute=locale"];
     const { stdout, stderr } = await cluster.runCommand("query", ...options);
-    assert.match(stdout, /de-DE +≥90 +≥90 +64.7% to 100.0%/);
+    assert.match(stdout, /de-DE +90 to 139 +≥90 +64.7% to 100.0% +90/);
     await expectTexts(page, "#results .share", ["64.7–100.0%", "64.7–100.0%"]);
     const trend = await cluster.runCommand("trend", ...options);
-    assert.match(trend.stdout, /≥90 +final +64.7% to 100.0% +≥-30.8%/);
+    assert.match(trend.stdout, /90 to 139 +≥90 +final +64.7% to 100.0% +-30.8% to \+98.6%/);
     assert.match(stderr, /cover 64.7%/);
     await page.keyboard.type("]");
-    await expectTexts(page, STATISTICS, ["170", "170", "1", "100.0%"]);
-    await expectTexts(page, LEGEND, ["170", "≤+88.9%"]);
+    await expectTexts(page, STATISTICS, ["90–170", "170", "1", "100.0%"]);
+    await expectTexts(page, LEGEND, ["90–170", "-35.3% to +88.9%"]);
+    const tooltips = await page.locator("#trend circle title").allTextContents();
+    assert(
+      tooltips.some((text) => text.endsWith(": 90–170 clients, row sum 170")),
+      `${tooltips}`,
+    );
   });
 
   test("the trend gives dates and counts by keyboard and by touch", async (context) => {

@@ -107,8 +107,8 @@ describe("an open epoch", () => {
     const page = await openPage(context, cluster, "");
     await page.getByTitle("Break down by locale").click();
     await expectTexts(page, VALUES, ["de-DE", "es-MX", "fr-FR"]);
-    await expectTexts(page, CLIENTS, ["≥110", "≥70", "≥51"]);
-    await expectTexts(page, STATISTICS, ["≥231", "280", "3", "82.5%"]);
+    await expectTexts(page, CLIENTS, ["60–159", "70–119", "51–100"]);
+    await expectTexts(page, STATISTICS, ["70–280", "280", "3", "82.5%"]);
   });
 
   test("paging and search reach values beyond the first page", async (context) => {
@@ -142,7 +142,12 @@ describe("an open epoch", () => {
       [
         "attribute=locale",
         "usage-0-provisional-by-locale-lower-bounds.csv",
-        ["locale,depth,clients,reports", '"de-DE",2,110,110', '"es-MX",2,70,70', '"fr-FR",2,51,51'],
+        [
+          "locale,depth,clients,reports,min_distinct_clients,max_distinct_clients",
+          '"de-DE",2,110,110,60,159',
+          '"es-MX",2,70,70,70,119',
+          '"fr-FR",2,51,51,51,100',
+        ],
       ],
     ]) {
       const page = await openPage(context, cluster, fragment);

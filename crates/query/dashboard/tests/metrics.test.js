@@ -29,7 +29,7 @@ describe("metrics with sealed first attributes", () => {
 
   test("the first attribute has the coverage of its own metric", async (context) => {
     const page = await openPage(context, cluster, "metric=themes");
-    await expectTexts(page, STATISTICS, ["≥60", "100", "1", "60.0%"]);
+    await expectTexts(page, STATISTICS, ["60–100", "100", "1", "60.0%"]);
     await expectMatch(page, "#value-statistics", /40 reports sealed/);
     await page.keyboard.type("mlab\n");
     await expectTexts(page, STATISTICS, ["Unknown", "30", "0", "0.0%"]);

@@ -33,12 +33,35 @@ pub struct Figures {
     /// Only for a differentially private metric, whose counts are those of a sample.
     #[serde(flatten)]
     pub estimate: Option<Estimate>,
+    /// Only if `counts` is a sum over rows in which one client can count several times.
+    /// `counts.clients` is then neither the number of clients nor a bound of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub distinct_clients: Option<ClientBounds>,
     /// True if `counts` and `estimate` may lack sealed or lost reports.
     #[serde(default)]
     pub is_lower_bound: bool,
     /// The value's fraction of the reports with its prefix, whatever the sealed ones contain.
     /// `None` for a differentially private metric, and in an incomplete epoch.
     pub share: Option<Interval>,
+}
+
+impl Figures {
+    /// Returns the bounds of the distinct clients, or for a private metric of the sampled ones.
+    pub fn get_client_bounds(&self) -> ClientBounds {
+        self.distinct_clients.unwrap_or(ClientBounds {
+            min: self.counts.clients,
+            max: (!self.is_lower_bound).then_some(self.counts.clients),
+        })
+    }
+}
+
+/// Inclusive bounds of a number of distinct clients, whatever the sealed reports contain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientBounds {
+    /// The lower bound.
+    pub min: u64,
+    /// The upper bound, if it is known.
+    pub max: Option<u64>,
 }
 
 /// Inclusive bounds.
@@ -82,6 +105,9 @@ pub struct ValuesPage {
     pub parent_absence: Absence,
     /// The sum of all values, regardless of search and page.
     pub revealed: Counts,
+    /// The clients of the metric, if `prefix` is empty and a client can report several values.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub distinct_clients: Option<ClientBounds>,
     /// `parent` minus `revealed`. Its `clients` is a lower bound, and 0 only if its `reports` is.
     /// `None` without a parent, and in an incomplete epoch.
     pub sealed: Option<Counts>,
@@ -195,7 +221,7 @@ pub struct TrendFigures {
     /// Its figures.
     #[serde(flatten)]
     pub figures: Figures,
-    /// The relative change of `clients` from the trend's previous closed epoch to this closed one.
+    /// The relative change of the distinct clients from the trend's previous closed epoch to this one.
     /// A bound is `None` if it is unknown. For estimates, it is a 95% confidence interval.
     #[serde(default)]
     pub change: Interval<Option<f64>>,

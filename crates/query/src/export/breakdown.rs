@@ -34,21 +34,21 @@ impl Breakdown {
         let mut cursor = None;
         loop {
             let mut page = ranking.select_page(cursor.as_ref(), search, 0, PAGE_VALUE_COUNT)?;
-            for (value, counts) in &page.values {
+            for (value, sum) in &page.values {
                 let values = [&self.selection.prefix, std::slice::from_ref(value)].concat();
                 let key = row_key::build_descendant_range(0, values.len(), &values).start;
                 let mut parts =
                     row_key::split_key(&key).expect("the range of one row starts at its key");
                 parts.depth = self.selection.depth as u8;
-                encoder.write_row(parts, self.context.compute_figures(*counts))?;
+                encoder.write_row(parts, self.context.compute_sum_figures(*sum))?;
             }
-            let Some((value, counts)) = page.values.pop().filter(|_| page.has_more) else {
+            let Some((value, sum)) = page.values.pop().filter(|_| page.has_more) else {
                 return Ok(());
             };
             cursor = Some(Cursor {
                 query_digest: [0; 4],
                 snapshot_version: self.snapshot.version(),
-                clients: counts.clients,
+                clients: sum.counts.clients,
                 value,
             });
         }

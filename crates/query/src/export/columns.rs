@@ -27,7 +27,7 @@ pub struct Column {
 }
 
 /// New columns go last, because programs may read CSV by index.
-pub fn list_columns(is_private: bool, has_labels: bool) -> Vec<Column> {
+pub fn list_columns(is_private: bool, has_labels: bool, has_client_bounds: bool) -> Vec<Column> {
     use Cell::*;
     let mut columns = Vec::new();
     let mut add = |name, read_cell| columns.push(Column { name, read_cell });
@@ -61,6 +61,14 @@ pub fn list_columns(is_private: bool, has_labels: bool) -> Vec<Column> {
     if is_private || has_labels {
         add("is_lower_bound", |row, _| {
             Boolean(row.figures.is_lower_bound)
+        });
+    }
+    if has_client_bounds {
+        add("min_distinct_clients", |row, _| {
+            Integer(row.figures.get_client_bounds().min)
+        });
+        add("max_distinct_clients", |row, _| {
+            OptionalInteger(row.figures.get_client_bounds().max)
         });
     }
     columns

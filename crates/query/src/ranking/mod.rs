@@ -10,6 +10,7 @@ mod snapshot;
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::ops::AddAssign;
 
 use asterism_shard::row_key;
 pub use cache::{Freshness, RankingCache};
@@ -24,7 +25,7 @@ use crate::scan::{decode_value, scan_rows};
 use crate::source::MetricSource;
 
 /// The approximate memory of one entry of a breakdown's hash map, without its value.
-const MAP_ENTRY_BYTES: usize = 80;
+const MAP_ENTRY_BYTES: usize = 96;
 
 /// Selects the rows at `depth` that start with `prefix`, grouped by their last value.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -40,6 +41,30 @@ impl Selection {
     }
 }
 
+/// The sum of one or more rows.
+#[derive(Clone, Copy, Default)]
+pub struct RowSum {
+    pub counts: Counts,
+    /// The `clients` of the row that has the most.
+    pub max_row_clients: u64,
+}
+
+impl From<Counts> for RowSum {
+    fn from(counts: Counts) -> Self {
+        Self {
+            counts,
+            max_row_clients: counts.clients,
+        }
+    }
+}
+
+impl AddAssign for RowSum {
+    fn add_assign(&mut self, other: Self) {
+        self.counts += other.counts;
+        self.max_row_clients = self.max_row_clients.max(other.max_row_clients);
+    }
+}
+
 #[derive(Default)]
 pub struct Ranking {
     /// In row key order. All but the last are full.
@@ -47,7 +72,9 @@ pub struct Ranking {
     value_count: usize,
     /// The memory of all blocks but the last.
     full_block_bytes: usize,
-    pub total: Counts,
+    /// [`RowSum::max_row_clients`] by value index. It is empty if each value is a single row.
+    max_row_clients: Vec<u64>,
+    pub total: RowSum,
 }
 
 /// A value's position in the order of pages.
@@ -59,7 +86,7 @@ struct Rank {
 }
 
 pub struct Page {
-    pub values: Vec<(String, Counts)>,
+    pub values: Vec<(String, RowSum)>,
     pub match_count: usize,
     pub has_more: bool,
 }
@@ -77,16 +104,16 @@ impl Ranking {
             &selection.prefix,
         );
         let mut ranking = Self::default();
-        let mut sums: HashMap<Box<[u8]>, Counts> = HashMap::new();
+        let mut sums: HashMap<Box<[u8]>, RowSum> = HashMap::new();
         let mut sum_bytes = 0;
         scan_rows(&source.epoch, keys, |key, counts| {
             let value = key.values.last().unwrap_or_default();
             if selection.selects_children() {
-                ranking.push_value(value, counts);
+                ranking.push_value(value, counts.into());
             } else if let Some(sum) = sums.get_mut(value) {
-                *sum += counts;
+                *sum += counts.into();
             } else {
-                sums.insert(value.into(), counts);
+                sums.insert(value.into(), counts.into());
                 sum_bytes += MAP_ENTRY_BYTES + value.len();
             }
             if ranking.size_bytes() + sum_bytes > max_bytes {
@@ -98,8 +125,9 @@ impl Ranking {
         sums.sort_unstable_by(|(left, _), (right, _)| {
             (left.len(), left).cmp(&(right.len(), right))
         });
-        for (value, counts) in sums {
-            ranking.push_value(&value, counts);
+        ranking.max_row_clients = Vec::from_iter(sums.iter().map(|(_, sum)| sum.max_row_clients));
+        for (value, sum) in sums {
+            ranking.push_value(&value, sum);
         }
         Ok(ranking)
     }
@@ -142,8 +170,8 @@ impl Ranking {
         }
         let ranks = selector.into_sorted_ranks();
         let values = ranks.iter().skip(offset).take(limit).map(|rank| {
-            let (value, counts) = self.get_entry(rank.index);
-            Ok((decode_value(value)?.to_owned(), counts))
+            let (value, sum) = self.get_entry(rank.index);
+            Ok((decode_value(value)?.to_owned(), sum))
         });
         Ok(Page {
             values: values.collect::<Result<_, QueryError>>()?,
@@ -152,18 +180,20 @@ impl Ranking {
         })
     }
 
-    pub fn find_counts(&self, value: &str) -> Option<Counts> {
+    pub fn find_sum(&self, value: &str) -> Option<RowSum> {
         let index = self.count_values_through(value.as_bytes()).checked_sub(1)?;
-        let (nearest_value, counts) = self.get_entry(index);
-        (nearest_value == value.as_bytes()).then_some(counts)
+        let (nearest_value, sum) = self.get_entry(index);
+        (nearest_value == value.as_bytes()).then_some(sum)
     }
 
     fn size_bytes(&self) -> usize {
-        self.full_block_bytes + self.blocks.last().map_or(0, Block::size_bytes)
+        self.full_block_bytes
+            + self.blocks.last().map_or(0, Block::size_bytes)
+            + size_of_val(&self.max_row_clients[..])
     }
 
     /// Values must arrive in row key order.
-    fn push_value(&mut self, value: &[u8], counts: Counts) {
+    fn push_value(&mut self, value: &[u8], sum: RowSum) {
         if self.value_count.is_multiple_of(BLOCK_VALUE_COUNT) {
             let block = self.blocks.last_mut().map(|full_block| {
                 full_block.shrink_to_fit();
@@ -172,18 +202,26 @@ impl Ranking {
             });
             self.blocks.push(block.unwrap_or_default());
         }
-        self.blocks[self.value_count / BLOCK_VALUE_COUNT].push_value(value, counts);
+        self.blocks[self.value_count / BLOCK_VALUE_COUNT].push_value(value, sum.counts);
         self.value_count += 1;
-        self.total += counts;
+        self.total += sum;
     }
 
-    fn get_entry(&self, index: usize) -> (&[u8], Counts) {
+    fn get_entry(&self, index: usize) -> (&[u8], RowSum) {
         let block = &self.blocks[index / BLOCK_VALUE_COUNT];
-        block
+        let (value, counts) = block
             .list_values()
             .zip(block.list_counts())
             .nth(index % BLOCK_VALUE_COUNT)
-            .expect("index is below value_count")
+            .expect("index is below value_count");
+        let max_row_clients = *self.max_row_clients.get(index).unwrap_or(&counts.clients);
+        (
+            value,
+            RowSum {
+                counts,
+                max_row_clients,
+            },
+        )
     }
 
     /// Returns the number of values up to and including `value`, in row key order.

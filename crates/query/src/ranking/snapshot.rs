@@ -60,7 +60,7 @@ impl Snapshot {
             accepted_count.map(|count| count..=count)
         } else {
             let revealed_count = match depth {
-                1 => ranking.total.reports,
+                1 => ranking.total.counts.reports,
                 _ => sum_depth(1)?.unwrap_or_default().reports,
             };
             // Any report of the epoch without a revealed first layer can belong to this metric.
@@ -73,15 +73,16 @@ impl Snapshot {
             *depth,
             is_summed,
             parent_reports,
-            ranking.total.reports,
+            ranking.total.counts.reports,
         );
+        context.parent_clients = parent.map(|parent| parent.clients);
         if !is_parent_current {
             context.remove_parent_bound();
         }
         let parent_context = FigureContext::new(source, prefix.len(), false, None, 0);
         // Without counters, only published rows show reports from the grace period after a registration.
         let is_empty = accepted_count.map_or(
-            source.precedes_registration() && parent.is_none() && ranking.total.reports == 0,
+            source.precedes_registration() && parent.is_none() && ranking.total.counts.reports == 0,
             |count| count == 0,
         );
         let has_ended_empty =
@@ -112,7 +113,7 @@ impl Snapshot {
     /// Returns the parent minus the ranking, unless either may lack reports.
     pub fn compute_sealed_remainder(&self) -> Option<Counts> {
         let parent = self.context.compute_coverage().and(self.parent)?.counts;
-        let revealed = self.ranking.total;
+        let revealed = self.ranking.total.counts;
         let reports = parent.reports.saturating_sub(revealed.reports);
         // A client with several values counts in several rows, so the difference of `clients` can
         // be negative although a report is sealed.
@@ -126,7 +127,7 @@ impl Snapshot {
     /// The sum of `clients`. Counts only increase, so successive scans with equal versions have the
     /// same values in the same order, on any node.
     pub fn version(&self) -> u64 {
-        self.ranking.total.clients
+        self.ranking.total.counts.clients
     }
 
     pub(super) fn is_final(&self) -> bool {

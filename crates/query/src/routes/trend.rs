@@ -101,7 +101,7 @@ async fn read_trend_point(
     let context = snapshot.get_context(scope);
     let counts = values.iter().map(|value| {
         Some(TrendFigures {
-            figures: context.compute_figures(snapshot.ranking.find_counts(value)?),
+            figures: context.compute_sum_figures(snapshot.ranking.find_sum(value)?),
             change: Default::default(),
         })
     });

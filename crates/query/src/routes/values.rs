@@ -124,23 +124,23 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         .values
         .last()
         .filter(|_| page.has_more)
-        .map(|(value, counts)| Cursor {
+        .map(|(value, sum)| Cursor {
             query_digest: Cursor::digest_query(&source, &selection),
             snapshot_version: snapshot.version(),
-            clients: counts.clients,
+            clients: sum.counts.clients,
             value: value.clone(),
         });
     let context = snapshot.get_context(&scope);
     let coverage = context.compute_coverage();
-    let values = page.values.into_iter().map(|(value, counts)| ValueCount {
+    let values = page.values.into_iter().map(|(value, sum)| ValueCount {
         value,
-        figures: context.compute_figures(counts),
+        figures: context.compute_sum_figures(sum),
     });
     let attribute = &source.metric().attributes()[selection.depth - 1];
     let histogram = attribute.compute_boundaries().map(|boundaries| {
         build_histogram(
             &boundaries,
-            |label| Some(context.compute_figures(snapshot.ranking.find_counts(label)?)),
+            |label| Some(context.compute_sum_figures(snapshot.ranking.find_sum(label)?)),
             context.get_max_report_count(),
             context.has_final_counts(),
         )
@@ -150,10 +150,12 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         state: snapshot.summary.state,
         is_incomplete: snapshot.summary.is_incomplete,
         attribute: attribute.name.clone(),
+        distinct_clients: (context.compute_client_bounds(snapshot.ranking.total))
+            .filter(|_| selection.prefix.is_empty()),
         prefix: selection.prefix,
         parent: snapshot.parent,
         parent_absence: snapshot.parent_absence,
-        revealed: snapshot.ranking.total,
+        revealed: snapshot.ranking.total.counts,
         sealed: snapshot.compute_sealed_remainder(),
         coverage: coverage.map(|bounds| bounds.min),
         max_coverage: coverage.map(|bounds| bounds.max),

@@ -288,6 +288,9 @@ async fn check_shares(
     let route = format!("trend?{query}&value={}", VALUES.join("&value="));
     let point = &get_document(fixture, &route).await["points"][0];
     assert_eq!(point["unpublished_share"], page["unpublished_share"]);
+    if prefix.is_empty() {
+        check_distinct_clients(&page["distinct_clients"], reports.iter());
+    }
     let sealed_share = 1.0 - page["coverage"].as_f64().unwrap();
     let mut inexact_count = 0;
     for (index, value) in VALUES.into_iter().enumerate() {
@@ -300,6 +303,16 @@ async fn check_shares(
             assert_eq!(rows[rank]["min_share"], share["min"]);
             assert_eq!(rows[rank]["max_share"], share["max"]);
             inexact_count += usize::from(share["min"] != expected);
+            if attribute_index > prefix.len() {
+                let bounds = &page["values"][rank]["distinct_clients"];
+                let matches = reports.iter().filter(|(_, values)| {
+                    values.starts_with(prefix) && values[attribute_index] == value
+                });
+                check_distinct_clients(bounds, matches);
+                assert_eq!(point["counts"][index]["distinct_clients"], *bounds);
+                assert_eq!(rows[rank]["min_distinct_clients"], bounds["min"]);
+                assert_eq!(rows[rank]["max_distinct_clients"], bounds["max"]);
+            }
         }
         assert!(contains_number(share, expected), "{share} {expected}");
         let width = share["max"].as_f64().unwrap() - share["min"].as_f64().unwrap();
@@ -358,4 +371,60 @@ fn divide_counts(count: usize, parent_count: usize) -> f64 {
 
 fn contains_number(interval: &Value, number: f64) -> bool {
     (interval["min"].as_f64().unwrap()..=interval["max"].as_f64().unwrap()).contains(&number)
+}
+
+#[tokio::test]
+async fn breakdown_bounds_the_distinct_clients_and_their_change() {
+    let fixture = Fixture::start().await;
+    // The same 60 clients have `count` en. In the later epoch each reports it under two locales.
+    for (epoch, locales) in [(6, &["1"][..]), (EPOCH, &["1", "2"])] {
+        let cluster = &fixture.cluster;
+        cluster.set_epoch_state(epoch, EpochState::Closed);
+        cluster.add_row(epoch, 0, &["a"], (60, 60 * locales.len() as u64));
+        for locale in locales {
+            cluster.add_row(epoch, 0, &["a", locale], (60, 60));
+            cluster.add_row(epoch, 0, &["a", locale, "en"], (60, 60));
+        }
+    }
+    let query = "prefix=a&attribute=count";
+    let trend = get_document(&fixture, &format!("trend?{query}&value=en")).await;
+    let entry = &trend["points"][1]["counts"][0];
+    assert_eq!(entry["change"], json!({"min": 0.0, "max": 0.0}));
+    assert_eq!(entry["distinct_clients"], json!({"min": 60, "max": 60}));
+
+    // Now 70 more clients have sealed values, so the parent no longer excludes 120.
+    fixture.cluster.set_epoch_state(8, EpochState::Closed);
+    for values in [&["a", "1", "en"], &["a", "2", "en"]] {
+        fixture.cluster.add_row(8, 0, values, (60, 60));
+    }
+    fixture.cluster.add_row(8, 0, &["a"], (130, 190));
+    let path = format!("/v1/epochs/8/metrics/usage/trend?{query}&value=en");
+    let entry = &fixture.get_json::<Value>(&path).await["points"][2]["counts"][0];
+    assert_eq!(entry["distinct_clients"], json!({"min": 60, "max": 130}));
+    assert!(contains_number(&entry["change"], 0.0), "{entry}");
+}
+
+#[tokio::test]
+async fn rows_of_a_single_value_metric_add_up_to_distinct_clients() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.update_view(|view| {
+        let metric = view.metrics[0].clone();
+        view.metrics[0] = metric.with_mode(Mode::SingleValue).unwrap();
+    });
+    for age in ["a", "b"] {
+        fixture.cluster.add_row(EPOCH, 0, &[age, "en"], (60, 60));
+    }
+    let page = get_document(&fixture, "breakdown?attribute=locale").await;
+    let export = export_rows(&fixture, "attribute=locale").await;
+    assert_eq!(page["values"][0]["clients"], 120);
+    assert!(!json!([page, export]).to_string().contains("distinct"));
+}
+
+/// Checks that `bounds` contain the number of distinct clients of `reports`.
+fn check_distinct_clients<'a>(bounds: &Value, reports: impl Iterator<Item = &'a Report>) {
+    let expected = BTreeSet::from_iter(reports.map(|(client, _)| client)).len();
+    assert!(
+        !bounds.is_null() && contains_number(bounds, expected as f64),
+        "{bounds} {expected}"
+    );
 }
