@@ -5,7 +5,7 @@ use std::io::{IsTerminal, Write, stdout};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use reqwest::{Method, Response};
@@ -17,6 +17,7 @@ use crate::operator_client::OperatorClient;
 use crate::terminal::{create_spinner, format_list};
 
 const FORMATS: [&str; 3] = ["jsonl", "csv", "parquet"];
+const MAX_SYMBOLIC_LINK_COUNT: usize = 40;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -126,20 +127,38 @@ fn get_header<'a>(response: &'a Response, name: &str) -> Result<&'a str> {
 
 async fn save_body(response: Response, path: &Path) -> Result<()> {
     let spinner = create_spinner("{bytes} exported");
-    // A rename would replace a device, pipe or symbolic link instead of writing to it.
-    if path
-        .symlink_metadata()
-        .is_ok_and(|metadata| !metadata.is_file())
-    {
+    let Some(path) = resolve_replaceable_file(path)? else {
         return copy_body(response, &mut File::create(path)?, &spinner).await;
-    }
+    };
+    let directory = get_parent_directory(&path);
     let mut file = tempfile::Builder::new()
         .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(get_parent_directory(path))?;
+        .tempfile_in(directory)?;
+    if let Ok(previous) = path.metadata() {
+        file.as_file().set_permissions(previous.permissions())?;
+    }
     copy_body(response, &mut file, &spinner).await?;
     file.as_file().sync_all()?;
-    file.persist(path)?;
+    file.persist(&path)?;
     Ok(())
+}
+
+/// Follows the symbolic links of `path`, also to a file that does not exist yet. Returns `None` for
+/// a device, a pipe or a descriptor such as `/dev/stdout`, which a rename would not write to.
+fn resolve_replaceable_file(path: &Path) -> Result<Option<PathBuf>> {
+    let mut path = path.to_owned();
+    for _ in 0..MAX_SYMBOLIC_LINK_COUNT {
+        let Ok(target) = path.read_link() else {
+            let is_special = path.metadata().is_ok_and(|metadata| !metadata.is_file());
+            return Ok((!is_special).then_some(path));
+        };
+        let directory = get_parent_directory(&path).canonicalize()?;
+        if directory.starts_with("/proc") {
+            return Ok(None);
+        }
+        path = directory.join(target);
+    }
+    bail!("the path has a loop or more than {MAX_SYMBOLIC_LINK_COUNT} symbolic links")
 }
 
 async fn copy_body(
@@ -156,4 +175,49 @@ async fn copy_body(
         progress.inc(chunk.len() as u64);
     }
     Ok(output.flush()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader};
+    use std::net::TcpListener;
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    /// Returns a response that declares 3 bytes and ends after `body`.
+    async fn fetch_response(body: &'static str) -> Response {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            (BufReader::new(&stream).lines()).find(|line| line.as_ref().unwrap().is_empty());
+            write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: 3\r\n\r\n{body}").unwrap();
+        });
+        let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        builder.build().unwrap().get(url).send().await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn target_of_a_symbolic_link_is_replaced_only_by_a_complete_export() {
+        let directory = tempfile::tempdir().unwrap();
+        let [latest, middle, target] =
+            ["latest", "middle", "target"].map(|name| directory.path().join(name));
+        symlink("middle", &latest).unwrap();
+        symlink(&target, &middle).unwrap();
+        let export = async |body| save_body(fetch_response(body).await, &latest).await;
+
+        export("old").await.unwrap();
+        std::fs::set_permissions(&target, Permissions::from_mode(0o600)).unwrap();
+        export("n").await.unwrap_err();
+        assert_eq!(std::fs::read_to_string(&target).unwrap(), "old");
+
+        export("new").await.unwrap();
+        assert_eq!(std::fs::read_to_string(&target).unwrap(), "new");
+        assert_eq!(
+            target.metadata().unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+        assert!(latest.is_symlink() && middle.is_symlink());
+    }
 }
