@@ -134,6 +134,11 @@ impl FigureContext {
         max.is_finite().then_some(max as u64)
     }
 
+    /// Returns the bounds of the number of reports with the prefix, if it has an upper one.
+    pub fn get_report_count_range(&self) -> Option<RangeInclusive<u64>> {
+        Some(self.parent_reports?.min as u64..=self.get_max_report_count()?)
+    }
+
     /// Returns the share of all published values together.
     pub fn compute_coverage(&self) -> Option<Interval> {
         self.compute_share(self.revealed_reports, false)

@@ -1,17 +1,19 @@
 //! The buckets of a numeric attribute in order, and the bounds of its quantiles.
 
+use std::ops::RangeInclusive;
+
 use asterism_protocol::Boundaries;
 
 use crate::documents::{Bucket, Figures, Histogram, Quantile};
 
 const QUANTILE_PERCENTS: [u8; 6] = [25, 50, 75, 90, 95, 99];
 
-/// `find_figures` returns the figures of a published label. `max_report_count` bounds the reports
+/// `find_figures` returns the figures of a published label. `report_counts` bounds the reports
 /// with the prefix. With `has_final_counts`, none of the remainder belongs to a published bucket.
 pub fn build_histogram(
     boundaries: &Boundaries,
     find_figures: impl Fn(&str) -> Option<Figures>,
-    max_report_count: Option<u64>,
+    report_counts: Option<RangeInclusive<u64>>,
     has_final_counts: bool,
 ) -> Histogram {
     let buckets = Vec::from_iter((0..boundaries.bucket_count()).map(|index| {
@@ -20,32 +22,36 @@ pub fn build_histogram(
         Bucket { value, figures }
     }));
     let get_reports = |bucket: &Bucket| bucket.figures.map_or(0, |figures| figures.counts.reports);
-    let report_count = max_report_count.unwrap_or(0);
-    let remainder_count = report_count.saturating_sub(buckets.iter().map(get_reports).sum());
+    let published_count: u64 = buckets.iter().map(get_reports).sum();
     // At the extremes, the whole remainder is in the lowest or the highest bucket that can hold it.
     let may_lack_reports = |bucket: &Bucket| bucket.figures.is_none() || !has_final_counts;
     let lowest_index = buckets.iter().position(may_lack_reports).unwrap_or(0);
     let highest_index = (buckets.iter().rposition(may_lack_reports)).unwrap_or(buckets.len() - 1);
-    let find_range = |rank: u64, remainder_index: usize| {
+    let find_bucket = |percent: u8, report_count: u64, remainder_index: usize| {
+        let rank = (report_count * u64::from(percent)).div_ceil(100);
+        let remainder_count = report_count.saturating_sub(published_count);
         let mut cumulative_count = 0;
-        let index = buckets.iter().enumerate().position(|(index, bucket)| {
+        buckets.iter().enumerate().position(|(index, bucket)| {
             cumulative_count +=
                 get_reports(bucket) + remainder_count * u64::from(index == remainder_index);
             cumulative_count >= rank
-        });
-        index.map(|index| boundaries.get_range(index))
+        })
     };
-    let quantiles = QUANTILE_PERCENTS
-        .into_iter()
-        .filter(|_| report_count > 0)
-        .filter_map(|percent| {
-            let rank = (report_count * u64::from(percent)).div_ceil(100);
-            Some(Quantile {
-                percent,
-                at_least: find_range(rank, lowest_index)?.0,
-                below: find_range(rank, highest_index)?.1,
-            })
-        });
+    let quantiles = QUANTILE_PERCENTS.into_iter().filter_map(|percent| {
+        let counts = report_counts.as_ref().filter(|counts| *counts.end() > 0)?;
+        // A growing remainder moves a quantile toward its own bucket, which may be either way.
+        let find_buckets = |remainder_index| {
+            [*counts.start().max(&1), *counts.end()]
+                .map(|count| find_bucket(percent, count, remainder_index))
+                .into_iter()
+                .flatten()
+        };
+        Some(Quantile {
+            percent,
+            at_least: boundaries.get_range(find_buckets(lowest_index).min()?).0,
+            below: boundaries.get_range(find_buckets(highest_index).max()?).1,
+        })
+    });
     let quantiles = quantiles.collect();
     Histogram { buckets, quantiles }
 }
@@ -61,7 +67,7 @@ mod tests {
 
     #[test]
     fn quantile_intervals_contain_true_quantiles() {
-        for seed in 0..500 {
+        for seed in 0..1000 {
             let mut rng = StdRng::seed_from_u64(seed);
             let scale = [Scale::Linear, Scale::Exponential][rng.random_range(0..2)];
             let buckets = Buckets {
@@ -75,7 +81,8 @@ mod tests {
             let report_count: usize = rng.random_range(1..300);
             let mut numbers = Vec::from_iter((0..report_count).map(|_| rng.random_range(-9..120)));
             numbers.sort_unstable();
-            let (published_rate, excess_count) = [(1.0, 0), (0.95, 0), (0.6, 9)][seed as usize % 3];
+            let (published_rate, excess_count) =
+                [(1.0, 0), (0.95, 0), (0.6, 9), (1.0, 500)][seed as usize % 4];
             let mut published = HashMap::<_, Figures>::new();
             for &number in numbers.iter().filter(|_| rng.random_bool(published_rate)) {
                 published
@@ -86,11 +93,18 @@ mod tests {
             }
             let threshold = rng.random_range(1..6);
             published.retain(|_, figures| figures.counts.reports >= threshold);
-            let max_count = Some(report_count as u64 + excess_count);
+            let report_count_range = Some(
+                (report_count as u64).saturating_sub(excess_count).max(
+                    published
+                        .values()
+                        .map(|figures| figures.counts.reports)
+                        .sum(),
+                )..=report_count as u64 + excess_count,
+            );
             let histogram = build_histogram(
                 &boundaries,
                 |label| published.get(label).copied(),
-                max_count,
+                report_count_range,
                 published_rate == 1.0,
             );
             assert_eq!(histogram.quantiles.len(), 6);
@@ -100,7 +114,7 @@ mod tests {
                 let (start, end) = (quantile.at_least, quantile.below);
                 let range = start.unwrap_or(i64::MIN)..end.unwrap_or(i64::MAX);
                 assert!(range.contains(&truth), "seed={seed}");
-                if published_rate == 1.0 && threshold == 1 {
+                if published_rate == 1.0 && threshold == 1 && excess_count == 0 {
                     assert_eq!(
                         (start, end),
                         boundaries.get_range(find_bucket(truth)),

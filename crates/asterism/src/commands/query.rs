@@ -1,6 +1,6 @@
 //! `query`: the values below a prefix, by descending client count, or in order if they are numeric.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use asterism_query::documents::{Absence, Figures, Finality, Quantile, ValuesPage};
 use clap::Args;
 
@@ -56,6 +56,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.json {
         return print_json(&page);
     }
+    ensure!(
+        !page.is_reordered,
+        "the values were reordered since the page that printed --cursor, and the node does not \
+         have that list, so some would be on no page; start again without --cursor, with a higher \
+         --limit, or use `asterism export`"
+    );
 
     let histogram = page
         .histogram

@@ -150,3 +150,36 @@ async fn completions_include_subcommands() {
         );
     }
 }
+
+#[tokio::test]
+async fn query_fails_if_the_list_of_its_cursor_was_reordered() {
+    const QUERY: &str = "query --metric extensions --limit 1";
+    let mut cluster = TestCluster::start("--nodes 1 --randomness-nodes 1").await;
+    let submit_clients = async |cluster: &TestCluster, age: &str, count: u32, total: u32| {
+        let rows = (total - count..total).map(|index| format!("{index},{age},es,1\n"));
+        let csv = format!(
+            "client_id,install_age,locale,count\n{}",
+            String::from_iter(rows)
+        );
+        cluster.directory.write_file("rows.csv", &csv);
+        (cluster.directory)
+            .run_command("submit --metric extensions rows.csv")
+            .await;
+        let path = "/v1/epochs/0/metrics/extensions/values";
+        (cluster.wait_for_field(path, "/revealed/clients", total)).await;
+    };
+    submit_clients(&cluster, "first", 60, 60).await;
+    submit_clients(&cluster, "second", 50, 110).await;
+    let page = (cluster.directory)
+        .run_command(&format!("{QUERY} --json"))
+        .await;
+    let page: Value = page.parse().unwrap();
+    let command = format!("{QUERY} --cursor {}", page["next_cursor"].as_str().unwrap());
+    submit_clients(&cluster, "second", 20, 130).await;
+    assert!((cluster.directory.run_command(&command).await).contains("second"));
+
+    // The restart empties the node's cache of lists.
+    cluster.kill_processes(&["node-1"]).await;
+    cluster.start_missing_processes().await;
+    (cluster.directory.assert_failure(&command, "reordered")).await;
+}

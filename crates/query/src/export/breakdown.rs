@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use asterism_shard::row_key;
-use regex_automata::meta::Regex;
 
 use super::RowEncoder;
 use crate::error::QueryError;
 use crate::figures::FigureContext;
-use crate::ranking::{Cursor, Selection, Snapshot};
+use crate::ranking::{Cursor, Search, Selection, Snapshot};
 
 /// Each page costs one pass over the counts of the ranking.
 const PAGE_VALUE_COUNT: usize = 100_000;
@@ -17,7 +16,7 @@ pub struct Breakdown {
     pub selection: Selection,
     pub snapshot: Arc<Snapshot>,
     pub context: FigureContext,
-    pub search: Option<Regex>,
+    pub search: Option<Search>,
 }
 
 impl Breakdown {

@@ -1,13 +1,11 @@
 //! A packed run of consecutive values of a ranking.
 
-use regex_automata::Input;
-use regex_automata::meta::Regex;
-
+use super::Search;
 use crate::documents::Counts;
 
 /// One value per bit of the result of [`Block::find_matches`].
 pub const BLOCK_VALUE_COUNT: usize = u128::BITS as usize;
-/// Follows each value. It is not UTF-8, so no search matches across it.
+/// Follows each value. It is not UTF-8, so no value contains it.
 const VALUE_TERMINATOR: u8 = 0xff;
 /// Stands for the next entry of [`Block::large_counts`]. Few values of a long list need one.
 const LARGE_COUNTS: [u16; 2] = [u16::MAX; 2];
@@ -75,15 +73,10 @@ impl Block {
     }
 
     /// Returns a mask in which bit `index` is set if the value at `index` matches `search`.
-    pub fn find_matches(&self, search: &Regex) -> u128 {
-        let mut end_offsets = memchr::memchr_iter(VALUE_TERMINATOR, &self.text).enumerate();
-        let (mut mask, mut input) = (0, Input::new(&self.text).earliest(true));
-        while let Some(match_end) = search.search_half(&input).map(|end| end.offset())
-            && let Some((index, end_offset)) = end_offsets.find(|&(_, end)| end >= match_end)
-        {
-            mask |= 1 << index;
-            input.set_start(end_offset + 1);
-        }
-        mask
+    pub fn find_matches(&self, search: &Search) -> u128 {
+        let mut buffer = Vec::new();
+        (self.list_values().enumerate())
+            .filter(|(_, value)| search.matches_value(value, &mut buffer))
+            .fold(0, |mask, (index, _)| mask | 1 << index)
     }
 }

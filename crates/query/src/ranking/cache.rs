@@ -13,7 +13,7 @@ use asterism_protocol::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
-use super::{Selection, Snapshot};
+use super::{Selection, Snapshot, SnapshotVersion};
 use crate::documents::EpochSummary;
 use crate::error::QueryError;
 use crate::scan::ScanPool;
@@ -45,7 +45,7 @@ pub(super) struct CacheKey {
 pub struct Freshness {
     pub max_age: Duration,
     /// A snapshot of this version is preferred at any age.
-    pub version: Option<u64>,
+    pub version: Option<SnapshotVersion>,
 }
 
 impl RankingCache {

@@ -14,10 +14,35 @@ use crate::source::MetricSource;
 pub struct Cursor {
     /// Detects a cursor of another epoch, metric, prefix or attribute.
     pub query_digest: [u8; 4],
-    /// See [`super::Snapshot::version`].
-    pub snapshot_version: u64,
+    pub snapshot_version: SnapshotVersion,
     pub clients: u64,
     pub value: String,
+}
+
+/// Equal on all nodes for scans with equal results. It is encoded as one integer, like the sum of
+/// `clients` in the cursors of release 0.3.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotVersion(u64);
+
+impl SnapshotVersion {
+    /// `totals` has every other count of the snapshot.
+    pub fn new(client_count: u64, totals: &impl Serialize) -> Self {
+        let digest = u32::from_le_bytes(compute_digest(totals));
+        Self(u64::from(digest) << 32 | u64::from(client_count as u32))
+    }
+
+    /// Counts only increase, so an equal sum of `clients` implies the same values in the same order.
+    pub fn has_same_order(self, other: Self) -> bool {
+        self.0 as u32 == other.0 as u32
+    }
+}
+
+fn compute_digest(value: &impl Serialize) -> [u8; 4] {
+    let encoded = postcard::to_stdvec(value).expect("integers and strings are serializable");
+    *digest(&SHA256, &encoded)
+        .as_ref()
+        .first_chunk()
+        .expect("SHA-256 has 32 bytes")
 }
 
 impl Cursor {
@@ -28,11 +53,7 @@ impl Cursor {
             selection.depth,
             &selection.prefix,
         );
-        let encoded = postcard::to_stdvec(&query).expect("integers and strings are serializable");
-        *digest(&SHA256, &encoded)
-            .as_ref()
-            .first_chunk()
-            .expect("SHA-256 has 32 bytes")
+        compute_digest(&query)
     }
 }
 
@@ -60,13 +81,13 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
-    use super::Cursor;
+    use super::{Cursor, SnapshotVersion};
 
     #[test]
     fn truncated_cursors_are_refused_and_mutated_cursors_stay_bounded() {
         let cursor = Cursor {
             query_digest: [1, 2, 3, 4],
-            snapshot_version: 1 << 40,
+            snapshot_version: SnapshotVersion(1 << 40),
             clients: 50,
             value: "español".to_owned(),
         };

@@ -6,6 +6,7 @@
 mod block;
 mod cache;
 mod cursor;
+mod search;
 mod snapshot;
 
 use std::cmp::Reverse;
@@ -14,8 +15,8 @@ use std::ops::AddAssign;
 
 use asterism_shard::row_key;
 pub use cache::{Freshness, RankingCache};
-pub use cursor::Cursor;
-use regex_automata::meta::Regex;
+pub use cursor::{Cursor, SnapshotVersion};
+pub use search::Search;
 pub use snapshot::Snapshot;
 
 use self::block::{BLOCK_VALUE_COUNT, Block};
@@ -141,7 +142,7 @@ impl Ranking {
     pub fn select_page(
         &self,
         cursor: Option<&Cursor>,
-        search: Option<&Regex>,
+        search: Option<&Search>,
         offset: usize,
         limit: usize,
     ) -> Result<Page, QueryError> {

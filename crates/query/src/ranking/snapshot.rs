@@ -7,7 +7,7 @@ use asterism_shard::row_key;
 use futures::executor::block_on;
 
 use super::cache::CacheKey;
-use super::{Ranking, Selection};
+use super::{Ranking, Selection, SnapshotVersion};
 use crate::TokenScope;
 use crate::delta_barrier::wait_for_ancestors;
 use crate::documents::{Absence, Counts, EpochSummary, Figures, MetricReports};
@@ -29,6 +29,7 @@ pub struct Snapshot {
     /// The totals of the metric, if the prefix is empty and the epoch has them.
     pub metric_reports: Option<MetricReports>,
     context: FigureContext,
+    version: SnapshotVersion,
 }
 
 impl Snapshot {
@@ -65,7 +66,12 @@ impl Snapshot {
             };
             // Any report of the epoch without a revealed first layer can belong to this metric.
             let counters = block_on(source.epoch.read_counters())?;
-            Some(revealed_count..=revealed_count + counters.sealed + counters.invalid)
+            let mut max_count = revealed_count + counters.sealed + counters.invalid;
+            if summary.state != EpochState::Closed {
+                // A reveal during or after the scan has moved reports from `sealed` to no listed row.
+                max_count = max_count.max(counters.accepted);
+            }
+            Some(revealed_count..=max_count)
         };
         let is_summed = !key.selection.selects_children();
         let mut context = FigureContext::new(
@@ -88,7 +94,16 @@ impl Snapshot {
         let has_ended_empty =
             is_empty && summary.state != EpochState::Open && !summary.is_incomplete;
         let is_collected = !source.is_retired() && !has_ended_empty;
+        let revealed = ranking.total.counts;
+        let totals = (
+            summary.state,
+            revealed,
+            parent,
+            metric_reports,
+            context.get_max_report_count(),
+        );
         Ok(Self {
+            version: SnapshotVersion::new(revealed.clients, &totals),
             absence: context.classify_absence(is_collected),
             parent: parent.map(|counts| parent_context.compute_figures(counts)),
             parent_absence: parent_context.classify_absence(is_collected),
@@ -124,10 +139,8 @@ impl Snapshot {
         })
     }
 
-    /// The sum of `clients`. Counts only increase, so successive scans with equal versions have the
-    /// same values in the same order, on any node.
-    pub fn version(&self) -> u64 {
-        self.ranking.total.counts.clients
+    pub fn version(&self) -> SnapshotVersion {
+        self.version
     }
 
     pub(super) fn is_final(&self) -> bool {

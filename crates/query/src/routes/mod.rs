@@ -21,6 +21,7 @@ use axum::routing::{any, delete, get, post, put};
 use axum::{Extension, Json, Router};
 use prometheus_client::registry::Registry;
 
+use self::parameters::Parameters;
 use crate::TokenScope;
 use crate::metrics::EpochMetrics;
 use crate::ranking::RankingCache;
@@ -47,8 +48,11 @@ pub struct Services {
 type ServiceState = State<Arc<Services>>;
 
 pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router {
+    // Only the routes that are added after this layer take parameters, and refuse unknown ones.
+    let without_parameters = middleware::from_fn(refuse_parameters);
     let metric_routes = Router::new()
         .route("/", get(status::get_metric_reports))
+        .route_layer(without_parameters.clone())
         .route("/values", get(values::get_values))
         .route("/breakdown", get(values::get_breakdown))
         .route("/trend", get(trend::get_trend))
@@ -64,6 +68,7 @@ pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router 
         .route("/v1/token", get(async |scope: TokenScope| Json(scope)))
         .route("/v1/epochs", get(status::get_epochs))
         .route("/v1/epochs/{epoch}", get(status::get_epoch))
+        .route_layer(without_parameters.clone())
         .nest("/v1/epochs/{epoch}/metrics/{name}", metric_routes);
     let authorized_routes = Router::new()
         .route(
@@ -87,11 +92,10 @@ pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router 
         )
         .route("/v1/settings/shard-count", put(admin::set_shard_count))
         .route("/v1/settings/drain-timeout", put(admin::set_drain_timeout))
-        .route(
-            "/v1/relays/{name}",
-            put(admin::add_relay).delete(admin::remove_relay),
-        )
+        .route("/v1/relays/{name}", put(admin::add_relay))
         .route("/v1/results/expire", post(admin::expire_results))
+        .route_layer(without_parameters)
+        .route("/v1/relays/{name}", delete(admin::remove_relay))
         .route_layer(middleware::from_fn(refuse_limited_token))
         .merge(scoped_routes)
         .route_layer(middleware::from_fn_with_state(
@@ -152,6 +156,15 @@ async fn refuse_limited_token(
             unlimited read token";
         return Err(Problem::new(StatusCode::FORBIDDEN, detail));
     }
+    Ok(next.run(request).await)
+}
+
+async fn refuse_parameters(
+    parameters: Parameters,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    parameters.refuse_remaining()?;
     Ok(next.run(request).await)
 }
 

@@ -6,9 +6,6 @@ use asterism_http::Problem;
 use asterism_protocol::Metric;
 use axum::Json;
 use axum::extract::State;
-use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
-use regex_automata::meta::Regex;
-use regex_automata::util::syntax;
 
 use super::parameters::{Parameters, build_bad_request};
 use super::{ServiceState, Services};
@@ -16,7 +13,7 @@ use crate::TokenScope;
 use crate::documents::{ValueCount, ValuesPage};
 use crate::error::QueryError;
 use crate::histogram::build_histogram;
-use crate::ranking::{Cursor, Freshness, Selection, Snapshot};
+use crate::ranking::{Cursor, Freshness, Search, Selection, Snapshot};
 use crate::source::MetricSource;
 
 const DEFAULT_LIMIT: usize = 100;
@@ -30,7 +27,7 @@ struct PageRequest {
     source: MetricSource,
     selection: Selection,
     cursor: Option<Cursor>,
-    search: Option<Regex>,
+    search: Option<Search>,
     offset: usize,
     limit: usize,
 }
@@ -141,7 +138,7 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         build_histogram(
             &boundaries,
             |label| Some(context.compute_sum_figures(snapshot.ranking.find_sum(label)?)),
-            context.get_max_report_count(),
+            context.get_report_count_range(),
             context.has_final_counts(),
         )
     });
@@ -167,7 +164,8 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         match_count: page.match_count as u64,
         values: values.collect(),
         next_cursor: next_cursor.map(|cursor| cursor.to_string()),
-        is_reordered: cursor.is_some_and(|cursor| cursor.snapshot_version != snapshot.version()),
+        is_reordered: cursor
+            .is_some_and(|cursor| !cursor.snapshot_version.has_same_order(snapshot.version())),
     })
 }
 
@@ -204,8 +202,8 @@ pub fn take_max_age(parameters: &mut Parameters) -> Result<Duration, Problem> {
     Ok(Duration::from_secs(max_age_s as u64))
 }
 
-/// Compiles a substring search that ignores case, outer spaces and Unicode composition.
-pub fn take_search(parameters: &mut Parameters) -> Result<Option<Regex>, Problem> {
+/// Takes the `search` term, without its outer spaces.
+pub fn take_search(parameters: &mut Parameters) -> Result<Option<Search>, Problem> {
     let Some(text) = parameters.take_value::<String>("search")? else {
         return Ok(None);
     };
@@ -218,17 +216,5 @@ pub fn take_search(parameters: &mut Parameters) -> Result<Option<Regex>, Problem
     let term = Some(text.trim())
         .filter(|term| !term.is_empty())
         .unwrap_or(&text);
-    let mut forms = vec![
-        regex_syntax::escape(term),
-        regex_syntax::escape(&ComposingNormalizerBorrowed::new_nfc().normalize(term)),
-        regex_syntax::escape(&DecomposingNormalizerBorrowed::new_nfd().normalize(term)),
-    ];
-    forms.dedup();
-    // A prefilter stops at every value that starts like `text`, which is slower than no prefilter.
-    Regex::builder()
-        .configure(Regex::config().auto_prefilter(false).utf8_empty(false))
-        .syntax(syntax::Config::new().case_insensitive(true))
-        .build(&forms.join("|"))
-        .map(Some)
-        .map_err(|error| build_bad_request(format!("parameter search is invalid: {error}")))
+    Ok(Some(Search::new(term)))
 }

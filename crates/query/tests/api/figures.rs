@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 
 use asterism_cluster_api::EpochState;
-use asterism_protocol::{Epoch, Mode};
+use asterism_protocol::{Attribute, Buckets, Epoch, Metric, Mode, Scale};
 use asterism_shard::{DeltaProgress, MetricCounters};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -427,4 +427,43 @@ fn check_distinct_clients<'a>(bounds: &Value, reports: impl Iterator<Item = &'a 
         !bounds.is_null() && contains_number(bounds, expected as f64),
         "{bounds} {expected}"
     );
+}
+
+#[tokio::test]
+async fn quantiles_without_metric_totals_allow_for_no_sealed_report() {
+    // The shards have 120 sealed or invalid reports, which may all be of other metrics.
+    let fixture = Fixture::start_with(&ATTRIBUTES, 40, |_| {}).await.unwrap();
+    let mut attribute = Attribute::new("tabs", 30);
+    attribute.buckets = Some(Buckets {
+        scale: Scale::Linear,
+        min: 0,
+        max: 10,
+        step: 1,
+    });
+    let boundaries = attribute.compute_boundaries().unwrap();
+    fixture.cluster.update_view(|view| {
+        view.metrics[0] = Metric::new("usage", 50, vec![attribute]).unwrap();
+    });
+    for (number, count) in [("0", 200), ("1", 60)] {
+        let label = boundaries.format_label(boundaries.find_bucket(number).unwrap());
+        fixture.cluster.add_row(EPOCH, 0, &[label], (count, count));
+    }
+    // With the lowest bucket published, a sealed report can only be above the others.
+    let label = boundaries.format_label(0);
+    fixture.cluster.add_row(EPOCH, 0, &[label], (50, 50));
+    fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
+    let page = get_document(&fixture, "values").await;
+    let quantiles = page["histogram"]["quantiles"].as_array().unwrap();
+    let lower_bounds = Vec::from_iter(quantiles.iter().map(|quantile| &quantile["at_least"]));
+    assert_eq!(json!(lower_bounds), json!([0, 0, 0, 1, 1, 1]));
+    assert_eq!(quantiles[5]["below"], Value::Null);
+}
+
+#[tokio::test]
+async fn open_epoch_without_metric_totals_allows_for_a_running_reveal() {
+    // Of the shards' 200 reports, 140 are counted, but 90 of those are in a row that is not published.
+    let fixture = Fixture::start_with(&ATTRIBUTES, 20, |_| {}).await.unwrap();
+    fixture.cluster.add_row(EPOCH, 0, &["a"], (50, 50));
+    let page = get_document(&fixture, "values").await;
+    assert!(contains_number(&page["values"][0]["share"], 0.25), "{page}");
 }

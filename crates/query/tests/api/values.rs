@@ -8,6 +8,7 @@ use asterism_cluster_api::EpochState;
 use asterism_query::documents::{Counts, Trend, ValueCount, ValuesPage};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use reqwest::Method;
 
 use crate::fixture::*;
 
@@ -411,4 +412,85 @@ async fn invalid_parameters_are_refused_by_name() {
         "other",
     )
     .await;
+}
+
+#[tokio::test]
+async fn search_matches_every_composition_and_full_case_folding() {
+    let fixture = Fixture::start().await;
+    for value in [
+        "Vi\u{1ec7}t",
+        "Vie\u{323}\u{302}t",
+        "Vi\u{ea}\u{323}t",
+        "Straße",
+        "STRA\u{1e9e}E",
+        "strasse",
+        "ΟΔΟΣ",
+        "οδος",
+    ] {
+        fixture.cluster.add_row(EPOCH, 0, &[value], (50, 50));
+    }
+    for (search, expected_count) in [
+        ("vi\u{1ec7}t", 3),
+        ("VIE\u{302}\u{323}T", 3),
+        ("STRASSE", 3),
+        ("straße", 3),
+        ("δοσ", 2),
+        ("vie", 0),
+    ] {
+        let page = get_page(&fixture, &format!("values?search={search}")).await;
+        assert_eq!(page.match_count, expected_count, "{search:?}");
+    }
+}
+
+#[tokio::test]
+async fn cursor_never_selects_an_older_list_with_the_same_order() {
+    for (added_count, state) in [
+        (0, EpochState::Closed),
+        (1, EpochState::Open),
+        (1, EpochState::Closed),
+    ] {
+        let nodes = [start_with_numbers().await, start_with_numbers().await];
+        get_page(&nodes[1], "values").await;
+        for node in &nodes {
+            node.cluster.add_row(EPOCH, 0, &["1"], (0, added_count));
+            node.cluster.set_epoch_state(EPOCH, state);
+        }
+        let cursor = get_page(&nodes[0], "values?limit=1").await.next_cursor;
+        let route = format!("values?limit=1&cursor={}", cursor.unwrap());
+        let page = get_page(&nodes[1], &route).await;
+        let reports = page.values[0].figures.counts.reports;
+        assert_eq!(
+            (reports, page.state, page.is_reordered),
+            (99 + added_count, state, false)
+        );
+    }
+}
+
+#[tokio::test]
+async fn routes_without_parameters_refuse_any() {
+    let fixture = Fixture::start().await;
+    for path in [
+        METRIC_PATH,
+        "/v1/epochs/7",
+        "/v1/epochs",
+        "/v1/metrics",
+        "/v1/token",
+        "/v1/status",
+        "/metrics",
+    ] {
+        let response = fixture.send_get(&format!("{path}?prefix=a")).await;
+        assert_problem(response, 400, "\"prefix\" is unknown").await;
+    }
+    for (method, path) in [
+        (Method::POST, "/v1/epochs/7/force-close"),
+        (Method::POST, "/v1/metrics/usage/retire"),
+        (Method::DELETE, "/v1/nodes/2"),
+        (Method::PUT, "/v1/relays/first"),
+        (Method::DELETE, "/v1/relays/first"),
+    ] {
+        let request = fixture.build_request(method, &format!("{path}?dry_run=true"));
+        let response = request.bearer_auth(ADMIN_TOKEN).send().await.unwrap();
+        assert_problem(response, 400, "\"dry_run\" is unknown").await;
+    }
+    assert!(fixture.cluster.commands.lock().is_empty());
 }
