@@ -1,5 +1,6 @@
 //! The root file of a checkpoint: `u32le(version) || postcard(root)`, from version 2 on
-//! `|| postcard(uncounted reports)`, and from version 3 on `|| postcard(retry queue)`.
+//! `|| postcard(uncounted reports)`, from version 3 on `|| postcard(retry queue)`, and from version 4
+//! on `|| postcard(work of the retries by metric)`.
 //!
 //! It holds the small state in full, and references the immutable files of the large components.
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::ShardIdentity;
 use crate::rows::RowCheckpoint;
 use crate::shard::ShardState;
+use crate::tally::RetryQueue;
 
 /// The version of every file but a root, or a result file with metric counters.
 const FORMAT_VERSION: u32 = 1;
@@ -34,6 +36,12 @@ pub(crate) fn write_root(
 ) -> Result<FileId> {
     let state = root.state;
     let content = match &state.retries {
+        Some(
+            retries @ RetryQueue {
+                metric_work_us: Some(work_us),
+                ..
+            },
+        ) => postcard::to_stdvec(&(root, &state.uncounted_reports, retries, work_us)),
         Some(retries) => postcard::to_stdvec(&(root, &state.uncounted_reports, retries)),
         None if identity.has_metric_counters() => {
             postcard::to_stdvec(&(root, &state.uncounted_reports))
@@ -82,8 +90,12 @@ fn decode_root(
         (root.state.uncounted_reports, unread) = postcard::take_from_bytes(unread)?;
     }
     if identity.has_retry_queue() {
-        let retries = root.state.retries.insert(postcard::from_bytes(unread)?);
+        let (mut retries, unread): (RetryQueue, _) = postcard::take_from_bytes(unread)?;
+        if identity.has_fair_retries() {
+            retries.metric_work_us = Some(postcard::from_bytes(unread)?);
+        }
         retries.restore_order();
+        root.state.retries = Some(retries);
     }
     Ok(root)
 }

@@ -46,6 +46,16 @@ impl ShardIdentity {
         self.version >= FormatVersion::V3
     }
 
+    /// Returns whether a reveal is charged for its bytes, and waits for the delivery of its output.
+    pub(crate) fn has_bounded_reveals(&self) -> bool {
+        self.version >= FormatVersion::V4
+    }
+
+    /// Returns whether the metrics get equal parts of the work of retries.
+    pub(crate) fn has_fair_retries(&self) -> bool {
+        self.version >= FormatVersion::V4
+    }
+
     /// Returns whether the totals of a result file include the rows that are not published, which
     /// exist if the shard froze during a reveal.
     pub(crate) fn has_unpublished_reports_in_results(&self) -> bool {

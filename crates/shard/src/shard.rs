@@ -1,5 +1,6 @@
 //! The state machine: applies commands by passing their messages through the stages.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use asterism_dedup::DedupIndex;
@@ -21,8 +22,8 @@ use crate::rows::RowTable;
 use crate::tally::{RetryQueue, RevealSchedule, Tally};
 use crate::withheld_layers::{WithheldLayers, iterate_with_prefetch};
 use crate::{
-    ChannelBatch, Command, CommandError, ShardAudit, ShardCounters, ShardId, ShardIdentity,
-    ShardProgress, ShardQuery, ShardResponse, compute_exchange_interval_ms,
+    ChannelBatch, Command, CommandError, MetricCounters, ShardAudit, ShardCounters, ShardId,
+    ShardIdentity, ShardProgress, ShardQuery, ShardResponse, compute_exchange_interval_ms,
 };
 
 /// An `Intake` processes the reports that this shard owns itself once they reach this size.
@@ -39,6 +40,9 @@ pub struct Shard {
     deduplicator: Deduplicator,
     tally: Tally,
     local_messages: Sections<Vec<u8>>,
+    /// By metric index, the counters that were read since the last command. Any number of reads
+    /// between two commands therefore visit each row at most once.
+    cached_counters: BTreeMap<u32, MetricCounters>,
 }
 
 /// The state that the stages share. Every checkpoint writes all of it.
@@ -102,13 +106,15 @@ impl Shard {
             root,
             state,
             deduplicator: Deduplicator::new(dedup_index, router),
-            tally: Tally::new(identity.epoch, router, rows, sealed_store),
+            tally: Tally::new(&identity, router, rows, sealed_store),
             local_messages: Sections::default(),
+            cached_counters: BTreeMap::new(),
         })
     }
 
     /// Applies the next committed log entry, which is the output of [`Command::encode`].
     pub fn apply_command(&mut self, encoded: Bytes) -> Result<()> {
+        self.cached_counters.clear();
         match Command::decode(encoded) {
             Ok(Command::DefineMetrics {
                 first_index,
@@ -224,7 +230,16 @@ impl Shard {
             ShardQuery::MetricCounters(metric_index) => {
                 let state = &self.state;
                 ShardResponse::MetricCounters(self.identity.has_metric_counters().then(|| {
-                    (state.uncounted_reports).compute_counters(*metric_index, &state.metrics, rows)
+                    *self
+                        .cached_counters
+                        .entry(*metric_index)
+                        .or_insert_with(|| {
+                            (state.uncounted_reports).compute_counters(
+                                *metric_index,
+                                &state.metrics,
+                                rows,
+                            )
+                        })
                 }))
             }
         })
@@ -401,7 +416,8 @@ impl ShardState {
                 .collect(),
             combiner: Combiner::default(),
             reveals: RevealSchedule::default(),
-            retries: identity.has_retry_queue().then(RetryQueue::default),
+            retries: (identity.has_retry_queue())
+                .then(|| RetryQueue::new(identity.has_fair_retries())),
             is_intake_closed: false,
             is_final: false,
         }

@@ -1,7 +1,7 @@
 //! The revealed groups of a shard and their counts, in reveal order.
 //!
 //! A row's index is its position in the key feed. Rows are never removed, and counts only grow.
-//! Definitions spill to disk. Counts and indexes, about 45 bytes per row, stay in memory.
+//! Definitions spill to disk. Counts and indexes, 45 to 49 bytes per row, stay in memory.
 
 mod checkpoint;
 mod definition;

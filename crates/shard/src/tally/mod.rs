@@ -15,6 +15,7 @@ use asterism_storage::Result;
 use self::opener::LayerOpener;
 pub(crate) use self::retry_queue::RetryQueue;
 pub(crate) use self::schedule::RevealSchedule;
+use crate::ShardIdentity;
 use crate::codec::Reader;
 use crate::layer_message::{LayerMessage, RecordUnpacker};
 use crate::message::RowCounts;
@@ -31,6 +32,7 @@ pub(crate) struct Tally {
     /// One more than the highest row index in the deltas that were applied since the shard was opened.
     pub referenced_row_count: usize,
     epoch: Epoch,
+    has_bounded_reveals: bool,
     router: Router,
     opener: LayerOpener,
     /// By metric index.
@@ -68,12 +70,18 @@ impl MetricLayout {
 }
 
 impl Tally {
-    pub fn new(epoch: Epoch, router: Router, rows: RowTable, store: SealedStore) -> Self {
+    pub fn new(
+        identity: &ShardIdentity,
+        router: Router,
+        rows: RowTable,
+        store: SealedStore,
+    ) -> Self {
         Self {
             rows,
             store,
             referenced_row_count: 0,
-            epoch,
+            epoch: identity.epoch,
+            has_bounded_reveals: identity.has_bounded_reveals(),
             router,
             opener: LayerOpener::new(router),
             layouts: Vec::new(),

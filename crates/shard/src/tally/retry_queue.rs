@@ -32,6 +32,10 @@ pub(crate) struct RetryQueue {
     hints: BTreeMap<GroupKeyBytes, RecoveryHint>,
     #[serde(skip)]
     waiting_bytes: usize,
+    /// By class and metric index, the work that the metric is ahead of the class's last selected one.
+    /// Present if the shard `has_fair_retries`. It follows the queue in a checkpoint.
+    #[serde(skip)]
+    pub metric_work_us: Option<[BTreeMap<u32, u64>; CLASS_COUNT]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,9 +52,9 @@ struct RetryClass {
     running: Option<RunningRetry>,
     /// The work that this class is ahead of the last selected one.
     work_us: u64,
-    /// The class's waiting retries, by `request_ms`.
+    /// The class's waiting retries, by [`RetryQueue::select_order`] and `request_ms`. No set is empty.
     #[serde(skip)]
-    order: BTreeSet<(u64, GroupKeyBytes)>,
+    orders: BTreeMap<u32, BTreeSet<(u64, GroupKeyBytes)>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +67,13 @@ pub(super) struct RunningRetry {
 }
 
 impl RetryQueue {
+    pub fn new(has_fair_retries: bool) -> Self {
+        Self {
+            metric_work_us: has_fair_retries.then(Default::default),
+            ..Self::default()
+        }
+    }
+
     /// Rebuilds the fields that a checkpoint omits.
     pub fn restore_order(&mut self) {
         for (key, retry) in std::mem::take(&mut self.waiting) {
@@ -115,7 +126,8 @@ impl RetryQueue {
     /// Returns the retry whose step is next, and its class index, unless the rate limit is reached.
     /// A closing epoch has no rate limit.
     pub(super) fn dequeue_retry(&mut self, is_closing: bool) -> Option<(usize, RunningRetry)> {
-        let mut oldest = self.classes.iter().filter_map(|class| class.order.first());
+        let mut oldest = (self.classes.iter())
+            .flat_map(|class| class.orders.values().filter_map(BTreeSet::first));
         let is_overdue = oldest.any(|(request_ms, _)| request_ms + MAX_WAIT_MS <= self.clock_ms);
         if self.budget_us <= 0 {
             if !is_closing && !is_overdue && self.get_backlog_bytes() == 0 {
@@ -124,7 +136,7 @@ impl RetryQueue {
             self.budget_us = 0;
         }
         let (work_us, class_index) = (self.classes.iter().zip(0..))
-            .filter(|(class, _)| class.running.is_some() || !class.order.is_empty())
+            .filter(|(class, _)| class.running.is_some() || !class.orders.is_empty())
             .map(|(class, index)| (class.work_us, index))
             .min()?;
         for class in &mut self.classes {
@@ -134,7 +146,19 @@ impl RetryQueue {
         if let Some(retry) = class.running.take() {
             return Some((class_index, retry));
         }
-        let &(_, key) = class.order.first()?;
+        let mut order_index = 0;
+        if let Some(metric_work_us) = &mut self.metric_work_us {
+            let works_us = &mut metric_work_us[class_index];
+            let (min_work_us, metric_index) = (class.orders.keys())
+                .map(|index| (works_us.get(index).copied().unwrap_or(0), *index))
+                .min()?;
+            works_us.retain(|_, work_us| {
+                *work_us = work_us.saturating_sub(min_work_us);
+                *work_us > 0
+            });
+            order_index = metric_index;
+        }
+        let &(_, key) = class.orders.get(&order_index)?.first()?;
         let WaitingRetry { group, prefix, .. } = self.remove_waiting(key)?;
         let retry = RunningRetry {
             key,
@@ -145,9 +169,24 @@ impl RetryQueue {
         Some((class_index, retry))
     }
 
-    /// Charges a step that did not recover a key.
-    pub(super) fn charge_work(&mut self, class_index: usize, work_us: u64) {
-        self.budget_us = self.budget_us.saturating_sub_unsigned(work_us);
+    /// Charges a step of `group`. One that `has_recovered` the key is exempt from the rate limit.
+    pub(super) fn charge_work(
+        &mut self,
+        class_index: usize,
+        group: &TagGroupId,
+        work_us: u64,
+        has_recovered: bool,
+    ) {
+        if !has_recovered {
+            self.budget_us = self.budget_us.saturating_sub_unsigned(work_us);
+        }
+        if let Some(metric_work_us) = &mut self.metric_work_us {
+            *metric_work_us[class_index]
+                .entry(group.metric_index)
+                .or_default() += work_us;
+        } else if has_recovered {
+            return;
+        }
         self.classes[class_index].work_us += work_us;
     }
 
@@ -170,17 +209,34 @@ impl RetryQueue {
         self.classes.iter().flat_map(|class| &class.running)
     }
 
+    /// The cost of a retry grows with the square of the threshold, so each metric has its own order.
+    fn select_order(&self, group: &TagGroupId) -> u32 {
+        self.metric_work_us
+            .as_ref()
+            .map_or(0, |_| group.metric_index)
+    }
+
     fn insert_waiting(&mut self, key: GroupKeyBytes, retry: WaitingRetry) {
+        let order_index = self.select_order(&retry.group);
         let class = &mut self.classes[select_class(retry.surplus_share_count)];
-        class.order.insert((retry.request_ms, key));
+        class
+            .orders
+            .entry(order_index)
+            .or_default()
+            .insert((retry.request_ms, key));
         self.waiting_bytes += RETRY_OVERHEAD_BYTES + retry.prefix.len();
         self.waiting.insert(key, retry);
     }
 
     fn remove_waiting(&mut self, key: GroupKeyBytes) -> Option<WaitingRetry> {
         let retry = self.waiting.remove(&key)?;
+        let order_index = self.select_order(&retry.group);
         let class = &mut self.classes[select_class(retry.surplus_share_count)];
-        class.order.remove(&(retry.request_ms, key));
+        let order = class.orders.entry(order_index).or_default();
+        order.remove(&(retry.request_ms, key));
+        if order.is_empty() {
+            class.orders.remove(&order_index);
+        }
         self.waiting_bytes -= RETRY_OVERHEAD_BYTES + retry.prefix.len();
         Some(retry)
     }

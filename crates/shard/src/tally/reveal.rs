@@ -13,9 +13,14 @@ use crate::shard::ShardState;
 
 /// The size of the stored records that one step processes.
 const CHUNK_BYTES: usize = 512 << 10;
+/// Reveals pause while the undelivered messages have this size. Intake stops at 32 MiB of backlog,
+/// so it cannot keep them paused.
+const MAX_OUTPUT_BYTES: usize = 40 << 20;
+/// It is higher, so that one large reveal does not pause the retries.
+const MAX_RETRY_OUTPUT_BYTES: usize = MAX_OUTPUT_BYTES + (8 << 20);
 /// Nominal cost of reading one chunk.
 const CHUNK_READ_US: u64 = 20;
-/// Nominal rate at which a retry reads and copies records.
+/// Nominal rate at which a step reads and copies records.
 const READ_BYTES_PER_US: u64 = 1024;
 /// Nominal number of records that are opened and counted per microsecond.
 const RECORDS_PER_US: u64 = 2;
@@ -43,7 +48,7 @@ impl Tally {
         };
         if !is_first_attempt {
             state.reveals.mark_retry(key.0);
-        } else if state.reveals.has_budget() {
+        } else if self.may_run_step(state, MAX_OUTPUT_BYTES) {
             // A first attempt is cheap, and the store has just read the group. Running it now also
             // keeps groups without invalid shares ahead of all retries.
             return self.run_step(task, state);
@@ -61,7 +66,7 @@ impl Tally {
             return Ok(());
         };
         state.reveals.restore_budget(reserved_us);
-        while state.reveals.has_budget()
+        while self.may_run_step(state, MAX_RETRY_OUTPUT_BYTES)
             && let Some((class_index, retry)) = retries.dequeue_retry(state.is_intake_closed)
         {
             self.run_retry_step(class_index, retry, &mut retries, state)?;
@@ -70,8 +75,23 @@ impl Tally {
         self.run_tasks(state)
     }
 
+    /// The inner layers of a group may be far larger than the memory, so their delivery paces the steps.
+    fn may_run_step(&self, state: &ShardState, max_output_bytes: usize) -> bool {
+        let channels = &state.channels;
+        let is_output_full =
+            || channels.get_pending_bytes() + channels.get_outbox_bytes() >= max_output_bytes;
+        state.reveals.has_budget() && !(self.has_bounded_reveals && is_output_full())
+    }
+
+    /// Returns the nominal cost of the bytes of the chunk.
+    fn estimate_copy_us(&self) -> u64 {
+        self.stored_records.iter().map(<[u8]>::len).sum::<usize>() as u64 / READ_BYTES_PER_US
+    }
+
     fn run_tasks(&mut self, state: &mut ShardState) -> Result<()> {
-        while let Some(task) = state.reveals.dequeue_task() {
+        while self.may_run_step(state, MAX_OUTPUT_BYTES)
+            && let Some(task) = state.reveals.dequeue_task()
+        {
             self.run_step(task, state)?;
         }
         Ok(())
@@ -101,9 +121,14 @@ impl Tally {
                 attempt.add_record(&descriptor, record)
             })?
             .or_else(|| (!chunk.has_more).then(|| attempt.finish(&descriptor))?);
-        let chunk_bytes: usize = self.stored_records.iter().map(<[u8]>::len).sum();
-        let work_us = attempt.work_us() - initial_work_us + chunk_bytes as u64 / READ_BYTES_PER_US;
+        let work_us = attempt.work_us() - initial_work_us + self.estimate_copy_us();
         state.reveals.charge_work(work_us);
+        retries.charge_work(
+            class_index,
+            &group,
+            CHUNK_READ_US + work_us,
+            recovered.is_some(),
+        );
         if let Some(recovered) = recovered {
             if let Some(phase) = self.publish_group(&chunk, &recovered, state)? {
                 let prefix = retry.prefix;
@@ -116,7 +141,6 @@ impl Tally {
             }
             return Ok(());
         }
-        retries.charge_work(class_index, CHUNK_READ_US + work_us);
         if chunk.has_more && attempt.first_record_index() == initial_record_index {
             retries.suspend_retry(class_index, retry);
             return Ok(());
@@ -284,6 +308,9 @@ impl Tally {
         }
         let record_count = self.stored_records.len() as u64;
         state.reveals.charge_work(record_count / RECORDS_PER_US);
+        if self.has_bounded_reveals {
+            state.reveals.charge_work(self.estimate_copy_us());
+        }
         let counters = &mut state.counters;
         counters.sealed_layers = counters.sealed_layers.saturating_sub(record_count);
         if chunk.group.layer_index == 0 {

@@ -208,9 +208,8 @@ impl RevealSchedule {
         self.runnable.push_back(task);
     }
 
-    /// Returns the next task to run, while the budget lasts.
     pub(super) fn dequeue_task(&mut self) -> Option<RevealTask> {
-        let task = self.has_budget().then(|| self.runnable.pop_front())??;
+        let task = self.runnable.pop_front()?;
         self.retry_count -= usize::from(self.is_retry(&task));
         Some(task)
     }

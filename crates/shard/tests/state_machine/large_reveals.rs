@@ -1,10 +1,10 @@
 //! Reveals of groups that take many steps.
 
-use asterism_protocol::Share;
+use asterism_protocol::{Attribute, Metric, Share};
 use asterism_shard::{MetricCounters, ShardId, ShardQuery, ShardResponse};
 use asterism_storage::FormatVersion;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, build_path_rows};
 use crate::sealing::build_layers;
 
 #[test]
@@ -48,4 +48,36 @@ fn submit_repeats(fixture: &mut Fixture, values: &[&str], report_count: u64) {
     }
     fixture.flush_intake();
     fixture.shards.run_until_idle();
+}
+
+#[test]
+fn reveal_waits_for_the_delivery_of_its_output() {
+    const REPEAT_COUNT: u64 = 12_000;
+    let attributes = vec![Attribute::new("outer", 8), Attribute::new("inner", 8192)];
+    let metric = Metric::new("wide", 50, attributes).unwrap();
+    let mut fixture = Fixture::with_metrics(6, vec![metric]);
+    let sum_backlog_bytes = |fixture: &Fixture| -> u64 {
+        let replicas = fixture.shards.replicas.iter();
+        replicas
+            .map(|replica| replica.shard.get_progress().backlog_bytes)
+            .sum()
+    };
+    let values = ["a", "b"];
+    fixture.submit_clients(0..49, &values);
+    // Most of these inner groups belong to other shards.
+    for index in 0..20 {
+        submit_repeats(&mut fixture, &["a", &index.to_string()], REPEAT_COUNT / 20);
+    }
+    fixture.submit_clients(49..50, &values);
+    let mut max_backlog_bytes = 0;
+    while fixture.shards.run_exchange_round() {
+        max_backlog_bytes = max_backlog_bytes.max(sum_backlog_bytes(&fixture));
+    }
+    assert!(
+        (16 << 20..42 << 20).contains(&max_backlog_bytes),
+        "{max_backlog_bytes}"
+    );
+    let expected = build_path_rows(&values, [(50, REPEAT_COUNT + 50), (50, 50)]);
+    assert_eq!(fixture.shards.read_rows(), expected);
+    assert_eq!(fixture.close_epoch().sealed_layers, REPEAT_COUNT);
 }

@@ -85,6 +85,64 @@ fn retry_does_not_wait_for_the_backlog_of_first_attempts() {
 }
 
 #[test]
+fn invalid_shares_at_a_high_threshold_do_not_delay_another_metric() {
+    let metrics = vec![
+        build_metric("first", 50, 1),
+        build_metric("second", 1024, 1),
+    ];
+    let mut fixture = Fixture::with_metrics(1, metrics);
+    let mut layers = build_layers(&fixture.metrics[1], 0, &[""]);
+    for group in 1..=40_u128 {
+        layers[0].tag = Tag(group.to_le_bytes());
+        for _ in 0..1026 {
+            layers[0].share = Share(fixture.rng.random());
+            fixture.append_layers(1, &layers);
+        }
+    }
+    fixture.flush_intake();
+    for _ in 0..EXCHANGES_PER_S {
+        fixture.shards.run_exchange_round();
+    }
+    submit_value(&mut fixture, "value", 2);
+    let mut exchange_count = 0;
+    while !is_published(&mut fixture, "value") {
+        assert!(fixture.shards.run_exchange_round());
+        exchange_count += 1;
+    }
+    assert!(exchange_count < 20 * EXCHANGES_PER_S, "{exchange_count}");
+}
+
+#[test]
+fn successful_corrections_do_not_delay_another_class() {
+    let mut fixture = Fixture::new(1, 1);
+    for index in 0..1000 {
+        submit_value(&mut fixture, &index.to_string(), 2);
+    }
+    submit_value(&mut fixture, "value", 20);
+    while !is_published(&mut fixture, "value") {
+        assert!(fixture.shards.run_exchange_round());
+    }
+    let row_count = fixture.shards.sum_counters().row_count;
+    assert!(row_count < 500, "{row_count}");
+}
+
+/// A reveal needs as many valid shares above the threshold as there are invalid ones, from 3 on.
+#[test]
+#[should_panic(expected = "a value of 50 clients is sealed")]
+fn known_issue_three_invalid_shares_keep_a_value_at_the_threshold_sealed() {
+    let mut fixture = Fixture::new(1, 1);
+    fixture.submit_edited(0..3, &["value"], |layers, rng| {
+        layers[0].share = Share(rng.random())
+    });
+    fixture.submit_clients(3..53, &["value"]);
+    fixture.close_epoch();
+    assert!(
+        is_published(&mut fixture, "value"),
+        "a value of 50 clients is sealed"
+    );
+}
+
+#[test]
 fn restart_changes_no_decision() {
     let [expected, restarted] = [false, true].map(|has_restarts| {
         let mut fixture = Fixture::new(1, 1);

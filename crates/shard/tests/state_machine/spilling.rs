@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use asterism_protocol::{Attribute, Metric};
 use asterism_shard::{
-    Command, LocalReplica, ResultFile, ShardId, ShardIdentity, ShardQuery, row_key,
+    Command, LocalReplica, MetricCounters, ResultFile, ShardId, ShardIdentity, ShardQuery,
+    ShardResponse, row_key,
 };
 use asterism_storage::{Disk, FormatVersion, MemoryBudget, MemoryDisk};
 use rand::RngExt;
@@ -135,6 +136,34 @@ fn replica_with_spilled_rows_answers_like_one_without() {
     }
     let result = spilled.shard.execute_query(&build_row_query(&[], 1));
     assert!(result.is_err_and(|error| error.is_corrupt()));
+}
+
+#[test]
+fn metric_totals_read_no_spilled_row() {
+    let metric = Metric::new("wide", 2, vec![Attribute::new("page", 8192)]).unwrap();
+    let mut fixture = Fixture::with_metrics(1, vec![metric.clone()]);
+    let disk = Arc::new(MemoryDisk::new(0));
+    fixture.shards.replicas[0] = LocalReplica::new(IDENTITY, disk.clone(), MemoryBudget::new(0));
+    fixture.shards.define_metrics(&[metric]);
+    for index in 0..1000 {
+        fixture.submit_clients(0..2, &[&format!("{index:8192}")]);
+    }
+    fixture.shards.run_until_idle();
+    let replica = &mut fixture.shards.replicas[0];
+    replica.commit_checkpoint();
+    replica.reopen_checkpoint();
+    for path in disk.list_files("shard-0".as_ref()).unwrap() {
+        disk.fail_reads(&path).unwrap();
+    }
+    let expected = MetricCounters {
+        counted: 2000,
+        ..MetricCounters::default()
+    };
+    assert_eq!(
+        (replica.shard.execute_query(&ShardQuery::MetricCounters(0))).unwrap(),
+        ShardResponse::MetricCounters(Some(expected))
+    );
+    assert!((replica.shard.execute_query(&build_row_query(&[], 1))).is_err());
 }
 
 fn build_row_query(start_key: &[u8], max_bytes: u32) -> ShardQuery {
