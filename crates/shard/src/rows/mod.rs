@@ -238,3 +238,48 @@ impl RowTable {
 fn truncate_key(key: GroupKey) -> u32 {
     u128::from_le_bytes(key.0) as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use asterism_protocol::{Attribute, Epoch, LayerKey, Tag};
+    use asterism_storage::{FormatVersion, MemoryDisk};
+
+    use super::*;
+    use crate::{ShardId, ShardIdentity};
+
+    #[test]
+    #[should_panic(expected = "the rows exceed the memory budget")]
+    fn known_issue_row_indexes_do_not_spill() {
+        const BUDGET_BYTES: usize = 8 << 20;
+        let router = Router::new(&ShardIdentity {
+            version: FormatVersion::CURRENT,
+            epoch: Epoch(0),
+            shard: ShardId(0),
+            shard_count: 1,
+            hash_key: [0; 32],
+        });
+        let files = FileSet::open(Arc::new(MemoryDisk::new(0)), "rows".into(), &[]).unwrap();
+        let budget = MemoryBudget::new(BUDGET_BYTES);
+        let mut table = RowTable::new(router, &files, &budget);
+        let metric = Metric::new("metric", 2, vec![Attribute::new("attribute", 8)]).unwrap();
+        for index in 0..400_000_u128 {
+            let group = TagGroupId {
+                tag: Tag(index.to_le_bytes()),
+                ..TagGroupId::default()
+            };
+            let recovered = RecoveredGroup {
+                key: LayerKey([0; 16]),
+                value: index.to_string(),
+                opened_layers: Default::default(),
+            };
+            table.insert_row(&group, &metric, &[], &recovered).unwrap();
+        }
+        table.enforce_memory_limit().unwrap();
+        assert!(
+            budget.get_used_bytes() <= BUDGET_BYTES * 3 / 2,
+            "the rows exceed the memory budget"
+        );
+    }
+}

@@ -131,10 +131,12 @@ fn successful_corrections_do_not_delay_another_class() {
 #[should_panic(expected = "a value of 50 clients is sealed")]
 fn known_issue_three_invalid_shares_keep_a_value_at_the_threshold_sealed() {
     let mut fixture = Fixture::new(1, 1);
+    fixture.submit_clients(3..28, &["value"]);
+    fixture.shards.run_until_idle();
     fixture.submit_edited(0..3, &["value"], |layers, rng| {
         layers[0].share = Share(rng.random())
     });
-    fixture.submit_clients(3..53, &["value"]);
+    fixture.submit_clients(28..53, &["value"]);
     fixture.close_epoch();
     assert!(
         is_published(&mut fixture, "value"),
