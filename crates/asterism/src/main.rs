@@ -6,6 +6,14 @@
 
 #![deny(unsafe_code)]
 
+/// Replaces the standard macro, which panics once the terminal or pipe has closed.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
 mod commands;
 mod config;
 mod files;

@@ -3,7 +3,7 @@
 //! The request path only stores a phase and increments a counter. The timer and the listener's
 //! eviction queue are updated when the connection's task has to wait.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -21,6 +21,10 @@ use crate::eviction::{Registration, WaitState};
 const MAX_READ_BYTES: usize = (16 << 10) - 1;
 /// hyper's read buffer, the last chunk of the body and one TLS record.
 const REQUEST_BUFFER_BYTES: usize = 64 << 10;
+/// The small responses that hyper has queued, and the records that rustls has.
+const RESPONSE_BUFFER_BYTES: usize = 128 << 10;
+/// The head of a response and this much of its body leave in one write.
+const MAX_COALESCED_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -41,6 +45,8 @@ pub(crate) struct Activity {
     was_last_request_get: AtomicBool,
     /// The input that was read together with the head of the current request.
     head_bytes: AtomicUsize,
+    /// Whether the last write or flush had to wait for the client.
+    is_write_blocked: AtomicBool,
     pub has_unread_body: AtomicBool,
     pub registration: Arc<Registration>,
 }
@@ -58,6 +64,7 @@ impl Activity {
             request_count: request_count.into(),
             was_last_request_get: false.into(),
             head_bytes: 0.into(),
+            is_write_blocked: false.into(),
             has_unread_body: false.into(),
             registration,
         }
@@ -131,11 +138,15 @@ impl Activity {
         }
     }
 
-    /// Also returns the memory of an incomplete request, apart from its reserved body.
+    /// Also returns the memory of an incomplete request or response, apart from its reserved body.
     fn get_wait_state(&self) -> (Option<WaitState>, usize) {
         let head_bytes = self.head_bytes.load(Relaxed);
         match self.get_phase() {
             Phase::Handling => (None, 0),
+            _ if self.is_write_blocked.load(Relaxed) => (
+                Some(WaitState::IncompleteRequest),
+                REQUEST_BUFFER_BYTES + RESPONSE_BUFFER_BYTES,
+            ),
             Phase::ReadingHead if head_bytes == 0 => (Some(WaitState::ExpectingRequest), 0),
             Phase::ReadingHead | Phase::ReadingBody => (
                 Some(WaitState::IncompleteRequest),
@@ -159,6 +170,11 @@ impl Activity {
             let head_bytes = self.head_bytes.load(Relaxed) + size_bytes;
             self.head_bytes.store(head_bytes, Relaxed);
         }
+    }
+
+    fn record_write<T>(&self, result: Poll<T>) -> Poll<T> {
+        self.is_write_blocked.store(result.is_pending(), Relaxed);
+        result
     }
 
     fn record_progress(&self) {
@@ -206,13 +222,33 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<'_, T> {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let result = ready!(Pin::new(&mut *self.stream).poll_write(context, buffer));
+        let result = Pin::new(&mut *self.stream).poll_write(context, buffer);
+        let result = ready!(self.activity.record_write(result));
         self.activity.record_progress();
         Poll::Ready(result)
     }
 
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if let [first, others @ ..] = buffers
+            && (others.is_empty() || first.len() >= MAX_COALESCED_BYTES)
+        {
+            return self.poll_write(context, first);
+        }
+        let mut output = Vec::new();
+        for buffer in buffers {
+            output
+                .extend_from_slice(&buffer[..buffer.len().min(MAX_COALESCED_BYTES - output.len())]);
+        }
+        self.poll_write(context, &output)
+    }
+
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream).poll_flush(context)
+        let result = Pin::new(&mut *self.stream).poll_flush(context);
+        self.activity.record_write(result)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

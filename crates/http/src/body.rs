@@ -154,25 +154,65 @@ impl RequestBody {
     ///
     /// [`ServerLimits::request_memory_bytes`]: crate::ServerLimits::request_memory_bytes
     pub async fn read_to_end(self, max_bytes: usize) -> Result<Bytes, BodyError> {
-        let mut body = ReservedBody {
-            bytes: Bytes::new(),
-            reserved_bytes: 0,
-            registration: self.activity.registration.clone(),
-        };
-        let reserve_memory = |_, memory_bytes| body.grow_reservation(memory_bytes);
-        body.bytes = buffer_body(self, max_bytes, reserve_memory).await?;
-        body.grow_reservation(body.bytes.len())?;
-        Ok(Bytes::from_owner(body))
+        let body = self.get_memory_account().read_reserved(self, max_bytes);
+        Ok(Bytes::from_owner(body.await?))
+    }
+
+    /// Returns the account for other buffers of this request.
+    pub fn get_memory_account(&self) -> MemoryAccount {
+        MemoryAccount(self.activity.registration.clone())
     }
 }
 
-struct ReservedBody {
+/// One connection's part of its listener's memory limit.
+pub struct MemoryAccount(Arc<Registration>);
+
+impl MemoryAccount {
+    /// Like [`read_body`], for the future response of the request. It counts while it is read.
+    pub async fn read_response(
+        self,
+        body: impl Body<Data = Bytes>,
+        max_bytes: usize,
+    ) -> Result<Bytes, BodyError> {
+        Ok(self.read_reserved(body, max_bytes).await?.bytes.clone())
+    }
+
+    async fn read_reserved(
+        self,
+        body: impl Body<Data = Bytes>,
+        max_bytes: usize,
+    ) -> Result<ReservedBody, BodyError> {
+        let mut reserved = ReservedBody {
+            bytes: Bytes::new(),
+            reserved_bytes: 0,
+            registration: self.0,
+        };
+        let reserve_memory = |_, memory_bytes| reserved.grow_reservation(memory_bytes);
+        reserved.bytes = buffer_body(body, max_bytes, reserve_memory).await?;
+        reserved.grow_reservation(reserved.bytes.len())?;
+        Ok(reserved)
+    }
+}
+
+pub(crate) struct ReservedBody {
     bytes: Bytes,
     reserved_bytes: usize,
     registration: Arc<Registration>,
 }
 
 impl ReservedBody {
+    /// Returns `bytes`, which count until they are dropped. Above the limit, they are still written
+    /// if the client takes them at once, and otherwise a connection is evicted.
+    pub fn count_response(bytes: Bytes, registration: &Arc<Registration>) -> Bytes {
+        let reserved_bytes = bytes.len().min(registration.get_max_response_bytes());
+        registration.reserve_body_memory(reserved_bytes);
+        Bytes::from_owner(Self {
+            bytes,
+            reserved_bytes,
+            registration: registration.clone(),
+        })
+    }
+
     fn grow_reservation(&mut self, total_bytes: usize) -> Result<(), BodyError> {
         let size_bytes = total_bytes.saturating_sub(self.reserved_bytes);
         self.reserved_bytes += size_bytes;

@@ -8,6 +8,7 @@ use flate2::Compression;
 use flate2::bufread::GzEncoder;
 use hyper::header::{self, HeaderValue};
 
+use crate::response_memory::SharedBuffer;
 use crate::{Response, build_response};
 
 /// The content coding of a response.
@@ -58,6 +59,7 @@ impl CompressibleJson {
             ContentCoding::Gzip => self.gzip.get_or_init(|| compress_bytes(&self.json)),
         };
         let mut response = build_response("application/json", body.clone());
+        response.extensions_mut().insert(SharedBuffer);
         let headers = response.headers_mut();
         headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
         if coding == ContentCoding::Gzip {

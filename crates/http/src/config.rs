@@ -65,9 +65,9 @@ pub struct ServerLimits {
     /// Near this limit, each new connection evicts one that waits for its client. If none does,
     /// a connection beyond the limit is closed at once.
     pub max_connections: u32,
-    /// Limit on the buffers of incomplete requests and on the results of
-    /// [`RequestBody::read_to_end`](crate::RequestBody::read_to_end). Beyond it, the oldest
-    /// incomplete request is evicted.
+    /// Limit on the buffers of incomplete requests and unread responses, and on the results of
+    /// [`RequestBody::read_to_end`](crate::RequestBody::read_to_end). Beyond it, the oldest such
+    /// request or response is evicted.
     pub request_memory_bytes: usize,
     /// Limit on the TLS handshake, and on a request head from its first byte. The first head of a
     /// connection counts from the accept or the end of the handshake.

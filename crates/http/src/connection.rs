@@ -30,6 +30,7 @@ use crate::eviction::{EvictionQueue, Registration};
 use crate::handshake_queue::HandshakeQueue;
 use crate::metrics::ListenerMetrics;
 use crate::proxy_protocol::read_proxy_header;
+use crate::response_memory::CountedBody;
 use crate::socket::MigratingSocket;
 use crate::{BoxError, Problem, Request, RequestBody, ServerLimits};
 
@@ -332,7 +333,7 @@ impl ConnectionContext {
                         .headers_mut()
                         .insert(CONNECTION, HeaderValue::from_static("close"));
                 }
-                response
+                CountedBody::wrap_response(response, &activity.registration)
             })
         });
         let result = {
@@ -344,6 +345,8 @@ impl ConnectionContext {
             let mut connection = pin!(
                 http1::Builder::new()
                     .header_read_timeout(None)
+                    // Otherwise hyper copies each response into a buffer that it never shrinks.
+                    .writev(true)
                     .max_buf_size(MAX_BUFFER_BYTES)
                     .max_header_size(MAX_BUFFER_BYTES)
                     .serve_connection(io, service)

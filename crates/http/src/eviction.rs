@@ -27,7 +27,8 @@ pub(crate) enum WaitState {
     Finished,
     /// A handshake or a request that is likely.
     ExpectingRequest,
-    /// The rest of a request. An HTTP/2 connection that holds much memory always has this state.
+    /// The rest of a request, or the client's reading of a response. An HTTP/2 connection that holds
+    /// much memory always has this state.
     IncompleteRequest,
 }
 
@@ -212,6 +213,17 @@ impl Registration {
             table.memory_bytes <= self.queue.max_memory_bytes
         });
         is_within_limit == Some(true) && self.get_eviction_reason().is_none()
+    }
+
+    /// Returns whether the connection's bodies take less than half of the limit.
+    pub fn can_hold_response(&self) -> bool {
+        let body_bytes = self.update_table(|table| table.entries[self.key].body_bytes);
+        body_bytes.is_some_and(|size_bytes| size_bytes < self.get_max_response_bytes())
+    }
+
+    /// Returns the most that one response counts, so that none evicts its own connection.
+    pub fn get_max_response_bytes(&self) -> usize {
+        self.queue.max_memory_bytes / 2
     }
 
     pub fn release_body_memory(&self, size_bytes: usize) {

@@ -33,13 +33,14 @@ pub mod ohttp;
 mod proxy_protocol;
 mod rate_limit;
 mod response;
+mod response_memory;
 mod socket;
 mod tls;
 #[cfg(feature = "upstream")]
 pub mod upstream;
 mod workers;
 
-pub use body::{BodyError, RequestBody, buffer_body, discard_body, read_body};
+pub use body::{BodyError, MemoryAccount, RequestBody, buffer_body, discard_body, read_body};
 pub use client_address::{AddressResolver, ClientAddress, ProxyConfigError};
 pub use compression::{CompressibleJson, ContentCoding};
 pub use config::{DEFAULT_MAX_CONNECTIONS, ListenerConfig, ServerLimits, TlsFiles};

@@ -1,7 +1,7 @@
 //! Oblivious HTTP: forwards the body of a request, and nothing else of it, to a gateway.
 
 use asterism_http::upstream::{HttpVersion, describe_root_cause};
-use asterism_http::{Problem, Request, Response, StatusCode, ohttp, read_body};
+use asterism_http::{BodyError, MemoryAccount, Problem, Request, Response, StatusCode, ohttp};
 use bytes::Bytes;
 use reqwest::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER};
 
@@ -18,7 +18,11 @@ pub(crate) async fn read_request(request: Request) -> Result<Bytes, Problem> {
     Ok(body.read_to_end(ohttp::MAX_REQUEST_BYTES).await?)
 }
 
-pub(crate) async fn forward_request(gateways: &Gateways, body: Bytes) -> Result<Response, Problem> {
+pub(crate) async fn forward_request(
+    gateways: &Gateways,
+    body: Bytes,
+    memory: MemoryAccount,
+) -> Result<Response, Problem> {
     let result = gateways.post_request(HttpVersion::Negotiated, ohttp::GATEWAY_PATH, |request| {
         request
             .header(CONTENT_TYPE, ohttp::REQUEST_MEDIA_TYPE)
@@ -47,12 +51,13 @@ pub(crate) async fn forward_request(gateways: &Gateways, body: Bytes) -> Result<
             response.headers_mut().insert(name, value.clone());
         }
     }
-    let content = read_body(reqwest::Body::from(upstream), MAX_RESPONSE_BYTES).await;
-    let to_problem = |error| {
-        Problem::new(
+    let content = (memory.read_response(reqwest::Body::from(upstream), MAX_RESPONSE_BYTES)).await;
+    let to_problem = |error| match error {
+        BodyError::MemoryExhausted => Problem::from(error),
+        _ => Problem::new(
             StatusCode::BAD_GATEWAY,
             format!("the gateway's response {error}"),
-        )
+        ),
     };
     *response.body_mut() = content.map_err(to_problem)?.into();
     Ok(response)

@@ -164,6 +164,7 @@ impl Relay {
         request: Request,
         address: ClientAddress,
     ) -> Result<Response, Problem> {
+        let memory = request.body().get_memory_account();
         let body = read_request(request).await?;
         let cost = Cost {
             envelope_count: 1,
@@ -171,7 +172,7 @@ impl Relay {
             delay_factor: 1,
         };
         (self.quota).charge_cost(address, cost, self.start_time.elapsed())?;
-        let result = forward_request(&self.gateways, body).await;
+        let result = forward_request(&self.gateways, body, memory).await;
         // A gateway's 4xx spends quota, which so bounds the invalid requests that reach it.
         if (result.as_ref()).map_or(true, |response| response.status().is_server_error()) {
             self.quota.refund_cost(address, cost);

@@ -1,5 +1,6 @@
 //! The receiving end: authenticates each peer and passes its frames on.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
@@ -8,12 +9,16 @@ use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio_rustls::server::TlsStream;
 
 use crate::keepalive::Keepalive;
 use crate::{MAX_QUEUED_BYTES, TransportEvent, limit_duration, tls};
 
 const MAX_CONNECTION_COUNT: usize = 4096;
+/// Anyone can open these, so they must fit in the descriptors that the HTTP listeners leave. A new
+/// one closes the oldest, which keeps idle ones from excluding a peer.
+const MAX_HANDSHAKE_COUNT: usize = 128;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// rustls reads 4 KiB at a time, which would cost a system call each.
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
@@ -23,32 +28,45 @@ pub(crate) async fn accept_connections(
     identity: tls::Identity,
     events: mpsc::Sender<TransportEvent>,
 ) {
-    let mut connections = JoinSet::new();
+    let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
+    let mut handshake_order = VecDeque::<AbortHandle>::new();
     loop {
-        let accepted = listener.accept().await;
-        while connections.try_join_next().is_some() {}
-        match accepted {
-            Ok(_) if connections.len() >= MAX_CONNECTION_COUNT => {}
-            Ok((socket, _)) => {
-                let (identity, events) = (identity.clone(), events.clone());
-                connections.spawn(async move {
-                    let Err(error) = serve_connection(socket, &identity, &events).await;
-                    tracing::debug!(%error, "a connection from a peer ended");
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection from a peer");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
+        tokio::select! {
+            biased;
+            Some(result) = handshakes.join_next() => match result {
+                Ok(Ok((peer, stream))) if connections.len() < MAX_CONNECTION_COUNT => {
+                    let events = events.clone();
+                    connections.spawn(async move {
+                        let Err(error) = serve_connection(peer, stream, &events).await;
+                        tracing::debug!(%error, "a connection from a peer ended");
+                    });
+                }
+                Ok(Err(error)) => tracing::debug!(%error, "the handshake with a peer failed"),
+                _ => {}
+            },
+            Some(_) = connections.join_next() => {}
+            // An aborted handshake keeps its descriptor until it is joined.
+            accepted = listener.accept(), if handshakes.len() <= MAX_HANDSHAKE_COUNT => match accepted {
+                Ok((socket, _)) => {
+                    handshake_order.retain(|handshake| !handshake.is_finished());
+                    if handshake_order.len() >= MAX_HANDSHAKE_COUNT {
+                        handshake_order.pop_front().inspect(AbortHandle::abort);
+                    }
+                    handshake_order.push_back(handshakes.spawn(authenticate_peer(socket, identity.clone())));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection from a peer");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
         }
     }
 }
 
-async fn serve_connection(
+async fn authenticate_peer(
     socket: TcpStream,
-    identity: &tls::Identity,
-    events: &mpsc::Sender<TransportEvent>,
-) -> io::Result<Infallible> {
+    identity: tls::Identity,
+) -> io::Result<(u16, TlsStream<BufReader<TcpStream>>)> {
     socket.set_nodelay(true)?;
     let acceptor = identity.get_endpoints()?.acceptor;
     let mut stream =
@@ -57,6 +75,14 @@ async fn serve_connection(
     let peer = limit_duration(stream.read_u16()).await?;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     tls::verify_node_id(chain, peer).map_err(io::Error::other)?;
+    Ok((peer, stream))
+}
+
+async fn serve_connection(
+    peer: u16,
+    stream: TlsStream<BufReader<TcpStream>>,
+    events: &mpsc::Sender<TransportEvent>,
+) -> io::Result<Infallible> {
     let keepalive = Keepalive::from_protocol(stream.get_ref().1.alpn_protocol());
     let (mut reader, writer) = tokio::io::split(stream);
     let forward_frames = async {

@@ -180,3 +180,26 @@ async fn certificate_of_another_node_is_refused_at_start() {
         .unwrap();
     assert!(error.to_string().contains("node-7"), "{error}");
 }
+
+#[tokio::test]
+async fn idle_connections_are_limited_and_exclude_no_peer() {
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    let (receiver, mut events) =
+        start_transport(create_options(directory.path(), 2, &authority, &authority)).await;
+    let mut sockets = Vec::new();
+    for _ in 0..300 {
+        let socket = tokio::net::TcpStream::connect(receiver.local_address()).await;
+        sockets.push(socket.unwrap().into_std().unwrap());
+    }
+    let (sender, _sender_events) =
+        start_transport(create_options(directory.path(), 1, &authority, &authority)).await;
+    sender.set_peers([(2, receiver.local_address().to_string())].into());
+    assert!(sender.send_frame(2, TrafficClass::Control, vec!["frame".into()]));
+    let event = receive_event(&mut events).await;
+    assert!(matches!(event, TransportEvent::Frame { peer: 1, .. }));
+    // The listener has accepted the idle connections before the peer's.
+    let open_count = (sockets.iter())
+        .filter(|socket| socket.peek(&mut [0]).is_err())
+        .count();
+    assert!(open_count <= 128, "{open_count} connections are open");
+}

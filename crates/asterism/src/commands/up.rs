@@ -65,7 +65,11 @@ async fn monitor_processes(
     let mut readiness = pin!(wait_for_listeners(file).fuse());
     loop {
         tokio::select! {
-            result = &mut readiness => result.and_then(|()| print_urls(file, directory))?,
+            result = &mut readiness => {
+                result?;
+                // A closed terminal must not stop the cluster.
+                let _ = print_urls(file, directory);
+            }
             description = cluster.wait_for_exit() => eprintln!("{}", description.context("every process has stopped")?),
         }
     }

@@ -51,6 +51,33 @@ async fn up_survives_a_killed_child_and_stops_the_others_on_any_exit() {
 }
 
 #[tokio::test]
+async fn up_survives_the_exit_of_a_child_after_its_output_has_closed() {
+    let cluster = TestCluster::new(TestDirectory::new());
+    cluster.directory.initialize_cluster("--relays 0").await;
+    let mut command = cluster.directory.build_command("up");
+    let mut up = (command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn())
+    .unwrap();
+    drop(up.stderr.take());
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+    let mut line = String::new();
+    while !line.starts_with("node-3") {
+        line = lines.next_line().await.unwrap().unwrap();
+    }
+    drop(lines);
+    cluster.wait_until_healthy().await;
+    send_signal(
+        line.split_whitespace().nth(1).unwrap().parse().unwrap(),
+        "KILL",
+    );
+    (cluster.wait_for_field("/v1/status", "/nodes/2/is_up", false)).await;
+    send_signal(up.id().unwrap(), "TERM");
+    assert!(up.wait().await.unwrap().success());
+}
+
+#[tokio::test]
 async fn servers_keep_running_after_sighup() {
     let mut cluster = TestCluster::start("--nodes 1 --randomness-nodes 1").await;
     for name in ["node-1", "randomness-1"] {

@@ -128,17 +128,6 @@ impl AdmittedBody {
     }
 }
 
-struct TrackedBuffer {
-    bytes: Vec<u8>,
-    _reservation: Reservation,
-}
-
-impl AsRef<[u8]> for TrackedBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 impl Context {
     /// Reads `body`, unless `precondition` is an error or the node or the cluster cannot take it now.
     pub async fn admit_body(
@@ -240,15 +229,6 @@ impl ByteCounter {
         };
         reservation.grow_to(size_bytes);
         reservation
-    }
-
-    /// Counts `buffer` until its last reference is dropped, for example after a slow client read it.
-    pub fn track_buffer(&self, buffer: Vec<u8>) -> Bytes {
-        let _reservation = self.reserve_bytes(buffer.capacity());
-        Bytes::from_owner(TrackedBuffer {
-            bytes: buffer,
-            _reservation,
-        })
     }
 
     fn get_bytes(&self) -> usize {

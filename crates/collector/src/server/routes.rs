@@ -281,13 +281,7 @@ impl Collector {
         let statuses = self
             .ingest_batch(body, sender.get_opening(), ReportSource::Direct)
             .await?;
-        let mut response = build_response(
-            OCTET_STREAM,
-            self.context
-                .admission
-                .memory
-                .track_buffer(encode_statuses(&statuses)),
-        );
+        let mut response = build_response(OCTET_STREAM, encode_statuses(&statuses));
         if statuses.contains(&ReportStatus::Unavailable) {
             response
                 .headers_mut()

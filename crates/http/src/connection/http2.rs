@@ -5,7 +5,7 @@
 
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::task::{Context, Poll};
 
 use bytes::{Buf, Bytes};
@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Connection, ConnectionContext, ConnectionDetails};
 use crate::activity::{Activity, MonitoredStream, Phase};
 use crate::eviction::WaitState;
+use crate::response_memory::count_stream_response;
 use crate::socket::MigratingSocket;
 use crate::tls::HTTP2_PROTOCOL;
 use crate::{Request, RequestBody, Response, ServerLimits};
@@ -186,8 +187,9 @@ async fn serve_stream<F: Future<Output = Response>>(
         reason = wait_for_timeout => return Err(reason),
     };
     activity.enter_phase(Phase::Idle);
-    Ok(response.map(|body| {
-        let bytes = body.into_inner().unwrap_or_default();
+    let response = response.map(|body| body.into_inner().unwrap_or_default());
+    let response = count_stream_response(response, &activity.registration).ok_or("memory_limit")?;
+    Ok(response.map(|bytes| {
         Full::new(ResponseData {
             bytes,
             _activity: activity,
@@ -218,6 +220,8 @@ impl Buf for ResponseData {
 struct StreamSet {
     /// A stream has ended once this is the only reference to its activity.
     activities: Vec<Arc<Activity>>,
+    /// The oldest response that the client has not accepted, and when it was first seen as that.
+    unread_response: Option<(Weak<Activity>, Instant)>,
     /// The last time at which a stream was seen to have ended, or the first of several to start.
     progress_time: Instant,
     /// The most streams that were open together.
@@ -230,6 +234,7 @@ impl StreamSet {
     fn new() -> Self {
         Self {
             activities: Vec::new(),
+            unread_response: None,
             progress_time: Instant::now(),
             peak_count: 0,
             reset_count: 0,
@@ -253,6 +258,13 @@ impl StreamSet {
             .count();
         if self.activities.len() < old_count {
             self.progress_time = Instant::now();
+        }
+        (self.unread_response).take_if(|(activity, _)| activity.strong_count() == 0);
+        if self.unread_response.is_none() {
+            let is_responding = |activity: &&Arc<Activity>| activity.get_phase() == Phase::Idle;
+            let activity = self.activities.iter().find(is_responding);
+            self.unread_response =
+                activity.map(|activity| (Arc::downgrade(activity), Instant::now()));
         }
         let is_handling = |activity: &&Arc<Activity>| activity.get_phase() == Phase::Handling;
         let handler_count = self.activities.iter().filter(is_handling).count();
@@ -287,7 +299,10 @@ async fn wait_for_idle_timeout(
     std::future::poll_fn(|task_context| {
         let mut streams = streams.lock();
         let (state, memory_bytes, has_handler) = streams.update_state();
-        let wait = state.map(|state| (state, streams.progress_time.into_std()));
+        // Other streams' progress does not extend the time for reading a response.
+        let response_time = streams.unread_response.as_ref().map(|&(_, time)| time);
+        let start_time = response_time.unwrap_or(streams.progress_time);
+        let wait = state.map(|state| (state, start_time.into_std()));
         if registered_wait.replace((wait, memory_bytes)) != Some((wait, memory_bytes)) {
             context.registration.set_wait(wait, memory_bytes);
         }
@@ -295,8 +310,10 @@ async fn wait_for_idle_timeout(
             true => (limits.idle_timeout, "idle_timeout"),
             false => (limits.header_timeout, "header_timeout"),
         };
-        let deadline = streams.progress_time + timeout;
-        while !has_handler && timer.as_mut().poll(task_context).is_ready() {
+        let deadline = start_time + timeout;
+        while (!has_handler || response_time.is_some())
+            && timer.as_mut().poll(task_context).is_ready()
+        {
             if timer.deadline() >= deadline {
                 return Poll::Ready(reason);
             }

@@ -13,12 +13,13 @@ use crate::{SHORT_TIMEOUT, Server, TEST_TIMEOUT};
 
 const DEFAULT_WINDOW_BYTES: u32 = 65_535;
 
-/// Echoes bodies, except on `/pending` and `/missing`.
+/// Echoes bodies, except on `/pending`, `/missing` and `/download`.
 fn start_server(limits: ServerLimits, shutdown: CancellationToken) -> Server {
     let handle_request = |request: Request| async {
         match request.uri().path() {
             "/pending" => std::future::pending().await,
             "/missing" => return Problem::not_found().to_response(),
+            "/download" => return build_response(OCTET_STREAM, vec![0; 1 << 20]),
             _ => {}
         }
         match request.into_body().read_to_end(1 << 20).await {
@@ -249,4 +250,42 @@ async fn shutdown_drains_the_open_streams() {
     stream.send_data("body".into(), true).unwrap();
     assert_eq!(read_response(response).await.unwrap(), b"body");
     server.wait_for_metric("http_open_connections 0").await;
+}
+
+#[tokio::test]
+async fn other_streams_do_not_extend_the_time_for_reading_a_response() {
+    let limits = ServerLimits {
+        idle_timeout: SHORT_TIMEOUT,
+        drain_period: SHORT_TIMEOUT,
+        ..ServerLimits::default()
+    };
+    let server = start_server(limits, Default::default());
+    let client = Client::connect(&server, 0).await;
+    let _unread = client.open_stream("/download", true).await;
+    let _running = client.open_stream("/pending", true).await;
+    server.wait_for_metric("idle_timeout").await;
+}
+
+#[tokio::test]
+async fn unread_responses_are_limited_per_connection_and_per_listener() {
+    let limits = ServerLimits {
+        request_memory_bytes: 8 << 20,
+        ..ServerLimits::default()
+    };
+    let server = start_server(limits, Default::default());
+    let client = Client::connect(&server, 0).await;
+    let mut responses = Vec::new();
+    for _ in 0..10 {
+        responses.extend(client.open_stream("/download", true).await.0.await);
+    }
+    assert_eq!(responses.len(), 4);
+    assert!(client.echo_body(Vec::new()).await.is_ok());
+
+    let other_client = Client::connect(&server, 0).await;
+    for _ in 0..4 {
+        let (response, _) = other_client.open_stream("/download", true).await;
+        responses.push(response.await.unwrap());
+    }
+    server.wait_for_metric("{reason=\"memory_limit\"} 1").await;
+    assert!(other_client.echo_body(Vec::new()).await.is_ok());
 }

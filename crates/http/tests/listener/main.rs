@@ -3,6 +3,7 @@
 mod fast_path;
 mod http2;
 mod limits;
+mod response_memory;
 mod tls_fast_path;
 
 use std::convert::Infallible;
@@ -24,6 +25,8 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+/// More than the kernel buffers of a connection hold.
+const DOWNLOAD_BYTES: usize = 16 << 20;
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Server {
@@ -38,6 +41,10 @@ impl Server {
             let mut max_bytes = 4;
             match request.uri().path() {
                 "/large" => max_bytes = 1 << 20,
+                "/download" => {
+                    let response = build_response(OCTET_STREAM, vec![0; DOWNLOAD_BYTES]);
+                    return Ok(response.map(BodyExt::boxed));
+                }
                 "/pending" => std::future::pending().await,
                 "/endless" => {
                     let frames = futures::stream::repeat_with(|| {
