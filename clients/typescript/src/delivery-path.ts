@@ -1,6 +1,7 @@
 /** What differs between uploads to a mixing relay and single reports to a collector. */
 
 import type { Exchange } from "./requests.js";
+import type { TimeBounds } from "./single-values.js";
 import type { EpochKey } from "./state-data.js";
 
 /** The current epoch, according to the cluster. */
@@ -9,8 +10,7 @@ export interface Announcement extends EpochKey {
   metricIds: Set<string>;
   retiredMetricIds: Set<string>;
   isClockWrong: boolean;
-  /** The local time if the services agree with it, and otherwise the latest that theirs can be. */
-  timeMs: number;
+  serviceMs: TimeBounds;
   /** Only from a signed configuration. */
   signed?: { slot: number; envelopeKey: string; standbyKey?: string };
   /** Only from a relay that takes uploads of version 2. */
@@ -33,6 +33,8 @@ export interface DeliveryPath {
   /** Returns the time before which a pass must do nothing, and forgets what a pass must not reuse. */
   startPass(nowMs: number, isFlushing: boolean): number | Promise<number>;
   fetchAnnouncement(): Promise<Announcement>;
+  /** Returns the time of the services, on a path whose announcement only has bounds. */
+  fetchServiceTime?(announcement: Announcement): Promise<number>;
   /** Each attempt builds its own exchange, so that none repeats a blinded element. */
   sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T>;
   /** Returns the time at which the next report is due. */

@@ -142,11 +142,17 @@ export class Sender {
 
   private async pinCurrentEpoch(nowMs: number): Promise<Announcement> {
     const announcement = await this.path.fetchAnnouncement();
-    const isPinned = await this.stored.updateState((state) => {
+    const [isPinned, isUndecided] = await this.stored.updateState((state) => {
       state.pinEpoch(announcement, nowMs);
       state.dropRetiredMetrics(announcement.retiredMetricIds);
-      return state.isEnabled();
+      return [state.isEnabled(), state.hasUndecidedSingleValue()];
     });
+    if (isUndecided && this.path.fetchServiceTime && !this.path.exceedsBudget) {
+      const timeMs = await this.path.fetchServiceTime(announcement);
+      await this.stored.updateState((state) =>
+        state.expireSingleValues(announcement.epoch, [timeMs, timeMs]),
+      );
+    }
     this.retiredMetricIds = announcement.retiredMetricIds;
     if (isPinned) this.timers.cacheAnnouncement(announcement, nowMs);
     return announcement;

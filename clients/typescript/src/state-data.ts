@@ -74,10 +74,12 @@ export interface Entry {
   /** Absent until a collector confirms a schedule, so a misconfigured release loses nothing. */
   numbering?: string;
   recordedMs: number;
-  /** The latest pinned epoch at `recordedMs`. */
+  /** An epoch that had started at the recording: the pinned one, or one that was verified later. */
   recordedEpoch?: number;
   /** That of the client that recorded it. */
   instanceId?: number;
+  /** For a metric with one value per epoch, that client's `performance.now()` at the recording. */
+  uptimeMs?: number;
   /** Empty once the entry is sealed. */
   values: string[];
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */

@@ -19,6 +19,7 @@ import {
   observeSession,
   type LaterWindows,
 } from "./relay/session-budget.js";
+import { checkAge, checkRestoredTime, type TimeBounds } from "./single-values.js";
 import type {
   Entry,
   EpochKey,
@@ -33,6 +34,8 @@ import type {
 const MAX_PLAUSIBLE_AGE_MS = 5 * 365 * 86_400_000;
 /** The maximum age of a measurement that the session budget may have deferred. It covers monthly use. */
 const DEFERRED_EPOCH_COUNT = 5;
+/** A larger difference between the wall clock and the uptime is a step of the wall clock. */
+const CLOCK_TOLERANCE_MS = 5000;
 
 /** The state as a client with one schedule and one list of metrics sees it. */
 export class State {
@@ -94,6 +97,7 @@ export class State {
       recordedMs: nowMs,
       recordedEpoch,
       instanceId: this.config.instanceId,
+      uptimeMs: metric.mode === "all_values" ? undefined : performance.now(),
       values,
     });
   }
@@ -113,7 +117,10 @@ export class State {
   }
 
   /** Pins the current epoch, and retires the epochs that have closed. */
-  pinEpoch({ epoch, publicKey, isClockWrong, timeMs, signed }: Announcement, nowMs: number): void {
+  pinEpoch(
+    { epoch, publicKey, isClockWrong, serviceMs, signed }: Announcement,
+    nowMs: number,
+  ): void {
     if (this.data.isDisabled) return;
     const { schedule, holdUntilKeyDestroyed } = this.config;
     const epochs = (this.data.epochsByNumbering[this.numbering] ??= []);
@@ -151,9 +158,27 @@ export class State {
         this.eraseSecrets(earlier.epoch);
       }
     }
-    const elapsedMs = Math.min(timeMs - schedule.getStartMs(epoch), schedule.lengthS * 1000);
-    this.expireSingleValues(epoch, elapsedMs);
+    this.expireSingleValues(epoch, serviceMs);
     this.removeUnusedEpochs();
+  }
+
+  /** Drops the single values from before `epoch`. If `serviceMs` is one instant, all are decided. */
+  expireSingleValues(epoch: number, serviceMs: TimeBounds): void {
+    if (epoch !== this.getPinnedEpoch()) return;
+    const [startMs, nowMs] = [this.config.schedule.getStartMs(epoch), this.config.readUnixMs()];
+    for (const entry of this.listUndecidedSingleValues()) {
+      const isCurrent = this.isRestoredSingleValue(entry)
+        ? checkRestoredTime(entry.recordedMs, startMs, serviceMs, nowMs)
+        : checkAge(this.measureOwnAgeMs(entry), startMs, serviceMs, nowMs);
+      if (isCurrent) entry.recordedEpoch = epoch;
+      else if (isCurrent === false || serviceMs[0] === serviceMs[1])
+        this.dropEntries("expired", (other) => other === entry);
+    }
+  }
+
+  /** Whether `expireSingleValues` needs the exact time of the services. */
+  hasUndecidedSingleValue(): boolean {
+    return this.listUndecidedSingleValues().length > 0;
   }
 
   /**
@@ -169,7 +194,7 @@ export class State {
     }
     for (const entry of this.data.entries) {
       if (this.getAgeMs(entry) === undefined && !this.isRestoredSingleValue(entry))
-        entry.recordedMs = this.config.readUnixMs();
+        entry.recordedMs = this.config.readUnixMs() - this.measureOwnAgeMs(entry);
     }
     const isInAnnouncedEpoch = ({ numbering, recordedEpoch = -1 }: Entry) =>
       numbering === this.numbering && recordedEpoch === announcedEpoch;
@@ -233,12 +258,16 @@ export class State {
     const current = this.getEpochs().at(-1);
     if (!current?.secrets) return undefined;
     const { epoch, publicKey, secrets } = current;
-    this.discardExcludedEntries(ids, epoch, secrets);
+    // Another tab may have pinned the epoch, and it decides only the values of its own metrics.
+    const undecidedIds = new Set(this.listUndecidedSingleValues().map(({ metricId }) => metricId));
+    const listCandidates = () =>
+      this.listPendingEntries().filter(
+        ({ epoch, id, metricId }) =>
+          epoch === undefined && ids.has(id) && !undecidedIds.has(metricId),
+      );
+    this.discardExcludedEntries(listCandidates(), epoch, secrets);
     const missingInputs = new Map<string, Uint8Array>();
-    const entries = this.listPendingEntries().filter(
-      (entry) => entry.epoch === undefined && ids.has(entry.id),
-    );
-    for (const entry of interleaveMetrics(entries)) {
+    for (const entry of interleaveMetrics(listCandidates())) {
       if (missingInputs.size >= maxCount) break;
       const inputs = this.getMetric(entry)
         .buildOprfInputs(epoch, entry.values)
@@ -327,7 +356,7 @@ export class State {
 
   /** Keeps at most one measurement of a metric with one value per epoch. */
   private discardExcludedEntries(
-    ids: Set<string>,
+    candidates: Entry[],
     epoch: number,
     { clientSecret, sharedTags }: NonNullable<EpochState["secrets"]>,
   ): void {
@@ -335,9 +364,9 @@ export class State {
     const takenIds = new Set(
       entries.filter((entry) => entry.epoch === epoch).map(({ metricId }) => metricId),
     );
-    for (const entry of entries) {
+    for (const entry of candidates) {
       const metric = this.getMetric(entry);
-      if (metric.mode === "all_values" || entry.epoch !== undefined || !ids.has(entry.id)) continue;
+      if (metric.mode === "all_values") continue;
       if (takenIds.has(metric.id) || sharedTags.includes(metric.id)) {
         this.dropEntries("already_recorded", (other) => other === entry);
       } else if (!isSampled(metric, hexToBytes(clientSecret))) {
@@ -349,29 +378,28 @@ export class State {
     }
   }
 
-  /**
-   * For the metrics with one value per epoch, drops the unassigned measurements of earlier epochs,
-   * which would displace this epoch's value. One of unknown age yields to a later one of known age.
-   */
-  private expireSingleValues(epoch: number, elapsedMs: number): void {
-    const metricIdsWithLaterAge = new Set<string>();
-    for (const entry of this.listPendingEntries().reverse()) {
-      if (this.getMetric(entry).mode === "all_values") continue;
-      const ageMs = this.getAgeMs(entry);
-      let isOutdated = metricIdsWithLaterAge.has(entry.metricId);
-      if (ageMs !== undefined) isOutdated = ageMs > elapsedMs;
-      else if (this.isRestoredSingleValue(entry))
-        isOutdated = this.config.schedule.getEpoch(entry.recordedMs) !== epoch;
-      if (isOutdated && entry.epoch === undefined && entry.recordedEpoch !== epoch)
-        this.dropEntries("expired", (other) => other === entry);
-      if (ageMs !== undefined) metricIdsWithLaterAge.add(entry.metricId);
-    }
+  private listUndecidedSingleValues(): Entry[] {
+    const pinnedEpoch = this.getPinnedEpoch();
+    return this.listPendingEntries().filter(
+      (entry) =>
+        this.getMetric(entry).mode !== "all_values" &&
+        entry.epoch === undefined &&
+        entry.recordedEpoch !== pinnedEpoch,
+    );
   }
 
   /** If the age of such a value is unknown, it may be of any epoch. */
   private isRestoredSingleValue(entry: Entry): boolean {
     const mode = this.findMetric(entry)?.mode ?? "all_values";
-    return mode !== "all_values" && entry.instanceId !== this.config.instanceId;
+    const isSingleValue = mode !== "all_values" || entry.uptimeMs !== undefined;
+    return isSingleValue && entry.instanceId !== this.config.instanceId;
+  }
+
+  /** For an entry of this instance. The uptime may stop during sleep, so it is only a lower bound. */
+  private measureOwnAgeMs(entry: Entry): number {
+    const elapsedMs = entry.uptimeMs === undefined ? 0 : performance.now() - entry.uptimeMs;
+    const ageMs = this.getAgeMs(entry) ?? -Infinity;
+    return ageMs < elapsedMs - CLOCK_TOLERANCE_MS ? elapsedMs : ageMs;
   }
 
   private dropEntries(reason: DropReason, shouldDrop: (entry: Entry) => boolean): void {

@@ -59,5 +59,10 @@ pub type Generator = dyn rand::CryptoRng + Send;
 /// Clock readings may be this much out of order or late, as those of several threads are. A larger
 /// difference is a step of the clock or a suspension.
 const CLOCK_TOLERANCE_MS: u64 = 5000;
+/// A clock that differs more from that of the services counts as wrong.
+const MAX_CLOCK_OFFSET_MS: u64 = 300_000;
+/// If no service tells the time, a single value of this age still counts in the announced epoch. It
+/// covers the delay from a recording to its session.
+const MAX_UNVERIFIED_AGE_MS: u64 = 10_000;
 
 type Result<T, E = ClientError> = std::result::Result<T, E>;

@@ -16,6 +16,7 @@ import {
   type Exchange,
   type JsonObject,
 } from "../requests.js";
+import { MAX_UNVERIFIED_AGE_MS, readServiceTimeMs } from "../single-values.js";
 import type { Timers } from "../timers.js";
 import type { Service, Transport } from "../transport.js";
 
@@ -86,15 +87,19 @@ export class Services {
     }
     validatePublicKey(publicKey);
     const nowMs = this.config.readUnixMs();
-    const serverMs = Number(keys.unix_time_s) * 1000;
-    const timeMs = Math.abs(serverMs - nowMs) > MAX_CLOCK_ERROR_MS ? serverMs : nowMs;
-    const isClockWrong = this.config.schedule.getEpoch(nowMs) !== epoch || timeMs !== nowMs;
+    const { schedule } = this.config;
+    const isInEpoch = schedule.getEpoch(nowMs) === epoch;
+    const isClockWrong =
+      !isInEpoch || Math.abs(Number(keys.unix_time_s) * 1000 - nowMs) > MAX_CLOCK_ERROR_MS;
+    const timeMs =
+      readServiceTimeMs(keys, schedule, epoch, nowMs) ??
+      (isInEpoch ? nowMs : schedule.getStartMs(epoch) + MAX_UNVERIFIED_AGE_MS);
     const { retired_metric_ids: ids } = config;
     return {
       epoch,
       publicKey,
       isClockWrong,
-      timeMs: timeMs < this.config.schedule.getStartMs(epoch) ? Infinity : timeMs,
+      serviceMs: [timeMs, timeMs],
       metricIds: this.listRegisteredIds(config),
       retiredMetricIds: new Set(Array.isArray(ids) ? ids.map(String) : []),
     };

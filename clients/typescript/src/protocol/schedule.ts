@@ -57,11 +57,9 @@ export class Schedule {
     return this.getStartMs(epoch) + (slot * this.lengthS * 1000) / SLOTS_PER_EPOCH;
   }
 
-  /** Returns `Announcement.timeMs` for a signed `slot`, whose successor a relay may pass on late. */
-  estimateTimeMs(epoch: number, slot: number, nowMs: number): number {
-    const latestMs = this.getSlotStartMs(epoch, slot + 2) + MAX_CLOCK_ERROR_MS;
-    const earliestMs = this.getSlotStartMs(epoch, slot) - MAX_CLOCK_ERROR_MS;
-    return earliestMs <= nowMs && nowMs < latestMs ? nowMs : latestMs;
+  /** Returns the latest time at which a relay, which may pass a new slot on late, serves `slot`. */
+  getLatestTimeMs(epoch: number, slot: number): number {
+    return this.getSlotStartMs(epoch, slot + 2) + MAX_CLOCK_ERROR_MS;
   }
 
   getCloseMs(epoch: number): number {

@@ -14,6 +14,7 @@ import { ClientError, convertError } from "../errors.js";
 import { SLOTS_PER_EPOCH } from "../protocol/schedule.js";
 import { UploadLayout } from "../protocol/upload.js";
 import { parseDocument, sendExchange, type Exchange } from "../requests.js";
+import { clampTime, MAX_UNVERIFIED_AGE_MS, readServiceTimeMs } from "../single-values.js";
 import type { Entry, LatestSession, UnansweredUpload } from "../state-data.js";
 import { startsWithIds, type State } from "../state.js";
 import type { StoredState } from "../stored-state.js";
@@ -128,6 +129,24 @@ export class RelayPath implements DeliveryPath {
     if (signed && state.listPendingEntries().length > 0)
       this.windows = computeLaterWindows(this.config, epoch, signed.slot);
     return announcement;
+  }
+
+  /** If no replica answers, the earliest time of the signed slot applies. */
+  async fetchServiceTime({ epoch, serviceMs: [slotStartMs] }: Announcement): Promise<number> {
+    const { schedule, readUnixMs, onError } = this.config;
+    const startMs = readUnixMs();
+    const decodeBody = (body: Uint8Array) => {
+      const timeMs = readServiceTimeMs(parseDocument(body), schedule, epoch, readUnixMs());
+      if (timeMs === undefined) throw new Error(`unix_time_s is not a time in epoch ${epoch}`);
+      return Math.max(timeMs, slotStartMs);
+    };
+    try {
+      return await this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }));
+    } catch (error) {
+      onError(convertError("transport", "cannot fetch the time", error));
+      const earliestMs = slotStartMs + Math.max(0, readUnixMs() - startMs);
+      return clampTime(readUnixMs(), earliestMs, earliestMs + MAX_UNVERIFIED_AGE_MS);
+    }
   }
 
   sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T> {

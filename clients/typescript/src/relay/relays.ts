@@ -187,7 +187,10 @@ export class Relays {
       metricIds,
       retiredMetricIds,
       isClockWrong: this.config.schedule.getEpoch(this.config.readUnixMs()) !== epoch,
-      timeMs: this.config.schedule.estimateTimeMs(epoch, slot, this.config.readUnixMs()),
+      serviceMs: [
+        this.config.schedule.getSlotStartMs(epoch, slot),
+        this.config.schedule.getLatestTimeMs(epoch, slot),
+      ],
       signed: { slot, envelopeKey, standbyKey },
     };
   }

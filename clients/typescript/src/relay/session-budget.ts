@@ -120,7 +120,7 @@ export function computeLaterWindows(config: Config, epoch: number, slot: number)
   // If the clock is wrong, the window must not start early.
   const slotMs = getStartMs(Math.min(slot, SLOTS_PER_EPOCH - 1));
   const epochEndMs = schedule.getStartMs(epoch + 1);
-  const isPlausible = schedule.estimateTimeMs(epoch, slot, nowMs) === nowMs && nowMs < epochEndMs;
+  const isPlausible = nowMs < Math.min(schedule.getLatestTimeMs(epoch, slot), epochEndMs);
   const timeMs = isPlausible ? Math.max(nowMs, slotMs) : slotMs;
   const endsMs = WINDOW_END_SLOTS.map(getStartMs).filter((ms) => ms > timeMs);
   const convertWindow = ([startMs, endMs]: number[]): [number, number] => {

@@ -31,6 +31,8 @@ export class Mock implements Transport, StateStore {
   remainingWriteCount = Infinity;
   /** Seeds of the key that evaluates, the key in `/v1/keys` and the key in `/v1/config`. */
   keySeeds = [0, 0, 0];
+  /** How far the clock of each randomness replica is behind, in `/v1/keys`. */
+  replicaLagsMs = [0, 0];
   /** Statuses for the next reports. 0 saves the report and loses the response. */
   reportStatuses: number[] = [];
   evaluationStatuses: number[] = [];
@@ -102,7 +104,9 @@ export class Mock implements Transport, StateStore {
     if (this.unreachablePattern && request.url.includes(this.unreachablePattern))
       throw new Error("connection refused");
     const body = Buffer.from(await request.arrayBuffer());
-    const epoch = this.schedule.getEpoch(this.trueMs);
+    const lagMs = this.replicaLagsMs[Number(request.url.includes("randomness-2"))];
+    const timeMs = this.trueMs - (request.url.endsWith("/v1/keys") ? lagMs : 0);
+    const epoch = this.schedule.getEpoch(timeMs);
     const keys = this.deriveKeys(epoch);
     const buildDocument = (index: number) => ({
       current_epoch: epoch,
@@ -110,7 +114,7 @@ export class Mock implements Transport, StateStore {
     });
     switch (new URL(request.url).pathname) {
       case "/v1/keys":
-        return Response.json({ unix_time_s: Math.floor(this.trueMs / 1000), ...buildDocument(1) });
+        return Response.json({ unix_time_s: Math.floor(timeMs / 1000), ...buildDocument(1) });
       case "/v1/config":
         return Response.json({
           metrics: this.registeredMetrics.map(({ name, mode }) => ({

@@ -127,6 +127,7 @@ enum Step {
     Preparation(PreparationStep),
     Report(ReportStep),
     Configuration,
+    Time,
     Upload(UploadStep),
 }
 
@@ -360,6 +361,7 @@ impl ClientCore {
             }
             Step::Report(step) => self.finish_report(step, destination, result, now_ms),
             Step::Configuration => self.finish_configuration(destination, result, failure, now_ms),
+            Step::Time => self.finish_time_request(destination, result, failure, now_ms),
             Step::Upload(step) => self.finish_upload(step, destination, result, failure, now_ms),
         }
         self.timers.was_busy = true;
@@ -401,6 +403,7 @@ impl ClientCore {
             PlannedRequest::Preparation(plan) => self.start_preparation(plan),
             PlannedRequest::Report(step, report) => self.start_report(step, report),
             PlannedRequest::Configuration(relay_index) => self.start_configuration(relay_index),
+            PlannedRequest::Time(replica_index) => self.start_time_request(replica_index),
             PlannedRequest::Upload(relay_index, epoch) => self.start_upload(relay_index, epoch),
         };
         self.request_id.0 += 1;
@@ -449,4 +452,6 @@ enum PlannedRequest {
     /// With the index of the relay.
     Configuration(usize),
     Upload(usize, Epoch),
+    /// With the index of the randomness replica.
+    Time(usize),
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use asterism_oprf::BlindedBatch;
-use asterism_protocol::{CollectorConfigDocument, KeysDocument, Metric, MetricId, Slot};
+use asterism_protocol::{
+    CollectorConfigDocument, Epoch, EpochSchedule, KeysDocument, Metric, MetricId, Slot,
+};
 use zeroize::Zeroizing;
 
 use super::{ClientCore, Event, PlannedRequest, Step};
@@ -13,16 +15,17 @@ use crate::services::{
     RequestResult, decode_document,
 };
 use crate::state::Announcement;
-use crate::{ClientError, HttpRequest, Result, Service};
-
-/// A clock that differs more from that of the services counts as wrong.
-pub(super) const MAX_CLOCK_OFFSET_S: u64 = 300;
+use crate::{
+    ClientError, HttpRequest, MAX_CLOCK_OFFSET_MS, MAX_UNVERIFIED_AGE_MS, Result, Service,
+};
 
 /// What the services have announced in this process.
 #[derive(Default)]
 pub(super) struct Preparation {
     /// The randomness service's document, until a collector's or a relay's is compared with it.
     pub keys: Option<KeysDocument>,
+    /// The local time at which `keys` arrived.
+    keys_ms: u64,
     /// The metrics that the collector lists. No other is assigned to an epoch.
     registered_ids: BTreeSet<MetricId>,
     /// They are not stored, so that one wrong announcement cannot end a metric for good.
@@ -121,7 +124,9 @@ impl ClientCore {
         let result = match step {
             PreparationStep::Keys => (self.randomness)
                 .decode_response(destination, result, OK_STATUS, decode_document)
-                .map(|keys| self.preparation.keys = Some(keys)),
+                .map(|keys| {
+                    (self.preparation.keys, self.preparation.keys_ms) = (Some(keys), now_ms)
+                }),
             PreparationStep::Config(keys) => (self.collector)
                 .decode_response(destination, result, OK_STATUS, decode_document)
                 .inspect_err(|error| self.timers.pause_collector(error, now_ms))
@@ -176,19 +181,19 @@ impl ClientCore {
             self.collector.select_random_url(generator);
             self.randomness.advance_url();
         })?;
-        let differing_time_s =
-            (keys.unix_time_s).filter(|time_s| time_s.abs_diff(now_ms / 1000) > MAX_CLOCK_OFFSET_S);
-        let time_ms = differing_time_s.map_or(now_ms, |time_s| time_s.saturating_mul(1000));
+        let (keys_ms, start_ms) = (self.preparation.keys_ms, schedule.start_ms(key.epoch));
+        let time_ms = match read_service_time_ms(keys, schedule, key.epoch, keys_ms) {
+            Some(time_ms) => time_ms.saturating_add(now_ms.saturating_sub(keys_ms)),
+            None if schedule.epoch_at(now_ms) == key.epoch => now_ms,
+            None => start_ms.saturating_add(MAX_UNVERIFIED_AGE_MS),
+        };
+        let is_distant = |time_s: u64| time_s.abs_diff(now_ms / 1000) > MAX_CLOCK_OFFSET_MS / 1000;
         let announcement = Announcement {
             key,
             envelope_key: None,
             slot: Slot(0),
-            time_ms: if time_ms < schedule.start_ms(key.epoch) {
-                u64::MAX
-            } else {
-                time_ms
-            },
-            has_clock_offset: differing_time_s.is_some(),
+            time_ms: time_ms..=time_ms,
+            has_clock_offset: keys.unix_time_s.is_some_and(is_distant),
         };
         let registered_ids = config.metrics.iter().map(Metric::id).collect();
         self.apply_announcement(
@@ -227,7 +232,13 @@ impl ClientCore {
         partition.pin_epoch(announcement, schedule, now_ms, &mut *self.generator)?;
         partition.drop_retired_metrics(&retired_ids, &mut self.drops);
         partition.retire_ended_epochs(announcement, &self.config, now_ms, &mut self.drops);
-        partition.expire_single_values(announcement, &self.config, now_ms, &mut self.drops);
+        partition.expire_single_values(
+            &announcement.time_ms,
+            &self.config,
+            self.uptime_ms,
+            now_ms,
+            &mut self.drops,
+        );
         partition.expire_measurements(
             schedule.into(),
             self.config.has_session_budget(),
@@ -273,4 +284,18 @@ impl ClientCore {
         self.cancel_requests();
         Ok(())
     }
+}
+
+/// Returns the time of the replica whose `keys` arrived at `now_ms`, unless it is far from `epoch`.
+/// The local clock supplies the fraction of a second.
+pub(super) fn read_service_time_ms(
+    keys: &KeysDocument,
+    schedule: &EpochSchedule,
+    epoch: Epoch,
+    now_ms: u64,
+) -> Option<u64> {
+    let second_ms = keys.unix_time_s?.saturating_mul(1000);
+    let epoch_ms = second_ms.clamp(schedule.start_ms(epoch), schedule.end_ms(epoch));
+    (epoch_ms.abs_diff(second_ms) <= MAX_CLOCK_OFFSET_MS)
+        .then(|| now_ms.clamp(second_ms, second_ms.saturating_add(999)))
 }

@@ -1,5 +1,7 @@
 //! The transitions of a partition's epochs: pinning, closing, and erasing their secrets.
 
+use std::ops::RangeInclusive;
+
 use asterism_envelope::EnvelopeKey;
 use asterism_oprf::Output;
 use asterism_protocol::{Epoch, EpochSchedule, SLOTS_PER_EPOCH, Slot};
@@ -17,8 +19,8 @@ pub(crate) struct Announcement {
     pub envelope_key: Option<EnvelopeKey>,
     /// A slot that has started.
     pub slot: Slot,
-    /// The local time if the services agree with it, and otherwise the latest that theirs can be.
-    pub time_ms: u64,
+    /// The bounds of the time of the services.
+    pub time_ms: RangeInclusive<u64>,
     /// The local clock differs from that of the services.
     pub has_clock_offset: bool,
 }

@@ -1,14 +1,13 @@
 //! Dropping the measurements that no longer describe the current epoch.
 //!
 //! An age is the difference of two readings of the local clock, so a constant error does not affect
-//! it. A correction between the readings does, so an age that shows signs of one is unknown. That drops
-//! only a single value of an earlier process, which may be of any epoch.
+//! it. A correction between the readings does, so an age that shows signs of one is unknown.
 
-use asterism_protocol::{Epoch, Mode};
+use asterism_protocol::Epoch;
 
-use super::{Announcement, Drops, Entry, Partition};
+use super::{Drops, Entry, Partition};
 use crate::services::Numbering;
-use crate::{CLOCK_TOLERANCE_MS, ClientConfig, DropReason};
+use crate::{CLOCK_TOLERANCE_MS, DropReason};
 
 /// A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer.
 const MAX_PLAUSIBLE_AGE_MS: u64 = 5 * 365 * 86_400_000;
@@ -45,43 +44,6 @@ impl Partition {
         });
     }
 
-    /// For the metrics with one value per epoch, drops the unassigned measurements of earlier epochs,
-    /// which would displace this epoch's value. One of unknown age yields to a later one of known age.
-    pub fn expire_single_values(
-        &mut self,
-        announcement: &Announcement,
-        config: &ClientConfig,
-        now_ms: u64,
-        drops: &mut Drops,
-    ) {
-        let (schedule, epoch) = (&config.schedule, announcement.key.epoch);
-        let elapsed_ms = (announcement.time_ms.min(schedule.end_ms(epoch)))
-            .saturating_sub(schedule.start_ms(epoch));
-        let get_age_ms = |entry: &Entry| entry.get_age_ms(schedule.into(), now_ms);
-        for metric in (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues) {
-            let Some(queue) = self.queues.get_mut(&metric.id()) else {
-                continue;
-            };
-            let mut has_later_age = false;
-            for index in (0..queue.len()).rev() {
-                let (entry, age_ms) = (&queue[index], get_age_ms(&queue[index]));
-                let is_outdated = match (age_ms, entry.recorded_ms) {
-                    (Some(age_ms), _) => age_ms > elapsed_ms,
-                    (_, Some(ms)) if entry.is_restored_single_value => {
-                        schedule.epoch_at(ms) != epoch
-                    }
-                    _ => has_later_age,
-                };
-                if is_outdated && entry.epoch.is_none() && entry.earliest_epoch != Some(epoch) {
-                    queue.remove(index);
-                    drops.push_back((metric.id(), DropReason::Expired));
-                }
-                has_later_age |= age_ms.is_some();
-            }
-        }
-        self.erase_unused_state();
-    }
-
     /// Applies a step of the local clock to the times of the measurements of this process.
     pub fn correct_recording_times(&mut self, uptime_ms: u64, now_ms: u64) {
         for entry in self.queues.values_mut().flatten() {
@@ -97,7 +59,7 @@ impl Partition {
 
 impl Entry {
     /// Returns `None` if the age is unknown, or if the clock must have been set since the recording.
-    fn get_age_ms(&self, numbering: Numbering, now_ms: u64) -> Option<u64> {
+    pub(super) fn get_age_ms(&self, numbering: Numbering, now_ms: u64) -> Option<u64> {
         let recorded_ms = self.recorded_ms?;
         // That epoch had started at the recording, so a right clock cannot pass its start later.
         // Only an error of over an epoch counts, because a smaller one may never have been corrected.

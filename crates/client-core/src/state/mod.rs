@@ -11,6 +11,7 @@ mod expiry;
 mod partition;
 mod retirement;
 mod session_budget;
+mod single_values;
 mod uploads;
 mod version_1;
 mod version_2;
@@ -95,10 +96,10 @@ pub(crate) struct Entry {
     /// The uptime at `recorded_ms`, if this process recorded it.
     #[serde(skip)]
     uptime_ms: Option<u64>,
-    /// An earlier process recorded it, for a metric with one value per epoch.
-    #[serde(skip)]
+    /// An earlier process recorded it, and its metric has one value per epoch or is not known yet.
+    #[serde(skip, default = "assume_single_value")]
     is_restored_single_value: bool,
-    /// The latest pinned epoch at `recorded_ms`.
+    /// An epoch that had started at the recording: the pinned one, or one that was verified later.
     earliest_epoch: Option<Epoch>,
     /// The epoch to which it is assigned.
     epoch: Option<Epoch>,
@@ -107,6 +108,10 @@ pub(crate) struct Entry {
     pub due_ms: Option<u64>,
     /// How often the client was not running at `due_ms`.
     pub missed_count: u8,
+}
+
+fn assume_single_value() -> bool {
+    true
 }
 
 impl State {

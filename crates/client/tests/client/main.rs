@@ -11,4 +11,5 @@ mod opt_out;
 mod persistence;
 mod random_use;
 mod sessions;
+mod single_values;
 mod uploads;

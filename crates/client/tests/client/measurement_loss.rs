@@ -72,8 +72,13 @@ async fn single_value_does_not_move_to_the_next_epoch() {
 #[tokio::test(start_paused = true)]
 async fn signed_slot_decides_the_epoch_of_a_single_value() {
     // Epoch 101 starts after 144 hours.
-    for (recording_hours, expected_values) in [(141, NEW_VALUES), (144, VALUES)] {
+    for recording_hours in [141, 144] {
         for error_days in [0, 3, -3, -600] {
+            // After a restart, a clock that is days off cannot be told from one that was reset.
+            let expected_values = match (recording_hours, error_days) {
+                (144, 0) => VALUES,
+                _ => NEW_VALUES,
+            };
             let (relays, mut config) = (MockRelays::new(), create_relay_config());
             config.metrics = create_config_with_mode(Mode::SingleValue).metrics;
             relays.mock.lock().mode = Mode::SingleValue;

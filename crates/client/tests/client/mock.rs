@@ -27,6 +27,8 @@ pub struct MockState {
     pub client_clock_error_ms: i64,
     /// Seeds of the key that evaluates, the key in `/v1/keys`, and the key in `/v1/config`.
     pub key_seeds: [u8; 3],
+    /// How far the clock of each randomness replica is behind, in `/v1/keys`.
+    pub replica_lags_ms: [u64; 2],
     /// Statuses for the next reports. 0 saves the report and loses the response.
     pub report_statuses: VecDeque<u16>,
     /// Statuses with which a proxy answers the next requests for reports.
@@ -213,7 +215,11 @@ impl Transport for Mock {
             return Err("connection refused".into());
         }
         let (_, path) = request.url.split_once("/v1/").unwrap();
-        match state.handle_request(path, &request.body.unwrap_or_default()) {
+        let lag_ms = match path {
+            "keys" => state.replica_lags_ms[usize::from(request.url.contains("randomness-2"))],
+            _ => 0,
+        };
+        match state.handle_request(path, &request.body.unwrap_or_default(), lag_ms) {
             (0, _) => Err("connection reset".into()),
             (status, body) => {
                 let retry_after = matches!(status, 429 | 503).then_some(Duration::from_secs(20));
@@ -228,14 +234,14 @@ impl Transport for Mock {
 }
 
 impl MockState {
-    fn handle_request(&mut self, path: &str, body: &[u8]) -> (u16, Vec<u8>) {
+    fn handle_request(&mut self, path: &str, body: &[u8], lag_ms: u64) -> (u16, Vec<u8>) {
         if path.starts_with("reports")
             && let Some(status) = self.proxy_statuses.pop_front()
         {
             return (status, encode_problem(status, "about:blank"));
         }
         let schedule = self.schedule;
-        let current_epoch = schedule.epoch_at(self.true_ms);
+        let current_epoch = schedule.epoch_at(self.true_ms - lag_ms);
         let list_keys = |seed| {
             [(
                 current_epoch,
@@ -248,7 +254,7 @@ impl MockState {
                 let document = KeysDocument {
                     current_epoch,
                     public_keys: list_keys(self.key_seeds[1]),
-                    unix_time_s: Some(self.true_ms / 1000),
+                    unix_time_s: Some((self.true_ms - lag_ms) / 1000),
                     ..KeysDocument::default()
                 };
                 (200, serde_json::to_vec(&document).unwrap())

@@ -51,6 +51,8 @@ pub enum Fault {
     LostResponse,
     /// The TLS handshake fails.
     FailedHandshake,
+    /// The answer takes a second.
+    Slow,
     /// No answer until the transport's timeout.
     Frozen,
     /// A configuration that another key signed.
@@ -175,6 +177,9 @@ impl Transport for MockRelays {
             let fault = state.faults.pop_front_if(|(path, _)| url.ends_with(*path));
             fault.map(|(_, fault)| fault)
         };
+        if let Some(Fault::Slow) = fault {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
         let response = match fault {
             Some(Fault::Status(status)) => build_response(status, Vec::new()),
             Some(Fault::Refusal(status)) => build_refusal(status),

@@ -3,6 +3,7 @@
 //! A session fetches the signed configuration, evaluates new prefixes and uploads.
 
 mod schedule;
+mod service_time;
 mod uploads;
 
 use std::collections::BTreeMap;
@@ -12,16 +13,18 @@ use asterism_protocol::{Epoch, EpochSchedule, Slot};
 use rand::RngExt;
 
 use self::schedule::{UploadSchedule, compute_later_windows};
+use self::service_time::ServiceTime;
 use self::uploads::PendingUpload;
 pub(super) use self::uploads::UploadStep;
-use super::preparation::{MAX_CLOCK_OFFSET_S, Plan, PreparationStep};
+use super::preparation::{Plan, PreparationStep};
 use super::timers::Timers;
 use super::{ClientCore, Event, PlannedRequest, Step};
 use crate::failover::{Attempt, CONFIGURATION_HEDGE_MS, EVALUATION_HEDGE_MS, Failure, ServerPool};
 use crate::services::{Destination, EpochKey, OK_STATUS, RequestResult, draw_backoff};
 use crate::state::{Announcement, LaterWindows, get_slot_start_ms};
 use crate::{
-    CLOCK_TOLERANCE_MS, ClientConfig, ClientError, Generator, HttpRequest, Result, Service,
+    CLOCK_TOLERANCE_MS, ClientConfig, ClientError, Generator, HttpRequest, MAX_CLOCK_OFFSET_MS,
+    Result, Service,
 };
 
 const MAX_SESSION_MS: u64 = 600_000;
@@ -42,6 +45,7 @@ pub(super) struct Mixing {
 struct Session {
     end_ms: u64,
     slot: Slot,
+    time: ServiceTime,
     windows: LaterWindows,
     /// Those of the relay that served the configuration.
     features: Option<RelayFeatures>,
@@ -211,6 +215,10 @@ impl ClientCore {
         if session.is_some_and(|session| self.exceeds_budget(session)) {
             return Err(u64::MAX);
         }
+        if let Some(request) = self.plan_time_request(replica, now_ms) {
+            return Ok(request);
+        }
+        let session = self.mixing.session.as_ref();
         let (server, evaluation_ms) = match session.and_then(|session| session.forwarder_index) {
             Some(index) => (
                 (Service::Collector, index),
@@ -232,6 +240,7 @@ impl ClientCore {
         let hedge = (self.find_hedge(now_ms)).filter(|hedge| hedge.start_ms <= now_ms)?;
         match self.in_flight.last()?.step {
             Step::Configuration => Some(PlannedRequest::Configuration(hedge.index)),
+            Step::Time => Some(PlannedRequest::Time(hedge.index)),
             _ => self.plan_evaluation(Some((Service::Randomness, hedge.index)), now_ms),
         }
     }
@@ -240,7 +249,7 @@ impl ClientCore {
         let request = self.in_flight.last()?;
         let (pool, delay_ms) = match request.step {
             Step::Configuration => (&self.mixing.relays, CONFIGURATION_HEDGE_MS),
-            Step::Preparation(PreparationStep::Evaluation(..)) => {
+            Step::Time | Step::Preparation(PreparationStep::Evaluation(..)) => {
                 (&self.mixing.replicas, EVALUATION_HEDGE_MS)
             }
             _ => return None,
@@ -352,8 +361,8 @@ impl ClientCore {
         self.check_freshness(configuration.epoch)?;
         let (epoch, slot) = (configuration.epoch, configuration.slot);
         let latest_ms = get_latest_time_ms(&own, epoch, slot);
-        let earliest_ms =
-            get_slot_start_ms(&own, epoch, slot).saturating_sub(MAX_CLOCK_OFFSET_S * 1000);
+        let slot_start_ms = get_slot_start_ms(&own, epoch, slot);
+        let earliest_ms = slot_start_ms.saturating_sub(MAX_CLOCK_OFFSET_MS);
         // Relays have the next epoch's slot 0 in advance. A client that pinned it would release its
         // held reports, and would be recognizable as the only one that refuses the current epoch.
         if slot == Slot(0)
@@ -361,12 +370,11 @@ impl ClientCore {
         {
             return Err(ClientError::EarlyConfiguration(epoch));
         }
-        let is_plausible = (earliest_ms..latest_ms).contains(&now_ms);
         let announcement = Announcement {
             key: EpochKey::new(epoch, configuration.randomness_key)?,
             envelope_key: Some(configuration.envelope_key),
             slot,
-            time_ms: if is_plausible { now_ms } else { latest_ms },
+            time_ms: slot_start_ms..=latest_ms,
             has_clock_offset: false,
         };
         let is_new_epoch = self.state.active.get_pinned_key() != Some(announcement.key);
@@ -382,6 +390,7 @@ impl ClientCore {
         Ok(Session {
             end_ms: (now_ms.saturating_add(MAX_SESSION_MS)).min(self.timers.get_recheck_ms(now_ms)),
             slot,
+            time: ServiceTime::new(slot_start_ms, now_ms),
             windows: compute_later_windows(&self.config, (epoch, slot), now_ms),
             features,
             forwarder_index: None,
@@ -430,5 +439,5 @@ impl ClientCore {
 /// Returns the latest time at which a relay, which may pass a new slot on late, serves `slot`.
 fn get_latest_time_ms(schedule: &EpochSchedule, epoch: Epoch, slot: Slot) -> u64 {
     get_slot_start_ms(schedule, epoch, Slot(slot.0.saturating_add(2)))
-        .saturating_add(MAX_CLOCK_OFFSET_S * 1000)
+        .saturating_add(MAX_CLOCK_OFFSET_MS)
 }

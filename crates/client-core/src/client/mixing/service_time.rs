@@ -1,0 +1,112 @@
+//! Asking a randomness replica for the time.
+//!
+//! A signed slot is too coarse to tell the epoch of a single value from near the epoch's start.
+
+use asterism_protocol::KeysDocument;
+
+use crate::client::preparation::read_service_time_ms;
+use crate::client::{ClientCore, Event, PlannedRequest, Step};
+use crate::failover::{Attempt, Failure};
+use crate::services::{Destination, KEYS_PATH, OK_STATUS, RequestResult, decode_document};
+use crate::{HttpRequest, MAX_UNVERIFIED_AGE_MS};
+
+/// Replicas that time out would otherwise be asked in turn forever.
+const MAX_FAILURE_COUNT: usize = 3;
+
+/// What a session knows of the time of the services.
+pub(super) struct ServiceTime {
+    /// The start of the signed slot.
+    slot_start_ms: u64,
+    /// The local time at which the configuration arrived.
+    announced_ms: u64,
+    failure_count: usize,
+}
+
+impl ServiceTime {
+    pub fn new(slot_start_ms: u64, now_ms: u64) -> Self {
+        Self {
+            slot_start_ms,
+            announced_ms: now_ms,
+            failure_count: 0,
+        }
+    }
+
+    fn get_earliest_ms(&self, now_ms: u64) -> u64 {
+        (self.slot_start_ms).saturating_add(now_ms.saturating_sub(self.announced_ms))
+    }
+}
+
+impl ClientCore {
+    /// Returns `None` once every single value is decided. If no `replica` answers, the earliest time
+    /// of the signed slot decides.
+    pub(super) fn plan_time_request(
+        &mut self,
+        replica: Attempt,
+        now_ms: u64,
+    ) -> Option<PlannedRequest> {
+        let time = &self.mixing.session.as_ref()?.time;
+        if !self.state.active.has_undecided_single_value(&self.config) {
+            return None;
+        }
+        if replica.start_ms <= now_ms && time.failure_count < MAX_FAILURE_COUNT {
+            return Some(PlannedRequest::Time(replica.index));
+        }
+        let earliest_ms = time.get_earliest_ms(now_ms);
+        let latest_ms = earliest_ms.saturating_add(MAX_UNVERIFIED_AGE_MS);
+        self.apply_service_time(now_ms.clamp(earliest_ms, latest_ms), now_ms);
+        None
+    }
+
+    pub(in crate::client) fn start_time_request(
+        &self,
+        replica_index: usize,
+    ) -> (Step, (HttpRequest, Destination)) {
+        let request = (self.randomness).build_request_to(replica_index, KEYS_PATH, None);
+        (Step::Time, request)
+    }
+
+    pub(in crate::client) fn finish_time_request(
+        &mut self,
+        destination: Destination,
+        result: RequestResult,
+        failure: Failure,
+        now_ms: u64,
+    ) {
+        let (index, key) = (destination.index, self.state.active.get_pinned_key());
+        let (Some(session), Some(key)) = (&mut self.mixing.session, key) else {
+            return;
+        };
+        let decode_time = |body| {
+            let keys: KeysDocument = decode_document(body)?;
+            read_service_time_ms(&keys, &self.config.schedule, key.epoch, now_ms)
+                .ok_or_else(|| format!("unix_time_s is not a time in epoch {}", key.epoch))
+        };
+        match (self.randomness).decode_response(destination, result, OK_STATUS, decode_time) {
+            Ok(time_ms) => {
+                let time_ms = time_ms.max(session.time.slot_start_ms);
+                self.cancel_requests();
+                self.mixing.replicas.prefer_server(index);
+                self.apply_service_time(time_ms, now_ms);
+            }
+            Err(error) => {
+                session.time.failure_count += 1;
+                self.events.push_back(Event::Failed(error));
+                (self.mixing.replicas).handle_failure(index, failure, now_ms, &mut *self.generator);
+            }
+        }
+    }
+
+    fn apply_service_time(&mut self, time_ms: u64, now_ms: u64) {
+        let (partition, service_ms) = (&mut self.state.active, time_ms..=time_ms);
+        partition.expire_single_values(
+            &service_ms,
+            &self.config,
+            self.uptime_ms,
+            now_ms,
+            &mut self.drops,
+        );
+        if self.count_pending() == 0 {
+            self.mixing.schedule.observe_expired_backlog();
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! For the metrics with one value per epoch, deciding whether a measurement is of the current epoch.
+//!
+//! One of an earlier epoch would be published in the wrong epoch and displace this epoch's value, so
+//! a measurement is kept only on evidence. Its `earliest_epoch` then becomes the current epoch.
+
+use std::ops::RangeInclusive;
+
+use asterism_protocol::Mode;
+
+use super::{Drops, Entry, Partition};
+use crate::services::Numbering;
+use crate::{ClientConfig, DropReason, MAX_CLOCK_OFFSET_MS};
+
+impl Partition {
+    /// Drops the unassigned single values of earlier epochs. `service_ms` bounds the time of the
+    /// services. If it is one instant, every value is decided.
+    pub fn expire_single_values(
+        &mut self,
+        service_ms: &RangeInclusive<u64>,
+        config: &ClientConfig,
+        uptime_ms: Option<u64>,
+        now_ms: u64,
+        drops: &mut Drops,
+    ) {
+        let Some(epoch) = self.get_pinned_key().map(|key| key.epoch) else {
+            return;
+        };
+        let numbering = Numbering::from(&config.schedule);
+        let start_ms = numbering.get_start_ms(epoch);
+        let is_exact = service_ms.start() == service_ms.end();
+        for metric in (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues) {
+            let Some(queue) = self.queues.get_mut(&metric.id()) else {
+                continue;
+            };
+            let mut has_later_age = false;
+            for index in (0..queue.len()).rev() {
+                let entry = &mut queue[index];
+                let elapsed_ms = uptime_ms.and_then(|ms| ms.checked_sub(entry.uptime_ms?));
+                let age_ms = entry.get_age_ms(numbering, now_ms).max(elapsed_ms);
+                let is_current = match age_ms {
+                    _ if entry.is_restored_single_value => {
+                        check_restored_entry(entry, start_ms, service_ms, now_ms)
+                    }
+                    Some(age_ms) => check_age(age_ms, start_ms, service_ms, now_ms),
+                    // The clock was set, and the application supplies no uptime.
+                    None => Some(!has_later_age),
+                };
+                has_later_age |= age_ms.is_some();
+                if entry.epoch.is_some() || entry.earliest_epoch == Some(epoch) {
+                    continue;
+                }
+                if is_current == Some(true) {
+                    entry.earliest_epoch = Some(epoch);
+                } else if is_current == Some(false) || is_exact {
+                    queue.remove(index);
+                    drops.push_back((metric.id(), DropReason::Expired));
+                }
+            }
+        }
+        self.erase_unused_state();
+    }
+
+    /// Whether [`Self::expire_single_values`] needs the exact time of the services.
+    pub fn has_undecided_single_value(&self, config: &ClientConfig) -> bool {
+        let epoch = self.get_pinned_key().map(|key| key.epoch);
+        let metrics = (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues);
+        (metrics.filter_map(|metric| self.queues.get(&metric.id())))
+            .flatten()
+            .any(|entry| entry.epoch.is_none() && entry.earliest_epoch != epoch)
+    }
+}
+
+/// Returns whether an earlier process recorded `entry` after `start_ms`, or `None` if that is unknown.
+///
+/// A clock that restarts at each boot makes any age look small. If such a clock is behind, the
+/// recording time shows the earlier epoch. If it is ahead, nothing tells it from a constant error.
+fn check_restored_entry(
+    entry: &Entry,
+    start_ms: u64,
+    service_ms: &RangeInclusive<u64>,
+    now_ms: u64,
+) -> Option<bool> {
+    let recorded_ms = entry.recorded_ms?;
+    if recorded_ms < start_ms {
+        return Some(false);
+    }
+    let was_ahead = recorded_ms > now_ms.max(*service_ms.start());
+    if was_ahead || now_ms > service_ms.end().saturating_add(MAX_CLOCK_OFFSET_MS) {
+        return None;
+    }
+    let age_ms = now_ms.saturating_sub(recorded_ms);
+    check_age(age_ms, start_ms, service_ms, now_ms)
+}
+
+/// Returns whether `age_ms` ago was after `start_ms`, or `None` if `service_ms` is too wide to tell.
+fn check_age(
+    age_ms: u64,
+    start_ms: u64,
+    service_ms: &RangeInclusive<u64>,
+    now_ms: u64,
+) -> Option<bool> {
+    if age_ms <= service_ms.start().saturating_sub(start_ms) {
+        return Some(true);
+    }
+    // If the local clock is beyond the bound, the relay may have an outdated slot.
+    (age_ms > service_ms.end().saturating_sub(start_ms) && now_ms <= *service_ms.end())
+        .then_some(false)
+}

@@ -1,0 +1,138 @@
+//! A single value counts only in the epoch of its recording, whatever the local clock shows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use asterism_client::*;
+use tokio::time::{sleep, timeout};
+
+use crate::mock::{create_config, create_config_with_mode};
+use crate::mock_relays::{Fault, MockRelays, create_relay_config};
+use crate::uploads::{DAY, SECOND};
+
+const FIRST_VALUES: [&str; 2] = ["first", "first"];
+const SECOND_VALUES: [&str; 2] = ["second", "second"];
+const HOUR_S: i64 = 3600;
+const DAY_S: i64 = 86_400;
+
+/// Seconds from the start of epoch 101, and the error of the local clock in seconds.
+type Time = (i64, i64);
+
+fn create_relays() -> Arc<MockRelays> {
+    let relays = MockRelays::new();
+    relays.mock.lock().mode = Mode::SingleValue;
+    relays
+}
+
+/// Records one value at each time, and returns the one that counts in epoch 101.
+async fn record_twice(
+    relays: &Arc<MockRelays>,
+    mut config: ClientConfig,
+    times: [Time; 2],
+    is_restart: bool,
+) -> [&'static str; 2] {
+    config.metrics = create_config_with_mode(Mode::SingleValue).metrics;
+    let store = MemoryStore::default();
+    let mut client = relays.open_client(config.clone(), &store);
+    let mut previous_s = -6 * DAY_S;
+    for ((time_s, error_s), values) in times.into_iter().zip([FIRST_VALUES, SECOND_VALUES]) {
+        sleep(Duration::from_secs((time_s - previous_s) as u64)).await;
+        previous_s = time_s;
+        relays.mock.lock().client_clock_error_ms = error_s * 1000;
+        if is_restart {
+            client = relays.open_client(config.clone(), &store);
+        }
+        client.record("m0", &values).unwrap();
+    }
+    sleep(2 * SECOND).await;
+    timeout(DAY, client.flush()).await.unwrap();
+    assert_eq!(relays.mock.list_epochs(), [101], "{times:?}");
+    match relays.mock.extract_shares(FIRST_VALUES).len() {
+        0 => SECOND_VALUES,
+        _ => FIRST_VALUES,
+    }
+}
+
+async fn assert_counted_values(times: [Time; 2], is_restart: bool, expected_values: [&str; 2]) {
+    for config in [create_config(), create_relay_config()] {
+        let case = format!(
+            "{times:?}, is_restart={is_restart}, {:?}",
+            config.relay_urls
+        );
+        let values = record_twice(&create_relays(), config, times, is_restart).await;
+        assert_eq!(values, expected_values, "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn constant_clock_error_moves_no_value_to_the_next_epoch() {
+    for error_s in [
+        0,
+        20,
+        -20,
+        120,
+        -120,
+        HOUR_S,
+        3 * HOUR_S,
+        -3 * HOUR_S,
+        3 * DAY_S,
+    ] {
+        for first_s in [-3 * DAY_S, -HOUR_S, -60, -3] {
+            for second_s in [10, 1800, DAY_S + 1800] {
+                for is_restart in [false, true] {
+                    let times = [(first_s, error_s), (second_s, error_s)];
+                    assert_counted_values(times, is_restart, SECOND_VALUES).await;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_that_restarts_at_each_boot_moves_no_value_to_the_next_epoch() {
+    for boot_s in [-600 * DAY_S, -DAY_S, 3 * DAY_S, 4000 * DAY_S] {
+        let times = [(-HOUR_S, boot_s + HOUR_S), (DAY_S, boot_s + 3 - DAY_S)];
+        assert_counted_values(times, true, SECOND_VALUES).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn value_from_just_after_the_rollover_counts() {
+    for second_s in [600, DAY_S + 1800] {
+        for error_s in [0, 120, -120, 3 * HOUR_S, -600 * DAY_S] {
+            let times = [(180, error_s), (second_s, error_s)];
+            assert_counted_values(times, false, FIRST_VALUES).await;
+            if error_s.abs() <= 120 {
+                assert_counted_values(times, true, FIRST_VALUES).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_value_from_near_the_rollover_needs_the_time_of_a_replica() {
+    for (first_s, expected_count) in [(-DAY_S, 0), (180, 1), (DAY_S / 2, 0)] {
+        let (relays, times) = (create_relays(), [(first_s, 0), (DAY_S + 1800, 0)]);
+        record_twice(&relays, create_relay_config(), times, true).await;
+        let urls = relays.lock().urls.clone();
+        let request_count = urls.iter().filter(|url| url.ends_with("/keys")).count();
+        assert_eq!(request_count, expected_count, "first_s={first_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_request_for_the_time_neither_blocks_a_session_nor_moves_a_value() {
+    for (fault, fault_count, first_s, expected_values) in [
+        (Fault::Frozen, 1, 180, FIRST_VALUES),
+        (Fault::Status(503), 1, 180, FIRST_VALUES),
+        (Fault::Frozen, 9, -60, SECOND_VALUES),
+        (Fault::FailedHandshake, 9, -60, SECOND_VALUES),
+    ] {
+        let relays = create_relays();
+        relays.lock().features.forwards_evaluations = true;
+        relays.lock().faults = vec![("/keys", fault); fault_count].into();
+        let times = [(first_s, 120), (HOUR_S - 1, 120)];
+        let values = record_twice(&relays, create_relay_config(), times, true).await;
+        assert_eq!(values, expected_values);
+    }
+}
