@@ -71,7 +71,7 @@ export interface Entry {
   id: string;
   metricId: string;
   metricName: string;
-  /** Absent until a collector confirms a schedule, so a misconfigured release loses nothing. */
+  /** Releases up to 0.3.0 omitted it until the first session, whose schedule then applies. */
   numbering?: string;
   recordedMs: number;
   /** An epoch that had started at the recording: the pinned one, or one that was verified later. */

@@ -88,14 +88,13 @@ export class State {
       );
     }
     if (this.config.hasSessionBudget) observeActivity(this.getSessionBudget(), this.config, nowMs);
-    const recordedEpoch = this.getPinnedEpoch();
     this.data.entries.push({
       id: bytesToHex(randomBytes(12)),
       metricId: metric.id,
       metricName: metric.name,
-      numbering: recordedEpoch === undefined ? undefined : this.numbering,
+      numbering: this.numbering,
       recordedMs: nowMs,
-      recordedEpoch,
+      recordedEpoch: this.getPinnedEpoch(),
       instanceId: this.config.instanceId,
       uptimeMs: metric.mode === "all_values" ? undefined : performance.now(),
       values,

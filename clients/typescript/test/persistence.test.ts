@@ -70,7 +70,8 @@ test("a reverted release keeps the secret and the sealed reports", async () => {
   await release.record("m1", ["es"]);
   assert.equal((await release.processPending()).lastError?.code, "config");
   await mock.deliverValue("es");
-  assert.deepEqual(mock.listShareFlags(), [true, true, false, false]);
+  assert.deepEqual(mock.listShareFlags(), [true, true, false]);
+  assert.equal(await release.countPending(), 1);
 });
 
 test("a page keeps the measurements of another page's metrics until they expire", async () => {

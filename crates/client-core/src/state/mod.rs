@@ -155,6 +155,7 @@ impl State {
             partition.expire_secrets(now_ms);
             partition.expire_measurements(*numbering, false, None, now_ms, drops);
         }
+        self.inactive.retain(|_, partition| !partition.is_empty());
     }
 
     fn new(numbering: Numbering, has_lost_state: bool) -> Self {
@@ -176,11 +177,6 @@ impl State {
         let partition = partition.unwrap_or_else(|| Partition::new(self.has_lost_state));
         let previous = std::mem::replace(&mut self.active, partition);
         let previous_numbering = std::mem::replace(&mut self.numbering, numbering);
-        if previous.get_pinned_key().is_some() {
-            self.inactive.insert(previous_numbering, previous);
-        } else {
-            // No collector confirmed that schedule, so it may have been a misconfiguration.
-            self.active.adopt_measurements(previous);
-        }
+        self.inactive.insert(previous_numbering, previous);
     }
 }

@@ -61,11 +61,8 @@ impl Partition {
         self.erase_unused_state();
     }
 
-    /// Takes over the measurements of a partition that has no epoch.
-    pub(super) fn adopt_measurements(&mut self, other: Self) {
-        for (id, entries) in other.queues {
-            self.queues.entry(id).or_default().extend(entries);
-        }
+    pub(super) fn is_empty(&self) -> bool {
+        self.epochs.is_empty() && self.queues.is_empty()
     }
 
     pub fn count_pending(&self, metric: &Metric) -> usize {

@@ -10,6 +10,7 @@ mod oblivious;
 mod opt_out;
 mod persistence;
 mod random_use;
+mod schedules;
 mod sessions;
 mod single_values;
 mod uploads;
