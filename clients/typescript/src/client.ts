@@ -57,10 +57,11 @@ export class Client {
 
   /**
    * Stops collection for every user of the store, and erases all values and secrets in one write.
-   * Call this instead of deleting the store, which would create a second client.
+   * Call this instead of deleting the store, which would create a second client. After a rejection
+   * this instance still collects nothing, and its next pass or change retries the write.
    */
-  disable(): Promise<void> {
-    return this.changeState((state) => state.disable());
+  async disable(): Promise<void> {
+    await this.stored.saveOptOut().finally(() => this.announceChange());
   }
 
   /** Resumes collection. If this epoch's secret was erased, measurements wait for the next epoch. */
@@ -113,6 +114,10 @@ export class Client {
 
   private async changeState(applyTransition: (state: State) => void): Promise<void> {
     await this.stored.updateState(applyTransition);
+    this.announceChange();
+  }
+
+  private announceChange(): void {
     this.wakeLoops();
     notifyTabs(this.config.store.lockName);
   }

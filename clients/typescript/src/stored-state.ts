@@ -18,14 +18,24 @@ const STATE_LOST_MESSAGE =
 
 /** Keeps no copy in memory, because another tab or process can change the state at any time. */
 export class StoredState {
+  /** The write of an opt-out has failed. It applies to every read and update until one is durable. */
+  private hasUnsavedOptOut = false;
+
   constructor(private readonly config: Config) {}
+
+  async saveOptOut(): Promise<void> {
+    try {
+      await this.updateState((state) => state.disable());
+    } catch (error) {
+      this.hasUnsavedOptOut = true;
+      throw error;
+    }
+  }
 
   async readState(): Promise<State> {
     try {
-      return new State(
-        decodeState(await this.config.store.readState(), this.config) ?? createStateData(true),
-        this.config,
-      );
+      const data = decodeState(await this.config.store.readState(), this.config);
+      return this.createState(data ?? createStateData(true));
     } catch (error) {
       throw convertError("store", "cannot read the client's state", error);
     }
@@ -36,12 +46,14 @@ export class StoredState {
     let output!: T;
     let state!: State;
     let isLost!: boolean;
+    let hasOptOut!: boolean;
     try {
       await this.config.store.updateState((text) => {
         const decoded = decodeState(text, this.config);
         const data = decoded ?? createStateData(true);
         isLost = !decoded;
-        state = new State(data, this.config);
+        hasOptOut = this.hasUnsavedOptOut;
+        state = this.createState(data);
         output = applyTransition(state);
         const json = JSON.stringify(data);
         return `${STATE_VERSION}:${computeChecksum(STATE_VERSION, json)}:${json}`;
@@ -49,9 +61,16 @@ export class StoredState {
     } catch (error) {
       throw convertError("store", "cannot update the client's state", error);
     }
+    if (hasOptOut) this.hasUnsavedOptOut = false;
     if (isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
     for (const drop of state.drops) this.config.onDrop(drop);
     return output;
+  }
+
+  private createState(data: StateData): State {
+    const state = new State(data, this.config);
+    if (this.hasUnsavedOptOut) state.disable();
+    return state;
   }
 }
 

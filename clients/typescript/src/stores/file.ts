@@ -35,9 +35,11 @@ export class FileStore implements StateStore {
     await this.runOperation(async () => {
       const generation = await this.commitGeneration(transform);
       await syncDirectory(this.directory);
-      if (generation === undefined) return;
-      await writeFile(join(this.directory, MARKER_NAME), "", { flag: "a", mode: 0o600 });
-      await this.removeObsoleteFiles(generation);
+      // An update that changes nothing also completes the work of a writer that was killed.
+      const names = await readdir(this.directory);
+      if (generation > 0 && !names.includes(MARKER_NAME))
+        await writeFile(join(this.directory, MARKER_NAME), "", { flag: "a", mode: 0o600 });
+      await this.removeObsoleteFiles(names, generation);
     });
   }
 
@@ -58,16 +60,16 @@ export class FileStore implements StateStore {
     return result;
   }
 
-  /** Returns the new generation, or `undefined` if the state is unchanged. */
+  /** Returns the generation that holds the result. */
   private async commitGeneration(
     transform: (state: string | undefined) => string,
-  ): Promise<number | undefined> {
+  ): Promise<number> {
     const temporaryPath = join(this.directory, TEMPORARY_PREFIX + randomUUID());
     const file = await open(temporaryPath, "wx", 0o600);
     try {
       const { generation, state: previous } = await this.readLatestGeneration();
       const state = transform(previous);
-      if (state === previous) return undefined;
+      if (state === previous) return generation;
       await file.writeFile(state);
       await file.sync();
       await link(temporaryPath, join(this.directory, `state.${generation + 1}`));
@@ -89,13 +91,15 @@ export class FileStore implements StateStore {
     };
   }
 
-  private async removeObsoleteFiles(generation: number): Promise<void> {
-    const names = await readdir(this.directory);
+  private async removeObsoleteFiles(names: string[], generation: number): Promise<void> {
     const temporaryNames = names.filter((name) => name.startsWith(TEMPORARY_PREFIX));
     const oldNames = names.filter((name) => (parseGeneration(name) ?? Infinity) < generation);
+    if (oldNames.length === 0) return;
     for (const name of [...temporaryNames, ...oldNames]) {
       await rm(join(this.directory, name), { force: true });
     }
+    // Otherwise a power loss could bring back the values that an opt-out has erased.
+    await syncDirectory(this.directory);
   }
 }
 
