@@ -11,6 +11,7 @@ export type ErrorCode =
   | "status"
   | "epoch_disagreement"
   | "key_disagreement"
+  | "key_not_destroyed"
   | "signature"
   | "pin_violation"
   | "oprf";

@@ -5,6 +5,7 @@ import type { Announcement, DeliveryPath, Pass } from "./delivery-path.js";
 import { DirectPath } from "./direct/path.js";
 import { resetBackoffs } from "./entry-timers.js";
 import { ClientError, hasStatus } from "./errors.js";
+import { fetchFirstEpochWithKey } from "./key-destruction.js";
 import { RelayPath } from "./relay/path.js";
 import { buildEvaluation, Status } from "./requests.js";
 import type { State } from "./state.js";
@@ -58,6 +59,8 @@ export class Sender {
     await runWithLock(this.config.store.lockName, async () => {
       // After a failed preparation, measurements that already have their randomness are still sent.
       await this.runStep(pass, "preparation", () => this.prepareMeasurements(pass));
+      if (this.config.holdUntilKeyDestroyed)
+        await this.runStep(pass, "destruction_check", () => this.releaseHeldReports(pass));
       await this.runStep(pass, "sending", async () => {
         if (this.hasNetworkChanged)
           await this.stored.updateState((state) => resetBackoffs(state.listPendingEntries()));
@@ -138,6 +141,22 @@ export class Sender {
         throw error;
       }
     }
+  }
+
+  private async releaseHeldReports(pass: Pass): Promise<void> {
+    if ((await this.stored.readState()).findHeldEpoch() === undefined) return;
+    const firstEpoch = await fetchFirstEpochWithKey(this.config, (error) =>
+      pass.reportError(error),
+    );
+    const heldEpoch = await this.stored.updateState((state) => {
+      state.releaseEpochs(firstEpoch);
+      return state.findHeldEpoch();
+    });
+    if (heldEpoch === undefined) return;
+    throw new ClientError(
+      "key_not_destroyed",
+      `reports of epoch ${heldEpoch} are held, because not every randomness replica has confirmed that its key is destroyed`,
+    );
   }
 
   private async pinCurrentEpoch(nowMs: number): Promise<Announcement> {

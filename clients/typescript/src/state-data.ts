@@ -58,6 +58,8 @@ export interface EpochState extends EpochKey {
   isClockWrong?: boolean;
   /** Only one upload per epoch is resumed, because equal envelopes let the relay link two sessions. */
   hasResumedUpload?: boolean;
+  /** The randomness replicas have confirmed that this epoch's key is destroyed. */
+  isKeyDestroyed?: boolean;
   /** Absent if the client must not seal in this epoch. */
   secrets?: {
     clientSecret: string;

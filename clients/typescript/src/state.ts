@@ -290,10 +290,21 @@ export class State {
   listReadyEntries(): Entry[] {
     const blockedMetricIds = new Set<string>();
     return this.listPendingEntries().filter(({ epoch, metricId }) => {
-      if (epoch === undefined || (this.config.holdUntilKeyDestroyed && !this.hasEnded(epoch)))
-        blockedMetricIds.add(metricId);
+      if (epoch === undefined || this.isHeld(epoch)) blockedMetricIds.add(metricId);
       return !blockedMetricIds.has(metricId);
     });
+  }
+
+  /** Returns an ended epoch that has measurements, and whose key may still exist. */
+  findHeldEpoch(): number | undefined {
+    return this.listPendingEntries().find(
+      ({ epoch }) => epoch !== undefined && this.hasEnded(epoch) && this.isHeld(epoch),
+    )?.epoch;
+  }
+
+  releaseEpochs(firstEpochWithKey: number): void {
+    for (const state of this.getEpochs().slice(0, -1))
+      if (state.epoch < firstEpochWithKey) state.isKeyDestroyed = true;
   }
 
   /** Seals a ready measurement, or returns the report that it already has. */
@@ -375,6 +386,10 @@ export class State {
       }
       takenIds.add(metric.id);
     }
+  }
+
+  private isHeld(epoch: number): boolean {
+    return this.config.holdUntilKeyDestroyed && !this.findEpoch(epoch)?.isKeyDestroyed;
   }
 
   private listUndecidedSingleValues(): Entry[] {

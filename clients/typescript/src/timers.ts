@@ -6,7 +6,7 @@ import { drawInteger } from "./random.js";
 import type { Service } from "./transport.js";
 
 /** A part of a pass that fails as a whole. A single report's failure has a timer in the state. */
-export type Step = "preparation" | "sending";
+export type Step = "preparation" | "destruction_check" | "sending";
 
 /** A service, one of its servers by URL, the time between two uploads, or a backoff. */
 type Pause = Service | `${Service} ${string}` | "upload_interval" | "overload";

@@ -539,13 +539,14 @@ test("an upload with an unknown outcome moves to the next relay in the list", as
 });
 
 test("a held report waits for an epoch that is announced early", async () => {
-  const mock = Object.assign(new MockRelays(), { clockErrorMs: -2000 });
+  const mock = Object.assign(new MockRelays(), { replicaLagsMs: [2000, 2000] });
   const client = await mock.openClient({ holdUntilKeyDestroyed: true });
   await client.record("m0", ["es"]);
   await client.processPending();
   mock.trueMs = SCHEDULE.getStartMs(101);
   await mock.drainClient(client);
-  assert.equal(mock.uploads[0].timeMs, SCHEDULE.getStartMs(101) + 2000);
+  const delayMs = mock.uploads[0].timeMs - SCHEDULE.getStartMs(101);
+  assert.ok(delayMs >= 2000 && delayMs < 6000, `${delayMs}`);
 });
 
 test("a prefetched configuration neither ends the epoch nor releases held reports", async () => {

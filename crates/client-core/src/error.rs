@@ -74,6 +74,11 @@ pub enum ClientError {
     /// One service lacks the public key of this epoch, or they have different ones.
     #[error("the randomness service and the collector do not agree on the public key of epoch {0}")]
     KeyDisagreement(Epoch),
+    /// With `hold_until_key_destroyed`, a randomness replica may still have the key of this epoch.
+    #[error(
+        "reports of epoch {0} are held, because not every randomness replica has confirmed that its key is destroyed"
+    )]
+    KeyNotDestroyed(Epoch),
     /// The services changed the key of this epoch, or returned to it from a later epoch.
     #[error("the services announce a key for epoch {0} that contradicts the pinned epoch and key")]
     PinViolation(Epoch),

@@ -13,7 +13,7 @@ import {
 import { ClientError, convertError } from "../errors.js";
 import { SLOTS_PER_EPOCH } from "../protocol/schedule.js";
 import { UploadLayout } from "../protocol/upload.js";
-import { parseDocument, sendExchange, type Exchange } from "../requests.js";
+import { decodeKeysDocument, parseDocument, sendExchange, type Exchange } from "../requests.js";
 import { clampTime, MAX_UNVERIFIED_AGE_MS, readServiceTimeMs } from "../single-values.js";
 import type { Entry, LatestSession, UnansweredUpload } from "../state-data.js";
 import { startsWithIds, type State } from "../state.js";
@@ -27,8 +27,6 @@ import { computeLaterWindows, isExhausted, type LaterWindows } from "./session-b
 const MAX_SESSION_MS = 600_000;
 /** Browsers delay the timers of a hidden tab by up to a minute. */
 const SUSPENSION_TOLERANCE_MS = 120_000;
-/** Relays announce an epoch less than this before the previous one's key is destroyed. */
-const MAX_ANNOUNCEMENT_LEAD_MS = 5000;
 const RANDOMNESS_HEDGE_DELAY_MS = 1000;
 /** Outlasts an attempt, because a second tab must not hedge an upload. */
 const UPLOAD_LEASE_MS = REQUEST_TIMEOUT_MS + 5000;
@@ -108,7 +106,8 @@ export class RelayPath implements DeliveryPath {
     const state = await this.stored.readState();
     // An old configuration would make the client skip a past epoch instead of the current one.
     const minimumEpoch = state.mustSkipEpoch()
-      ? await this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody: decodeCurrentEpoch }))
+      ? (await this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody: decodeKeysDocument })))
+          .epoch
       : (state.getPinnedEpoch() ?? 0);
     // Duplicates from two relays are easier to link than those from one.
     const upload = state
@@ -183,10 +182,6 @@ export class RelayPath implements DeliveryPath {
   private async sendUploads(pass: Pass): Promise<number> {
     const announcement = await pass.getAnnouncement();
     if (this.exceedsBudget) return Infinity;
-    const startMs = this.config.schedule.getStartMs(announcement.epoch);
-    const leadMs = startMs - this.config.readUnixMs();
-    if (this.config.holdUntilKeyDestroyed && leadMs > 0 && leadMs <= MAX_ANNOUNCEMENT_LEAD_MS)
-      return startMs;
     const failedEpochs = new Set<number>();
     let hasReceipt = false;
     while (!pass.signal?.aborted) {
@@ -337,12 +332,6 @@ export class RelayPath implements DeliveryPath {
     this.unconfirmed.set(epoch, { lease, upload });
     return upload;
   }
-}
-
-function decodeCurrentEpoch(body: Uint8Array): number {
-  const epoch = parseDocument(body).current_epoch;
-  if (typeof epoch !== "number") throw new Error("current_epoch is not a number");
-  return epoch;
 }
 
 /** A first attempt has no delay, and a timer from before a backward clock jump is void. */

@@ -3,6 +3,7 @@
 //! No request leaves while the state has unsaved changes, so a restart forgets nothing that was sent.
 //! One request at a time is in flight, together with at most one hedge at another server.
 
+mod key_destruction;
 mod mixing;
 mod preparation;
 mod reports;
@@ -16,6 +17,7 @@ use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use self::key_destruction::KeyDestruction;
 use self::mixing::{Mixing, UploadStep};
 use self::preparation::{Preparation, PreparationStep};
 use self::reports::ReportStep;
@@ -46,6 +48,7 @@ pub struct ClientCore {
     timers: Timers,
     uptime_ms: Option<u64>,
     preparation: Preparation,
+    key_destruction: KeyDestruction,
     mixing: Mixing,
     /// The identifier of the latest request.
     request_id: RequestId,
@@ -128,6 +131,7 @@ enum Step {
     Report(ReportStep),
     Configuration,
     Time,
+    DestructionCheck,
     Upload(UploadStep),
 }
 
@@ -167,6 +171,7 @@ impl ClientCore {
             saving_state: None,
             save_error: None,
             preparation: Preparation::default(),
+            key_destruction: KeyDestruction::default(),
             request_id: RequestId(0),
             in_flight: Vec::new(),
             was_last_request_an_evaluation: false,
@@ -362,6 +367,7 @@ impl ClientCore {
             Step::Report(step) => self.finish_report(step, destination, result, now_ms),
             Step::Configuration => self.finish_configuration(destination, result, failure, now_ms),
             Step::Time => self.finish_time_request(destination, result, failure, now_ms),
+            Step::DestructionCheck => self.finish_destruction_check(destination, result, now_ms),
             Step::Upload(step) => self.finish_upload(step, destination, result, failure, now_ms),
         }
         self.timers.was_busy = true;
@@ -389,6 +395,7 @@ impl ClientCore {
     /// Returns `now_ms`, or the latest earlier reading if `now_ms` is only slightly before it.
     fn observe_time(&mut self, now_ms: u64) -> u64 {
         if self.timers.observe_time(now_ms) {
+            self.key_destruction.reset_backoff();
             self.mixing = Mixing::new(&self.config, &self.timers, &mut *self.generator);
         }
         self.timers.latest_ms
@@ -404,6 +411,7 @@ impl ClientCore {
             PlannedRequest::Report(step, report) => self.start_report(step, report),
             PlannedRequest::Configuration(relay_index) => self.start_configuration(relay_index),
             PlannedRequest::Time(replica_index) => self.start_time_request(replica_index),
+            PlannedRequest::DestructionCheck => self.start_destruction_check(),
             PlannedRequest::Upload(relay_index, epoch) => self.start_upload(relay_index, epoch),
         };
         self.request_id.0 += 1;
@@ -454,4 +462,5 @@ enum PlannedRequest {
     Upload(usize, Epoch),
     /// With the index of the randomness replica.
     Time(usize),
+    DestructionCheck,
 }

@@ -37,7 +37,7 @@ impl ClientCore {
         if !self.was_last_request_an_evaluation && evaluation.is_some() {
             return evaluation;
         }
-        self.plan_report(now_ms).or(evaluation)
+        (self.plan_report(now_ms).or(evaluation)).or_else(|| self.plan_destruction_check(now_ms))
     }
 
     pub(super) fn get_separate_due_ms(&mut self, now_ms: u64) -> Option<u64> {
@@ -46,11 +46,15 @@ impl ClientCore {
         }
         let report_ms = self.find_next_report().map(|(due_ms, _)| due_ms);
         let preparation_ms = Some(self.timers.get_preparation_due_ms()).filter(|&ms| ms > now_ms);
-        report_ms.into_iter().chain(preparation_ms).min()
+        [report_ms, preparation_ms, self.get_destruction_check_ms()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Gives each sendable measurement a due time that is neither overdue nor within a pause.
     fn schedule_reports(&mut self, now_ms: u64) {
+        let held_epoch = self.get_first_held_epoch();
         let timers = &mut self.timers;
         // A server must not be able to shrink the window by delaying its responses.
         let was_running = std::mem::take(&mut timers.was_busy);
@@ -65,9 +69,13 @@ impl ClientCore {
         // One overdue report is sent at once, so an application that polls rarely makes progress.
         let mut may_send_overdue = !was_running && resume_ms <= now_ms;
         for metric in &self.config.metrics {
-            let hold = self.config.hold_until_key_destroyed;
             let mut has_missed = false;
-            for (index, entry) in self.state.active.list_sendable(metric, hold).enumerate() {
+            for (index, entry) in self
+                .state
+                .active
+                .list_sendable(metric, held_epoch)
+                .enumerate()
+            {
                 let is_overdue = entry.due_ms.is_some_and(|due_ms| due_ms < earliest_ms);
                 has_missed |= index == 0 && is_overdue && !was_running && resume_ms <= now_ms;
                 if has_missed && is_overdue {
@@ -89,10 +97,10 @@ impl ClientCore {
 
     /// Returns the earliest due time, and the index of its metric.
     fn find_next_report(&mut self) -> Option<(u64, usize)> {
-        let hold = self.config.hold_until_key_destroyed;
+        let held_epoch = self.get_first_held_epoch();
         let metrics = self.config.metrics.iter().enumerate();
         let due_times = metrics.filter_map(|(index, metric)| {
-            let entry = self.state.active.list_sendable(metric, hold).next()?;
+            let entry = self.state.active.list_sendable(metric, held_epoch).next()?;
             Some((entry.due_ms?, index))
         });
         due_times.min()
@@ -176,7 +184,7 @@ impl ClientCore {
         update: impl FnOnce(Option<u64>) -> Option<u64>,
     ) {
         let metric = &self.config.metrics[metric_index];
-        if let Some(entry) = self.state.active.list_sendable(metric, false).next() {
+        if let Some(entry) = self.state.active.list_sendable(metric, None).next() {
             entry.due_ms = update(entry.due_ms);
         }
     }

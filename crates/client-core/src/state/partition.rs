@@ -164,12 +164,11 @@ impl Partition {
     pub fn list_sendable(
         &mut self,
         metric: &Metric,
-        hold_until_key_destroyed: bool,
+        first_held_epoch: Option<Epoch>,
     ) -> impl Iterator<Item = &mut Entry> {
-        let current_epoch = self.get_pinned_key().map(|key| key.epoch);
         let entries = self.queues.get_mut(&metric.id()).into_iter().flatten();
         entries.take_while(move |entry| {
-            entry.epoch.is_some() && (!hold_until_key_destroyed || entry.epoch < current_epoch)
+            (entry.epoch).is_some_and(|epoch| first_held_epoch.is_none_or(|held| epoch < held))
         })
     }
 

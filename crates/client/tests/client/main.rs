@@ -3,6 +3,7 @@
 mod bulk;
 mod delivery;
 mod epochs;
+mod held_reports;
 mod measurement_loss;
 mod mock;
 mod mock_relays;

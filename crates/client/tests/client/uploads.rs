@@ -462,13 +462,15 @@ async fn upload_with_an_unknown_outcome_moves_to_the_next_relay_in_the_list() {
 async fn held_report_waits_for_an_epoch_that_is_announced_early() {
     let (relays, mut config) = (MockRelays::new(), create_relay_config());
     config.hold_until_key_destroyed = true;
-    relays.mock.lock().client_clock_error_ms = -2000;
+    relays.mock.lock().replica_lags_ms = [2000; 2];
     let client = relays.open_client(config, &MemoryStore::default());
     client.record("m0", &VALUES).unwrap();
     run_session(&client, 10 * SECOND).await;
     sleep(6 * DAY - 10 * SECOND).await;
-    timeout(SECOND, client.flush()).await.unwrap_err();
-    timeout(2 * SECOND, client.flush()).await.unwrap();
+    timeout(2 * SECOND - SECOND / 100, client.flush())
+        .await
+        .unwrap_err();
+    timeout(5 * SECOND, client.flush()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -232,7 +232,11 @@ impl ClientCore {
         if let Some(request) = evaluation.take_if(|_| !self.was_last_request_an_evaluation) {
             return Ok(request);
         }
-        (self.plan_upload(now_ms)).or_else(|upload_ms| evaluation.ok_or(retry_ms.min(upload_ms)))
+        self.plan_upload(now_ms).or_else(|upload_ms| {
+            let check_ms = self.get_destruction_check_ms().unwrap_or(u64::MAX);
+            (evaluation.or(self.plan_destruction_check(now_ms)))
+                .ok_or(retry_ms.min(upload_ms).min(check_ms))
+        })
     }
 
     /// Repeats the request in flight at another server, if it has taken too long.

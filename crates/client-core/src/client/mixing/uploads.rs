@@ -8,12 +8,12 @@ use asterism_envelope::{EnvelopeSize, Receipt, UPLOAD_PATH, Upload, UploadLayout
 use asterism_protocol::{Epoch, Metric, SLOTS_PER_EPOCH, Slot};
 use bytes::Bytes;
 
+use crate::HttpRequest;
 use crate::client::{ClientCore, Event, PlannedRequest, Step};
 use crate::failover::{Failure, UploadAttempts};
 use crate::sealing::hash_parts;
 use crate::services::{Destination, OK_STATUS, RequestResult};
 use crate::state::UnansweredUpload;
-use crate::{CLOCK_TOLERANCE_MS, HttpRequest};
 
 /// An upload without a receipt. Its envelopes stay the same for the rest of the session.
 pub(super) struct PendingUpload {
@@ -33,14 +33,6 @@ pub(in crate::client) struct UploadStep {
 impl ClientCore {
     /// Prepares the upload of the oldest epoch that is due, or returns when one will be.
     pub(super) fn plan_upload(&mut self, now_ms: u64) -> Result<PlannedRequest, u64> {
-        // Relays announce an epoch shortly before the previous one's key is destroyed.
-        if let Some(key) = self.state.active.get_pinned_key()
-            && let start_ms = self.config.schedule.start_ms(key.epoch)
-            && self.config.hold_until_key_destroyed
-            && (1..=CLOCK_TOLERANCE_MS).contains(&start_ms.saturating_sub(now_ms))
-        {
-            return Err(start_ms);
-        }
         let mut next_due_ms = u64::MAX;
         for epoch in self.state.active.list_epochs() {
             let mut attempt = (self.mixing.relays).plan_upload(&UploadAttempts::new(epoch), now_ms);
@@ -68,11 +60,14 @@ impl ClientCore {
 
     /// Seals and encrypts the next reports of `epoch`, unless the session already has its upload.
     fn prepare_upload(&mut self, epoch: Epoch, now_ms: u64) -> Option<()> {
-        let (partition, config) = (&mut self.state.active, &self.config);
-        let has_ended = partition.has_ended(epoch);
-        if config.hold_until_key_destroyed && !has_ended {
+        if self
+            .get_first_held_epoch()
+            .is_some_and(|held| held <= epoch)
+        {
             return None;
         }
+        let (partition, config) = (&mut self.state.active, &self.config);
+        let has_ended = partition.has_ended(epoch);
         let session = self.mixing.session.as_mut()?;
         let Entry::Vacant(vacancy) = session.uploads.entry(epoch) else {
             return Some(());

@@ -1,0 +1,103 @@
+//! With `hold_until_key_destroyed`, confirming with the randomness replicas that a key is gone.
+//!
+//! The cluster starts an epoch by its own clocks, so its announcement says nothing of a replica that
+//! is down or late. The client therefore asks each replica in turn.
+
+use std::time::Duration;
+
+use asterism_protocol::{Epoch, KeysDocument};
+
+use super::{ClientCore, Event, PlannedRequest, Step};
+use crate::failover::Backoff;
+use crate::services::{Destination, KEYS_PATH, OK_STATUS, RequestResult, decode_document};
+use crate::{ClientError, HttpRequest};
+
+/// After this fraction of the grace period, the replicas that answer suffice. One that was removed
+/// would otherwise cost installed clients all their reports.
+const UNANSWERED_WAIT_DIVISOR: u64 = 4;
+
+/// It is not stored, because a session in the grace period usually delivers everything.
+#[derive(Default)]
+pub(super) struct KeyDestruction {
+    /// The keys of the epochs before this one are destroyed.
+    confirmed_epoch: Epoch,
+    /// The epoch and the time of each replica that this round has asked, unless it has failed.
+    answers: Vec<Option<(Epoch, u64)>>,
+    backoff: Backoff,
+}
+
+impl KeyDestruction {
+    pub fn reset_backoff(&mut self) {
+        self.backoff = Backoff::default();
+    }
+}
+
+impl ClientCore {
+    /// Returns the first epoch whose reports must not be sent yet, if the application holds reports.
+    pub(super) fn get_first_held_epoch(&self) -> Option<Epoch> {
+        (self.config.hold_until_key_destroyed).then_some(self.key_destruction.confirmed_epoch)
+    }
+
+    /// Returns when to ask the next replica, if a report of an ended epoch is held.
+    pub(super) fn get_destruction_check_ms(&self) -> Option<u64> {
+        self.find_held_epoch()?;
+        Some(self.key_destruction.backoff.due_ms)
+    }
+
+    pub(super) fn plan_destruction_check(&self, now_ms: u64) -> Option<PlannedRequest> {
+        (self.get_destruction_check_ms()? <= now_ms).then_some(PlannedRequest::DestructionCheck)
+    }
+
+    pub(super) fn start_destruction_check(&self) -> (Step, (HttpRequest, Destination)) {
+        let index = self.key_destruction.answers.len();
+        let request = self.randomness.build_request_to(index, KEYS_PATH, None);
+        (Step::DestructionCheck, request)
+    }
+
+    pub(super) fn finish_destruction_check(
+        &mut self,
+        destination: Destination,
+        result: RequestResult,
+        now_ms: u64,
+    ) {
+        let read_answer = |keys: KeysDocument| {
+            let time_ms = (keys.unix_time_s).map_or(now_ms, |time_s| time_s.saturating_mul(1000));
+            (keys.current_epoch, time_ms)
+        };
+        let answer = (self.randomness)
+            .decode_response(destination, result, OK_STATUS, decode_document)
+            .map_err(|error| self.events.push_back(Event::Failed(error)));
+        (self.key_destruction.answers).push(answer.ok().map(read_answer));
+        if self.key_destruction.answers.len() == self.randomness.urls.len() {
+            self.finish_round(now_ms);
+        }
+    }
+
+    fn finish_round(&mut self, now_ms: u64) {
+        let answers = std::mem::take(&mut self.key_destruction.answers);
+        let schedule = &self.config.schedule;
+        let wait_ms = schedule.grace_period_s.saturating_mul(1000) / UNANSWERED_WAIT_DIVISOR;
+        let is_complete = answers.iter().all(Option::is_some);
+        let epochs = (answers.iter().flatten()).map(|&(epoch, time_ms)| match is_complete {
+            true => epoch,
+            false => epoch.min(schedule.epoch_at(time_ms.saturating_sub(wait_ms))),
+        });
+        if let (Some(epoch), Some(key)) = (epochs.min(), self.state.active.get_pinned_key()) {
+            let confirmed_epoch = &mut self.key_destruction.confirmed_epoch;
+            *confirmed_epoch = epoch.min(key.epoch).max(*confirmed_epoch);
+        }
+        let Some(epoch) = self.find_held_epoch() else {
+            return self.key_destruction.reset_backoff();
+        };
+        let (max_delay, generator) = (self.timers.max_interval, &mut *self.generator);
+        (self.key_destruction.backoff).extend_delay(Duration::ZERO, max_delay, now_ms, generator);
+        (self.events).push_back(Event::Failed(ClientError::KeyNotDestroyed(epoch)));
+    }
+
+    /// Returns an ended epoch that has measurements, and whose key may still exist.
+    fn find_held_epoch(&self) -> Option<Epoch> {
+        let (first_epoch, partition) = (self.get_first_held_epoch()?, &self.state.active);
+        (partition.list_epochs().into_iter())
+            .find(|&epoch| first_epoch <= epoch && partition.has_ended(epoch))
+    }
+}

@@ -1,0 +1,64 @@
+//! With `hold_until_key_destroyed`, a report waits for the randomness replicas.
+
+use std::time::Duration;
+
+use asterism_client::*;
+use tokio::time::{sleep, timeout};
+
+use crate::mock::{VALUES, create_config};
+use crate::mock_relays::{MockRelays, create_relay_config};
+use crate::uploads::{DAY, SECOND, run_session};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Returns the time from the end of the report's epoch to its delivery, or `None` if it is dropped.
+/// The faults start at that end.
+async fn measure_delay(
+    config: ClientConfig,
+    replica_lags_ms: [u64; 2],
+    unreachable_pattern: Option<&'static str>,
+) -> Option<Duration> {
+    let (relays, end_ms) = (MockRelays::new(), config.schedule.end_ms(Epoch(100)));
+    let config = ClientConfig {
+        hold_until_key_destroyed: true,
+        ..config
+    };
+    let client = relays.open_client(config, &MemoryStore::default());
+    client.record("m0", &VALUES).unwrap();
+    run_session(&client, 10 * SECOND).await;
+    sleep(6 * DAY - 10 * SECOND).await;
+    relays.mock.lock().replica_lags_ms = replica_lags_ms;
+    relays.mock.lock().unreachable_pattern = unreachable_pattern;
+    timeout(2 * DAY, client.flush()).await.ok();
+    assert!(relays.lock().urls.len() < 1000);
+    let attempts = &relays.mock.lock().attempts;
+    Some(Duration::from_millis(attempts.first()?.0 - end_ms))
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_report_waits_for_every_replica_that_still_has_the_key() {
+    for lag in [Duration::ZERO, 2 * SECOND, 120 * SECOND, 8 * HOUR] {
+        let lag_ms = lag.as_millis() as u64;
+        for lags_ms in [[lag_ms, 0], [0, lag_ms], [lag_ms; 2]] {
+            for config in [create_config(), create_relay_config()] {
+                let delay = measure_delay(config, lags_ms, None).await.unwrap();
+                let max_delay = (8 * lag + 5 * SECOND).min(lag + 2 * HOUR);
+                assert!((lag..max_delay).contains(&delay), "{lags_ms:?}: {delay:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_replica_delays_a_held_report_by_a_quarter_of_the_grace_period() {
+    for config in [create_config(), create_relay_config()] {
+        let delay = measure_delay(config, [0; 2], Some("randomness-2")).await;
+        assert!((6 * HOUR..8 * HOUR).contains(&delay.unwrap()), "{delay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_report_is_never_sent_while_no_replica_answers() {
+    let delay = measure_delay(create_relay_config(), [0; 2], Some("randomness")).await;
+    assert_eq!(delay, None);
+}
