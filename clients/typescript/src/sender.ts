@@ -18,7 +18,7 @@ const MAX_BATCH_SIZE = 128;
 
 /** The outcome of `Client.processPending`. */
 export interface Progress {
-  /** Reports that a relay or a collector acknowledged in this pass. */
+  /** Reports that were acknowledged in this pass, and measurements outside a private sample. */
   acknowledgedCount: number;
   /** The last failure of this pass. A later pass retries the failed step. */
   lastError?: ClientError;

@@ -86,6 +86,11 @@ export interface Entry {
   values: string[];
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */
   epoch?: number;
+  /**
+   * Outside a private metric's sample, the report is empty. That is set with `epoch`, so that an
+   * earlier release cannot seal the values. Otherwise such an entry is treated like any other,
+   * because the application must not learn the sample.
+   */
   report?: SealedReport;
   /** Every attempt to upload `report` was refused. */
   isRefused?: boolean;

@@ -219,7 +219,7 @@ export class State {
 
   /** The budget does not apply to sealed reports, because they cannot move to a later epoch. */
   findApplicableBudget(): SessionBudget | undefined {
-    return this.listPendingEntries().some(({ report }) => report)
+    return this.listPendingEntries().some(isSealed)
       ? undefined
       : this.data.sessionBudgets?.[this.numbering];
   }
@@ -268,11 +268,15 @@ export class State {
     const missingInputs = new Map<string, Uint8Array>();
     for (const entry of interleaveMetrics(listCandidates())) {
       if (missingInputs.size >= maxCount) break;
-      const inputs = this.getMetric(entry)
+      const metric = this.getMetric(entry);
+      const inputs = metric
         .buildOprfInputs(epoch, entry.values)
         .filter((input) => !(hashInput(input) in secrets.randomness));
       for (const input of inputs) missingInputs.set(hashInput(input), input);
-      if (inputs.length === 0) Object.assign(entry, { epoch, numbering: this.numbering });
+      if (inputs.length > 0) continue;
+      Object.assign(entry, { epoch, numbering: this.numbering });
+      if (!isSampled(metric, hexToBytes(secrets.clientSecret)))
+        entry.report = { epoch, bytes: "", newTags: [] };
     }
     const inputs = [...missingInputs.values()].slice(0, maxCount);
     return inputs.length > 0 ? { key: { epoch, publicKey }, inputs } : undefined;
@@ -309,8 +313,12 @@ export class State {
 
   /** Seals a ready measurement, or returns the report that it already has. */
   sealMeasurement(entry: Entry, nowMs: number, signedSlot?: number): SealedReport {
-    if (entry.report) return entry.report;
     const [metric, state] = [this.getMetric(entry), this.findEpoch(entry.epoch)];
+    if (entry.report) {
+      if (!isSealed(entry)) state?.secrets?.sharedTags.push(metric.id);
+      entry.values = [];
+      return entry.report;
+    }
     if (!state?.secrets) throw new Error("the epoch of a ready entry must have secrets");
     const { epoch, secrets, isClockWrong } = state;
     const { bytes, newTags } = sealReport({
@@ -368,7 +376,7 @@ export class State {
   private discardExcludedEntries(
     candidates: Entry[],
     epoch: number,
-    { clientSecret, sharedTags }: NonNullable<EpochState["secrets"]>,
+    { sharedTags }: NonNullable<EpochState["secrets"]>,
   ): void {
     const entries = this.listPendingEntries();
     const takenIds = new Set(
@@ -377,13 +385,8 @@ export class State {
     for (const entry of candidates) {
       const metric = this.getMetric(entry);
       if (metric.mode === "all_values") continue;
-      if (takenIds.has(metric.id) || sharedTags.includes(metric.id)) {
+      if (takenIds.has(metric.id) || sharedTags.includes(metric.id))
         this.dropEntries("already_recorded", (other) => other === entry);
-      } else if (!isSampled(metric, hexToBytes(clientSecret))) {
-        // The sample is secret, so a client outside it reports the same drops.
-        sharedTags.push(metric.id);
-        this.acknowledgeReports([entry.id]);
-      }
       takenIds.add(metric.id);
     }
   }
@@ -428,8 +431,8 @@ export class State {
   private eraseSecrets(epoch: number, numbering = this.numbering): void {
     delete this.findEpoch(epoch, numbering)?.secrets;
     for (const entry of this.data.entries) {
-      if (entry.numbering === numbering && entry.epoch === epoch && !entry.report)
-        delete entry.epoch;
+      if (entry.numbering === numbering && entry.epoch === epoch && !isSealed(entry))
+        entry.epoch = entry.report = undefined;
     }
   }
 
@@ -494,6 +497,10 @@ export class State {
     if (!metric) throw new Error("the metric of a pending entry must be configured");
     return metric;
   }
+}
+
+export function isSealed({ report, values }: Entry): boolean {
+  return report !== undefined && values.length === 0;
 }
 
 export function startsWithIds(queue: Entry[], ids: string[]): boolean {

@@ -25,7 +25,8 @@ enum AsterismActionKind
   ASTERISM_ACTION_KIND_SEND_GET,
   // The same for a POST with the body `data`.
   ASTERISM_ACTION_KIND_SEND_POST,
-  // `report_count` reports are durable on the servers.
+  // `report_count` reports are durable on the servers. A measurement outside a private metric's
+  // sample counts too, because the sample is secret.
   ASTERISM_ACTION_KIND_ACKNOWLEDGED,
   // A measurement of the metric `text` was dropped. `data` is the reason, such as "Expired".
   ASTERISM_ACTION_KIND_DROPPED,

@@ -19,7 +19,8 @@ pub enum AsterismActionKind {
     SendGet,
     /// The same for a POST with the body `data`.
     SendPost,
-    /// `report_count` reports are durable on the servers.
+    /// `report_count` reports are durable on the servers. A measurement outside a private metric's
+    /// sample counts too, because the sample is secret.
     Acknowledged,
     /// A measurement of the metric `text` was dropped. `data` is the reason, such as "Expired".
     Dropped,

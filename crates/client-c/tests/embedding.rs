@@ -82,7 +82,7 @@ fn value_of_an_earlier_epoch_is_dropped_and_the_new_one_is_not() {
             action.kind == Kind::Dropped
         });
         assert_eq!(reasons, [b"Expired"]);
-        assert!(report_count == 1 || metric_name == "private");
+        assert_eq!(report_count, 1);
     }
 }
 
@@ -172,6 +172,10 @@ fn perform_actions(
             Kind::Acknowledged => {
                 acknowledged_count += action.report_count;
                 continue;
+            }
+            Kind::SendGet if url.ends_with(b"/v1/keys") => {
+                let time_s = now_ms / 1000;
+                format!(r#"{{"current_epoch":1,"public_keys":{{}},"unix_time_s":{time_s}}}"#).into()
             }
             Kind::SendGet => sign_configuration(&randomness_key),
             Kind::SendPost if url.ends_with(b"/v1/uploads") => {

@@ -109,7 +109,7 @@ impl RandomnessCache {
 }
 
 /// A report, and what to undo if it is dropped.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SealedReport {
     /// The report.
     pub bytes: Bytes,

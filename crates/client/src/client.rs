@@ -35,7 +35,7 @@ pub struct Client {
 /// The outcome of [`Client::process_pending`].
 #[derive(Debug)]
 pub struct Progress {
-    /// Reports that were acknowledged in this pass.
+    /// Reports that were acknowledged in this pass, and measurements outside a private metric's sample.
     pub acknowledged_count: usize,
     /// The last failure of this pass. The failed step is retried in a later pass.
     pub last_error: Option<ClientError>,

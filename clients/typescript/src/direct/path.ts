@@ -59,7 +59,8 @@ export class DirectPath implements DeliveryPath {
 
   private async sendReport(pass: Pass, id: string, report: SealedReport): Promise<void> {
     try {
-      await this.services.sendReport(hexToBytes(report.bytes));
+      // It is empty outside a private metric's sample.
+      if (report.bytes) await this.services.sendReport(hexToBytes(report.bytes));
     } catch (error) {
       await this.handleFailure(id, report.epoch, error);
       pass.reportError(error);

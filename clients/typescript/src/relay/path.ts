@@ -16,7 +16,7 @@ import { UploadLayout } from "../protocol/upload.js";
 import { decodeKeysDocument, parseDocument, sendExchange, type Exchange } from "../requests.js";
 import { clampTime, MAX_UNVERIFIED_AGE_MS, readServiceTimeMs } from "../single-values.js";
 import type { Entry, LatestSession, UnansweredUpload } from "../state-data.js";
-import { startsWithIds, type State } from "../state.js";
+import { isSealed, startsWithIds, type State } from "../state.js";
 import type { StoredState } from "../stored-state.js";
 import type { Timers } from "../timers.js";
 import { REQUEST_TIMEOUT_MS } from "../transport.js";
@@ -228,7 +228,7 @@ export class RelayPath implements DeliveryPath {
       );
       const reportSizes = queue.map((entry) => state.getMetric(entry).reportSizeBytes);
       const entries = queue.slice(0, fixedIds?.length ?? layout.countFittingReports(reportSizes));
-      const mayBeStored = entries.some(({ report, isRefused }) => report && !isRefused);
+      const mayBeStored = entries.some((entry) => isSealed(entry) && !entry.isRefused);
       const slot = epoch === announcement.epoch ? announcement.signed?.slot : SLOTS_PER_EPOCH;
       leaseEntry(entries[0], nowMs);
       return {

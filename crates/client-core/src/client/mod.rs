@@ -80,7 +80,8 @@ pub struct RequestId(pub u64);
 /// Something that happened to the application's measurements.
 #[derive(Debug)]
 pub enum Event {
-    /// This many reports are stored durably by the servers.
+    /// This many reports are stored durably by the servers. A measurement outside a private metric's
+    /// sample counts too, because the sample is secret.
     Acknowledged(usize),
     /// A measurement was removed without an acknowledgement.
     Dropped(DroppedMeasurement),

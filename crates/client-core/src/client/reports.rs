@@ -115,6 +115,13 @@ impl ClientCore {
             .select_local_slot(metric, schedule, now_ms)?;
         let (epoch, report) =
             (self.state.active).seal_measurement(metric, 0, slot, &mut *self.generator)?;
+        if report.is_empty() {
+            // The measurement is outside its private metric's sample.
+            let id = metric.id();
+            self.acknowledge_report(id);
+            self.start_next_report(metric_index, id, now_ms);
+            return None;
+        }
         let step = ReportStep {
             metric_index,
             epoch,
@@ -153,10 +160,7 @@ impl ClientCore {
             self.timers.invalidate_epoch();
         }
         match (result, refusal) {
-            (Ok(_), _) => {
-                partition.remove_report(id);
-                self.events.push_back(Event::Acknowledged(1));
-            }
+            (Ok(_), _) => self.acknowledge_report(id),
             (_, Some(ProblemType::EpochClosed)) => partition.close_epoch(epoch, &mut self.drops),
             (_, Some(ProblemType::MalformedReport)) => partition.drop_report(id, &mut self.drops),
             (_, Some(ProblemType::UnknownMetric)) if appears_closed => {
@@ -170,6 +174,11 @@ impl ClientCore {
             }
         }
         self.start_next_report(step.metric_index, id, now_ms);
+    }
+
+    fn acknowledge_report(&mut self, id: MetricId) {
+        self.state.active.remove_report(id);
+        self.events.push_back(Event::Acknowledged(1));
     }
 
     /// A successor that is already due draws a new time, or it would arrive right after this report.

@@ -156,8 +156,8 @@ impl Partition {
             (state.secret, state.randomness, state.shares) = Default::default();
         }
         for entry in self.queues.values_mut().flatten() {
-            if entry.report.is_none() && entry.epoch == Some(epoch) {
-                entry.epoch = None;
+            if !entry.is_sealed() && entry.epoch == Some(epoch) {
+                (entry.epoch, entry.report) = (None, None);
             }
         }
     }

@@ -103,11 +103,20 @@ pub(crate) struct Entry {
     earliest_epoch: Option<Epoch>,
     /// The epoch to which it is assigned.
     epoch: Option<Epoch>,
+    /// Outside a private metric's sample, the report is empty. That is set at the assignment, so that
+    /// an earlier release cannot seal the values. Otherwise such an entry is treated like any other,
+    /// because the application must not learn the sample.
     report: Option<SealedReport>,
     /// When to send it. Drawn once it is sendable.
     pub due_ms: Option<u64>,
     /// How often the client was not running at `due_ms`.
     pub missed_count: u8,
+}
+
+impl Entry {
+    fn is_sealed(&self) -> bool {
+        self.report.is_some() && self.values.is_empty()
+    }
 }
 
 fn assume_single_value() -> bool {

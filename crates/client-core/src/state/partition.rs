@@ -52,7 +52,7 @@ impl Partition {
             queue.retain_mut(|entry| {
                 entry.is_restored_single_value = entry.recorded_ms.is_some()
                     && metric.is_some_and(|metric| metric.mode() != Mode::AllValues);
-                let is_kept = entry.report.is_some()
+                let is_kept = entry.is_sealed()
                     || metric.is_some_and(|metric| metric.validate_values(&entry.values).is_ok());
                 drops.extend((!is_kept).then_some((id, DropReason::MetricRemoved)));
                 is_kept
@@ -93,7 +93,7 @@ impl Partition {
     /// Removes the newest measurement of `metric`, unless it is sealed.
     pub fn pop_measurement(&mut self, metric: &Metric) {
         if let Some(queue) = self.queues.get_mut(&metric.id()) {
-            queue.pop_back_if(|entry| entry.report.is_none());
+            queue.pop_back_if(|entry| !entry.is_sealed());
         }
         self.erase_unused_state();
     }
@@ -122,18 +122,8 @@ impl Partition {
                 let mut has_value = current.shares.contains_share(&mark)
                     || queue.iter().any(|entry| entry.epoch == Some(epoch));
                 queue.retain(|entry| {
-                    if entry.epoch.is_some() {
-                        return true;
-                    }
-                    if std::mem::replace(&mut has_value, true) {
-                        drops.push_back((metric.id(), DropReason::AlreadyRecorded));
-                        return false;
-                    }
-                    // The sample is secret, so a client outside it reports the same drops.
-                    let is_kept = is_sampled(metric, secret);
-                    if !is_kept {
-                        current.shares.mark_share(mark);
-                    }
+                    let is_kept = entry.epoch.is_some() || !std::mem::replace(&mut has_value, true);
+                    drops.extend((!is_kept).then_some((metric.id(), DropReason::AlreadyRecorded)));
                     is_kept
                 });
             }
@@ -145,6 +135,7 @@ impl Partition {
                     .expect("values are validated when they are recorded or loaded");
                 if inputs.is_empty() {
                     entry.epoch = Some(epoch);
+                    entry.report = (!is_sampled(metric, secret)).then(SealedReport::default);
                 }
                 ranked_inputs.extend(inputs.into_iter().map(|input| (rank, input)));
             }
@@ -191,7 +182,7 @@ impl Partition {
             assigned.extend(entries.map(|(index, entry)| AssignedMeasurement {
                 metric,
                 index,
-                is_sealed: entry.report.is_some(),
+                is_sealed: entry.is_sealed(),
             }));
         }
         assigned.sort_by_key(|measurement| (!measurement.is_sealed, measurement.index));
@@ -222,17 +213,21 @@ impl Partition {
         generator: &mut Generator,
     ) -> Option<(Epoch, Vec<u8>)> {
         let entry = self.queues.get_mut(&metric.id())?.get_mut(index)?;
-        if entry.report.is_none() {
-            let epoch = entry.epoch.take()?;
+        if !entry.is_sealed() {
+            let (epoch, empty_report) = (entry.epoch.take()?, entry.report.take());
             let state = self.epochs.get_mut(&epoch)?;
             let mut layers = Vec::new();
             (state.randomness).derive_layers(metric, epoch, &entry.values, &mut layers)?;
             let header = generate_header(metric, epoch, slot, generator);
             let secret = state.secret.as_ref()?;
-            let mark_share = |share_id| state.shares.mark_share(share_id);
-            entry.report = Some(SealedReport::new(
-                metric, &header, &layers, secret, mark_share,
-            ));
+            let mut mark_share = |share_id| state.shares.mark_share(share_id);
+            entry.report = Some(match empty_report {
+                Some(report) => {
+                    mark_share(derive_mark(metric, secret));
+                    report
+                }
+                None => SealedReport::new(metric, &header, &layers, secret, mark_share),
+            });
             entry.epoch = Some(epoch);
             entry.values = Zeroizing::default();
         }
@@ -246,10 +241,15 @@ impl Partition {
         entry
     }
 
-    /// Removes the entries that have one of `reports`, and returns their number.
-    pub fn remove_reports(&mut self, reports: &BTreeSet<Vec<u8>>) -> usize {
-        let is_listed = |report: &SealedReport| reports.contains(&report.bytes[..]);
-        (self.remove_entries(|entry| entry.report.as_ref().is_some_and(is_listed))).len()
+    /// Removes the entries of `epoch` that have one of the sorted `reports`, and returns their number.
+    pub fn remove_reports(&mut self, epoch: Epoch, reports: &[Vec<u8>]) -> usize {
+        let is_listed = |report: &SealedReport| {
+            (reports.binary_search_by_key(&&report.bytes[..], Vec::as_slice)).is_ok()
+        };
+        let ids = self.remove_entries(|entry| {
+            entry.epoch == Some(epoch) && entry.is_sealed() && entry.report.iter().any(is_listed)
+        });
+        ids.len()
     }
 
     /// Removes a report that the collector can never store, so that a later one carries its shares.

@@ -5,8 +5,8 @@ use asterism_protocol::{Epoch, Metric};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Partition;
 use super::session_budget::SessionBudget;
+use super::{Entry, Partition};
 
 /// It is saved before each attempt, because the application may exit before the answer.
 #[derive(Serialize, Deserialize)]
@@ -23,7 +23,7 @@ impl Partition {
         let queues = metrics
             .iter()
             .filter_map(|metric| self.queues.get(&metric.id()));
-        let has_report = queues.flatten().any(|entry| entry.report.is_some());
+        let has_report = queues.flatten().any(Entry::is_sealed);
         self.session_budget.as_ref().filter(|_| !has_report)
     }
 
@@ -46,7 +46,7 @@ impl Partition {
     /// Whether no relay can have stored any sealed report of `epoch`.
     pub fn are_all_reports_refused(&self, epoch: Epoch) -> bool {
         let entries = self.queues.values().flatten();
-        let sealed = entries.filter(|entry| entry.epoch == Some(epoch) && entry.report.is_some());
+        let sealed = entries.filter(|entry| entry.epoch == Some(epoch) && entry.is_sealed());
         (self.epochs.get(&epoch)).is_some_and(|state| state.refused_count == Some(sealed.count()))
     }
 

@@ -10,6 +10,7 @@ mod mock_relays;
 mod oblivious;
 mod opt_out;
 mod persistence;
+mod private_sample;
 mod random_use;
 mod schedules;
 mod sessions;

@@ -1,6 +1,5 @@
 //! Building uploads, and handling a relay's answer.
 
-use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
@@ -17,7 +16,8 @@ use crate::state::UnansweredUpload;
 
 /// An upload without a receipt. Its envelopes stay the same for the rest of the session.
 pub(super) struct PendingUpload {
-    reports: Arc<BTreeSet<Vec<u8>>>,
+    /// Sorted. An empty one, from outside a private metric's sample, becomes a padding envelope.
+    reports: Arc<[Vec<u8>]>,
     content_digest: [u8; 32],
     envelope_size: Option<EnvelopeSize>,
     envelopes: Bytes,
@@ -26,7 +26,7 @@ pub(super) struct PendingUpload {
 
 pub(in crate::client) struct UploadStep {
     epoch: Epoch,
-    reports: Arc<BTreeSet<Vec<u8>>>,
+    reports: Arc<[Vec<u8>]>,
     receipt: Receipt,
 }
 
@@ -98,7 +98,8 @@ impl ClientCore {
         let sealed_reports = assigned.into_iter().filter_map(|measurement| {
             partition.seal_measurement(measurement.metric, measurement.index, slot, generator)
         });
-        let reports: BTreeSet<_> = sealed_reports.map(|(_, report)| report).collect();
+        let mut reports = Vec::from_iter(sealed_reports.map(|(_, report)| report));
+        reports.sort();
         if reports.is_empty() {
             return None;
         }
@@ -123,7 +124,7 @@ impl ClientCore {
             }
         };
         vacancy.insert(PendingUpload {
-            reports: Arc::new(reports),
+            reports: reports.into(),
             content_digest,
             envelope_size,
             envelopes,
@@ -195,7 +196,7 @@ impl ClientCore {
 
     fn apply_receipt(&mut self, step: &UploadStep, relay_index: usize, now_ms: u64) {
         self.state.active.set_unanswered_upload(step.epoch, None);
-        let report_count = self.state.active.remove_reports(&step.reports);
+        let report_count = self.state.active.remove_reports(step.epoch, &step.reports);
         self.events.push_back(Event::Acknowledged(report_count));
         self.mixing.schedule.observe_receipt();
         self.schedule_next_session(now_ms);

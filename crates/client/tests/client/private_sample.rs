@@ -1,0 +1,80 @@
+//! Nothing that the client tells the application depends on a private metric's secret sample.
+
+use std::collections::BTreeSet;
+
+use asterism_client::*;
+use asterism_envelope::UPLOAD_PATH;
+use tokio::time::sleep;
+
+use crate::mock::{VALUES, create_config, create_config_with_mode};
+use crate::mock_relays::{Fault, MockRelays, create_relay_config};
+use crate::uploads::{DAY, SECOND};
+
+/// Both outcomes of the draw occur among this many profiles, but for 1 run in 10^9.
+const PROFILE_COUNT: usize = 200;
+
+/// Runs new profiles on each of `days` from the recording, and asserts that all observe the same.
+/// Returns the number of delivered reports.
+async fn compare_profiles(mut config: ClientConfig, faults: &[Fault], days: &[u32]) -> usize {
+    config.metrics = create_config_with_mode(Mode::DifferentiallyPrivate).metrics;
+    let (mut histories, mut report_count) = (BTreeSet::new(), 0);
+    for _ in 0..PROFILE_COUNT {
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        relays.mock.lock().mode = Mode::DifferentiallyPrivate;
+        (relays.lock().faults).extend(faults.iter().map(|&fault| (UPLOAD_PATH, fault)));
+        (relays
+            .open_client(config.clone(), &store)
+            .record("m0", &VALUES))
+        .unwrap();
+        let (start_time, mut history) = (tokio::time::Instant::now(), Vec::new());
+        for &day in days {
+            tokio::time::sleep_until(start_time + day * DAY).await;
+            let (sender, drops) = std::sync::mpsc::channel();
+            let client = (relays.open_client(config.clone(), &store))
+                .with_drop_handler(move |drop| sender.send(drop.reason).unwrap());
+            for _ in 0..2 {
+                let progress = client.process_pending().await;
+                history.push(format!(
+                    "acknowledged_count={}, has_error={}, pending_count={}, drops={:?}",
+                    progress.acknowledged_count,
+                    progress.last_error.is_some(),
+                    client.count_pending(),
+                    Vec::from_iter(drops.try_iter())
+                ));
+                sleep(3 * SECOND).await;
+            }
+        }
+        histories.insert(history);
+        report_count += relays.mock.lock().reports.len();
+    }
+    assert_eq!(histories.len(), 1, "{histories:#?}");
+    report_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn acknowledgements_do_not_disclose_the_sample() {
+    for config in [create_config(), create_relay_config()] {
+        let report_count = compare_profiles(config, &[], &[0]).await;
+        assert!((1..PROFILE_COUNT / 2).contains(&report_count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_upload_does_not_disclose_the_sample() {
+    let faults = [Fault::Refusal(503); 3];
+    assert!(compare_profiles(create_relay_config(), &faults, &[0, 1]).await > 0);
+    assert_eq!(
+        compare_profiles(create_relay_config(), &faults, &[0, 8]).await,
+        0
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_measurement_does_not_disclose_the_sample() {
+    let config = ClientConfig {
+        hold_until_key_destroyed: true,
+        ..create_relay_config()
+    };
+    assert!(compare_profiles(config.clone(), &[], &[0, 6]).await > 0);
+    assert_eq!(compare_profiles(config, &[], &[0, 8]).await, 0);
+}
