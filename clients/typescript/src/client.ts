@@ -12,6 +12,8 @@ import { drawBackoffMs } from "./timers.js";
 const DEBOUNCE_MS = 2000;
 /** Continuous recording postpones a pass by no more than this. */
 const MAX_DEBOUNCE_MS = 5000;
+/** Another process cannot signal its changes of the store, so a waiting flush reads it this often. */
+const FLUSH_POLL_INTERVAL_MS = 1000;
 
 /** Records measurements and delivers each as one report, with one share per tag and epoch. */
 export class Client {
@@ -135,18 +137,46 @@ export class Client {
       for (;;) {
         signal?.throwIfAborted();
         const wakeup = this.wakeup.signal;
+        const knownIds = new Set(isFlushing ? await this.listPendingIds() : []);
         const { nextDelayMs, lastError } = await this.runPass(isFlushing, signal);
-        // The next pass reports a store that stays unreadable.
-        if (isFlushing && (await this.countPending().catch(() => 1)) === 0) return;
+        if (!isFlushing) {
+          await waitForTimeout(nextDelayMs, [wakeup, signal]);
+          if (wakeup.aborted) await this.waitForEndOfBurst(signal);
+          continue;
+        }
         // A relay lists a new metric within minutes.
-        const isRetry = isFlushing && lastError?.code === "unregistered_metric";
+        const isRetry = lastError?.code === "unregistered_metric";
         const backoffMs = isRetry ? drawBackoffMs(this.config, ++retryCount) : Infinity;
-        await waitForTimeout(Math.min(nextDelayMs, backoffMs), [wakeup, signal]);
-        if (wakeup.aborted && !isFlushing) await this.waitForEndOfBurst(signal);
+        const delayMs = Math.min(nextDelayMs, backoffMs);
+        if (await this.waitForEmptyQueue(knownIds, delayMs, [wakeup, signal])) return;
       }
     } finally {
       removeListeners();
     }
+  }
+
+  /** Returns false after `delayMs`, an abort, or a measurement that is not among `knownIds`. */
+  private async waitForEmptyQueue(
+    knownIds: Set<string>,
+    delayMs: number,
+    signals: (AbortSignal | undefined)[],
+  ): Promise<boolean> {
+    const deadlineMs = performance.now() + delayMs;
+    for (;;) {
+      const ids = await this.listPendingIds();
+      if (ids?.length === 0) return true;
+      if (ids?.some((id) => !knownIds.has(id))) return false;
+      const remainingMs = deadlineMs - performance.now();
+      await waitForTimeout(Math.max(0, Math.min(remainingMs, FLUSH_POLL_INTERVAL_MS)), signals);
+      if (remainingMs <= FLUSH_POLL_INTERVAL_MS || signals.some((signal) => signal?.aborted))
+        return false;
+    }
+  }
+
+  /** Returns `undefined` if the store is unreadable, which the next pass reports. */
+  private async listPendingIds(): Promise<string[] | undefined> {
+    const state = await this.stored.readState().catch(() => undefined);
+    return state?.listPendingEntries().map(({ id }) => id);
   }
 
   private async waitForEndOfBurst(signal?: AbortSignal): Promise<void> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use asterism_client_core::{Action, ClientCore, Event, RequestId, StoredState};
 use futures::future::{BoxFuture, select_all};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::store::read_state;
@@ -25,7 +25,10 @@ pub struct Client {
     drop_handler: Arc<dyn Fn(DroppedMeasurement) + Send + Sync>,
     /// Held for a whole pass, so that only one pass at a time sends.
     pass_lock: tokio::sync::Mutex<()>,
-    state_changed: Notify,
+    /// Signals each change by the application to every loop and pass.
+    changes: watch::Sender<()>,
+    /// Ends a flush whose measurements another pass has delivered or dropped.
+    queue_emptied: Arc<Notify>,
     /// Lets measurements that are recorded in a burst share one request.
     batching_delay: Duration,
     /// Ends a pass, in which slow failures could otherwise fall due again forever.
@@ -66,7 +69,8 @@ impl Client {
             clock: Arc::new(SystemClock),
             drop_handler: Arc::new(drop),
             pass_lock: tokio::sync::Mutex::new(()),
-            state_changed: Notify::new(),
+            changes: watch::Sender::new(()),
+            queue_emptied: Arc::default(),
             batching_delay,
             max_failure_count,
         })
@@ -148,15 +152,21 @@ impl Client {
 
     async fn run_until_done(&self, is_flush: bool) {
         loop {
+            let mut changes = self.changes.subscribe();
             let progress = self.run_pass(is_flush).await;
             if let Some(error) = progress.last_error {
                 tracing::warn!(%error, "report delivery will be retried");
             }
+            let queue_emptied = self.queue_emptied.notified();
             if is_flush && self.count_pending() == 0 {
                 return;
             }
             let deadline = Instant::now() + progress.next_delay;
-            if (timeout_at(deadline, self.state_changed.notified()).await).is_ok() && !is_flush {
+            let has_changed = tokio::select! {
+                result = timeout_at(deadline, changes.changed()) => result.is_ok(),
+                () = queue_emptied, if is_flush => return,
+            };
+            if has_changed && !is_flush {
                 sleep_until(deadline.min(Instant::now() + self.batching_delay)).await;
             }
         }
@@ -174,6 +184,7 @@ impl Client {
         };
         let (mut requests, mut response, mut failure_count) = (Vec::new(), None, 0);
         while failure_count < self.max_failure_count {
+            let mut changes = self.changes.subscribe();
             match self.poll_core(&mut requests, response.take()).await {
                 Action::SaveState(_) | Action::Notify(Event::Dropped(_)) => {
                     unreachable!("poll_core performs these actions")
@@ -193,7 +204,7 @@ impl Client {
                 Action::Wait(delay) => tokio::select! {
                     result = wait_for_response(&mut requests, delay) => response = result,
                     // An opt-out aborts the requests in flight.
-                    () = self.state_changed.notified() => {}
+                    _ = changes.changed() => {}
                 },
             }
         }
@@ -207,7 +218,7 @@ impl Client {
         response: Option<(RequestId, TransportResult)>,
     ) -> Action {
         let (stored, clock) = (self.stored.clone(), self.clock.clone());
-        let drop_handler = self.drop_handler.clone();
+        let (drop_handler, queue_emptied) = (self.drop_handler.clone(), self.queue_emptied.clone());
         let running_ids: Vec<_> = requests.iter().map(|(id, _)| *id).collect();
         let (action, needed_ids) = run_blocking(move || {
             let mut stored = stored.lock();
@@ -225,7 +236,12 @@ impl Client {
             loop {
                 let measurement = match stored.poll_action(&*clock) {
                     Action::Notify(Event::Dropped(measurement)) => measurement,
-                    action => return (action, stored.core.list_requests()),
+                    action => {
+                        if matches!(action, Action::Wait(_)) && stored.core.count_pending() == 0 {
+                            queue_emptied.notify_waiters();
+                        }
+                        return (action, stored.core.list_requests());
+                    }
                 };
                 if measurement.reason != DropReason::AlreadyRecorded {
                     tracing::warn!(?measurement, "measurement dropped");
@@ -242,7 +258,7 @@ impl Client {
         let mut stored = self.stored.lock();
         let now_ms = stored.read_clock(&*self.clock);
         let result = update(&mut stored, now_ms);
-        self.state_changed.notify_one();
+        self.changes.send_replace(());
         result
     }
 }

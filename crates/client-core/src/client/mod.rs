@@ -397,7 +397,11 @@ impl ClientCore {
     fn observe_time(&mut self, now_ms: u64) -> u64 {
         if self.timers.observe_time(now_ms) {
             self.key_destruction.reset_backoff();
+            let is_flushing = self.mixing.is_flushing();
             self.mixing = Mixing::new(&self.config, &self.timers, &mut *self.generator);
+            if is_flushing {
+                self.mixing.request_flush();
+            }
         }
         self.timers.latest_ms
     }

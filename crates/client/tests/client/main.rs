@@ -3,6 +3,7 @@
 mod bulk;
 mod delivery;
 mod epochs;
+mod flushes;
 mod held_reports;
 mod measurement_loss;
 mod mock;

@@ -75,7 +75,13 @@ impl Mixing {
         self.set_flushing(true);
     }
 
+    pub fn is_flushing(&self) -> bool {
+        self.relays.is_flushing
+    }
+
+    /// The end of one flush does not cancel another that was requested during its last request.
     fn set_flushing(&mut self, is_flushing: bool) {
+        let is_flushing = is_flushing || self.schedule.is_flush_requested();
         (self.relays.is_flushing, self.replicas.is_flushing) = (is_flushing, is_flushing);
     }
 

@@ -67,6 +67,10 @@ impl UploadSchedule {
         self.is_flush_requested = true;
     }
 
+    pub fn is_flush_requested(&self) -> bool {
+        self.is_flush_requested
+    }
+
     pub fn has_started(&self) -> bool {
         self.recheck_ms.is_some()
     }
