@@ -146,15 +146,14 @@ impl ClientCore {
         };
         if is_epoch_request {
             self.expire_by_local_clock(now_ms);
-        } else if error.has_status(KEY_DESTROYED_STATUS) {
-            self.timers.invalidate_epoch();
-            self.mixing.end_session();
-        } else if matches!(
-            (&error, server.0),
-            (ClientError::Oprf(_), Service::Randomness)
-        ) {
+        } else if server.0 == Service::Randomness {
             // The key may be outdated. Only a replica's failure has a backoff, which bounds this loop.
-            self.timers.invalidate_epoch();
+            if error.has_status(KEY_DESTROYED_STATUS) {
+                self.timers.invalidate_epoch();
+                self.mixing.end_session();
+            } else if matches!(error, ClientError::Oprf(_)) {
+                self.timers.invalidate_epoch();
+            }
         }
         if !is_session_evaluation {
             (self.timers).delay_preparation(&error, now_ms, &mut *self.generator);

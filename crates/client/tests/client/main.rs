@@ -4,6 +4,7 @@ mod bulk;
 mod delivery;
 mod epochs;
 mod flushes;
+mod forwarding;
 mod held_reports;
 mod measurement_loss;
 mod mock;
