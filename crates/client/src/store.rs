@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,8 +16,9 @@ const FILE_VERSION: u32 = 1;
 const FILE_NAME: &str = "state";
 const LOCK_NAME: &str = "lock";
 const SEGMENT_DIRECTORY: &str = "segments";
-/// The content of the lock file until the first state is saved. Without it, a missing state is lost.
-const NEW_STORE_MARKER: &[u8] = b"new\n";
+/// An empty file that precedes the lock file, and exists until the first state is saved. Without it,
+/// a missing state is lost. Releases up to 0.3.0 marked a new store with content in the lock file.
+const NEW_STORE_MARKER_NAME: &str = "new";
 
 /// Holds one byte string for one client. It contains secrets and plaintext measurements.
 pub trait StateStore: Send {
@@ -47,6 +48,7 @@ pub trait SegmentStore: StateStore {
 pub struct FileStore {
     disk: OsDisk,
     lock: File,
+    marker_path: PathBuf,
 }
 
 impl FileStore {
@@ -66,11 +68,16 @@ impl FileStore {
         let has_part = |name| directory.join(name).try_exists();
         let is_new =
             !(has_part(LOCK_NAME)? || has_part(FILE_NAME)? || has_part(SEGMENT_DIRECTORY)?);
+        let marker_path = std::path::absolute(directory.join(NEW_STORE_MARKER_NAME))?;
         let mut options = File::options();
         options.write(true).create(true).truncate(false);
         #[cfg(unix)]
         std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-        let mut lock = options.open(directory.join(LOCK_NAME))?;
+        if is_new {
+            options.open(&marker_path)?;
+            disk.sync_directory("".as_ref())?;
+        }
+        let lock = options.open(directory.join(LOCK_NAME))?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => {
@@ -78,19 +85,23 @@ impl FileStore {
             }
             Err(TryLockError::Error(error)) => return Err(error),
         }
-        if is_new {
-            lock.write_all(NEW_STORE_MARKER)?;
-            lock.sync_all()?;
-        }
-        Ok(Self { disk, lock })
+        Ok(Self {
+            disk,
+            lock,
+            marker_path,
+        })
     }
 
     fn is_marked_new(&self) -> io::Result<bool> {
-        Ok(self.lock.metadata()?.len() > 0)
+        Ok(self.marker_path.try_exists()? || self.lock.metadata()?.len() > 0)
     }
 
     fn remove_new_store_marker(&self) -> io::Result<()> {
-        if self.is_marked_new()? {
+        if self.marker_path.try_exists()? {
+            std::fs::remove_file(&self.marker_path)?;
+            self.disk.sync_directory("".as_ref())?;
+        }
+        if self.lock.metadata()?.len() > 0 {
             self.lock.set_len(0)?;
             self.lock.sync_all()?;
         }
@@ -199,7 +210,7 @@ pub(crate) fn read_state(store: &mut dyn StateStore) -> io::Result<Option<Zeroiz
 
 #[cfg(test)]
 mod tests {
-    use super::FileStore;
+    use super::{FileStore, StateStore};
 
     #[test]
     fn store_reopens_while_another_descriptor_shares_its_lock_file() {
@@ -209,5 +220,16 @@ mod tests {
         assert!(FileStore::open(&directory).is_err());
         drop(store);
         FileStore::open(&directory).unwrap();
+    }
+
+    #[test]
+    fn unused_store_of_release_0_3_is_new_until_its_first_save() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("lock"), "new\n").unwrap();
+        let mut store = FileStore::open(&directory).unwrap();
+        assert_eq!(store.load_state().unwrap(), None);
+        store.save_state(b"state").unwrap();
+        std::fs::remove_file(directory.path().join("state")).unwrap();
+        store.load_state().unwrap_err();
     }
 }

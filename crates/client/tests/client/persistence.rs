@@ -209,3 +209,25 @@ async fn stores_of_earlier_releases_open_with_their_queue_and_share_marks() {
         assert_eq!(mock.extract_share_flags(["0-7d", "fr"]), [[true; 2]]);
     }
 }
+
+#[test]
+fn store_whose_first_open_met_a_full_disk_is_still_new() {
+    const DIRECTORY_VARIABLE: &str = "ASTERISM_TEST_STORE_DIRECTORY";
+    if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
+        let result = FileStore::open(directory).map(|mut store| store.save_state(b"state"));
+        return assert!(!matches!(result, Ok(Ok(()))));
+    }
+    // The limit of the file size applies to a whole process, so this test runs itself as a child.
+    let directory = tempfile::tempdir().unwrap();
+    let output = std::process::Command::new("sh")
+        .args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$@""#, "sh"])
+        .arg(std::env::current_exe().unwrap())
+        .arg("store_whose_first_open_met_a_full_disk_is_still_new")
+        .env(DIRECTORY_VARIABLE, directory.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(directory.path().join("lock").exists());
+    let mut store = FileStore::open(&directory).unwrap();
+    assert_eq!(store.load_state().unwrap(), None);
+}
