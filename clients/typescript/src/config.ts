@@ -1,7 +1,9 @@
 /** What an application ships with its client. */
 
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { ClientError, rejectUnknownKeys, validateInteger } from "./errors.js";
 import { validateVerificationKey } from "./protocol/configuration.js";
+import { hashParts } from "./protocol/encoding.js";
 import { DEFAULT_THRESHOLD, Metric, type MetricDefinition } from "./protocol/metric.js";
 import { Schedule, type ScheduleDefinition } from "./protocol/schedule.js";
 import { drawInteger } from "./random.js";
@@ -92,6 +94,8 @@ export type Config = Required<
   maxIntervalMs: number;
   /** The application uses relays, and has not set `maxSendDelayMs`. */
   hasSessionBudget: boolean;
+  /** Equal for the clients whose sessions deliver each other's measurements. */
+  budgetKey: string;
   /** Random for each `Client`. It is stored with its measurements, and never sent. */
   instanceId: number;
   schedule: Schedule;
@@ -125,6 +129,11 @@ export function resolveConfig(options: ClientOptions): Config {
   }
   const resolvedSchedule = new Schedule(schedule);
   const graceFractionMs = (resolvedSchedule.gracePeriodS * 1000) / GRACE_PERIOD_DIVISOR;
+  const metricsById = resolveMetrics(
+    metrics,
+    validateInteger("minimumThreshold", minimumThreshold, 0),
+  );
+  const metricsDigest = hashParts(...[...metricsById.keys()].sort().map(hexToBytes));
   return {
     destination: resolveDestination({
       relayUrls,
@@ -135,11 +144,12 @@ export function resolveConfig(options: ClientOptions): Config {
     randomnessUrls: validateList("randomnessUrls", randomnessUrls).map((url) =>
       validateUrl("randomnessUrls", url),
     ),
-    metricsById: resolveMetrics(metrics, validateInteger("minimumThreshold", minimumThreshold, 0)),
+    metricsById,
     schedule: resolvedSchedule,
     maxIntervalMs: Math.min(Math.max(graceFractionMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS),
     maxSendDelayMs: Math.min(validateInteger("maxSendDelayMs", maxSendDelayMs, 0), graceFractionMs),
     hasSessionBudget: collectorUrls === undefined && options.maxSendDelayMs === undefined,
+    budgetKey: `${resolvedSchedule.numbering} ${bytesToHex(metricsDigest.subarray(0, 8))}`,
     instanceId: drawInteger(2 ** 31),
     maxPendingCount: validateInteger("maxPendingCount", maxPendingCount, 1),
     store,

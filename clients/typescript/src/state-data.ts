@@ -13,7 +13,7 @@ export interface StateData {
   isDisabled: boolean;
   /** The standby key that has replaced the keys before it. */
   activeStandbyKey?: string;
-  /** By `Schedule.numbering`. */
+  /** By `Config.budgetKey`. Releases up to 0.3.0 had one for each `Schedule.numbering`. */
   sessionBudgets?: Partial<Record<string, SessionBudget>>;
 }
 

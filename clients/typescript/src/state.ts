@@ -219,9 +219,7 @@ export class State {
 
   /** The budget does not apply to sealed reports, because they cannot move to a later epoch. */
   findApplicableBudget(): SessionBudget | undefined {
-    return this.listPendingEntries().some(isSealed)
-      ? undefined
-      : this.data.sessionBudgets?.[this.numbering];
+    return this.listPendingEntries().some(isSealed) ? undefined : this.findSessionBudget();
   }
 
   countSession(windows: LaterWindows, isFlush: boolean): void {
@@ -455,8 +453,21 @@ export class State {
     return entry.epoch === undefined && (this.getAgeMs(entry) ?? 0) > maxAgeMs;
   }
 
+  private findSessionBudget(): SessionBudget | undefined {
+    const budgets = this.data.sessionBudgets;
+    return budgets?.[this.config.budgetKey] ?? budgets?.[this.numbering];
+  }
+
+  /** Takes over the budget of an earlier release, and removes those of metrics that are out of use. */
   private getSessionBudget(): SessionBudget {
-    return ((this.data.sessionBudgets ??= {})[this.numbering] ??= createSessionBudget());
+    const budget = this.findSessionBudget() ?? createSessionBudget();
+    const others = Object.entries(this.data.sessionBudgets ?? {}).filter(
+      ([key, other]) =>
+        other !== budget &&
+        !(key.startsWith(`${this.numbering} `) && isUnused(other, this.getPinnedEpoch())),
+    );
+    this.data.sessionBudgets = { ...Object.fromEntries(others), [this.config.budgetKey]: budget };
+    return budget;
   }
 
   /** Returns `undefined` if the clock must have been set since the recording. */
@@ -516,6 +527,10 @@ function interleaveMetrics(entries: Entry[]): Entry[] {
     return { entry, rank };
   });
   return rankedEntries.sort((left, right) => left.rank - right.rank).map(({ entry }) => entry);
+}
+
+function isUnused(budget: SessionBudget | undefined, pinnedEpoch = 0): boolean {
+  return (budget?.latest?.epoch ?? Infinity) + DEFERRED_EPOCH_COUNT < pinnedEpoch;
 }
 
 function hasRandomness({ secrets }: EpochState): boolean {

@@ -157,3 +157,15 @@ test("an expired backlog uses no session of a rarely used client", async () => {
     mock.trueMs += 36 * DAY_MS;
   }
 });
+
+test("pages with different metrics and one store each have their sessions", async () => {
+  const mock = new MockRelays();
+  for (let day = 0; day < 7; day++) {
+    for (const [index, metric] of METRICS.slice(0, 2).entries()) {
+      mock.trueMs = SCHEDULE.getSlotStartMs(100, 6 + index) + day * DAY_MS;
+      const client = await mock.openClient({ ...OPTIONS, metrics: [metric] });
+      await client.record(metric.name, ["es"]);
+      assert.equal((await client.processPending()).acknowledgedCount, 1, `day=${day}`);
+    }
+  }
+});
