@@ -98,6 +98,7 @@ pub fn initialize_disk(
             },
         );
     }
+    update_origin(&*disk, &mut state.rollback.origin, &[]);
     Ok(state.write_file(&*disk)?)
 }
 
@@ -199,7 +200,16 @@ impl StoredNode {
         }
 
         let record = &mut state.rollback;
-        let risk = update_origin(disk, &mut record.origin, &changing_files);
+        let is_new_disk = record.origin.is_none() && state.disk_id != DiskId::INITIAL;
+        let mut risk = update_origin(disk, &mut record.origin, &changing_files);
+        if state.clock.is_none() {
+            // No node has run on these files. A new disk has promised nothing. The files of `init`
+            // may have replaced a later state, but a first start must not need every node.
+            risk = match is_new_disk {
+                true => RollbackRisk::None,
+                false => risk.min(RollbackRisk::Remounted),
+            };
+        }
         record.risk = record.risk.max(risk);
         if record.risk == RollbackRisk::Copied {
             tracing::warn!("the data directory is a copy; its replicas catch up before they vote");

@@ -65,7 +65,7 @@ pub(crate) struct PeerDisk {
 /// The part of the node state that concerns this node's own disk.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RollbackRecord {
-    /// `None` before the first start of a release that records it.
+    /// `None` if the anchor was unreadable, or an earlier release has recorded nothing.
     pub origin: Option<Origin>,
     /// Stays until the quarantine ends, so that a restart does not end it.
     pub risk: RollbackRisk,

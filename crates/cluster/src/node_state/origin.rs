@@ -27,9 +27,9 @@ pub(crate) fn update_origin(
     recorded: &mut Option<Origin>,
     changing_files: &[PathBuf],
 ) -> RollbackRisk {
-    // A disk that refuses the anchor is left to the peers' checks, and the next start retries.
+    // Without a record, nothing shows that the files are the node's latest.
     let Some(previous) = std::mem::replace(recorded, read_origin(disk).ok()) else {
-        return RollbackRisk::None;
+        return RollbackRisk::Copied;
     };
     let is_backdated =
         |path: &PathBuf| (disk.get_file_status(path)).is_ok_and(|status| status.is_backdated);
@@ -50,7 +50,8 @@ fn read_origin(disk: &dyn Disk) -> std::io::Result<Origin> {
     let status = match disk.get_file_status(path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
             // The save of the node state, which records the origin, syncs their common directory.
-            disk.create_file(path)?.sync()?;
+            // An anchor that a failed fsync loses only looks like a copy.
+            _ = disk.create_file(path)?.sync();
             disk.get_file_status(path)?
         }
         result => result?,
@@ -78,10 +79,7 @@ mod tests {
         let disk = OsDisk::new(&data).unwrap();
         fs::write(data.join("state"), "1").unwrap();
         let (mut origin, files) = (None, [PathBuf::from("state")]);
-        assert_eq!(
-            update_origin(&disk, &mut origin, &files),
-            RollbackRisk::None
-        );
+        update_origin(&disk, &mut origin, &files);
         // File times have the resolution of a kernel tick.
         std::thread::sleep(Duration::from_millis(20));
         change(&data, &other);
@@ -123,6 +121,14 @@ mod tests {
             fs::rename(other, data.join("state")).unwrap();
         });
         assert_eq!(risk == RollbackRisk::Copied, has_birth_time);
+    }
+
+    #[test]
+    fn directory_without_a_recorded_origin_counts_as_a_copy_once() {
+        let (disk, mut origin) = (MemoryDisk::new(0), None);
+        disk.set_sync_failure(true);
+        assert_eq!(update_origin(&disk, &mut origin, &[]), RollbackRisk::Copied);
+        assert_eq!(update_origin(&disk, &mut origin, &[]), RollbackRisk::None);
     }
 
     #[test]

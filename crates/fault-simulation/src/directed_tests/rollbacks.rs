@@ -149,6 +149,54 @@ fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
 }
 
 #[test]
+fn copy_of_a_disk_whose_first_start_met_a_failed_fsync_waits_for_its_witness() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    simulation.inject_empty_disk(RESTORED_NODE, 100);
+    simulation.inject_failed_fsync(RESTORED_NODE, 1000);
+    simulation.run_for(10_000);
+    restore_old_copy(&mut simulation, (FileCopy, 3000, 20_000));
+    simulation.run_for(30_000);
+    finish_without_loss(simulation);
+}
+
+#[test]
+fn copies_of_the_initial_directories_wait_for_the_node_that_has_the_data() {
+    let mut simulation = Simulation::new(create_outage_scenario(60));
+    let copy_disk = |id| (id, simulation.hosts[&id].disk.create_deep_copy());
+    let copies = [RESTORED_NODE, LAGGING_NODE].map(copy_disk);
+    simulation.start_clients();
+    simulation.run_for(10_000);
+    for id in [WITNESS, COLLECTOR] {
+        simulation.inject_crash(id, 30_000);
+    }
+    for (id, disk) in copies {
+        disk.renew_inodes();
+        simulation.replace_disk(id, disk, 100);
+    }
+    simulation.run_for(25_000);
+    assert!(simulation.select_ready_process().is_none());
+    simulation.run_for(15_000);
+    simulation.check_repair_count(WITNESS);
+}
+
+#[test]
+fn first_start_serves_without_one_node() {
+    for (is_copied, timeout_ms) in [(false, RESTART_TIMEOUT_MS), (true, 9 * MINUTE_MS)] {
+        let mut simulation = Simulation::new(create_outage_scenario(700));
+        simulation.inject_crash(WITNESS, 20 * MINUTE_MS);
+        for id in [RESTORED_NODE, LAGGING_NODE]
+            .into_iter()
+            .filter(|_| is_copied)
+        {
+            simulation.inject_moved_directory(id, 100);
+        }
+        simulation.run_until("node 2 is ready", timeout_ms, |simulation| {
+            simulation.hosts[&RESTORED_NODE].is_ready()
+        });
+    }
+}
+
+#[test]
 fn restart_does_not_end_the_wait_for_a_witness() {
     let mut simulation = start_simulation(create_outage_scenario(60));
     restore_old_copy(&mut simulation, (FileCopy, 3000, 20_000));
