@@ -59,6 +59,8 @@ pub(crate) struct RollbackDetector {
     quarantine: Quarantine,
     /// The groups in which this node may take part without restriction.
     admitted_groups: BTreeSet<RaftGroupId>,
+    /// The nodes that have sent a Raft message to a replica before it was admitted.
+    raft_senders: BTreeSet<(RaftGroupId, NodeId)>,
     peer_runs: BTreeMap<NodeId, PeerRun>,
     has_resolved_fork: bool,
 }
@@ -179,5 +181,6 @@ impl RollbackDetector {
     pub fn forget_replica_log(&mut self, group: RaftGroupId) {
         self.boot_logs.remove(&group);
         self.admitted_groups.remove(&group);
+        self.raft_senders.retain(|&(other, _)| other != group);
     }
 }

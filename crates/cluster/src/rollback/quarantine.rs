@@ -58,7 +58,7 @@ enum Participation {
 /// The other members of a group, as this node's replica knows them.
 #[derive(Default)]
 struct Members {
-    voters: Vec<NodeId>,
+    voters: BTreeSet<NodeId>,
     /// The nodes that may have the group's data. A learner may have been promoted since.
     holders: BTreeSet<NodeId>,
     /// The number of other voters that a majority needs.
@@ -91,8 +91,12 @@ impl RollbackDetector {
         if run.is_none_or(|run| run.down_tick_count > MAX_DOWN_TICKS) {
             return false;
         }
-        self.quarantine.has_received_message |=
-            scope.state.current.has_replica(group, message.receiver());
+        if scope.state.current.has_replica(group, message.receiver()) {
+            self.quarantine.has_received_message = true;
+            if !self.admitted_groups.contains(&group) {
+                self.raft_senders.insert((group, sender));
+            }
+        }
         match self.update_participation(scope, group) {
             Participation::None | Participation::Waiting(_) => false,
             Participation::CatchingUp(required_tail) => message.preserves_log(required_tail),
@@ -223,9 +227,13 @@ impl RollbackDetector {
         let metadata = scope.sync.metadata();
         let placement = metadata.and_then(|metadata| metadata.get_placement(group));
         let is_placed = |node: &NodeId| placement.is_none_or(|placement| placement.contains(*node));
+        // Only a voter addresses a replica that has been silent. This one may have missed its addition.
+        let senders = (self.raft_senders).range((group, NodeId(0))..=(group, NodeId(u16::MAX)));
         Some(Members {
             required_count: raft::majority(voters.len()) - 1,
-            voters: voters.filter(is_other).collect(),
+            voters: (voters.chain(senders.map(|&(_, node)| node)))
+                .filter(is_other)
+                .collect(),
             holders: replica
                 .iterate_member_nodes()
                 .filter(is_other)

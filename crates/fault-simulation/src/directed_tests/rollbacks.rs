@@ -222,6 +222,39 @@ fn ordinary_restarts_do_not_wait_for_a_node_that_is_down() {
     finish_without_loss(simulation);
 }
 
+/// Raises the replication factor to 5 while one node is down, and then swaps it for two others.
+fn grow_shard_without_node(was_replica: bool) {
+    let mut simulation = start_without_readers(Scenario {
+        storage_node_count: 5,
+        replication_factor: Some(3),
+        shard_count: 1,
+        ..create_outage_scenario(600)
+    });
+    simulation.run_for(3000);
+    let status = simulation.fetch_status().unwrap();
+    let replicas = &status.epochs[0].shards[0].replicas;
+    let mut nodes = (1..=5).map(NodeId);
+    let absent = nodes.find(|id| replicas.contains(id) == was_replica);
+    simulation.inject_crash(absent.unwrap(), 7000);
+    simulation.execute_command(AdminCommand::SetReplicationFactor(5), |_| {});
+    simulation.run_for(6500);
+    for &id in replicas.iter().filter(|&&id| Some(id) != absent).take(2) {
+        simulation.inject_crash(id, 10 * MINUTE_MS);
+    }
+    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
+}
+
+#[test]
+fn node_that_missed_the_growth_of_its_groups_votes_with_the_new_voters() {
+    grow_shard_without_node(true);
+}
+
+#[test]
+#[should_panic(expected = "expected that a report is acknowledged")]
+fn known_issue_shard_that_grew_without_its_fifth_node_tolerates_one_failure() {
+    grow_shard_without_node(false);
+}
+
 #[test]
 fn cluster_whose_directories_all_moved_serves_at_once_and_rebuilds_nothing() {
     let mut simulation = start_simulation(create_outage_scenario(60));
