@@ -30,6 +30,8 @@ pub(crate) struct ResultStore {
     stored: BTreeSet<ResultId>,
     new_results: BTreeSet<ResultId>,
     missing_results: BTreeSet<ResultId>,
+    /// The stored files that belong on other nodes. An operator may have restored the last copy here.
+    unassigned_results: BTreeSet<ResultId>,
     /// The stored files whose digest is not the committed one. They are never served.
     diverged_results: BTreeSet<ResultId>,
     /// The peers whose last answer was that they have no copy of a missing file.
@@ -100,10 +102,14 @@ impl ResultStore {
             .filter(|&result| self.is_obsolete(metadata, node_id, result));
         let obsolete: Vec<_> = obsolete.collect();
         for &result in &obsolete {
-            self.forget_result(result);
-            let is_closed = state.current.tombstone.contains(result.epoch);
-            context.start_job(Task::RemoveResult { result, is_closed });
+            self.remove_result(context, state, result);
         }
+        let is_unassigned = |&result: &ResultId| {
+            let group = get_group(result);
+            metadata.get_result(group) == Some(result)
+                && (metadata.get_placement(group)).is_some_and(|holders| !holders.contains(node_id))
+        };
+        self.unassigned_results = self.iterate_stored().filter(is_unassigned).collect();
         let placements = metadata.iterate_placements();
         self.missing_results = placements
             .filter(|(_, placement)| placement.replicas.contains(&node_id))
@@ -143,9 +149,43 @@ impl ResultStore {
                 metadata.has_incident(&create_divergence_cause(node_id, result.epoch))
                     && (self.contains(&expected) || !placement.contains(node_id))
             }
-            (Some(placement), Some(_)) => !placement.contains(node_id),
-            (Some(_), None) => false,
+            (Some(_), _) => false,
         }
+    }
+
+    /// Returns the metadata version whose assigned files this node has, or 0 if it lacks one.
+    pub fn get_complete_version(&self, sync: &MetadataSync) -> u64 {
+        u64::from(self.missing_results.is_empty()) * sync.get_version()
+    }
+
+    /// Removes each unassigned file that all of its assigned nodes have.
+    pub fn remove_unassigned_results(
+        &mut self,
+        context: &mut Context,
+        state: &StateFile,
+        sync: &MetadataSync,
+        peers: &PeerTable,
+    ) {
+        let now_ms = context.now_ms();
+        let is_replicated = |&result: &ResultId| {
+            let metadata = sync.metadata();
+            let placement = metadata.and_then(|metadata| metadata.get_placement(get_group(result)));
+            placement.is_some_and(|placement| {
+                placement.replicas.iter().all(|&node| {
+                    (peers.get_ping(node, now_ms))
+                        .is_some_and(|(ping, _)| ping.complete_results_version >= placement.version)
+                })
+            })
+        };
+        for result in Vec::from_iter(self.unassigned_results.extract_if(.., is_replicated)) {
+            self.remove_result(context, state, result);
+        }
+    }
+
+    fn remove_result(&mut self, context: &mut Context, state: &StateFile, result: ResultId) {
+        self.forget_result(result);
+        let is_closed = state.current.tombstone.contains(result.epoch);
+        context.start_job(Task::RemoveResult { result, is_closed });
     }
 
     pub fn list_divergence_causes(&self, node_id: NodeId) -> impl Iterator<Item = Cause> {
@@ -247,24 +287,28 @@ impl ResultStore {
     }
 
     /// Selects at random, so that no file or holder that keeps failing blocks the others. Holders
-    /// that have refused are asked again only when nothing else is left.
+    /// that have refused are asked again only when nothing else is left, and so are the other
+    /// nodes, on which an operator may have restored the file.
     pub fn select_download(
         &self,
         context: &mut Context,
         sync: &MetadataSync,
         peers: &PeerTable,
     ) -> Option<(ResultId, NodeId)> {
-        let metadata = sync.metadata()?;
+        let (metadata, now_ms) = (sync.metadata()?, context.now_ms());
         let downloads = self.missing_results.iter().flat_map(|&result| {
-            let placement = metadata.get_placement(get_group(result)).into_iter();
-            let holders = placement
-                .flat_map(|placement| placement.replicas.iter().chain(&placement.retiring));
-            holders.map(move |&node| (result, node))
+            let members = metadata.members.keys();
+            members.map(move |&node| (result, node))
         });
-        let (refused, untried): (Vec<_>, Vec<_>) = downloads
-            .filter(|&(_, node)| peers.get_ping(node, context.now_ms()).is_some())
-            .partition(|download| self.refusals.contains(download));
-        let candidates = if untried.is_empty() { refused } else { untried };
+        let is_likely = |&(result, node): &(ResultId, NodeId)| {
+            let placement = metadata.get_placement(get_group(result));
+            placement.is_some_and(|placement| placement.contains(node))
+                && !self.refusals.contains(&(result, node))
+        };
+        let (likely, unlikely): (Vec<_>, Vec<_>) = downloads
+            .filter(|&(_, node)| peers.get_ping(node, now_ms).is_some())
+            .partition(is_likely);
+        let candidates = if likely.is_empty() { unlikely } else { likely };
         candidates.into_iter().choose(&mut context.rng)
     }
 }

@@ -225,6 +225,9 @@ pub(crate) struct Ping {
     /// Whether some shard has no majority without a voter whose disk is low.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub needs_low_voter: bool,
+    /// The metadata version whose assigned result files the sender has, or 0 if it lacks one.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub complete_results_version: u64,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

@@ -341,6 +341,10 @@ impl Node {
         {
             self.downloader.download_result(context, result, source);
         }
+        if context.is_heartbeat_tick() {
+            self.results
+                .remove_unassigned_results(context, &self.state, &self.sync, &self.peers);
+        }
         self.deleter.handle_tick(
             context,
             &self.state,

@@ -32,6 +32,7 @@ impl Inspector<'_> {
             is_disk_low: self.disk.is_low(),
             disk_scarcity: self.disk.get_local_scarcity(),
             needs_low_voter: self.disk.needs_low_voter(),
+            complete_results_version: self.results.get_complete_version(self.sync),
             replica_progress: self
                 .replicas
                 .describe_progress(self.now_ms(), self.disk.get_spare_bytes()),

@@ -172,6 +172,49 @@ fn lost_result_file_is_named_and_leaves_the_collectors_healthy() {
 }
 
 #[test]
+fn result_file_that_is_restored_on_another_node_returns_to_its_holders() {
+    let mut simulation = start_cluster(
+        1,
+        Scenario {
+            storage_node_count: 4,
+            replication_factor: Some(3),
+            shard_count: 1,
+            ..create_scenario(10, 1)
+        },
+    );
+    simulation.run_for(3000);
+    let entry = simulation.fetch_status().unwrap().epochs.remove(0);
+    let holders = entry.shards[0].replicas.clone();
+    let other = (1..=4)
+        .map(NodeId)
+        .find(|id| !holders.contains(id))
+        .unwrap();
+    let directory = &Path::new("results").join(entry.epoch.to_string());
+    let source = &simulation.hosts[&holders[0]].disk;
+    let path = source.list_files(directory).unwrap().remove(0);
+    let file = source.open_file(&path).unwrap();
+    let mut content = vec![0; file.get_size().unwrap() as usize];
+    file.read_at(0, &mut content).unwrap();
+    for &id in &holders {
+        simulation.remove_result_files(id, entry.epoch);
+        simulation.inject_crash(id, 100);
+    }
+    simulation.run_for(15_000);
+    simulation.inject_crash(other, 100);
+    let disk = simulation.hosts[&other].disk.clone();
+    disk.create_directory(directory).unwrap();
+    disk.create_file(&path)
+        .unwrap()
+        .write_at(0, &content)
+        .unwrap();
+    simulation.wait_for_status("the holders have the file", 60_000, |status| {
+        status.epochs[0].tolerated_failure_count == 2
+    });
+    simulation.run_for(2000);
+    assert!(disk.open_file(&path).is_err(), "the extra copy is kept");
+}
+
+#[test]
 fn lost_shard_makes_only_the_operator_listener_of_its_last_replica_unhealthy() {
     let mut simulation = start_cluster(
         0,
