@@ -1,12 +1,17 @@
-//! Verifies all immutable files in the background, so that damage is repaired while the other
-//! copies are still intact.
+//! Verifies all files that a start would read in the background, so that damage is repaired while the
+//! other copies are still intact. The node state needs no scrub, because it is rewritten every 10 s.
+
+use std::collections::BTreeSet;
 
 use asterism_storage::{Result, StorageError};
 
 use super::ResultStore;
 use crate::context::Context;
-use crate::job::{FileOwner, ScrubStep, Task};
+use crate::disk_monitor::DiskMonitor;
+use crate::ids::LogId;
+use crate::job::{FileOwner, ScrubStep, ScrubTarget, Task};
 use crate::layout;
+use crate::log::SharedLog;
 use crate::replica::ReplicaSet;
 use crate::time::Interval;
 
@@ -16,6 +21,8 @@ pub(crate) struct Scrubber {
     remaining: Vec<ScrubStep>,
     is_running: bool,
     pass_interval: Interval,
+    /// The logs that still have a damaged segment, and would lose their replicas at a start.
+    damaged_logs: BTreeSet<LogId>,
 }
 
 impl Scrubber {
@@ -24,7 +31,16 @@ impl Scrubber {
         context: &mut Context,
         replicas: &ReplicaSet,
         results: &ResultStore,
+        disk: &mut DiskMonitor,
     ) {
+        self.damaged_logs.retain(|&id| {
+            replicas
+                .get_log(id)
+                .is_some_and(SharedLog::has_segments_to_erase)
+        });
+        if !self.damaged_logs.is_empty() {
+            disk.record_failure(context.now_ms());
+        }
         if self.is_running {
             return;
         }
@@ -34,11 +50,12 @@ impl Scrubber {
                 .poll_due(context.now_ms(), context.tuning.scrub_interval_ms)
         {
             let result_files = results.iterate_stored().map(|result| ScrubStep {
-                owner: FileOwner::Result(result),
+                target: ScrubTarget::File(FileOwner::Result(result)),
                 path: layout::get_result_path(&result),
                 offset: 0,
             });
-            self.remaining = iterate_checkpoint_files(replicas)
+            self.remaining = iterate_segments(replicas)
+                .chain(iterate_checkpoint_files(replicas))
                 .chain(result_files)
                 .collect();
         }
@@ -48,39 +65,88 @@ impl Scrubber {
         }
     }
 
-    /// Returns the error of a result file. That of a checkpoint needs [`Self::confirm_error`].
+    /// Returns an error that the file's owner must handle. That of a checkpoint's file needs
+    /// [`Self::confirm_error`].
     pub fn finish_step(
         &mut self,
         context: &mut Context,
+        replicas: &mut ReplicaSet,
         step: ScrubStep,
         result: Result<Option<u64>>,
     ) -> Option<(FileOwner, StorageError)> {
         self.is_running = false;
-        match (result, step.owner) {
+        match (result, step.target) {
             (Ok(offset), _) => self
                 .remaining
                 .extend(offset.map(|offset| ScrubStep { offset, ..step })),
-            (Err(error), FileOwner::Result(_)) => return Some((step.owner, error)),
+            (Err(error), ScrubTarget::File(owner @ FileOwner::Result(_))) => {
+                return Some((owner, error));
+            }
+            (Err(error), ScrubTarget::Manifest(group, id)) => {
+                return Some((FileOwner::Replica(group, id), error));
+            }
             // A checkpoint in progress may have removed the file.
-            (Err(error), FileOwner::Replica(group, _)) => {
+            (Err(error), ScrubTarget::File(FileOwner::Replica(group, _))) => {
                 context.start_job(Task::AwaitCheckpoint(group, step, error));
+            }
+            (Err(error), ScrubTarget::Segment(log_id, _)) => {
+                if iterate_segments(replicas).any(|other| other.path == step.path) {
+                    self.replace_segments(context, replicas, log_id, &error);
+                }
             }
         }
         None
     }
 
-    /// Returns whether the file of the failed `step` still belongs to a checkpoint.
-    pub fn confirm_error(replicas: &ReplicaSet, step: &ScrubStep) -> bool {
-        iterate_checkpoint_files(replicas).any(|other| other.path == step.path)
+    /// Checkpoints replace the segments. A replica that has yet to apply a damaged entry fails to
+    /// read it, and is rebuilt.
+    fn replace_segments(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut ReplicaSet,
+        log_id: LogId,
+        error: &StorageError,
+    ) {
+        tracing::error!(%error, "a log is damaged; replacing it by checkpoints");
+        context.counters.repair_count += u64::from(error.is_corrupt());
+        self.damaged_logs.insert(log_id);
+        replicas.wake_log(log_id);
+        if let Some(log) = replicas.get_log_mut(log_id) {
+            log.start_erasure();
+        }
     }
+
+    /// Returns the owner of the failed `step`, if its file still belongs to a checkpoint.
+    pub fn confirm_error(replicas: &ReplicaSet, step: &ScrubStep) -> Option<FileOwner> {
+        let ScrubTarget::File(owner) = step.target else {
+            return None;
+        };
+        (iterate_checkpoint_files(replicas).any(|other| other.path == step.path)).then_some(owner)
+    }
+}
+
+fn iterate_segments(replicas: &ReplicaSet) -> impl Iterator<Item = ScrubStep> {
+    replicas.iterate_logs().flat_map(|(id, log)| {
+        (log.iterate_durable_segments()).map(move |(path, size_bytes)| ScrubStep {
+            target: ScrubTarget::Segment(id, size_bytes),
+            path: path.to_owned(),
+            offset: 0,
+        })
+    })
 }
 
 fn iterate_checkpoint_files(replicas: &ReplicaSet) -> impl Iterator<Item = ScrubStep> {
     let replicas = replicas.values().filter(|replica| !replica.needs_reopen());
     replicas.flat_map(|replica| {
+        let (group, id) = (replica.group, replica.id);
         let paths = replica.checkpoint.get_file_paths(&replica.directory);
-        paths.into_iter().map(|path| ScrubStep {
-            owner: FileOwner::Replica(replica.group, replica.id),
+        let target = ScrubTarget::File(FileOwner::Replica(group, id));
+        // A replica has a manifest once it has been active.
+        let manifest = (replica.is_active())
+            .then(|| (ScrubTarget::Manifest(group, id), replica.directory.clone()));
+        let files = paths.into_iter().map(move |path| (target, path));
+        files.chain(manifest).map(|(target, path)| ScrubStep {
+            target,
             path,
             offset: 0,
         })

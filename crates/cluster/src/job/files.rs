@@ -1,4 +1,4 @@
-//! Reads, writes and verifies the immutable files of checkpoints and results.
+//! Reads, writes and verifies the immutable files of checkpoints and results, and verifies the logs.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,9 +10,10 @@ use aws_lc_rs::digest;
 use bytes::Bytes;
 
 use crate::checkpoint::Checkpoint;
-use crate::ids::{RaftGroupId, ReplicaId};
+use crate::ids::{LogId, RaftGroupId, ReplicaId};
 use crate::inventory;
 use crate::layout;
+use crate::log::verify_segment_part;
 use crate::metadata::ResultId;
 use crate::stored::WithPath;
 use crate::tuning::MIB;
@@ -82,9 +83,13 @@ pub(crate) struct OpenedFiles {
     pub checkpoint: Option<Checkpoint>,
 }
 
+fn read_required_manifest(disk: &dyn Disk, replica_directory: &Path) -> Result<Checkpoint> {
+    Checkpoint::read_manifest(disk, replica_directory)?
+        .ok_or_else(|| StorageError::corrupt(replica_directory, "the manifest is missing"))
+}
+
 pub(super) fn open_snapshot(disk: &dyn Disk, replica_directory: &Path) -> Result<OpenedFiles> {
-    let checkpoint = Checkpoint::read_manifest(disk, replica_directory)?
-        .ok_or_else(|| StorageError::corrupt(replica_directory, "the manifest is missing"))?;
+    let checkpoint = read_required_manifest(disk, replica_directory)?;
     let paths = checkpoint.get_file_paths(replica_directory);
     let files = paths.iter().map(|path| BlockReader::open(disk, path));
     Ok(OpenedFiles {
@@ -181,14 +186,33 @@ impl DownloadFiles {
 
 /// The rest of a file that the scrub verifies.
 pub(crate) struct ScrubStep {
-    pub owner: FileOwner,
+    pub target: ScrubTarget,
     pub path: PathBuf,
     pub offset: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum ScrubTarget {
+    File(FileOwner),
+    /// The path is the replica's directory.
+    Manifest(RaftGroupId, ReplicaId),
+    /// A segment of the log, with its durable size.
+    Segment(LogId, u64),
 }
 
 impl ScrubStep {
     /// Verifies the bytes from `offset`, and returns the offset of the rest, if any.
     pub(super) fn verify_part(&self, disk: &dyn Disk) -> Result<Option<u64>> {
+        match self.target {
+            ScrubTarget::File(_) => self.verify_blocks(disk),
+            ScrubTarget::Manifest(..) => read_required_manifest(disk, &self.path).map(|_| None),
+            ScrubTarget::Segment(_, size_bytes) => {
+                verify_segment_part(disk, &self.path, self.offset..size_bytes, SCRUB_STEP_BYTES)
+            }
+        }
+    }
+
+    fn verify_blocks(&self, disk: &dyn Disk) -> Result<Option<u64>> {
         let file = BlockReader::open(disk, &self.path)?;
         let end_offset = file.size_bytes().min(self.offset + SCRUB_STEP_BYTES);
         let size_bytes = end_offset.saturating_sub(self.offset);

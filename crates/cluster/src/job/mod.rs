@@ -13,7 +13,7 @@ use asterism_shard::{ResultFile, ShardQuery, ShardResponse};
 use asterism_storage::{BlockReader, Disk, Result, StorageError};
 use bytes::Bytes;
 pub(crate) use deletion::{DeletionProgress, DeletionStep};
-pub(crate) use files::{DownloadFiles, FileOwner, FileRange, OpenedFiles, ScrubStep};
+pub(crate) use files::{DownloadFiles, FileOwner, FileRange, OpenedFiles, ScrubStep, ScrubTarget};
 use raft::GetEntriesContext;
 pub(crate) use worker::{
     Read, Worker, WorkerInput, WorkerOutput, WorkerSource, write_initial_metadata,

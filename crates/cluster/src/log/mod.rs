@@ -15,6 +15,6 @@ mod writer;
 
 pub(crate) use raft_log::{RaftLog, StoredEntry};
 pub(crate) use record::{EntryKind, LogEntry, SYNC_MARKER_FILE};
-pub(crate) use recovery::{RecoveredLogs, recover_log, replace_damaged_log};
+pub(crate) use recovery::{RecoveredLogs, recover_log, replace_damaged_log, verify_segment_part};
 pub(crate) use shared_log::{LogWrite, SharedLog};
 pub(crate) use tail::{LogSummary, LogTail};

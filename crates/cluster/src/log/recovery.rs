@@ -4,6 +4,7 @@
 //! its peers. A log that ends before its sync marker, or has a hole, is corrupt.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -110,19 +111,7 @@ fn index_segment(segment: &Arc<Segment>, content: &[u8], replicas: &mut Recovere
     if !content.starts_with(SEGMENT_HEADER) {
         return 0;
     }
-    let skip_padding = |offset: usize| {
-        let padding = get_padding(offset as u64);
-        // A short padding may also be the start of a record's size.
-        let rest = &content[offset..];
-        let is_padding = rest.starts_with(padding)
-            && (padding.is_empty() || RecordHeader::decode_record(rest).is_none());
-        if is_padding {
-            offset + padding.len()
-        } else {
-            offset
-        }
-    };
-    let mut offset = skip_padding(SEGMENT_HEADER.len());
+    let mut offset = skip_padding(content, 0, SEGMENT_HEADER.len());
     while let Some((record, range)) = RecordHeader::decode_record(&content[offset..]) {
         let mut rest = &content[offset + range.start..];
         let payloads = record.entries.iter().map(|entry| {
@@ -134,9 +123,61 @@ fn index_segment(segment: &Arc<Segment>, content: &[u8], replicas: &mut Recovere
             .entry((record.group, record.replica))
             .or_insert_with(|| RaftLog::new(record.group, record.replica))
             .index_record(&record, segment, position, payloads);
-        offset = skip_padding(offset + range.end);
+        offset = skip_padding(content, 0, offset + range.end);
     }
     offset
+}
+
+/// Returns the index after any padding at `index` of `content`, which is at `offset` in its segment.
+fn skip_padding(content: &[u8], offset: u64, index: usize) -> usize {
+    let padding = get_padding(offset + index as u64);
+    // A short padding may also be the start of a record's size.
+    let rest = &content[index..];
+    let is_padding = rest.starts_with(padding)
+        && (padding.is_empty() || RecordHeader::decode_record(rest).is_none());
+    if is_padding {
+        index + padding.len()
+    } else {
+        index
+    }
+}
+
+/// Verifies about `step_bytes` of the durable bytes `range` of a segment, as a start would read
+/// them. Returns the offset after the last valid record, unless the range is complete.
+pub(crate) fn verify_segment_part(
+    disk: &dyn Disk,
+    path: &Path,
+    range: Range<u64>,
+    step_bytes: u64,
+) -> Result<Option<u64>> {
+    let file = disk.open_file(path).with_path(path)?;
+    if file.get_size().with_path(path)? < range.end {
+        let reason = format!("the file is shorter than its {} durable bytes", range.end);
+        return Err(StorageError::corrupt(path, reason));
+    }
+    let end_offset = range.end.min(range.start + step_bytes);
+    let mut content = vec![0; (end_offset - range.start) as usize];
+    file.read_at(range.start, &mut content).with_path(path)?;
+    let mut valid_bytes = match range.start {
+        0 if content.starts_with(SEGMENT_HEADER) => SEGMENT_HEADER.len(),
+        0 => return Err(StorageError::corrupt(path, "the header is invalid")),
+        _ => 0,
+    };
+    let mut index = skip_padding(&content, range.start, valid_bytes);
+    while let Some((_, payloads)) = RecordHeader::decode_record(&content[index..]) {
+        valid_bytes = index + payloads.end;
+        index = skip_padding(&content, range.start, valid_bytes);
+    }
+    let offset = range.start + valid_bytes as u64;
+    match (end_offset == range.end, valid_bytes) {
+        (true, _) if index == content.len() => Ok(None),
+        (true, _) => {
+            let reason = format!("valid records end at {offset}, expected {end_offset}");
+            Err(StorageError::corrupt(path, reason))
+        }
+        (false, 0) => verify_segment_part(disk, path, range, 2 * step_bytes),
+        (false, _) => Ok(Some(offset)),
+    }
 }
 
 fn read_file(disk: &dyn Disk, path: &Path, content: &mut Vec<u8>) -> std::io::Result<()> {

@@ -1,7 +1,7 @@
 //! Group commit: records of many replicas accumulate while the previous write is in progress.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use asterism_storage::{Disk, Result};
@@ -134,8 +134,25 @@ impl SharedLog {
         }
     }
 
+    /// Iterates over the path and the durable size of each segment that is not being erased.
+    pub fn iterate_durable_segments(&self) -> impl Iterator<Item = (&Path, u64)> {
+        let next_positions = self.segments.iter().skip(1).map(|next| next.start_position);
+        let segments = self.segments.iter().zip(next_positions.chain([u64::MAX]));
+        segments.filter_map(|(segment, next_position)| {
+            let end_position = self.durable_position.min(next_position);
+            (self.erasure_position..end_position)
+                .contains(&segment.start_position)
+                .then(|| (&*segment.path, end_position - segment.start_position))
+        })
+    }
+
     pub fn erasure_position(&self) -> u64 {
         self.erasure_position
+    }
+
+    /// Returns whether a replica still needs a segment below [`Self::erasure_position`].
+    pub fn has_segments_to_erase(&self) -> bool {
+        (self.segments.front()).is_some_and(|first| first.start_position < self.erasure_position)
     }
 
     /// Returns whether the segments below [`Self::erasure_position`] are durably removed.

@@ -75,6 +75,28 @@ fn create_log(seed: u64, entry_count: u64) -> TestLog {
 }
 
 #[test]
+fn scrub_finds_every_flipped_byte_of_the_durable_segments_in_any_step_size() {
+    let mut log = create_log(0, 4);
+    log.append_entries(5..=8, 1);
+    log.flush_writes(0).unwrap();
+    for (path, size_bytes) in log.shared.iterate_durable_segments() {
+        let is_intact = |step_bytes| {
+            let mut offset = Ok(Some(0));
+            while let Ok(Some(start)) = offset {
+                offset = super::verify_segment_part(&log.disk, path, start..size_bytes, step_bytes);
+            }
+            offset.is_ok()
+        };
+        assert!((8..200).chain([size_bytes]).all(is_intact));
+        for offset in 0..size_bytes {
+            log.disk.flip_bit(path, 8 * offset).unwrap();
+            assert!(!is_intact(8 + offset), "offset={offset}");
+            log.disk.flip_bit(path, 8 * offset).unwrap();
+        }
+    }
+}
+
+#[test]
 fn later_record_replaces_conflicting_entries() {
     let mut log = create_log(0, 4);
     log.append_entries(3..=3, 2);

@@ -106,13 +106,16 @@ impl Node {
             }
             Outcome::PartDeleted(result) => self.deleter.finish_step(context, result),
             Outcome::PartVerified(step, result) => {
-                if let Some((owner, error)) = self.scrubber.finish_step(context, step, result) {
+                if let Some((owner, error)) =
+                    self.scrubber
+                        .finish_step(context, &mut self.replicas, step, result)
+                {
                     self.handle_file_error(owner, error);
                 }
             }
             Outcome::CheckpointAwaited(step, error) => {
-                if Scrubber::confirm_error(&self.replicas, &step) {
-                    self.handle_file_error(step.owner, error);
+                if let Some(owner) = Scrubber::confirm_error(&self.replicas, &step) {
+                    self.handle_file_error(owner, error);
                 }
             }
             Outcome::None => {}

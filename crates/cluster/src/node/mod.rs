@@ -355,7 +355,7 @@ impl Node {
         );
         if is_ready {
             self.scrubber
-                .handle_tick(context, &self.replicas, &self.results);
+                .handle_tick(context, &self.replicas, &self.results, &mut self.disk);
         }
     }
 

@@ -99,6 +99,29 @@ fn replacing_disks_in_turn_by_the_stop_check_loses_no_result() {
 }
 
 #[test]
+fn approved_erasure_loses_no_majority_to_a_file_that_only_a_start_reads() {
+    for name in ["/log/0", "/manifest"] {
+        let mut scenario = create_scenario(120, 1);
+        scenario.tuning.checkpoint_interval_bytes = 64 << 20;
+        let mut simulation = start_cluster(0, scenario);
+        let [_, erased, damaged] = STORAGE_NODES;
+        simulation.run_for(3000);
+        simulation.faults.damaged_nodes.push(damaged);
+        let disk = &simulation.hosts[&damaged].disk;
+        let paths = disk.list_files(Path::new("epochs/0")).unwrap();
+        let path = paths
+            .iter()
+            .find(|path| path.to_str().unwrap().contains(name));
+        disk.flip_bit(path.unwrap(), 0).unwrap();
+        simulation.run_for(30_000);
+        assert_eq!(simulation.list_stop_risks(erased), []);
+        simulation.inject_empty_disk(erased, 100);
+        simulation.inject_crash(damaged, 100);
+        simulation.finish_run();
+    }
+}
+
+#[test]
 fn node_is_unhealthy_only_while_it_has_no_majority() {
     let mut simulation = start_cluster(1, create_scenario(10, 1));
     let [survivor, second, third] = STORAGE_NODES;

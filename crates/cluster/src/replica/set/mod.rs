@@ -52,6 +52,14 @@ impl ReplicaSet {
         self.replicas.get_mut(group)
     }
 
+    pub fn get_log(&self, log: LogId) -> Option<&SharedLog> {
+        self.logs.get(&log)
+    }
+
+    pub fn iterate_logs(&self) -> impl Iterator<Item = (LogId, &SharedLog)> {
+        self.logs.iter().map(|(&id, log)| (id, log))
+    }
+
     pub fn get_log_mut(&mut self, log: LogId) -> Option<&mut SharedLog> {
         self.logs.get_mut(&log)
     }
