@@ -14,6 +14,9 @@ every delimiter but the comma. `plan` shares the reader.
 Refusing every title with the header's number of cells was too strict for titles such as `Export,by,week,and team`. So one line above the header still passes as a title if none of its
 cells equals a cell below it, or has digits like one. A file that is truncated inside an unquoted last value cannot be told from one without a final line break.
 
-**Tests.** `csv_file::tests::concatenated_*` and `measurement_file::tests`.
+A second test found that `plan` took a data row for the header if the last column had no name, that `"Pixel" 7` became `Pixel 7`, and that files with CR line breaks had only line 1.
+Such a column is now ignored, text after a closing quote is refused, and lines are counted under each kind of break. An unpaired surrogate in UTF-16 still becomes U+FFFD, as the decoding library has it.
+
+**Tests.** `csv_file::tests` and `measurement_file::tests`.
 
 **Cost.** Some files with unusual titles are now refused.

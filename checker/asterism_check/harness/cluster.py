@@ -189,7 +189,8 @@ class Cluster:
 
 def reserve_ports() -> socket.socket:
     """Binds the port before a block below the ephemeral range, which excludes parallel scenarios from it."""
-    ports = range(8000, 16000, PORTS_PER_CLUSTER + 1)
+    # `demo` uses lower ports, and the other test suites higher ones.
+    ports = range(10_100, 15_900, PORTS_PER_CLUSTER + 1)
     for port in random.SystemRandom().sample(ports, len(ports)):
         with suppress(OSError):
             reservation = socket.create_server(("127.0.0.1", port))

@@ -207,14 +207,20 @@ test("the packed package installs outside the checkout, with types and example",
   const skip = !process.env.ASTERISM_RELEASED_COMMITS;
   await context.test("the examples of earlier releases run unchanged", { skip }, async () => {
     const { relayUrls, randomnessUrls, verificationKey } = cluster.relayOptions;
+    const [collectorUrl, relayUrl, randomnessUrl] = [
+      cluster.clientOptions.collectorUrls,
+      relayUrls,
+      randomnessUrls,
+    ].map((urls) => `${urls[0]}`) as [string, string, string];
     for (const [commit, serviceArguments, expected] of [
-      ["5c48e36", cluster.clientOptions.collectorUrls.slice(0, 1), "1 acknowledged\n"],
-      ["9e1b233", [...relayUrls.slice(0, 1), verificationKey], "delivered\n"],
+      ["5c48e36", [collectorUrl, randomnessUrl], "1 acknowledged\n"],
+      ["9e1b233", [relayUrl, verificationKey, randomnessUrl], "delivered\n"],
+      ["9215673", ["client.json"], "delivered\n"],
     ] as const) {
       const path = `${commit}:clients/typescript/examples/report.js`;
       const source = await runCommand(PACKAGE_DIRECTORY, "git", "show", path);
       await writeFile(join(directory, "released.js"), source);
-      const line = [...serviceArguments, ...randomnessUrls.slice(0, 1), commit, "es-MX"];
+      const line = [...serviceArguments, commit, "es-MX"];
       assert.equal(await runCommand(directory, process.execPath, "released.js", ...line), expected);
     }
   });

@@ -184,10 +184,11 @@ pub async fn wait_for_listeners(cluster: &ClusterFile) -> Result<()> {
     Ok(())
 }
 
-/// Returns the first of 100 unused loopback ports. Ephemeral ports start at 16,384 on some hosts.
+/// Returns the first of 100 unused loopback ports. Ephemeral ports start at 16,384 on some hosts,
+/// and the test suites use those from 10,000.
 pub fn find_free_base_port() -> Result<u16> {
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    std::iter::repeat_with(|| rand::random_range(7_500..16_200))
+    std::iter::repeat_with(|| rand::random_range(7_500..9_900))
         .take(200)
         .find(|&base_port| (base_port..base_port + PORT_COUNT).all(is_free))
         .with_context(|| format!("cannot find {PORT_COUNT} consecutive free loopback ports"))

@@ -189,7 +189,7 @@ async function reservePorts(context: TestContext): Promise<number> {
     );
   };
   for (let attemptCount = 0; attemptCount < 1000; attemptCount++) {
-    const basePort = randomInt(101, 320) * PORT_COUNT;
+    const basePort = randomInt(160, 320) * PORT_COUNT;
     const reservation = await bindPort(basePort + PORT_COUNT - 1);
     if (!reservation) continue;
     context.after(() => reservation.close());

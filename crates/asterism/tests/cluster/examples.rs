@@ -46,7 +46,7 @@ async fn readme_example_prints_its_documented_output() {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn released_readmes_have_the_same_example() {
-    for commit in ["5c48e36", "9e1b233"] {
+    for commit in ["5c48e36", "9e1b233", "9215673"] {
         let path = format!("{commit}:README.md");
         let readme = run_program(Command::new("git").args(["show", &path])).await;
         assert_eq!(find_example(&readme), find_example(README));
@@ -71,9 +71,18 @@ async fn released_rust_examples_reveal_a_value_together() {
     cluster.start_missing_processes().await;
     let file = cluster.load_file();
     let key = file.verification_key.unwrap().to_string();
+    let settings = cluster.directory.run_command("client-config").await;
+    cluster.directory.write_file("client.json", &settings);
+    let settings_path = cluster
+        .directory
+        .get_path("client.json")
+        .display()
+        .to_string();
+    let randomness_url = &file.randomness_urls[0];
     for (commit, service_arguments) in [
-        ("5c48e36", vec![&file.collector_urls[0]]),
-        ("9e1b233", vec![&file.relay_urls[0], &key]),
+        ("5c48e36", vec![&file.collector_urls[0], randomness_url]),
+        ("9e1b233", vec![&file.relay_urls[0], &key, randomness_url]),
+        ("9215673", vec![&settings_path]),
     ] {
         for profile_index in 0..25 {
             for suffix in ["", "-upgraded"] {
@@ -82,7 +91,6 @@ async fn released_rust_examples_reveal_a_value_together() {
                 let mut command = Command::new(program);
                 command
                     .args(&service_arguments)
-                    .arg(&file.randomness_urls[0])
                     .arg(
                         cluster
                             .directory
@@ -103,7 +111,7 @@ async fn released_rust_examples_reveal_a_value_together() {
             .await
     };
     let expected = [r#""linux""#, r#""linux","es-MX""#]
-        .map(|values| format!("{{\"values\":[{values}],\"clients\":50,\"reports\":100}}\n"));
+        .map(|values| format!("{{\"values\":[{values}],\"clients\":75,\"reports\":150}}\n"));
     wait_until_equal("the export", export_rows, expected.concat()).await;
 }
 

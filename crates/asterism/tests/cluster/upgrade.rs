@@ -118,6 +118,40 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
         .await;
 }
 
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_3_across_closes() {
+    let mut upgrade = Upgrade::initialize("9215673", "").await;
+    let cluster = &mut upgrade.cluster;
+    cluster.start_missing_processes().await;
+    let definition = "[[metric]]\nname = 'a'\nattributes = [{ name = 'c' }]";
+    cluster.directory.write_file("a.toml", definition);
+    cluster.directory.run_command("metrics apply a.toml").await;
+    let config = ClientRelease::build(cluster).await.config;
+    let fleets = [(); 2].map(|()| Fleet::from_config(cluster, config.clone()));
+    let upgrade_processes = async |upgrade: &mut Upgrade, sender: &Sender| {
+        upgrade.upgrade_majority(sender).await;
+        // The first epoch closes with mixed nodes, and the second with relays of the release.
+        (upgrade
+            .cluster
+            .wait_for_field("/v1/epochs/0", "/state", "closed"))
+        .await;
+        upgrade.upgrade_remainder(sender).await;
+        (upgrade
+            .cluster
+            .wait_for_field("/v1/epochs/1", "/state", "closed"))
+        .await;
+        upgrade.upgrade_relays(sender).await;
+    };
+    upgrade.run_under_load(fleets, upgrade_processes).await;
+
+    upgrade.cluster.wait_for_relays(&[1, 2, 3]).await;
+    upgrade.check_released_client().await;
+    upgrade
+        .check_downgrade_is_refused(3, "frame version is 4, expected 1 to 3")
+        .await;
+}
+
 /// The acknowledged clients of each path, by epoch. No two paths share a prefix.
 type Model = BTreeMap<u32, BTreeMap<String, u64>>;
 

@@ -8,7 +8,9 @@ const SAMPLE_ROW_COUNT: usize = 100;
 pub struct Header {
     pub delimiter: u8,
     pub row_index: usize,
+    /// Without the trailing blank ones.
     pub cells: Vec<String>,
+    pub field_count: usize,
     /// The rows above the header that are not blank, by their index.
     pub title_rows: Vec<(usize, Vec<String>)>,
     /// The rows of the sample below the header.
@@ -19,7 +21,7 @@ pub struct Header {
 
 impl Header {
     pub fn find(sample: &[u8], delimiter: u8, expected_columns: &[&str]) -> Option<Self> {
-        let rows = read_sample_rows(sample, delimiter);
+        let (rows, field_counts): (Vec<_>, Vec<_>) = read_sample_rows(sample, delimiter).unzip();
         let count_rows = |width| rows.iter().filter(|row| row.len() == width).count();
         let widths = rows.iter().map(Vec::len).filter(|&width| width > 0);
         let usual_width = widths.max_by_key(|&width| (count_rows(width), width))?;
@@ -31,11 +33,14 @@ impl Header {
                 .count()
         };
         // The width only separates a header from titles. A wider second header must not win.
-        let (row_index, cells) = (rows.iter().enumerate().rev()).max_by_key(|(_, row)| {
+        let (row_index, cells) = (rows.iter().enumerate().rev()).max_by_key(|&(index, row)| {
             let expected_count = count_expected(row);
+            // The last column may have no name, but a spreadsheet pads a title in the same way.
+            let has_unnamed_column =
+                row.len() > 1 && row.len() + 1 == usual_width && field_counts[index] == usual_width;
             (
                 expected_count,
-                expected_count > 1 || row.len() >= usual_width,
+                expected_count > 1 || row.len() >= usual_width || has_unnamed_column,
             )
         })?;
         let split_row_count = if cells.len() > 1 {
@@ -54,6 +59,7 @@ impl Header {
             delimiter,
             row_index,
             cells: cells.clone(),
+            field_count: field_counts[row_index],
             title_rows: (rows[..row_index].iter().cloned().enumerate())
                 .filter(|(_, row)| !row.is_empty())
                 .collect(),
@@ -90,18 +96,17 @@ pub fn list_filled_indexes<'a>(cells: impl IntoIterator<Item = &'a str>) -> Vec<
     (filled.filter_map(|(index, cell)| (!is_blank(cell)).then_some(index))).collect()
 }
 
-/// Returns the first rows of `sample` without their trailing blank cells.
-fn read_sample_rows(sample: &[u8], delimiter: u8) -> Vec<Vec<String>> {
+/// Returns the first rows of `sample` without their trailing blank cells, and their full widths.
+fn read_sample_rows(sample: &[u8], delimiter: u8) -> impl Iterator<Item = (Vec<String>, usize)> {
     let records = create_reader(sample, delimiter)
         .into_byte_records()
         .map_while(Result::ok);
-    let rows = records.take(SAMPLE_ROW_COUNT).map(|record| {
+    records.take(SAMPLE_ROW_COUNT).map(|record| {
         let mut cells: Vec<String> = record
             .iter()
             .map(|cell| String::from_utf8_lossy(cell).into())
             .collect();
         while cells.pop_if(|cell| is_blank(cell)).is_some() {}
-        cells
-    });
-    rows.collect()
+        (cells, record.len())
+    })
 }

@@ -17,7 +17,7 @@ use asterism_deployment::escape_control_characters;
 use csv::{ByteRecord, ErrorKind, Reader, ReaderBuilder, StringRecord};
 
 use self::header::{Header, list_filled_indexes};
-use self::validator::RowValidator;
+use self::validator::{LineCounter, RowValidator};
 use crate::terminal::format_list;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -32,6 +32,8 @@ pub struct CsvFile {
     folded_columns: Vec<String>,
     /// The column that identifies a row, if the header has it.
     key_index: Option<usize>,
+    /// The fields of the header, with those after its last name.
+    header_width: usize,
     delimiter: u8,
     is_padded: bool,
     /// The filled cells of the last title line above the header.
@@ -69,6 +71,7 @@ impl CsvFile {
             columns: Vec::new(),
             folded_columns: Vec::new(),
             key_index: None,
+            header_width: 0,
             is_padded: false,
             title_indexes: None,
             record: StringRecord::new(),
@@ -81,6 +84,12 @@ impl CsvFile {
         file.columns = Vec::from_iter(header.cells.iter().map(|cell| normalize_name(cell)));
         file.folded_columns = Vec::from_iter(header.cells.iter().map(|cell| fold_name(cell)));
         file.key_index = (expected_columns.first()).and_then(|name| file.find_column(name).ok());
+        // Unless most rows fill the unnamed columns, a cell there comes from a stray delimiter.
+        let wide_rows = (header.data_rows.iter()).filter(|row| row.len() > header.cells.len());
+        file.header_width = match 2 * wide_rows.count() > header.data_rows.len() {
+            true => header.field_count,
+            false => header.cells.len(),
+        };
         file.is_padded = header.cells.iter().any(|cell| cell.trim() != cell);
         file.skip_header(&header)?;
         Ok(file)
@@ -244,26 +253,20 @@ impl CsvFile {
         format!("{}, line {}", self.path.display(), self.find_line_number())
     }
 
-    /// A record's position precedes the line breaks that the parser skipped before it, which are
-    /// empty lines and the LF of a CRLF. Counting those needs a second read, so it is done lazily.
+    /// The parser counts only LF, and a record's position precedes the line breaks that it skipped.
+    /// An exact count needs a second read, so it is done lazily.
     fn find_line_number(&self) -> u64 {
         let position = self.record.position().unwrap_or(self.reader.position());
-        let count_skipped_lines = || {
-            let mut text = self
-                .path
-                .is_file()
-                .then(|| super::open_text(&self.path))?
-                .ok()?;
-            std::io::copy(
-                &mut text.by_ref().take(position.byte()),
-                &mut std::io::sink(),
-            )
-            .ok()?;
-            let bytes = std::io::BufReader::new(text).bytes().map_while(Result::ok);
-            let line_breaks = bytes.take_while(|byte| b"\r\n".contains(byte));
-            Some(line_breaks.filter(|&byte| byte == b'\n').count() as u64)
+        let text = (self.path.is_file()).then(|| super::open_text(&self.path));
+        let Some(Ok(text)) = text else {
+            return position.line();
         };
-        position.line() + count_skipped_lines().unwrap_or(0)
+        let bytes = std::io::BufReader::new(text).bytes().map_while(Result::ok);
+        let mut counter = LineCounter::default();
+        (bytes.zip(0..))
+            .take_while(|(byte, offset)| *offset < position.byte() || b"\r\n".contains(byte))
+            .for_each(|(byte, _)| counter.handle_byte(byte));
+        counter.get_line_number()
     }
 
     fn read_raw_record(&mut self) -> Result<bool> {
@@ -281,7 +284,7 @@ impl CsvFile {
     fn normalize_record(&mut self) -> Result<()> {
         let (field_count, column_count) = (self.record.len(), self.columns.len());
         ensure!(
-            field_count >= column_count && self.record.iter().skip(column_count).all(is_blank),
+            field_count >= column_count && self.record.iter().skip(self.header_width).all(is_blank),
             "{}: the row has {field_count} fields, expected {column_count} as in the header",
             self.format_location()
         );

@@ -26,6 +26,7 @@ fn saved_variants_give_the_same_rows() {
         "sep=;\nclientId;locale\n1;é\n2;b\n",
         "Weekly export,,\n,,\nlocale,note,client-id,\né,x,1,\nb,y,2,\n",
         "client_id, \"locale\"\n1, é \n2, \"b\"\n",
+        "client_id,locale,\n1,é,x\n2,b,x\n",
         "client_id|locale\r1|é\rclient_id|locale\r2|b\r",
     ];
     for contents in variants.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
@@ -204,4 +205,25 @@ fn values_may_equal_column_names() {
     let contents = b"client_id,locale,note\n1,locale,note\n2,client id,\n";
     let rows = read_rows(contents, &COLUMNS).unwrap();
     assert_eq!(rows, [["1", "locale"], ["2", "client id"]]);
+}
+
+#[test]
+fn ambiguous_rows_are_refused_with_their_line_under_any_line_break() {
+    for (contents, expected) in [
+        (
+            "client_id,locale\n1,a\n2,\"Pixel\" 7\n",
+            "line 3: text follows",
+        ),
+        ("client_id,locale\n1,a\n2\n", "line 3: the row has 1 fields"),
+        (
+            "client_id,locale,\n1,a,x\n2,b,\n",
+            "line 2: the row has 3 fields",
+        ),
+    ] {
+        for line_break in ["\n", "\r\n", "\r"] {
+            let result = read_rows(contents.replace('\n', line_break).as_bytes(), &[]);
+            let message = format!("{:#}", result.unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    }
 }

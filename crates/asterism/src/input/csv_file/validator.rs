@@ -7,15 +7,33 @@ use std::io::{self, Read};
 pub const MAX_ROW_BYTES: usize = 1 << 20;
 
 /// Passes text through. Fails if a row exceeds [`MAX_ROW_BYTES`], if the text ends in a quoted field,
-/// or if a quoted field spans lines without ending at its closing quote.
+/// or if a quoted field does not end at its closing quote.
 pub struct RowValidator<R> {
     text: R,
     delimiter: u8,
     state: FieldState,
-    line_number: u64,
+    lines: LineCounter,
     row_size_bytes: usize,
     /// The line of the opening quote, once the current field contains a line break.
     multiline_start: Option<u64>,
+}
+
+/// Counts lines that end with LF, CRLF or CR.
+#[derive(Default)]
+pub struct LineCounter {
+    break_count: u64,
+    is_after_cr: bool,
+}
+
+impl LineCounter {
+    pub fn handle_byte(&mut self, byte: u8) {
+        self.break_count += u64::from(byte == b'\r' || byte == b'\n' && !self.is_after_cr);
+        self.is_after_cr = byte == b'\r';
+    }
+
+    pub fn get_line_number(&self) -> u64 {
+        self.break_count + 1
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -25,6 +43,8 @@ enum FieldState {
     Quoted,
     /// After a quote that either closes the field or is the first of a pair.
     AfterQuote,
+    /// In the spaces after a closing quote.
+    Padding,
 }
 
 impl<R> RowValidator<R> {
@@ -33,7 +53,7 @@ impl<R> RowValidator<R> {
             text,
             delimiter,
             state: FieldState::Start,
-            line_number: 1,
+            lines: LineCounter::default(),
             row_size_bytes: 0,
             multiline_start: None,
         }
@@ -46,7 +66,8 @@ impl<R> RowValidator<R> {
             (FieldState::Quoted, b'"') => FieldState::AfterQuote,
             (FieldState::Quoted, _) => {
                 if is_line_break {
-                    self.multiline_start.get_or_insert(self.line_number);
+                    self.multiline_start
+                        .get_or_insert(self.lines.get_line_number());
                 }
                 FieldState::Quoted
             }
@@ -54,10 +75,18 @@ impl<R> RowValidator<R> {
                 self.multiline_start = None;
                 FieldState::Start
             }
-            _ => {
+            (FieldState::AfterQuote | FieldState::Padding, _) => {
                 self.refuse_multiline_field()?;
-                FieldState::Unquoted
+                if !byte.is_ascii_whitespace() {
+                    return Err(io::Error::other(format!(
+                        "line {}: text follows a field's closing quote; quote the whole field, \
+                         and double the quotes inside it",
+                        self.lines.get_line_number()
+                    )));
+                }
+                FieldState::Padding
             }
+            _ => FieldState::Unquoted,
         };
         let is_row_end = is_line_break && self.state == FieldState::Start;
         self.row_size_bytes = if is_row_end {
@@ -69,10 +98,10 @@ impl<R> RowValidator<R> {
             self.refuse_multiline_field()?;
             return Err(io::Error::other(format!(
                 "line {}: the row exceeds {MAX_ROW_BYTES} bytes",
-                self.line_number
+                self.lines.get_line_number()
             )));
         }
-        self.line_number += u64::from(byte == b'\n');
+        self.lines.handle_byte(byte);
         Ok(())
     }
 
@@ -89,7 +118,8 @@ impl<R: Read> Read for RowValidator<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let size_bytes = self.text.read(buffer)?;
         if size_bytes == 0 && !buffer.is_empty() && self.state == FieldState::Quoted {
-            self.multiline_start.get_or_insert(self.line_number);
+            self.multiline_start
+                .get_or_insert(self.lines.get_line_number());
             self.refuse_multiline_field()?;
         }
         for &byte in &buffer[..size_bytes] {

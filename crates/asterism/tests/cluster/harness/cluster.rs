@@ -272,10 +272,10 @@ impl TestCluster {
         response.error_for_status().ok()?.text().await.ok()
     }
 
-    /// Returns an epoch of which at least half remains, after waiting for the next one if needed.
+    /// Waits until just after the start of an epoch, so that a test has all of it, and returns it.
     pub async fn wait_for_new_epoch(&self) -> u32 {
         let schedule = self.get_collector_config().await.schedule();
-        let epoch = schedule.epoch_at(super::read_unix_ms() + schedule.length_s * 1000 / 2);
+        let epoch = schedule.epoch_at(super::read_unix_ms() + schedule.length_s * 1000 - 500);
         let start_ms = schedule.start_ms(epoch) + 500;
         wait_until_equal(
             "start of the epoch",

@@ -41,7 +41,7 @@ impl TestDirectory {
                 .then_some((base_port, reservation))
         };
         let mut candidates =
-            std::iter::repeat_with(|| rand::random_range(100..320) * PORT_COUNT).take(1000);
+            std::iter::repeat_with(|| rand::random_range(160..320) * PORT_COUNT).take(1000);
         let (base_port, _port_reservation) = candidates.find_map(reserve_ports).unwrap();
         let directory = Self {
             root: TempDir::new().unwrap(),
