@@ -197,6 +197,16 @@ pub enum RelayError {
         "relay.mixing.name is {0:?}, expected 1 to 64 letters, digits, '-', '_' or '.' that no other relay has"
     )]
     Name(String),
+    /// The data directory is that of another relay.
+    #[error(
+        "the data directory belongs to relay {owner:?}, but relay.mixing.name is {name:?}; check which volume is mounted"
+    )]
+    ForeignDirectory {
+        /// The name in the directory.
+        owner: String,
+        /// The configured name.
+        name: String,
+    },
     /// The relay has no collector.
     #[error("relay.gateway_urls is empty, expected the base URL of at least one collector")]
     NoGateway,
