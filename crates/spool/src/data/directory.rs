@@ -144,3 +144,11 @@ pub(crate) fn overwrite_key(disk: &dyn Disk, path: &Path) -> io::Result<()> {
 pub(crate) fn sync_directory(disk: &dyn Disk) -> io::Result<()> {
     disk.sync_directory(Path::new(DIRECTORY))
 }
+
+/// For the fsync after a removal: a directory that no longer exists has none of its files.
+pub(crate) fn ignore_missing_directory(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

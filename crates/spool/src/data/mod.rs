@@ -9,6 +9,7 @@ pub(crate) mod receipts;
 pub(crate) mod record;
 pub(crate) mod segment;
 
+use std::collections::BTreeSet;
 use std::io;
 
 use asterism_protocol::Epoch;
@@ -79,6 +80,8 @@ pub(crate) enum Output {
     },
     SpaceReclaimed {
         sizes: Vec<(FileId, io::Result<u64>)>,
+        /// The closed epochs whose receipts are removed.
+        erased_epochs: BTreeSet<Epoch>,
         available_bytes: u64,
     },
     RecordSaved(io::Result<Box<record::Record>>),

@@ -10,6 +10,7 @@ use asterism_storage::{Disk, StorageError, read_atomic, write_atomic};
 use serde::{Deserialize, Serialize};
 
 use super::FilePrefix;
+use super::directory::ignore_missing_directory;
 use super::format::is_media_error;
 
 const FILE_NAME: &str = "spool-state";
@@ -79,12 +80,16 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
+    /// Creates the anchor file if it is missing.
     pub fn read(disk: &dyn Disk) -> io::Result<Self> {
         let path = Path::new(ANCHOR_FILE_NAME);
-        let status = disk.get_file_status(path).or_else(|_| {
-            disk.create_file(path)?.sync()?;
-            disk.get_file_status(path)
-        })?;
+        let status = match disk.get_file_status(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                disk.create_file(path)?.sync()?;
+                disk.get_file_status(path)?
+            }
+            result => result?,
+        };
         Ok(Self {
             anchor_inode: status.inode,
             anchor_change_time_ns: status.change_time_ns,
@@ -133,6 +138,6 @@ impl Record {
     /// Voids the saved [`Progress::stored`] until the next save. Unlike a save, it needs no free space.
     pub fn invalidate_file_list(disk: &dyn Disk) -> io::Result<()> {
         disk.remove_file(Path::new(LIST_MARKER_NAME))?;
-        disk.sync_directory(Path::new(""))
+        ignore_missing_directory(disk.sync_directory(Path::new("")))
     }
 }

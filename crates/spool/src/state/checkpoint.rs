@@ -1,10 +1,11 @@
-//! Saves the record when it changes, and at least once per second.
+//! Saves the record when it changes, and at least once per second. A save also tests a failing disk.
 
 use std::io;
 
 use super::context::Context;
 use super::files::File;
 use crate::data::Output;
+use crate::data::directory::sync_directory;
 use crate::data::record::Record;
 
 const SAVE_INTERVAL_MS: i64 = 1000;
@@ -17,6 +18,7 @@ pub(super) struct Checkpoint {
     /// The number of the last save that has started, and of the last that has succeeded.
     started_number: u64,
     saved_number: u64,
+    started_ms: i64,
     next_save_ms: i64,
 }
 
@@ -45,17 +47,22 @@ impl Checkpoint {
                 .any(|(_, file)| self.is_listed(file) != (file.count_pending() > 0));
         let now_ms = context.now_ms();
         let is_due = now_ms >= self.next_save_ms;
-        let can_write = !self.is_saving && context.disk.find_failure(now_ms).is_none();
-        if can_write && (is_due || has_changed) {
+        let can_write = !self.is_saving && context.disk.is_retry_due(now_ms);
+        let is_failing = context.disk.is_failing();
+        if can_write && (is_due || has_changed || is_failing) {
             if is_due {
                 self.next_save_ms = now_ms + SAVE_INTERVAL_MS;
                 context.record.disk.version += u64::from(super::polls::is_disk_checked(context));
             }
             (self.is_saving, self.started_number) = (true, self.started_number + 1);
+            self.started_ms = now_ms;
             let record = Box::new(context.record.clone());
             let progress = context.files.create_progress(self.started_number);
             context.run_timed_job(move |disk| {
-                Output::RecordSaved(record.save(disk, &progress).map(|()| record))
+                // The record is not in the directory of the journals, which may be the only failure.
+                let result = (is_failing.then(|| sync_directory(disk)).transpose())
+                    .and_then(|_| record.save(disk, &progress));
+                Output::RecordSaved(result.map(|()| record))
             });
         }
     }
@@ -64,6 +71,7 @@ impl Checkpoint {
         self.is_saving = false;
         match result {
             Ok(record) => {
+                context.disk.record_success(self.started_ms);
                 context.saved_disk_version = record.disk.version;
                 (self.saved_number, self.saved_record) = (self.started_number, *record)
             }

@@ -7,8 +7,7 @@ use asterism_envelope::RelayRole;
 use super::checkpoint::Checkpoint;
 use super::context::Context;
 use super::files::{File, FileState};
-use crate::data::directory::{erase_spool_file, sync_directory};
-use crate::data::receipts::append_fingerprints;
+use crate::data::directory::{erase_spool_file, ignore_missing_directory, sync_directory};
 use crate::data::record::Record;
 use crate::data::segment::{BLOCK_SIZE_BYTES, trim_segment};
 use crate::data::{FileId, FilePrefix, Output};
@@ -77,12 +76,15 @@ impl Cleanup {
         }
         self.is_running = true;
         self.next_measurement_ms = context.now_ms() + context.settings.get_poll_interval_ms();
-        let fingerprints = std::mem::take(&mut context.receipts.unsaved_fingerprints);
-        let unix_ms = context.now.unix_ms;
+        let is_closed = |epoch| context.record.get_epoch(epoch).is_closed;
+        let update = context.receipts.take_update(context.now, is_closed);
         context.run_job(move |disk| {
-            if let Err(error) = append_fingerprints(disk, unix_ms, &fingerprints) {
+            if let Err(error) = update.append_fingerprints(disk) {
                 tracing::warn!(%error, "cannot save receipts");
             }
+            let erased_epochs = (update.remove_files(disk))
+                .inspect_err(|error| tracing::warn!(%error, "cannot remove receipts"))
+                .map_or_else(|_| Default::default(), |()| update.closed_epochs);
             let erase_file = |&id| {
                 let result = match has_save_failed {
                     true => Record::invalidate_file_list(disk),
@@ -95,7 +97,7 @@ impl Cleanup {
             };
             let mut sizes = Vec::from_iter(erasures.iter().map(erase_file));
             if !erasures.is_empty()
-                && let Err(error) = sync_directory(disk)
+                && let Err(error) = ignore_missing_directory(sync_directory(disk))
             {
                 sizes
                     .iter_mut()
@@ -108,6 +110,7 @@ impl Cleanup {
             );
             Output::SpaceReclaimed {
                 sizes,
+                erased_epochs,
                 available_bytes: disk.get_available_bytes().unwrap_or(0),
             }
         });

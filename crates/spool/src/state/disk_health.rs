@@ -10,7 +10,7 @@ const SUSTAINED_SLOWNESS_MS: i64 = 3000;
 const WRITE_TIMEOUT_MS: i64 = 2000;
 /// The same for any other job, which may read or erase many files.
 const JOB_TIMEOUT_MS: i64 = 20_000;
-/// Uploads are refused for this long after an error.
+/// The time from an error until the disk is tested again.
 const RETRY_DELAY_MS: i64 = 1000;
 
 #[derive(Default)]
@@ -21,6 +21,8 @@ pub(super) struct DiskHealth {
     /// When the first and the last of the latest uninterrupted slow writes ended.
     slow_period_ms: Option<(i64, i64)>,
     last_error: Option<(i64, io::ErrorKind)>,
+    /// Whether no test of the disk has succeeded since `last_error`.
+    is_failing: bool,
 }
 
 struct RunningJob {
@@ -54,11 +56,25 @@ impl DiskHealth {
     pub fn record_error(&mut self, error: &io::Error, now_ms: i64) {
         tracing::warn!(%error, "an operation on the spool's disk failed");
         self.last_error = Some((now_ms, error.kind()));
+        self.is_failing = true;
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
+    }
+
+    pub fn is_retry_due(&self, now_ms: i64) -> bool {
+        !self.has_error_since(now_ms - RETRY_DELAY_MS + 1)
+    }
+
+    /// Records the success of a test that started at `start_ms`.
+    pub fn record_success(&mut self, start_ms: i64) {
+        self.is_failing &= self.has_error_since(start_ms);
     }
 
     pub fn find_failure(&self, now_ms: i64) -> Option<io::ErrorKind> {
         match self.last_error {
-            Some((time_ms, kind)) if now_ms - time_ms < RETRY_DELAY_MS => Some(kind),
+            Some((_, kind)) if self.is_failing => Some(kind),
             _ => self
                 .has_hung_job(0, now_ms)
                 .then_some(io::ErrorKind::TimedOut),

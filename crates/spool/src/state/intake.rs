@@ -154,7 +154,7 @@ impl Requests {
     ) {
         for upload in uploads {
             if result.is_ok() {
-                context.receipts.insert(upload.receipt);
+                context.receipts.insert(upload.pool.epoch, upload.receipt);
                 self.stored_envelope_total += u64::from(upload.envelope_count);
             }
             let result = result.map(|()| upload.receipt);

@@ -73,6 +73,7 @@ pub(super) struct Arbiter<'a> {
     peers: &'a Peers,
     contacts: Vec<(usize, Contact)>,
     can_deliver: bool,
+    takeover_delay_ms: i64,
     now_ms: i64,
 }
 
@@ -111,6 +112,7 @@ impl<'a> Arbiter<'a> {
             peers,
             contacts: contacts.collect(),
             can_deliver,
+            takeover_delay_ms,
             now_ms,
         }
     }
@@ -125,6 +127,18 @@ impl<'a> Arbiter<'a> {
     /// Returns whether this relay may start to mix or deliver envelopes of `file` now.
     pub fn may_forward(&self, file: &File) -> bool {
         file.ownership == Ownership::Owner && self.decide_ownership(file) == Ownership::Owner
+    }
+
+    /// Returns whether the owner of `file` stopped answering, but told the collectors that it forwards
+    /// until the end of the file's window. A relay that only cannot receive says so for a while too.
+    pub fn is_probably_delivered(&self, file: &File) -> bool {
+        self.contacts.iter().any(|&(index, _)| {
+            let (peer, is_writer) = (&self.peers[index], file.replicas.first() == Some(&index));
+            (file.get_view(index).status).map_or(is_writer, |status| status.is_claimed)
+                && peer.active_since_ms <= peer.answered_ms
+                && peer.active_ms - peer.answered_ms >= 2 * self.takeover_delay_ms
+                && (peer.answered_ms..=peer.active_ms).contains(&file.window.end_ms)
+        })
     }
 
     pub fn decide_ownership(&self, file: &File) -> Ownership {

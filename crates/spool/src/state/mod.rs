@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod cleanup;
+mod clock;
 mod congestion;
 mod context;
 mod copies;
@@ -34,6 +35,7 @@ use self::lease::{Arbiter, ClusterLease, Ownership};
 pub use self::report::SpoolStatus;
 use crate::data::Output;
 use crate::message::{Operation, Request, decode_message, encode_message};
+use crate::window::Window;
 use crate::{Action, Event, Now, PeerError, SpoolSettings};
 
 const POLL_TIMEOUT_MS: i64 = 2000;
@@ -48,6 +50,7 @@ pub struct SpoolState {
     cleanup: cleanup::Cleanup,
     checkpoint: checkpoint::Checkpoint,
     summary: report::Summary,
+    clock: clock::SlewedClock,
     next_tick_ms: i64,
     next_repair_ms: i64,
 }
@@ -71,6 +74,7 @@ impl SpoolState {
             repair: Default::default(),
             cleanup: Default::default(),
             summary: Default::default(),
+            clock: clock::SlewedClock::new(now),
             next_tick_ms: now.monotonic_ms as i64,
             next_repair_ms: 0,
         })
@@ -150,7 +154,7 @@ impl SpoolState {
         context
             .record
             .advance_epochs(settings, context.now.unix_ms, |epoch| {
-                context.files.has_files(epoch)
+                context.files.has_files(epoch) || context.receipts.stored_epochs.contains(&epoch)
             });
         context.receipts.expire_receipts(now_ms);
         cleanup::discard_finished_files(context);
@@ -196,6 +200,7 @@ impl SpoolState {
     /// Ends the wait for sources that have arrived, and shortens the waits before a close.
     fn update_windows(&mut self) {
         let (now_ms, offset_ms) = (self.context.now_ms(), self.context.get_clock_offset_ms());
+        let slewed_offset_ms = self.clock.update_offset_ms(self.context.now);
         let Context {
             settings,
             record,
@@ -208,9 +213,15 @@ impl SpoolState {
                 file.window.end_deferral(settings, file.is_repeat, now_ms);
             }
             if let Some(schedule) = &record.schedule {
-                let deadline_ms = Deadlines::new(settings, schedule, id.epoch).delivery_ms;
-                file.window
-                    .apply_deadline(settings, (-offset_ms).saturating_add_unsigned(deadline_ms));
+                let unix_ms = Deadlines::new(settings, schedule, id.epoch).delivery_ms;
+                let [mut deadline_ms, system_deadline_ms] = [slewed_offset_ms, offset_ms]
+                    .map(|offset_ms| (-offset_ms).saturating_add_unsigned(unix_ms));
+                // The cluster confirms a step of the clock. The envelopes still need time to mix.
+                if record.get_epoch(id.epoch).is_draining() {
+                    let earliest_ms = now_ms + settings.get_max_delay_ms();
+                    deadline_ms = deadline_ms.min(system_deadline_ms.max(earliest_ms));
+                }
+                file.window.apply_deadline(settings, deadline_ms);
             }
         }
     }
@@ -238,6 +249,14 @@ impl SpoolState {
             let ownership = arbiter.decide_ownership(file);
             if file.is_locked && !(is_disk_hung && ownership == Ownership::Backup) {
                 continue;
+            }
+            // Its duplicates would link the reports of an upload, as those of a client's retry do.
+            if file.ownership == Ownership::Backup
+                && ownership != Ownership::Backup
+                && arbiter.is_probably_delivered(file)
+            {
+                file.is_repeat = true;
+                file.window = Window::new(&context.settings, now_ms, true, false);
             }
             if ownership == Ownership::Owner && file.ownership != ownership {
                 file.drawn_ms = file
@@ -270,9 +289,11 @@ impl SpoolState {
             context.peers.apply_membership(membership, now_ms);
         }
         for (name, idle_ms) in idle_times_ms {
-            context
-                .peers
-                .record_activity(&name, now_ms.saturating_sub_unsigned(idle_ms));
+            context.peers.record_activity(
+                &context.settings,
+                &name,
+                now_ms.saturating_sub_unsigned(idle_ms),
+            );
         }
     }
 
@@ -298,7 +319,9 @@ impl SpoolState {
             context.peers[index].requested_ms = now_ms;
         }
         if is_forwarding {
-            context.peers.record_activity(&sender, now_ms);
+            context
+                .peers
+                .record_activity(&context.settings, &sender, now_ms);
         }
         match operation {
             Operation::Poll(ids) => {
@@ -404,8 +427,10 @@ impl SpoolState {
             } => self.sender.handle_batches(context, epoch, reads, batches),
             Output::SpaceReclaimed {
                 sizes,
+                erased_epochs,
                 available_bytes,
             } => {
+                (context.receipts.stored_epochs).retain(|epoch| !erased_epochs.contains(epoch));
                 context.disk.available_bytes = available_bytes;
                 self.cleanup.finish_job(context, &self.checkpoint, sizes);
             }

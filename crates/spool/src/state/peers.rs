@@ -3,6 +3,7 @@
 use asterism_envelope::RelayRole;
 use asterism_protocol::Epoch;
 
+use crate::SpoolSettings;
 use crate::data::record::Membership;
 use crate::message::{PeerStatus, PollResponse};
 
@@ -32,6 +33,8 @@ pub(super) struct Peer {
     pub requested_ms: i64,
     /// When it last told this relay or a collector that it forwards its files.
     pub active_ms: i64,
+    /// Since when it has done so without a gap in which it would have lost its lease.
+    pub active_since_ms: i64,
     /// `None` while a poll is in progress.
     pub next_poll_ms: Option<i64>,
     /// When its current process first answered with `is_ready`.
@@ -107,9 +110,13 @@ impl Peers {
             .collect();
     }
 
-    pub fn record_activity(&mut self, name: &str, time_ms: i64) {
+    pub fn record_activity(&mut self, settings: &SpoolSettings, name: &str, time_ms: i64) {
         if let Some(index) = self.find_neighbor(name) {
-            self[index].active_ms = self[index].active_ms.max(time_ms);
+            let peer = &mut self[index];
+            if time_ms - peer.active_ms >= settings.get_lease_duration_ms() {
+                peer.active_since_ms = time_ms;
+            }
+            peer.active_ms = peer.active_ms.max(time_ms);
         }
     }
 

@@ -1,58 +1,86 @@
-//! The receipts of the last two days, so that the relay can drop an upload that is sent again.
+//! The receipts of the last two days in epochs that are not closed, so that the relay can drop an
+//! upload that is sent again.
 //!
 //! Forwarding both would show the collector a set of duplicates that belong to one client.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use asterism_envelope::Receipt;
+use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 
 use crate::Now;
-use crate::data::receipts::{Fingerprint, HOUR_MS, LIFETIME_HOURS, read_fingerprints};
+use crate::data::receipts::{Fingerprint, HOUR_MS, LIFETIME_HOURS, ReceiptFile, ReceiptUpdate};
 
-/// With 65,536 buckets, the limit is 33 million receipts in 256 MiB. Beyond it the oldest go early.
+/// With 65,536 buckets, the limit of an epoch is 33 million receipts in 256 MiB. Beyond it the
+/// oldest go early.
 const MAX_BUCKET_LENGTH: usize = 512;
 
 /// Two bytes of a receipt select its bucket, and the next seven are its entry. So a new upload is
 /// mistaken for a confirmed one with a probability of at most 2^-47.
 #[derive(Default)]
 pub(super) struct Receipts {
-    /// The low byte of each entry is the hour of its insertion.
-    buckets: BTreeMap<u16, VecDeque<u64>>,
+    /// The low byte of each entry is the hour of its insertion. Those of release 0.3 have no epoch.
+    buckets: BTreeMap<(Option<Epoch>, u16), VecDeque<u64>>,
     hour: u8,
-    pub unsaved_fingerprints: Vec<Fingerprint>,
+    unsaved_fingerprints: BTreeMap<Epoch, Vec<Fingerprint>>,
+    /// The epochs that may have a file.
+    pub stored_epochs: BTreeSet<Epoch>,
 }
 
 impl Receipts {
     pub fn load(disk: &dyn Disk, now: Now) -> Self {
-        let mut receipts = Self::default();
-        for age_hours in (0..=LIFETIME_HOURS).rev() {
-            receipts.hour = ((now.monotonic_ms / HOUR_MS) as u8).wrapping_sub(age_hours);
-            let unix_ms = now.unix_ms.wrapping_sub(u64::from(age_hours) * HOUR_MS);
-            let mut fingerprints = read_fingerprints(disk, unix_ms).unwrap_or_default();
+        let (mut receipts, hour) = (Self::default(), (now.monotonic_ms / HOUR_MS) as u8);
+        for file in ReceiptFile::list_files(disk).unwrap_or_default() {
+            receipts.stored_epochs.extend(file.epoch);
+            let age_hours = (now.unix_ms / HOUR_MS).wrapping_sub(file.hour);
+            if age_hours > LIFETIME_HOURS.into() {
+                continue;
+            }
+            receipts.hour = hour.wrapping_sub(age_hours as u8);
+            let mut fingerprints = file.read_fingerprints(disk).unwrap_or_default();
             // In random order, each insertion misses the cache, and the start waits for all of them.
             fingerprints.sort_unstable_by_key(|&fingerprint| split_fingerprint(fingerprint).0);
             for fingerprint in fingerprints {
-                receipts.insert_fingerprint(fingerprint);
+                receipts.insert_fingerprint(file.epoch, fingerprint);
             }
         }
-        receipts
+        Self { hour, ..receipts }
     }
 
     pub fn contains(&self, receipt: Receipt) -> bool {
         let (bucket_index, fingerprint) = split_fingerprint(truncate_receipt(receipt));
-        let bucket = self.buckets.get(&bucket_index);
-        bucket.is_some_and(|bucket| bucket.iter().any(|entry| entry & !0xff == fingerprint))
+        let epochs = self.stored_epochs.iter().copied().map(Some).chain([None]);
+        let buckets = epochs.filter_map(|epoch| self.buckets.get(&(epoch, bucket_index)));
+        buckets.flatten().any(|entry| entry & !0xff == fingerprint)
     }
 
-    pub fn insert(&mut self, receipt: Receipt) {
-        self.unsaved_fingerprints.push(truncate_receipt(receipt));
-        self.insert_fingerprint(truncate_receipt(receipt));
+    pub fn insert(&mut self, epoch: Epoch, receipt: Receipt) {
+        let fingerprint = truncate_receipt(receipt);
+        (self.unsaved_fingerprints.entry(epoch).or_default()).push(fingerprint);
+        self.stored_epochs.insert(epoch);
+        self.insert_fingerprint(Some(epoch), fingerprint);
     }
 
-    fn insert_fingerprint(&mut self, fingerprint: Fingerprint) {
+    /// Forgets the receipts of the closed epochs, and returns the changes that the files need.
+    pub fn take_update(&mut self, now: Now, is_closed: impl Fn(Epoch) -> bool) -> ReceiptUpdate {
+        let epochs = self.stored_epochs.iter().copied();
+        let closed_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| is_closed(epoch)));
+        for &epoch in &closed_epochs {
+            self.unsaved_fingerprints.remove(&epoch);
+            let keys = (Some(epoch), 0)..=(Some(epoch), u16::MAX);
+            self.buckets.extract_if(keys, |_, _| true).for_each(drop);
+        }
+        ReceiptUpdate {
+            hour: now.unix_ms / HOUR_MS,
+            fingerprints: std::mem::take(&mut self.unsaved_fingerprints),
+            closed_epochs,
+        }
+    }
+
+    fn insert_fingerprint(&mut self, epoch: Option<Epoch>, fingerprint: Fingerprint) {
         let (bucket_index, fingerprint) = split_fingerprint(fingerprint);
-        let bucket = self.buckets.entry(bucket_index).or_default();
+        let bucket = self.buckets.entry((epoch, bucket_index)).or_default();
         if bucket.len() == MAX_BUCKET_LENGTH {
             bucket.pop_front();
         }
@@ -87,6 +115,7 @@ fn split_fingerprint([low, rest @ ..]: Fingerprint) -> (u16, u64) {
 mod tests {
     use super::*;
 
+    const EPOCH: Epoch = Epoch(1);
     const HOUR_MS: i64 = 3_600_000;
 
     fn create_receipt(number: u32) -> Receipt {
@@ -99,7 +128,7 @@ mod tests {
     fn receipt_is_remembered_for_two_days_and_no_longer() {
         let (mut receipts, start_ms) = (Receipts::default(), 251 * HOUR_MS - 1);
         receipts.expire_receipts(start_ms);
-        receipts.insert(create_receipt(1));
+        receipts.insert(EPOCH, create_receipt(1));
         receipts.expire_receipts(start_ms + 48 * HOUR_MS);
         assert!(receipts.contains(create_receipt(1)) && !receipts.contains(create_receipt(2)));
         receipts.expire_receipts(start_ms + 49 * HOUR_MS);
@@ -109,8 +138,12 @@ mod tests {
     #[test]
     fn full_bucket_forgets_its_oldest_receipt() {
         let mut receipts = Receipts::default();
-        (0..=MAX_BUCKET_LENGTH as u32).for_each(|number| receipts.insert(create_receipt(number)));
+        (0..=MAX_BUCKET_LENGTH as u32)
+            .for_each(|number| receipts.insert(EPOCH, create_receipt(number)));
         assert!(!receipts.contains(create_receipt(0)) && receipts.contains(create_receipt(1)));
-        assert_eq!(receipts.buckets[&0].capacity(), MAX_BUCKET_LENGTH);
+        assert_eq!(
+            receipts.buckets[&(Some(EPOCH), 0)].capacity(),
+            MAX_BUCKET_LENGTH
+        );
     }
 }

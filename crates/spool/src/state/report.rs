@@ -104,7 +104,9 @@ impl SpoolState {
                     && !has_envelopes(epoch, record)
             }),
             stored_epochs: self.select_epochs(|epoch, record| {
-                files.has_files(epoch) || (record.cluster_state.is_some() && !record.is_closed)
+                files.has_files(epoch)
+                    || self.context.receipts.stored_epochs.contains(&epoch)
+                    || (record.cluster_state.is_some() && !record.is_closed)
             }),
             lost_epochs: self.list_lost_epochs(),
             is_removed: matches!(record.get_role(), RelayRole::Leaving | RelayRole::Removed),

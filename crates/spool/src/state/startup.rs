@@ -19,9 +19,13 @@ pub(super) fn load_context(
     now: Now,
 ) -> Result<Context, StorageError> {
     let (record, mut progress) = Record::load(disk)?;
+    let is_new_disk = record == Record::default();
     let mut context = Context::new(settings, record, seed, now);
     let (now_ms, mut worst_tail) = (context.now_ms(), Tail::Intact);
     context.receipts = Receipts::load(disk, now);
+    for &epoch in &context.receipts.stored_epochs {
+        context.record.epochs.entry(epoch).or_default();
+    }
     let damaged_paths = load_files(disk, |loaded| {
         let state = match loaded.header.layout {
             Layout::Segment { .. } => FileState::Unverified,
@@ -45,14 +49,21 @@ pub(super) fn load_context(
     }
 
     let record = &mut context.record;
-    let previous_origin = std::mem::replace(&mut record.origin, Origin::read(disk).ok());
-    let origins = previous_origin.as_ref().zip(record.origin.as_ref());
+    // An unknown origin is no loss, but the peers must confirm the disk, as after a boot.
+    let origin = Origin::read(disk)
+        .inspect_err(|error| tracing::warn!(%error, "cannot read the origin of the spool"))
+        .ok();
+    let is_same_origin = origin.is_some() && origin == record.origin;
+    let is_other_directory = (record.origin.as_ref().zip(origin.as_ref()))
+        .is_some_and(|(old, new)| old.anchor_inode != new.anchor_inode);
+    record.origin = origin.or(record.origin.take());
     let is_missing_files = (progress.stored.iter())
         .any(|saved| context.files.describe_file(saved.id).held_count < saved.envelope_count);
     if is_missing_files {
         tracing::error!("spool files are missing or truncated; the peers' copies replace them");
     }
-    let has_lost_files = origins.is_none_or(|(old, new)| old.anchor_inode != new.anchor_inode)
+    let has_lost_files = is_new_disk
+        || is_other_directory
         || Record::is_copied(disk)
         || is_missing_files
         || worst_tail == Tail::Damaged
@@ -60,7 +71,7 @@ pub(super) fn load_context(
     if worst_tail == Tail::Torn {
         record.outage_ids.clear();
     }
-    if worst_tail == Tail::Torn || previous_origin != record.origin {
+    if worst_tail == Tail::Torn || !is_same_origin {
         (record.is_synchronized, record.membership) = (false, None);
     }
     if has_lost_files {

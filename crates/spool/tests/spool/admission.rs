@@ -62,14 +62,8 @@ fn receipt_survives_restarts_for_two_days_and_is_then_erased() {
         assert_eq!(world.send_upload(0, 0).is_ok(), is_remembered);
     }
     world.run_for(1000);
-    assert_eq!(
-        world.relays[0]
-            .disk
-            .list_files("receipts-v1".as_ref())
-            .unwrap()
-            .len(),
-        2
-    );
+    let paths = world.relays[0].disk.list_files("receipts-v1".as_ref());
+    assert_eq!(paths.unwrap().len(), 0);
 }
 
 #[test]

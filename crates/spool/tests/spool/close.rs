@@ -2,7 +2,7 @@
 
 use asterism_envelope::{RelayEpochState, RelayRole};
 use asterism_spool::{Refusal, SpoolSettings, UploadFailure};
-use asterism_storage::MemoryDisk;
+use asterism_storage::{Disk, MemoryDisk};
 
 use crate::harness::*;
 
@@ -214,5 +214,46 @@ fn relays_that_leave_in_turn_do_not_wait_for_repeated_uploads() {
         }
         world.run_for(20 * DELAY_MS);
         assert_eq!((world.count_duplicates(), world.count_files()), (0, 0));
+    }
+}
+
+#[test]
+fn deletion_is_confirmed_if_the_spool_directory_is_gone() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    world.run_for(3000);
+    let disk = &world.relays[0].disk;
+    disk.remove_directory("spool".as_ref()).unwrap();
+    world.epochs.insert(EPOCH, RelayEpochState::Closed);
+    world.wait_until(5000, |world| {
+        !world.get_report(0).stored_epochs.contains(&EPOCH)
+    });
+}
+
+#[test]
+fn receipts_of_an_epoch_are_erased_before_its_deletion_is_confirmed() {
+    for has_restart in [false, true] {
+        let mut world = World::start();
+        world.run_until(1_000_000);
+        world.send_uploads(0, 0..10);
+        world.submit_upload(0, 10, NEXT_EPOCH, false);
+        world.run_for(2 * DELAY_MS);
+        world.epochs.insert(EPOCH, RelayEpochState::Closed);
+        if has_restart {
+            world.restart_relay(0);
+        }
+        world.wait_until(5000, |world| {
+            !world.get_report(0).stored_epochs.contains(&EPOCH)
+        });
+        let disk = &world.relays[0].disk;
+        disk.lose_power();
+        let paths = disk.list_files("receipts-v1".as_ref()).unwrap();
+        let sizes = (paths.iter()).map(|path| disk.open_file(path).unwrap().get_size().unwrap());
+        assert_eq!(sizes.sum::<u64>(), 9, "{paths:?}");
+        assert!(world.send_upload(0, 0).is_err());
+        world.restart_relay(0);
+        world.submit_upload(0, 10, NEXT_EPOCH, true);
+        assert_eq!(world.await_answer(10), Ok(()));
+        assert_eq!(world.get_status(0).stored_envelope_total, 0);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use asterism_envelope::RelayEpochState;
 use asterism_spool::{Refusal, SpoolSettings};
 use asterism_storage::Disk;
 
@@ -237,5 +238,29 @@ fn lost_copy_of_a_segment_delays_it_by_at_most_three_takeover_delays() {
     world.run_for(5);
     world.broken_links.clear();
     world.run_for(3 * TAKEOVER_MS);
+    assert_eq!(world.count_duplicates(), 0);
+}
+
+#[test]
+fn step_of_the_clock_past_the_close_shortens_no_wait() {
+    let mut world = start_below_min_sources();
+    world.run_for(3000);
+    world.relays[0].clock_offset_ms = 2 * WEEK_MS;
+    world.run_for(4 * DELAY_MS);
+    assert_eq!(world.deliveries.len(), 0);
+    world.run_for(2 * DELAY_MS);
+    assert_eq!(world.count_duplicates(), 0);
+}
+
+#[test]
+fn step_of_the_clock_that_the_cluster_confirms_leaves_max_delay() {
+    let mut world = World::start();
+    (0..50).for_each(|number| world.submit_upload(0, number, EPOCH, true));
+    world.run_for(3000);
+    world.relays[0].clock_offset_ms = CLOSE_MS as i64;
+    world.epochs.insert(EPOCH, RelayEpochState::Draining(KEY));
+    world.run_for(DELAY_MS / 2);
+    assert!((120..280).contains(&world.deliveries.len()));
+    world.run_for(DELAY_MS / 2 + 2000);
     assert_eq!(world.count_duplicates(), 0);
 }

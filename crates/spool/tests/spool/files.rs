@@ -1,9 +1,12 @@
 //! What a disk shows, and which disks open.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use asterism_protocol::parse_batch;
-use asterism_storage::{Disk, MemoryDisk, OsDisk};
+use asterism_spool::{Now, SpoolState};
+use asterism_storage::{Disk, File, FileStatus, MemoryDisk, OsDisk};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 use crate::harness::*;
@@ -181,4 +184,77 @@ fn envelopes_of_release_0_2_that_the_close_did_not_await_are_a_loss() {
     );
     world.run_for(10 * DELAY_MS);
     assert_eq!(world.get_report(0).lost_epochs, [].into());
+}
+
+/// Fails to read the attributes of the anchor file.
+#[derive(Debug)]
+struct FailingStatusDisk<'a>(&'a MemoryDisk);
+
+impl Disk for FailingStatusDisk<'_> {
+    fn get_file_status(&self, path: &Path) -> io::Result<FileStatus> {
+        match path == "spool-anchor" {
+            true => Err(io::ErrorKind::OutOfMemory.into()),
+            false => self.0.get_file_status(path),
+        }
+    }
+
+    fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.0.create_file(path)
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.0.open_file(path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.create_directory(path)
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.0.list_directory(path)
+    }
+
+    fn list_files(&self, path: &Path) -> io::Result<Vec<PathBuf>> {
+        self.0.list_files(path)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.0.remove_file(path)
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.remove_directory(path)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.sync_directory(path)
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.0.get_available_bytes()
+    }
+
+    fn get_mount_id(&self) -> String {
+        self.0.get_mount_id()
+    }
+}
+
+#[test]
+fn unreadable_origin_requires_a_synchronization_but_is_no_loss() {
+    let mut world = World::start();
+    let disk_id = world.get_report(0).disk_id;
+    let now = Now {
+        monotonic_ms: 0,
+        unix_ms: SCHEDULE.start_ms(EPOCH),
+    };
+    let disk = FailingStatusDisk(&world.relays[0].disk);
+    let state = SpoolState::open(create_settings(), &disk, [0; 32], now).unwrap();
+    let report = state.create_report(now);
+    assert_eq!((report.disk_id, report.is_synchronized), (disk_id, false));
+    world.restart_relay(0);
+    assert_eq!(world.get_report(0).disk_id, disk_id);
 }

@@ -1,6 +1,7 @@
 //! A relay that runs but makes no progress does not keep envelopes from the cluster.
 
 use asterism_spool::SpoolSettings;
+use asterism_storage::Disk;
 
 use crate::harness::*;
 
@@ -92,4 +93,19 @@ fn backlog_is_delivered_over_a_link_on_which_concurrent_or_full_batches_time_out
         world.run_for(2 * transfer_ms + 30_000);
         assert!(world.count_duplicates() < upload_count as usize);
     }
+}
+
+#[test]
+fn relay_without_its_spool_directory_refuses_uploads_until_it_can_write() {
+    let mut world = World::start();
+    let disk = world.relays[0].disk.clone();
+    disk.remove_directory("spool".as_ref()).unwrap();
+    assert!(world.send_upload(0, 0).is_err());
+    for _ in 0..100 {
+        assert!(!world.get_report(0).accepts_uploads);
+        world.run_for(100);
+    }
+    disk.create_directory("spool".as_ref()).unwrap();
+    world.run_for(2000);
+    world.send_uploads(0, 1..2);
 }

@@ -248,3 +248,41 @@ fn relay_does_not_reclaim_files_between_two_failures_of_its_disk() {
     world.relays[0].disk.set_sync_failure(false);
     world.wait_until(2 * TAKEOVER_MS, |world| world.get_status(0).can_deliver);
 }
+
+#[test]
+fn file_that_a_partitioned_relay_has_delivered_is_taken_over_as_a_repeat() {
+    // The holders have the journal, or the segment.
+    for partition_ms in [0, 6000] {
+        let mut world = World::start();
+        world.send_uploads(0, 0..10);
+        world.run_for(partition_ms + 500);
+        world.isolate_relay(0);
+        world.run_for(DELAY_MS + 2000 - partition_ms);
+        assert_eq!((world.deliveries.len(), world.count_duplicates()), (80, 0));
+        world.kill_relay(0);
+        world.run_for(DELAY_MS);
+        assert!(world.count_duplicates() < 12, "partition_ms={partition_ms}");
+        world.run_for(21 * DELAY_MS);
+        assert_eq!([1, 2].map(|index| world.list_files(index).len()), [0, 0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "duplicates within 100 ms")]
+fn known_issue_takeover_in_a_partition_repeats_the_delivered_part_at_once() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    world.run_for(6000);
+    world.isolate_relay(0);
+    world.run_for(DELAY_MS / 2);
+    world.kill_relay(0);
+    let delivered = world.deliveries.clone();
+    world.run_for(21 * DELAY_MS);
+    let duplicates = (world.deliveries[delivered.len()..].iter())
+        .filter(|delivery| delivered.iter().any(|first| first.id == delivery.id));
+    let times_ms = Vec::from_iter(duplicates.map(|delivery| delivery.time_ms));
+    assert!(
+        times_ms.windows(20).all(|burst| burst[19] - burst[0] > 100),
+        "20 duplicates within 100 ms"
+    );
+}
