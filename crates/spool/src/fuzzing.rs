@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::data::directory::{create_file, load_files};
-use crate::data::segment::{SegmentReader, read_segment};
+use crate::data::segment::{SegmentReader, SkipPolicy, read_segment};
 use crate::data::{FileDecoder, FileId, Layout};
 use crate::message::{PollResponse, Request, decode_message, encode_message};
 
@@ -36,7 +36,7 @@ pub fn check_file(input: &[u8]) {
         let file = disk.open_file(&loaded.id.to_path()).expect("it was loaded");
         let mut reader = SegmentReader::new(FileDecoder::open(&*file).expect("it was loaded"));
         let indexes = loaded.trimmed_count..loaded.envelope_count;
-        let result = reader.read_envelopes(&*file, indexes, false, &mut Vec::new());
+        let result = reader.read_envelopes(&*file, indexes, SkipPolicy::Never, &mut Vec::new());
         let is_verified = read_segment(&disk, loaded.id).is_ok();
         assert!(
             result.is_ok() || !is_verified,

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::format::split_batch;
-use super::segment::SegmentReader;
+use super::segment::{SegmentReader, SkipPolicy};
 use super::{FileDecoder, FileRange, PooledBuffer, ReadError};
 
 /// With the padding for its alignment, a batch fills a buffer of 1 MiB.
@@ -75,6 +75,11 @@ impl SegmentRead {
                 .reader
                 .insert(SegmentReader::new(FileDecoder::open(&*file)?)),
         };
-        reader.read_envelopes(&*file, self.range.indexes.clone(), false, output)
+        reader.read_envelopes(
+            &*file,
+            self.range.indexes.clone(),
+            SkipPolicy::Never,
+            output,
+        )
     }
 }

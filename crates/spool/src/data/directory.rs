@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use asterism_protocol::Epoch;
 use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File, StorageError, erase_file};
 
 use super::format::{DIRECTORY, KEY_END_OFFSET, Source, split_batch};
@@ -22,21 +23,38 @@ pub(crate) struct LoadedFile {
     pub tail: Tail,
 }
 
-/// Passes each file to `add_file`, and returns the paths of those with a damaged header. It reads
-/// only the header of a segment, because the spool may hold the uploads of a whole outage.
+/// The files that could not be loaded.
+#[derive(Default)]
+pub(crate) struct FailedFiles {
+    /// Their headers are damaged.
+    pub damaged_paths: Vec<PathBuf>,
+    /// A later read may succeed.
+    pub unreadable_ids: Vec<FileId>,
+}
+
+/// Passes each file to `add_file`, and returns the others. It reads only the header of a segment,
+/// because the spool may hold the uploads of a whole outage.
 pub(crate) fn load_files(
     disk: &dyn Disk,
     mut add_file: impl FnMut(LoadedFile),
-) -> Result<Vec<PathBuf>, StorageError> {
+) -> Result<FailedFiles, StorageError> {
     let directory = Path::new(DIRECTORY);
     let to_error = |error| StorageError::io(directory, error);
     disk.create_directory(directory).map_err(to_error)?;
-    let mut damaged_paths = Vec::new();
+    let mut failed = FailedFiles::default();
     for name in disk.list_directory(directory).map_err(to_error)? {
         let path = directory.join(name);
         match load_file(disk, &path) {
             Ok(file) => file.into_iter().for_each(&mut add_file),
-            Err(ReadError::Damaged) => damaged_paths.push(path),
+            Err(ReadError::Damaged) => failed.damaged_paths.push(path),
+            Err(ReadError::Unreadable(error)) => match parse_file_id(&path) {
+                Some(id) => failed.unreadable_ids.push(id),
+                // Only the header of format version 1 has the epoch.
+                None => {
+                    tracing::warn!(path = %path.display(), %error, "cannot read a spool file");
+                    failed.damaged_paths.push(path)
+                }
+            },
             Err(ReadError::Io(error)) => return Err(StorageError::io(path, error)),
             Err(ReadError::Version(version)) => {
                 return Err(StorageError::UnsupportedVersion { path, version });
@@ -45,7 +63,7 @@ pub(crate) fn load_files(
     }
     // A crash may have left files that are not durable yet, and peers are about to rely on them.
     sync_directory(disk).map_err(to_error)?;
-    Ok(damaged_paths)
+    Ok(failed)
 }
 
 /// Returns `None` for a foreign file, and for one whose creation or erasure a crash interrupted.
@@ -75,7 +93,8 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
         Some(count) => (count, size_bytes),
         None => {
             file.sync()?;
-            let (batches, end_offset) = read_journal(&decoder, &*file)?;
+            let mut batches = Vec::new();
+            let end_offset = read_journal(&decoder, &*file, &mut batches)?;
             (
                 batches.iter().flat_map(split_batch).count() as u32,
                 end_offset,
@@ -90,6 +109,14 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
         size_bytes,
         tail: classify_tail(&*file, end_offset..size_bytes)?,
     }))
+}
+
+fn parse_file_id(path: &Path) -> Option<FileId> {
+    let (digits, _) = path.file_name()?.to_str()?.split_once('-')?;
+    Some(FileId {
+        epoch: Epoch(digits.parse().ok()?),
+        suffix: parse_suffix(path)?,
+    })
 }
 
 fn parse_suffix(path: &Path) -> Option<[u8; 16]> {

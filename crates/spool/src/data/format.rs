@@ -167,7 +167,10 @@ impl Header {
 pub(crate) enum ReadError {
     #[error("{0}")]
     Io(io::Error),
-    #[error("the file is missing, truncated or unreadable, or fails a checksum")]
+    /// `EIO`, which is a bad sector or an outage of the storage.
+    #[error("{0}")]
+    Unreadable(io::Error),
+    #[error("the file is missing or truncated, or fails a checksum")]
     Damaged,
     #[error("its format version is {0}, expected at most {FORMAT_VERSION}")]
     Version(u32),
@@ -193,7 +196,7 @@ pub(super) fn read_exactly(
     buffer: &mut [u8],
 ) -> Result<(), ReadError> {
     match file.read_at(offset, buffer) {
-        Err(error) if is_media_error(&error) => Err(ReadError::Damaged),
+        Err(error) if is_media_error(&error) => Err(ReadError::Unreadable(error)),
         result => Ok(result?),
     }
 }

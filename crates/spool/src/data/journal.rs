@@ -78,19 +78,20 @@ pub(crate) fn append_journal(
     file.sync()
 }
 
-/// Returns the batches before the first unreadable block, and the offset of that block.
+/// Appends the batches before the first invalid block to `batches`, and returns the offset of that block.
 pub(super) fn read_journal(
     decoder: &FileDecoder,
     source: &(impl Source + ?Sized),
-) -> Result<(Vec<Bytes>, u64), ReadError> {
+    batches: &mut Vec<Bytes>,
+) -> Result<u64, ReadError> {
     let alignment_bytes = match decoder.header.layout {
         Layout::Version1 { .. } => 1,
         _ => DIRECT_IO_ALIGNMENT_BYTES as u64,
     };
-    let (mut batches, mut offset) = (Vec::new(), decoder.body_offset);
+    let mut offset = decoder.body_offset;
     loop {
         let batch = match decoder.read_block(source, offset) {
-            Err(ReadError::Damaged) => return Ok((batches, offset)),
+            Err(ReadError::Damaged) => return Ok(offset),
             result => result?,
         };
         offset += (BLOCK_OVERHEAD_BYTES + batch.len()) as u64;
@@ -108,10 +109,7 @@ pub(super) fn classify_tail(
         return Ok(Tail::Intact);
     }
     let start_offset = offsets.start - offsets.start % DIRECT_IO_ALIGNMENT_BYTES as u64;
-    let bytes = match source.read_range(start_offset, (offsets.end - start_offset) as usize) {
-        Err(ReadError::Damaged) => return Ok(Tail::Damaged),
-        result => result?,
-    };
+    let bytes = source.read_range(start_offset, (offsets.end - start_offset) as usize)?;
     // A commit starts only after the previous one is durable, so only the last one can be torn.
     let mut pages = bytes.chunks(DIRECT_IO_ALIGNMENT_BYTES).rev();
     let is_complete = pages.next().is_some_and(|page| page.ends_with(END_MARKER))

@@ -31,8 +31,26 @@ pub(crate) struct MixInput {
     pub range: FileRange,
     /// The confirmed uploads of a journal, if they are still in memory.
     pub batches: Option<Vec<Bytes>>,
-    /// Whether to leave out unreadable envelopes instead of failing. Such an input is not released.
-    pub skips_damage: bool,
+    /// An input that may skip envelopes is not released.
+    pub skip_policy: SkipPolicy,
+}
+
+/// The errors for which a read leaves out envelopes instead of failing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SkipPolicy {
+    Never,
+    Damaged,
+    DamagedOrUnreadable,
+}
+
+impl SkipPolicy {
+    fn skips_error(self, error: &ReadError) -> bool {
+        match error {
+            ReadError::Damaged => self != Self::Never,
+            ReadError::Unreadable(_) => self == Self::DamagedOrUnreadable,
+            _ => false,
+        }
+    }
 }
 
 pub(crate) struct Segment {
@@ -50,7 +68,7 @@ pub(crate) fn build_segment(
     let mut loaded_envelopes = Vec::new();
     for input in inputs.iter().filter(|input| input.batches.is_none()) {
         match load_input(disk, input, &mut loaded_envelopes) {
-            Err(ReadError::Damaged) if input.skips_damage => {}
+            Err(error) if input.skip_policy.skips_error(&error) => {}
             result => result.map_err(|error| (input.range.id, error))?,
         }
     }
@@ -68,7 +86,7 @@ pub(crate) fn build_segment(
         blocks: blocks.clone(),
         inputs: inputs
             .iter()
-            .filter(|input| !input.skips_damage)
+            .filter(|input| input.skip_policy == SkipPolicy::Never)
             .map(|input| input.range.clone())
             .collect(),
     };
@@ -98,18 +116,30 @@ fn load_input(disk: &dyn Disk, input: &MixInput, output: &mut Vec<Bytes>) -> Res
         return SegmentReader::new(decoder).read_envelopes(
             &*file,
             indexes,
-            input.skips_damage,
+            input.skip_policy,
             output,
         );
     }
-    let (batches, _) = read_journal(&decoder, &*file)?;
+    let mut batches = Vec::new();
+    let result = read_journal(&decoder, &*file, &mut batches);
     let expected_length = output.len() + indexes.len();
     let envelopes =
         (batches.iter()).flat_map(|batch| split_batch(batch).map(|bytes| batch.slice_ref(bytes)));
     output.extend(envelopes.skip(indexes.start as usize).take(indexes.len()));
-    (output.len() == expected_length)
-        .then_some(())
-        .ok_or(ReadError::Damaged)
+    match output.len() == expected_length {
+        true => Ok(()),
+        false => result.and(Err(ReadError::Damaged)),
+    }
+}
+
+/// Checks that a journal has the envelopes of `range`.
+pub(crate) fn verify_journal(disk: &dyn Disk, range: FileRange) -> Result<(), ReadError> {
+    let input = MixInput {
+        range,
+        batches: None,
+        skip_policy: SkipPolicy::Never,
+    };
+    load_input(disk, &input, &mut Vec::new())
 }
 
 fn plan_blocks(envelopes: &[&[u8]]) -> Vec<BlockSize> {
@@ -231,7 +261,7 @@ impl SegmentReader {
         &mut self,
         file: &dyn File,
         mut indexes: Range<u32>,
-        skips_damage: bool,
+        skip_policy: SkipPolicy,
         output: &mut Vec<Bytes>,
     ) -> Result<(), ReadError> {
         while !indexes.is_empty() {
@@ -252,7 +282,7 @@ impl SegmentReader {
             let batch = self
                 .batch
                 .insert(match self.batch.clone().map_or_else(read_batch, Ok) {
-                    Err(ReadError::Damaged) if skips_damage => Bytes::new(),
+                    Err(error) if skip_policy.skips_error(&error) => Bytes::new(),
                     result => result?,
                 });
             let envelopes = split_batch(batch).skip(skipped_count as usize);

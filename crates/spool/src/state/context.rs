@@ -21,6 +21,9 @@ use crate::message::{FileStatus, Operation, Request, encode_message};
 use crate::window::Window;
 use crate::{Action, Job, Now, Refusal, SpoolSettings};
 
+/// A file that no peer has replaced counts as damaged after this many takeover delays of `EIO`.
+const UNREADABLE_TIMEOUT_FACTOR: i64 = 20;
+
 pub(super) struct Context {
     pub settings: SpoolSettings,
     /// The time of the current event.
@@ -194,6 +197,7 @@ impl Context {
             is_transferring: false,
             has_partial_step: false,
             save_number: None,
+            retry_ms: i64::MIN,
             window,
             drawn_ms: i64::MIN,
             stored_ms: now_ms,
@@ -231,6 +235,15 @@ impl Context {
     pub fn handle_read_error(&mut self, id: FileId, error: &ReadError) {
         match error {
             ReadError::Io(error) => self.disk.record_error(error, self.now_ms()),
+            ReadError::Unreadable(error) => {
+                let (now_ms, delay_ms) = (self.now_ms(), self.settings.get_takeover_delay_ms());
+                if let Some(since_ms) = self.files.mark_unreadable(id, now_ms, now_ms + delay_ms) {
+                    self.disk.record_error(error, now_ms);
+                    if now_ms - since_ms >= UNREADABLE_TIMEOUT_FACTOR * delay_ms {
+                        self.handle_read_error(id, &ReadError::Damaged);
+                    }
+                }
+            }
             _ if self.files.mark_damaged(id) => self.replace_disk_id(),
             _ => {}
         }

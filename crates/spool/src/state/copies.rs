@@ -93,13 +93,20 @@ pub(super) fn receive_segment(
         return Err(create_conflict());
     }
     let replaces_file = statuses.any(|(_, status)| status.held_count > 0);
+    // The start could not read its header, so the entry describes no segment.
+    if (context.files.get(id))
+        .is_some_and(|file| file.state == FileState::Damaged && !file.is_segment && !file.is_locked)
+    {
+        context.files.remove_file(id, context.now_ms());
+        context.add_file(id, decoder.header.clone(), FileState::Damaged);
+    }
     match context
         .files
         .get(id)
         .map(|file| (file.state, file.is_locked))
     {
         Some((FileState::Complete, _)) => return Ok(Some(encode_message(&()))),
-        Some((FileState::Damaged, false)) => {}
+        Some((FileState::Damaged | FileState::Unreadable { .. }, false)) => {}
         Some(_) => return Err(create_conflict()),
         None if context.is_full() && !replaces_file => return Err(Refusal::Full.into()),
         None => _ = context.add_file(id, decoder.header, FileState::Creating),

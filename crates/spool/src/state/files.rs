@@ -40,6 +40,8 @@ pub(super) struct File {
     pub has_partial_step: bool,
     /// The number of the last save that has listed it in [`Progress::stored`].
     pub save_number: Option<u64>,
+    /// After `EIO`, it is not read again before this time.
+    pub retry_ms: i64,
     pub window: Window,
     /// The time up to which due envelopes were drawn.
     pub drawn_ms: i64,
@@ -69,7 +71,11 @@ pub(super) enum FileState {
     /// A segment of an earlier process, whose blocks have not been read yet.
     Unverified,
     Complete,
-    /// Some envelopes are unreadable. It counts as no copy, and releases nothing.
+    /// Its reads have failed with `EIO` since this time. It counts as no copy until one succeeds.
+    Unreadable {
+        since_ms: i64,
+    },
+    /// Some envelopes are lost. It counts as no copy, and releases nothing.
     Damaged,
     /// It waits for its erasure.
     Obsolete,
@@ -97,6 +103,10 @@ impl File {
             FileState::Creating | FileState::Obsolete => 0,
             _ => self.envelope_count.saturating_sub(self.released_count),
         }
+    }
+
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self.state, FileState::Unreadable { .. })
     }
 
     pub fn get_view(&self, peer_index: usize) -> View {
@@ -318,10 +328,28 @@ impl Files {
         }
     }
 
+    /// Returns since when the file is unreadable, unless it is damaged or not needed.
+    pub fn mark_unreadable(&mut self, id: FileId, now_ms: i64, retry_ms: i64) -> Option<i64> {
+        let file = self.get_mut(id)?;
+        file.retry_ms = retry_ms;
+        match file.state {
+            FileState::Unverified | FileState::Complete => {
+                file.state = FileState::Unreadable { since_ms: now_ms };
+                file.ownership = Ownership::Backup;
+                self.take_inputs(id);
+                Some(now_ms)
+            }
+            FileState::Unreadable { since_ms } => Some(since_ms),
+            _ => None,
+        }
+    }
+
     /// Returns whether the damage is new.
     pub fn mark_damaged(&mut self, id: FileId) -> bool {
-        let is_intact =
-            |file: &&mut File| matches!(file.state, FileState::Unverified | FileState::Complete);
+        let is_intact = |file: &&mut File| {
+            matches!(file.state, FileState::Unverified | FileState::Complete)
+                || file.is_unreadable()
+        };
         let Some(file) = self.get_mut(id).filter(is_intact) else {
             return false;
         };

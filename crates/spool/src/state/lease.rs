@@ -142,6 +142,9 @@ impl<'a> Arbiter<'a> {
     }
 
     pub fn decide_ownership(&self, file: &File) -> Ownership {
+        if file.is_unreadable() {
+            return Ownership::Backup;
+        }
         let (is_owner, since_ms) = match file.ownership {
             Ownership::Claimed { since_ms } => (false, since_ms),
             ownership => (ownership == Ownership::Owner, self.now_ms),

@@ -15,7 +15,7 @@ use super::context::{Context, Purpose};
 use super::files::{File, FileState};
 use super::lease::Ownership;
 use crate::data::directory::create_file;
-use crate::data::segment::{MixInput, Segment, build_segment};
+use crate::data::segment::{MixInput, Segment, SkipPolicy, build_segment};
 use crate::data::{FileId, FilePrefix, FileRange, Output, Pool, ReadError};
 use crate::message::Operation;
 use crate::window::Window;
@@ -76,7 +76,9 @@ impl Mixer {
                 && match file.state {
                     // Its readable envelopes matter only if the other copy may be lost too.
                     FileState::Damaged => {
-                        context.record.get_epoch(id.epoch).is_incomplete && context.can_deliver
+                        context.record.get_epoch(id.epoch).is_incomplete
+                            && context.can_deliver
+                            && now_ms >= file.retry_ms
                     }
                     _ => !file.is_segment,
                 }
@@ -142,6 +144,7 @@ impl Mixer {
 
     fn start_mix(&mut self, context: &mut Context, pool: Pool, ids: &[FileId]) {
         let (id, header) = context.create_header(pool, merge_windows(context, pool, ids));
+        let is_draining = context.record.get_epoch(pool.epoch).is_draining();
         let inputs = Vec::from_iter(ids.iter().map(|&id| {
             let (file, cache) = (&mut context.files[id], self.cached_journals.get(&id));
             file.is_locked = true;
@@ -152,7 +155,12 @@ impl Mixer {
                     indexes: file.released_count..end_index,
                 },
                 batches: cache.map(|(_, batches)| batches.clone()),
-                skips_damage: file.state == FileState::Damaged,
+                // Until the close, an unreadable block may become readable again.
+                skip_policy: match (file.state, is_draining) {
+                    (FileState::Damaged, true) => SkipPolicy::DamagedOrUnreadable,
+                    (FileState::Damaged, false) => SkipPolicy::Damaged,
+                    _ => SkipPolicy::Never,
+                },
             }
         }));
         let mix = Mix {

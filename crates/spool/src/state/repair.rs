@@ -9,8 +9,8 @@ use super::context::{Context, Purpose};
 use super::files::{File, FileState};
 use super::lease::Ownership;
 use super::peers::{OWN_INDEX, Peers};
-use crate::data::segment::read_segment;
-use crate::data::{FileId, Output, ReadError};
+use crate::data::segment::{read_segment, verify_journal};
+use crate::data::{FileId, FileRange, Output, ReadError};
 use crate::message::Operation;
 
 const MAX_TRANSFER_COUNT: usize = 2;
@@ -20,7 +20,7 @@ pub(super) struct Repair {
     /// Segments and the peers that lack them, the most urgent last.
     transfers: Vec<(FileId, usize)>,
     running_transfer_count: usize,
-    unverified_segments: Vec<FileId>,
+    unverified_files: Vec<FileId>,
     is_verifying: bool,
 }
 
@@ -49,10 +49,10 @@ impl Repair {
             .sort_by_cached_key(|&(id, _)| context.files[id].lacks_copy(&context.peers));
         self.start_transfers(context);
         if !self.is_verifying {
-            let segments =
-                (context.files.iter()).filter(|(_, file)| file.state == FileState::Unverified);
-            self.unverified_segments = segments.map(|(id, _)| id).collect();
-            self.verify_next_segment(context);
+            let files = (context.files.iter())
+                .filter(|(_, file)| needs_verification(file) && context.now_ms() >= file.retry_ms);
+            self.unverified_files = files.map(|(id, _)| id).collect();
+            self.verify_next_file(context);
         }
     }
 
@@ -61,7 +61,7 @@ impl Repair {
         while self.running_transfer_count < MAX_TRANSFER_COUNT
             && let Some((id, peer_index)) = self.transfers.pop()
         {
-            if try_lock_file(context, id, FileState::Complete) {
+            if try_lock_file(context, id, |file| file.state == FileState::Complete) {
                 context.files[id].is_transferring = true;
                 self.running_transfer_count += 1;
                 context.run_job(move |disk| Output::CopyRead {
@@ -112,15 +112,20 @@ impl Repair {
         self.start_transfers(context);
     }
 
-    fn verify_next_segment(&mut self, context: &mut Context) {
+    fn verify_next_file(&mut self, context: &mut Context) {
         while !self.is_verifying
-            && let Some(id) = self.unverified_segments.pop()
+            && let Some(id) = self.unverified_files.pop()
         {
-            if try_lock_file(context, id, FileState::Unverified) {
+            if try_lock_file(context, id, needs_verification) {
                 self.is_verifying = true;
+                let file = &context.files[id];
+                let (is_segment, indexes) = (file.is_segment, 0..file.envelope_count);
                 context.run_job(move |disk| Output::SegmentVerified {
                     id,
-                    result: read_segment(disk, id).map(drop),
+                    result: match is_segment {
+                        true => read_segment(disk, id).map(drop),
+                        false => verify_journal(disk, FileRange { id, indexes }),
+                    },
                 });
             }
         }
@@ -137,12 +142,16 @@ impl Repair {
             Ok(()) => context.files.complete_segment(id, context.now_ms()),
             Err(error) => context.handle_read_error(id, &error),
         }
-        self.verify_next_segment(context);
+        self.verify_next_file(context);
     }
 }
 
-fn try_lock_file(context: &mut Context, id: FileId, state: FileState) -> bool {
-    let file = context.files.get_mut(id).filter(|file| file.state == state);
+fn needs_verification(file: &File) -> bool {
+    file.state == FileState::Unverified || file.is_unreadable()
+}
+
+fn try_lock_file(context: &mut Context, id: FileId, is_eligible: fn(&File) -> bool) -> bool {
+    let file = context.files.get_mut(id).filter(|file| is_eligible(file));
     file.is_some_and(|file| !std::mem::replace(&mut file.is_locked, true))
 }
 

@@ -175,6 +175,7 @@ impl SpoolState {
             || (pending_peers.peek().is_none() && polls::is_ready(context));
         self.summary.is_caught_up = pending_peers.all(|peer| peer.is_responsive == Some(false))
             && context.peers.iterate_neighbors().any(has_replicated)
+            && !context.files.iter().any(|(_, file)| file.is_unreadable())
             && context.record.is_synchronized == self.checkpoint.saved_record.is_synchronized;
         drop(pending_peers);
         if self.summary.peer_indexes != context.peers.neighbors() {

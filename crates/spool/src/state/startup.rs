@@ -5,11 +5,15 @@ use asterism_storage::{Disk, StorageError};
 use super::context::Context;
 use super::files::FileState;
 use super::receipts::Receipts;
-use crate::data::directory::{erase_path, load_files, overwrite_key};
+use crate::data::directory::{FailedFiles, erase_path, load_files, overwrite_key};
 use crate::data::journal::Tail;
 use crate::data::record::{Origin, Record};
-use crate::data::{FilePrefix, Layout};
+use crate::data::{FileId, FilePrefix, Layout, Pool};
+use crate::window::Window;
 use crate::{Now, SpoolSettings};
+
+/// More than any file has. The mixer reads a damaged file up to its end.
+const UNKNOWN_ENVELOPE_COUNT: u32 = 1 << 20;
 
 /// Loads every file as a backup. The peers then tell which are released, and who owns the rest.
 pub(super) fn load_context(
@@ -26,7 +30,10 @@ pub(super) fn load_context(
     for &epoch in &context.receipts.stored_epochs {
         context.record.epochs.entry(epoch).or_default();
     }
-    let damaged_paths = load_files(disk, |loaded| {
+    let FailedFiles {
+        damaged_paths,
+        unreadable_ids,
+    } = load_files(disk, |loaded| {
         let state = match loaded.header.layout {
             Layout::Segment { .. } => FileState::Unverified,
             _ => FileState::Complete,
@@ -44,6 +51,9 @@ pub(super) fn load_context(
             context.files.damaged_file_total += 1;
         }
     })?;
+    for &id in &unreadable_ids {
+        add_unreadable_file(&mut context, id);
+    }
     for prefix in progress.released {
         context.files.record_release(prefix, now_ms, now_ms);
     }
@@ -67,7 +77,8 @@ pub(super) fn load_context(
         || Record::is_copied(disk)
         || is_missing_files
         || worst_tail == Tail::Damaged
-        || !damaged_paths.is_empty();
+        || !damaged_paths.is_empty()
+        || !unreadable_ids.is_empty();
     if worst_tail == Tail::Torn {
         record.outage_ids.clear();
     }
@@ -95,4 +106,18 @@ pub(super) fn load_context(
     }
     context.disk.available_bytes = disk.get_available_bytes().unwrap_or(0);
     Ok(context)
+}
+
+/// Keeps a file without a known header as a damaged one, so that it stays until it is replaced.
+fn add_unreadable_file(context: &mut Context, id: FileId) {
+    tracing::error!(file = %id, "a spool file is unreadable; a peer's copy replaces it");
+    let pool = Pool {
+        epoch: id.epoch,
+        is_repeat: false,
+    };
+    let window = Window::new(&context.settings, context.now_ms(), false, false);
+    let (_, header) = context.create_header(pool, window);
+    let file = context.add_file(id, header, FileState::Damaged);
+    file.envelope_count = UNKNOWN_ENVELOPE_COUNT;
+    context.files.damaged_file_total += 1;
 }

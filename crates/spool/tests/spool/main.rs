@@ -6,5 +6,6 @@ mod copies;
 mod delay;
 mod files;
 mod harness;
+mod read_errors;
 mod stalls;
 mod takeover;

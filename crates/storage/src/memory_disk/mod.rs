@@ -86,12 +86,17 @@ impl MemoryDisk {
 
     /// Makes every read of a file fail with `EIO`, until another file replaces it.
     pub fn fail_reads(&self, path: &Path) -> io::Result<()> {
-        self.state
-            .lock()
-            .namespace
-            .get_file(path)?
-            .lock()
-            .is_unreadable = true;
+        self.set_unreadable(path, true)
+    }
+
+    /// Reverses [`Self::fail_reads`].
+    pub fn restore_reads(&self, path: &Path) -> io::Result<()> {
+        self.set_unreadable(path, false)
+    }
+
+    fn set_unreadable(&self, path: &Path, is_unreadable: bool) -> io::Result<()> {
+        let state = self.state.lock();
+        state.namespace.get_file(path)?.lock().is_unreadable = is_unreadable;
         Ok(())
     }
 
