@@ -162,7 +162,10 @@ impl Simulation {
         complete: impl FnOnce(&mut Self, Option<HttpResponse>) + 'static,
     ) {
         if request.service == Service::Randomness {
-            let response = self.evaluate_elements(&request);
+            let response = match request.body {
+                Some(_) => self.evaluate_elements(&request),
+                None => Some(self.serve_keys_document()),
+            };
             return self.schedule_event(5, |simulation| complete(simulation, response));
         }
         // Like a DNS name, a URL follows the relays that join and leave.
@@ -180,6 +183,13 @@ impl Simulation {
         };
         let link = (Address::Client, Address::Relay(relay));
         self.send_request(link, REQUEST_TIMEOUT_MS, serve_request, complete);
+    }
+
+    /// Clients ask for it only to confirm that the previous epoch's key is destroyed.
+    fn serve_keys_document(&self) -> HttpResponse {
+        let epoch = self.scenario.schedule.epoch_at(self.now_ms);
+        let body = format!(r#"{{"current_epoch": {epoch}, "public_keys": {{}}}}"#);
+        build_response(200, body)
     }
 
     fn evaluate_elements(&mut self, request: &HttpRequest) -> Option<HttpResponse> {
