@@ -213,6 +213,10 @@ def test_loss_of_both_copies_marks_every_view(create_scenario, tmp_path, faults)
             path.unlink() if fault == "delete" else path.write_bytes(b"")
         if fault != "down":
             relay.start_process()
+    if "down" in faults:
+        wait_until(lambda: "drain_timed_out" in list_codes(cluster), "the drain times out", timeout_s=180)
+        assert fetch_epoch_status(cluster, 0)["is_draining"]
+        cluster.run_command("epoch", "force-close", "0", "--yes")
     scenario.wait_for_close(0)
     url = cluster.list_urls("operator")[0]
     accepted_count = scenario.client.read_totals(url, 0).reports["accepted"]

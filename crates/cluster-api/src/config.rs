@@ -45,7 +45,7 @@ pub struct ClusterSettings {
     pub replication_factor: Option<u8>,
     /// Shards per epoch. `None` derives it from the number of storage nodes.
     pub shard_count: Option<u16>,
-    /// For how much of the cluster's available time a close waits for relays. `None` is one day.
+    /// How long a close may wait for relays before it raises `drain_timed_out`. `None` is one day.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub drain_timeout_s: Option<u64>,
 }

@@ -12,7 +12,7 @@ use asterism_shard::ShardQuery;
 use asterism_storage::FormatVersion;
 
 use crate::message::{Message, Request, Response};
-use crate::metadata::{Change, RecoveryChanges};
+use crate::metadata::{Change, RecoveryChanges, RelayChange};
 
 pub(crate) trait Versioned {
     fn get_required_version(&self) -> FormatVersion;
@@ -132,11 +132,26 @@ impl Versioned for Change {
             | Self::RecordIncident(_)
             | Self::MarkLostReports(_) => FormatVersion::V2,
             Self::Recover(changes) => changes.get_required_version(),
-            Self::Relay(..)
-            | Self::CountDrainTime(..)
+            Self::Relay(_, change) => change.get_required_version(),
+            Self::CountDrainTime(..)
             | Self::SetExpectedMetricCount(_)
             | Self::ReserveKey(..)
             | Self::SetOldRelayCount(..) => FormatVersion::V3,
+        }
+    }
+}
+
+impl Versioned for RelayChange {
+    fn get_required_version(&self) -> FormatVersion {
+        match self {
+            Self::SetDisk(_)
+            | Self::SetSynchronized(_)
+            | Self::SetOutageIds(_)
+            | Self::ConfirmDrain(_)
+            | Self::ConfirmDeletion(_)
+            | Self::ConfirmHandover
+            | Self::SetRole(_) => FormatVersion::V3,
+            Self::MarkNew | Self::MarkFormerDisk | Self::SetSilent(_) => FormatVersion::V4,
         }
     }
 }

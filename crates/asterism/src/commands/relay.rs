@@ -239,8 +239,9 @@ async fn remove_relay(directory: &Path, name: &str, is_forced: bool) -> Result<(
     let number = service.check_removal(name)?;
     match has_cluster {
         true => match remove_member(directory, name, is_forced).await {
-            // The relay has never joined.
-            Err(error) if get_response_status(&error) == Some(StatusCode::NOT_FOUND) => {}
+            Err(error) if has_never_joined(directory, name, &error).await? => print_line(
+                format_args!("Removed {name}, which has never joined the cluster."),
+            )?,
             result => result?,
         },
         false => print_line(format_args!(
@@ -249,6 +250,19 @@ async fn remove_relay(directory: &Path, name: &str, is_forced: bool) -> Result<(
     }
     service.remove_relay(directory, number)?;
     service.publish(directory)
+}
+
+/// Returns whether `error` is the cluster's refusal to remove a relay that it does not know.
+async fn has_never_joined(directory: &Path, name: &str, error: &anyhow::Error) -> Result<bool> {
+    let status_code = get_response_status(error);
+    if !matches!(
+        status_code,
+        Some(StatusCode::NOT_FOUND | StatusCode::UNPROCESSABLE_ENTITY)
+    ) {
+        return Ok(false);
+    }
+    let status = OperatorClient::load(directory)?.get_status().await?;
+    Ok((status.relays.iter()).all(|relay| relay.report.name != name))
 }
 
 async fn remove_member(directory: &Path, name: &str, is_forced: bool) -> Result<()> {

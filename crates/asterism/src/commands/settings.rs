@@ -21,7 +21,7 @@ pub struct Arguments {
     /// Shards of each epoch that is not prepared yet, or "auto".
     #[arg(long, value_name = "N", group = "setting", value_parser = parse_shard_count)]
     shard_count: Option<ShardCountRequest>,
-    /// How long a close waits for missing relays while the cluster is available. Initially 24h.
+    /// How long a close may wait for missing relays before `drain_timed_out` is raised. Initially 24h.
     #[arg(long, value_name = "DURATION", group = "setting")]
     drain_timeout: Option<humantime::Duration>,
 }

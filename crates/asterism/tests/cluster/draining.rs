@@ -38,35 +38,38 @@ async fn recover_from_third_node(cluster: &mut TestCluster) {
 
 #[tokio::test]
 async fn close_without_the_relays_is_incomplete_for_good() {
-    let run_case = async |line: &str| {
-        let options = "--nodes 1 --randomness-nodes 1 --epoch-length 8s --grace-period 2s";
-        let mut cluster = TestCluster::start(options).await;
-        cluster.kill_processes(&["relay-1", "relay-2"]).await;
-        let schedule = cluster.get_collector_config().await.schedule();
-        let epoch = schedule.epoch_at(read_unix_ms()).0;
-        wait_for_epoch(&cluster, epoch, json!({ "is_draining": true })).await;
-        cluster
-            .directory
-            .run_command(&line.replace("EPOCH", &epoch.to_string()))
-            .await;
-        wait_for_epoch(&cluster, epoch, json!({ "state": "closed" })).await;
-        cluster.start_missing_processes().await;
-        cluster
-            .wait_for_relay_causes(&["relay_envelopes_lost"])
-            .await;
-        cluster
-            .directory
-            .run_command("acknowledge relay_envelopes_lost")
-            .await;
-        let expected = json!({ "is_incomplete": true, "deletion": "confirmed" });
-        wait_for_epoch(&cluster, epoch, expected).await;
-        let line = format!("export --epoch {epoch} --metric {METRIC_NAME}");
-        cluster.directory.assert_failure(&line, "incomplete").await;
+    let options = "--nodes 1 --randomness-nodes 1 --epoch-length 8s --grace-period 2s";
+    let mut cluster = TestCluster::start(options).await;
+    cluster.kill_processes(&["relay-1", "relay-2"]).await;
+    let schedule = cluster.get_collector_config().await.schedule();
+    let epoch = schedule.epoch_at(read_unix_ms()).0;
+    wait_for_epoch(&cluster, epoch, json!({ "is_draining": true })).await;
+    cluster
+        .directory
+        .run_command("settings --drain-timeout 2s")
+        .await;
+    let is_timed_out = async || {
+        let causes = cluster.get_field("/v1/status", "/health/causes").await;
+        causes.to_string().contains("drain_timed_out")
     };
-    tokio::join!(
-        run_case("epoch force-close EPOCH --yes"),
-        run_case("settings --drain-timeout 2s")
-    );
+    wait_until_equal("presence of the cause", is_timed_out, true).await;
+    let expected = json!({ "is_draining": true, "is_incomplete": false });
+    wait_for_epoch(&cluster, epoch, expected).await;
+    let line = format!("epoch force-close {epoch} --yes");
+    cluster.directory.run_command(&line).await;
+    wait_for_epoch(&cluster, epoch, json!({ "state": "closed" })).await;
+    cluster.start_missing_processes().await;
+    cluster
+        .wait_for_relay_causes(&["relay_envelopes_lost"])
+        .await;
+    cluster
+        .directory
+        .run_command("acknowledge relay_envelopes_lost")
+        .await;
+    let expected = json!({ "is_incomplete": true, "deletion": "confirmed" });
+    wait_for_epoch(&cluster, epoch, expected).await;
+    let line = format!("export --epoch {epoch} --metric {METRIC_NAME}");
+    cluster.directory.assert_failure(&line, "incomplete").await;
 }
 
 #[tokio::test]

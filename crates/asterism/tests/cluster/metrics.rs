@@ -256,8 +256,9 @@ async fn annotations_can_be_updated_and_an_expired_metric_is_retired() {
             break;
         }
     }
+    // The relays already have the configuration of epoch 1.
     cluster
-        .wait_for_field("/v1/metrics", "/retired/theme", 0)
+        .wait_for_field("/v1/metrics", "/retired/theme", 1)
         .await;
     wait_until_equal("presence of the notice", has_notice, false).await;
     directory.run_command(apply).await;

@@ -189,3 +189,21 @@ async fn uploads_are_refused_after_a_recovery_has_replaced_the_epochs_key() {
     release.report_once("a/b/c", 50).await;
     (cluster.wait_for_rows(epoch, &build_rows("a/b/c", 50, 50))).await;
 }
+
+#[tokio::test]
+async fn relay_that_never_started_can_be_removed() {
+    let cluster = TestCluster::start(ONE_NODE).await;
+    let directory = &cluster.directory;
+    let expected_config = directory.run_command("client-config").await;
+    directory.run_command("relay add").await;
+    assert_ne!(
+        directory.run_command("client-config").await,
+        expected_config
+    );
+    let output = directory.run_command("relay remove 4").await;
+    assert!(output.contains("never joined"), "{output}");
+    assert_eq!(
+        directory.run_command("client-config").await,
+        expected_config
+    );
+}

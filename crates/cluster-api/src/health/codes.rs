@@ -58,8 +58,11 @@ define_codes! {
         "Treat the epoch's counts as lower bounds, and find out why the relays could not \
          deliver. Then run `asterism acknowledge relay_envelopes_lost`.";
     DrainOverdue = "drain_overdue", Critical Condition,
-        "Have the relay operator start the relays with their disks. Otherwise the epoch closes as \
-         incomplete after the drain timeout, or at once with `asterism epoch force-close`.";
+        "Have the relay operator start the relays with their disks. The close waits until they \
+         have delivered their confirmed reports.";
+    DrainTimedOut = "drain_timed_out", Critical Condition,
+        "Have the relays started with their disks, or remove those whose disks are lost with \
+         `asterism relay remove --force`. `asterism epoch force-close` gives up their reports.";
     RelayDeletionOverdue = "relay_deletion_overdue", Critical Condition,
         "Have the relay operator start the relay, which then deletes. Otherwise have its disk \
          erased, and remove it by force.";
@@ -163,6 +166,8 @@ define_codes! {
     NodeDraining = "node_draining", Info Condition,
         "Do not stop it until it is no longer listed. The removal waits for every other node that \
          is down, so start or remove those too.";
+    DeletionPending = "deletion_pending", Info Condition,
+        "Start the node or the relay if it is down. It then deletes them.";
     ResultsIncomplete = "results_incomplete", Info Condition,
         "Treat the counts as lower bounds. `asterism export` needs --allow-incomplete.";
 }

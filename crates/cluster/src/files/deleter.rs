@@ -76,12 +76,15 @@ impl Deleter {
     pub fn list_stored_epochs(&self, state: &StateFile, sync: &MetadataSync) -> BTreeSet<Epoch> {
         let mut epochs = self.stored_epochs.clone();
         for (&epoch, record) in sync.metadata().iter().flat_map(|metadata| &metadata.epochs) {
-            let is_confirmed = record.state == EpochState::Closed
-                && !record.pending_deletions.contains(&state.current.node_id);
-            if !is_confirmed && self.may_store_epoch(state, epoch) {
+            if record.state != EpochState::Closed && self.may_store_epoch(state, epoch) {
                 epochs.insert(epoch);
             }
         }
+        let deletions =
+            (sync.metadata().into_iter()).flat_map(|metadata| metadata.iterate_pending_deletions());
+        let own_epochs =
+            deletions.filter_map(|(epoch, node)| (node == state.current.node_id).then_some(epoch));
+        epochs.extend(own_epochs.filter(|&epoch| self.may_store_epoch(state, epoch)));
         epochs
     }
 

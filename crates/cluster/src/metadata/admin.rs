@@ -64,6 +64,12 @@ impl Metadata {
             AdminCommand::Recover { .. } => Err("a recovery is not a log entry".into()),
             AdminCommand::Acknowledge(selection) => self.acknowledge_incidents(selection),
             AdminCommand::ExpireResults(last) => {
+                if self.supports_v4() {
+                    let deletions = self.iterate_pending_deletions();
+                    self.expired_deletions = deletions
+                        .filter(|&(epoch, _)| epoch <= last || !self.epochs.contains_key(&epoch))
+                        .collect();
+                }
                 let expired = self
                     .epochs
                     .extract_if(..=last, |_, record| record.state == EpochState::Closed);

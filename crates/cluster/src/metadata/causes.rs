@@ -50,6 +50,7 @@ pub(super) fn compute_health(
     for entry in &status.epochs {
         causes.extend(list_epoch_causes(metadata, status, entry));
     }
+    causes.extend(list_deletion_causes(metadata, status));
     causes.extend(list_disputed_results(metadata, observations));
     causes.extend(list_relay_causes(observations, status));
     causes.extend(metadata.iterate_open_incidents().cloned());
@@ -141,10 +142,7 @@ fn is_time_unconfirmed(status: &ClusterStatus) -> bool {
         && status.cluster_time_ms > status.confirmed_time_ms + MAX_UNREPORTED_LAG_MS
 }
 
-pub(super) fn find_missing_collector(
-    metadata: &Metadata,
-    observations: &Observations,
-) -> Option<Cause> {
+fn find_missing_collector(metadata: &Metadata, observations: &Observations) -> Option<Cause> {
     // Storage nodes lack a collector only in a cluster with collector-only nodes.
     let has_separate_collectors = metadata
         .members
@@ -198,6 +196,7 @@ fn list_epoch_causes(
 ) -> impl Iterator<Item = Cause> {
     let close_ms = status.settings.schedule.close_ms(entry.epoch);
     let overdue_ms = status.confirmed_time_ms.saturating_sub(close_ms);
+    let drain_timeout_ms = status.settings.get_drain_timeout_s().saturating_mul(1000);
     let is_closed = entry.state == EpochState::Closed;
     let relays = &entry.pending_relays;
     let is_unavailable = entry.availability == Availability::Unavailable;
@@ -223,10 +222,11 @@ fn list_epoch_causes(
             &format!("The close waits for the relays {relays:?} 10 minutes after the grace period"),
         ),
         (
-            is_closed && !relays.is_empty() && overdue_ms > DELETION_DEADLINE_MS,
-            CauseCode::RelayDeletionOverdue,
+            entry.is_draining && overdue_ms > drain_timeout_ms,
+            CauseCode::DrainTimedOut,
             &format!(
-                "Envelopes may remain on the relays {relays:?} 15 minutes after the grace period"
+                "The close still waits for the relays {relays:?} after the drain timeout, so \
+                 sealed reports are not deleted"
             ),
         ),
         (
@@ -254,16 +254,54 @@ fn list_epoch_causes(
             "The results may lack reports that were acknowledged",
         ),
     ]);
-    // Unlike those of `entry`, these exclude removed nodes, which have an incident.
-    let undeleted_nodes = &metadata.epochs[&entry.epoch].pending_deletions;
-    let deletion = select_causes([(
-        !undeleted_nodes.is_empty() && overdue_ms > DELETION_DEADLINE_MS,
-        CauseCode::DeletionOverdue,
-        "Sealed reports may remain 15 minutes after the grace period",
-    )]);
-    causes
-        .chain(deletion.map(|cause| cause.with_nodes(undeleted_nodes.iter().copied())))
-        .map(|cause| cause.with_epochs([entry.epoch]))
+    causes.map(|cause| cause.with_epochs([entry.epoch]))
+}
+
+/// Lists the deletions that are overdue, and those that `status` lacks because their epoch has
+/// expired. A removed node has an incident instead.
+fn list_deletion_causes(metadata: &Metadata, status: &ClusterStatus) -> Vec<Cause> {
+    let mut holders = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    for (epoch, node) in metadata.iterate_pending_deletions() {
+        holders.entry(epoch).or_default().0.push(node);
+    }
+    for (epoch, name) in metadata.iterate_relay_deletions() {
+        holders.entry(epoch).or_default().1.push(name);
+    }
+    let causes = holders.into_iter().flat_map(|(epoch, (nodes, relays))| {
+        let close_ms = status.settings.schedule.close_ms(epoch);
+        let is_overdue = status.confirmed_time_ms.saturating_sub(close_ms) > DELETION_DEADLINE_MS;
+        let is_expired = !is_overdue && !metadata.epochs.contains_key(&epoch);
+        let node_causes = select_causes([
+            (
+                !nodes.is_empty() && is_overdue,
+                CauseCode::DeletionOverdue,
+                "Sealed reports may remain 15 minutes after the grace period",
+            ),
+            (
+                !nodes.is_empty() && is_expired,
+                CauseCode::DeletionPending,
+                "Sealed reports of an expired epoch may remain",
+            ),
+        ]);
+        let relay_causes = select_causes([
+            (
+                !relays.is_empty() && is_overdue,
+                CauseCode::RelayDeletionOverdue,
+                &format!(
+                    "Envelopes may remain on the relays {relays:?} 15 minutes after the grace period"
+                ),
+            ),
+            (
+                !relays.is_empty() && is_expired,
+                CauseCode::DeletionPending,
+                &format!("Envelopes of an expired epoch may remain on the relays {relays:?}"),
+            ),
+        ]);
+        (node_causes.map(move |cause| cause.with_nodes(nodes.iter().copied())))
+            .chain(relay_causes)
+            .map(move |cause| cause.with_epochs([epoch]))
+    });
+    causes.collect()
 }
 
 /// Lists the shards that cannot close because their replicas have written different results.

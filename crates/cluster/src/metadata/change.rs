@@ -31,7 +31,7 @@ pub(crate) enum Change {
     MarkLostReports(Epoch),
     Recover(RecoveryChanges),
     Relay(String, RelayChange),
-    /// The cluster could take the batches of a draining epoch at this cluster time.
+    /// Only release 0.3.0 proposes it. It closes the epoch after the drain timeout.
     CountDrainTime(Epoch, u64),
     SetExpectedMetricCount(u32),
     ReserveKey(Epoch, [u8; 32]),
@@ -111,7 +111,9 @@ impl Metadata {
                 }
             }
             Change::ConfirmDeletion(epoch, node) => {
-                self.get_epoch_mut(epoch)?.pending_deletions.remove(&node);
+                if !self.expired_deletions.remove(&(epoch, node)) {
+                    self.get_epoch_mut(epoch)?.pending_deletions.remove(&node);
+                }
             }
             Change::SetReplicas(group, replicas) => {
                 let version = self.version;
@@ -140,6 +142,7 @@ impl Metadata {
             Change::CommitPublicKey(epoch, key) => self.commit_public_key(epoch, key)?,
             Change::RemoveMember(node) => {
                 self.members.remove(&node);
+                self.expired_deletions.retain(|&(_, other)| other != node);
                 for record in self.epochs.values_mut() {
                     record.pending_deletions.remove(&node);
                 }

@@ -10,7 +10,7 @@ use rand::{RngExt, rngs::StdRng};
 use super::incidents::{plan_incidents, plan_unerased_removal};
 use super::placement::Planner;
 use super::public_keys::plan_public_keys;
-use super::relays::{plan_drain_times, plan_old_relay_counts, plan_relay_changes};
+use super::relays::{plan_old_relay_counts, plan_relay_changes};
 use super::upgrade::plan_upgrade;
 use super::{
     Change, ClusterTime, Digest, EpochRecord, Metadata, Observations, Placement, ShardRecord,
@@ -48,7 +48,6 @@ pub(crate) fn plan_changes(
         changes.extend(plan_removals(metadata, observations));
         changes.extend(plan_relay_changes(metadata, observations));
         changes.extend(plan_old_relay_counts(metadata, observations));
-        changes.extend(plan_drain_times(metadata, observations));
     }
     changes
 }
@@ -301,17 +300,13 @@ fn is_settled(
 }
 
 fn plan_deletion_confirmations(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
-    let pending = metadata.epochs.iter().flat_map(|(&epoch, record)| {
-        record
-            .pending_deletions
-            .iter()
-            .map(move |&node| (epoch, node))
-    });
-    let confirmed = pending.filter(|(epoch, node)| {
-        observations.get_report(*node).is_some_and(|report| {
-            report.tombstone.contains(*epoch) && !report.stored_epochs.contains(epoch)
-        })
-    });
+    let confirmed = metadata
+        .iterate_pending_deletions()
+        .filter(|(epoch, node)| {
+            observations.get_report(*node).is_some_and(|report| {
+                report.tombstone.contains(*epoch) && !report.stored_epochs.contains(epoch)
+            })
+        });
     confirmed
         .map(|(epoch, node)| Change::ConfirmDeletion(epoch, node))
         .collect()

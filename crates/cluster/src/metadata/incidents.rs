@@ -122,10 +122,8 @@ pub(super) fn plan_unerased_removal(
         return None;
     }
     // The placements no longer name the node, so any epoch that is not closed may be on its disk.
-    let epochs = metadata.epochs.iter();
-    let undeleted = epochs.filter(|(_, record)| record.pending_deletions.contains(&node));
-    let epochs = undeleted
-        .map(|(&epoch, _)| epoch)
+    let epochs = (metadata.iterate_pending_deletions())
+        .filter_map(|(epoch, other)| (other == node).then_some(epoch))
         .chain(metadata.iterate_live_epochs().map(|(epoch, _)| epoch))
         .chain(metadata.reserved_keys.keys().copied());
     let message = "A node was removed while it was down, so its disk may still hold sealed reports";

@@ -105,10 +105,12 @@ impl Metadata {
     }
 
     /// A mixing relay confirms reports that it cannot read, so every epoch that may have listed the
-    /// metric still accepts it. A collector that lacks this change lists it in any epoch that exists.
+    /// metric still accepts it. A collector that lacks this change lists it in any epoch that has a key.
     pub(super) fn retire_metric(&mut self, name: &str) -> Result<(), String> {
         let metric_id = self.find_metric_id(name)?;
-        let last_epoch = self.epochs.keys().next_back().copied().unwrap_or_default();
+        let reserved_epochs = self.reserved_keys.keys().filter(|_| self.supports_v4());
+        let last_epoch = self.epochs.keys().chain(reserved_epochs).max();
+        let last_epoch = last_epoch.copied().unwrap_or_default();
         self.retired_metrics.entry(metric_id).or_insert(last_epoch);
         Ok(())
     }

@@ -34,7 +34,7 @@ pub(crate) use observation::{
 };
 pub(crate) use public_keys::RandomnessReport;
 pub(crate) use recovery::RecoveryChanges;
-pub(crate) use relays::{RelayObservations, RelayTracker};
+pub(crate) use relays::{RelayChange, RelayObservations, RelayTracker};
 use serde::{Deserialize, Serialize};
 pub(crate) use status::{ObserverState, compute_status};
 
@@ -90,6 +90,9 @@ pub(crate) struct Metadata {
     /// The `hash_key` of each epoch that relays may serve although it is not created yet.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub reserved_keys: BTreeMap<Epoch, [u8; 32]>,
+    /// The `pending_deletions` of the epochs whose results have expired.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    expired_deletions: BTreeSet<(Epoch, NodeId)>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -212,6 +215,7 @@ impl Metadata {
             expected_metric_count: 0,
             metric_records: Arc::default(),
             reserved_keys: BTreeMap::new(),
+            expired_deletions: BTreeSet::new(),
         };
         metadata.apply_genesis(genesis)?;
         for record in metadata.members.values_mut() {
@@ -237,6 +241,14 @@ impl Metadata {
     pub fn iterate_live_epochs(&self) -> impl Iterator<Item = (Epoch, &EpochRecord)> {
         let epochs = self.epochs.iter().map(|(&epoch, record)| (epoch, record));
         epochs.filter(|(_, record)| record.state != EpochState::Closed)
+    }
+
+    /// Iterates over the deletions that nodes have not confirmed, those of expired epochs included.
+    pub fn iterate_pending_deletions(&self) -> impl Iterator<Item = (Epoch, NodeId)> {
+        let deletions = self.epochs.iter().flat_map(|(&epoch, record)| {
+            (record.pending_deletions.iter()).map(move |&node| (epoch, node))
+        });
+        self.expired_deletions.iter().copied().chain(deletions)
     }
 
     /// Iterates over the metadata group and the shards of all epochs, closed ones included.

@@ -88,11 +88,7 @@ impl Inspector<'_> {
             .keys()
             .filter(|&&node| !self.peers.is_up(node, now_ms))
             .count();
-        gauges.pending_deletion_count = metadata
-            .epochs
-            .values()
-            .map(|record| record.pending_deletions.len())
-            .sum();
+        gauges.pending_deletion_count = metadata.iterate_pending_deletions().count();
         let unix_ms = self.context.now.unix_ms;
         let cluster_time_ms = self.compute_cluster_time(metadata).map(|time| time.wall_ms);
         gauges.clock_offset_ms = cluster_time_ms.map(|time_ms| unix_ms as i64 - time_ms as i64);

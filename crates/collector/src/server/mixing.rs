@@ -81,10 +81,7 @@ impl Collector {
         body: impl Body<Data = Bytes>,
         sender: Sender,
     ) -> Result<Response, Rejection> {
-        // A member can delay a close, which a submitter must not.
-        if sender != Sender::Relay {
-            return Err(Rejection::Unauthenticated);
-        }
+        check_relay(sender)?;
         // It bypasses the admission of reports, so that an overloaded cluster still hears its relays.
         let body = read_body(body, RelaySync::MAX_SIZE_BYTES).await?;
         let sync = match parse_relay_sync(&body) {
@@ -111,7 +108,10 @@ impl Collector {
         }: ConfigurationRequest,
         sender: Sender,
     ) -> Result<Response, Rejection> {
-        check_relay(sender)?;
+        // Clients get the same document, and `simulate` reads the next epoch's as a submitter.
+        if sender == Sender::Anonymous {
+            return Err(Rejection::Unauthenticated);
+        }
         if let Some(report) = report.filter(|_| sender == Sender::Relay) {
             self.context.cluster.report_relay(*report);
         }
@@ -230,9 +230,10 @@ fn parse_relay_sync(body: &[u8]) -> Result<RelaySync, String> {
     }
 }
 
-/// Anyone else could bypass the relays' quotas, and read revealed keys from the response time.
+/// Anyone else could delay a close, add reports after the grace period, bypass the relays' quotas,
+/// and read revealed keys from the response time.
 fn check_relay(sender: Sender) -> Result<(), Rejection> {
-    (sender != Sender::Anonymous)
+    (sender == Sender::Relay)
         .then_some(())
         .ok_or(Rejection::Unauthenticated)
 }

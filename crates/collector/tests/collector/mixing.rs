@@ -298,6 +298,9 @@ async fn requests_need_a_token_and_a_valid_query() {
             assert_eq!(get_verdict(&request.send().await.unwrap()), (401, None));
         }
     }
+    let request = mixing.build_request(EPOCH, REVISION, &envelopes);
+    let response = request.bearer_auth(SUBMITTER_TOKEN).send().await.unwrap();
+    assert_eq!(get_verdict(&response), (401, None));
     let response = fixture.post_body(ENVELOPES_PATH, encode_batch(&envelopes));
     assert_problem(response.await, 400, "epoch=NUMBER").await;
     assert_eq!(fixture.count_accepted_reports(), 0);

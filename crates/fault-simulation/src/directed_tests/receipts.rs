@@ -220,14 +220,13 @@ fn outage_of_all_nodes_for_a_whole_epoch_loses_nothing() {
 }
 
 #[test]
-fn outage_of_all_relays_across_a_close_loses_nothing_or_exceeds_the_drain_timeout() {
+fn outage_of_all_relays_across_a_close_loses_nothing_even_after_the_drain_timeout() {
     for data_loss in [None, Some(DataLoss::RelayDisks)] {
         let mut simulation = start_loaded_fleet(data_loss);
         for id in RELAYS {
             simulation.kill_relay(id, 90_000);
         }
-        let expected = Vec::from_iter(data_loss.and(Some(EPOCH)));
-        assert_eq!(simulation.finish_relay_run(), expected);
+        assert_eq!(simulation.finish_relay_run(), []);
     }
 }
 

@@ -23,7 +23,12 @@ impl Metadata {
         tracker: &RelayTracker,
         now_ms: u64,
     ) -> RelayDirective {
-        let open_epochs = self.iterate_open_keys().map(|(epoch, hash_key)| {
+        let record = self.relays.get(&report.name);
+        // The close of any other epoch does not wait for a silent relay.
+        let known_keys = self.iterate_open_keys().filter(|(epoch, _)| {
+            record.is_none_or(|record| !record.is_silent || record.stored_epochs.contains(epoch))
+        });
+        let open_epochs = known_keys.map(|(epoch, hash_key)| {
             let material = derive_envelope_key_material(hash_key);
             let key = EnvelopeSecret::derive(&material).to_public_key();
             match self.is_draining(epoch) {
@@ -34,12 +39,16 @@ impl Metadata {
         let closed_epochs =
             (spool.stored_epochs.iter()).filter(|&&epoch| self.is_closed_to_relays(epoch));
         let closed_epochs = closed_epochs.map(|&epoch| (epoch, RelayEpochState::Closed));
-        let record = self.relays.get(&report.name);
-        let peers = record.iter().flat_map(|record| record.peers.keys());
+        let peers = record.iter().filter(|record| !record.is_new);
+        let peers = peers.flat_map(|record| record.peers.keys());
         // A relay that restarts would wait in vain to synchronize with a removed one.
-        let peers = peers.filter(|&name| self.relays[name].role != RelayRole::Removed);
+        let peers = peers.filter(|&name| self.relays[name].is_peer());
         let get_idle_ms = |name| tracker.get_idle_ms(name, self.relays[name].disk_id, now_ms);
         let ring = self.list_ring();
+        let mut disk = tracker.get_disk_version(&report.name, spool.disk_id);
+        if record.is_some_and(|record| record.has_former_disk && record.disk_id == spool.disk_id) {
+            disk.version = u64::MAX;
+        }
         RelayDirective {
             version: self.version,
             role: match self.get_relay_role(&report.name, spool.disk_id) {
@@ -47,7 +56,7 @@ impl Metadata {
                 RelayRole::Joining if spool.is_removed => RelayRole::Removed,
                 role => role,
             },
-            disk: Some(tracker.get_disk_version(&report.name, spool.disk_id)),
+            disk: Some(disk),
             incomplete_epochs: (self.epochs.iter())
                 .filter(|&(&epoch, record)| record.has_lost_reports && self.takes_batches(epoch))
                 .map(|(&epoch, _)| epoch)

@@ -3,19 +3,18 @@
 use std::collections::BTreeSet;
 
 use asterism_cluster_api::EpochState;
+use asterism_envelope::RelayRole;
 use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_REPORT_AGE_MS;
-use crate::ids::RaftGroupId;
-use crate::metadata::causes::find_missing_collector;
-use crate::metadata::status::describe_group;
-use crate::metadata::{Change, Metadata, Observations, ShardRecord};
+use super::{MAX_REPORT_AGE_MS, RelayRecord};
+use crate::metadata::{Change, Metadata, Observations};
 
-/// The timeout is counted in this many commits, so that a restart or an election keeps the count.
+/// Release 0.3.0 counted the drain timeout in this many commits.
 const STEP_COUNT: u64 = 1000;
 const MIN_STEP_MS: u64 = 1000;
 
+/// Only [`Change::CountDrainTime`] uses the fields.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Drain {
     /// For how long the cluster has been able to take the epoch's batches.
@@ -24,34 +23,15 @@ pub(crate) struct Drain {
     pub step_time_ms: u64,
 }
 
-pub(crate) fn plan_drain_times(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
-    let changes = metadata
-        .iterate_live_epochs()
-        .filter_map(|(epoch, record)| {
-            let (drain, wall_ms) = (record.drain?, observations.time?.wall_ms);
-            // A full disk does not stop the count, because only the close frees it.
-            let is_available = |(shard, record): (_, &ShardRecord)| {
-                let group = RaftGroupId::Shard(epoch, shard);
-                describe_group(metadata, observations, group, &record.placement)
-                    .tolerated_failure_count
-                    >= 0
-            };
-            (wall_ms.abs_diff(drain.step_time_ms) >= metadata.get_drain_step_ms()
-                && record.iterate_shards().all(is_available)
-                && find_missing_collector(metadata, observations).is_none())
-            .then_some(Change::CountDrainTime(epoch, wall_ms))
-        });
-    changes.collect()
-}
-
 /// Relays of release 0.2 are no members, and report nothing per epoch except what they have deleted
-/// undelivered. So an epoch that they have served waits until each reports no backlog, or is a member.
+/// undelivered. So an epoch that they have served waits until each reports no backlog, is a member,
+/// or is removed by force.
 pub(crate) fn plan_old_relay_counts(
     metadata: &Metadata,
     observations: &Observations,
 ) -> Vec<Change> {
     let mut reported_count = None;
-    let mut drained_names = BTreeSet::from_iter(metadata.relays.keys());
+    let mut drained_names = BTreeSet::new();
     for relay in observations.iterate_relays() {
         if relay.spool.is_none() && relay.last_seen_age_ms < MAX_REPORT_AGE_MS {
             reported_count = reported_count.max(Some(relay.report.relay_count));
@@ -62,7 +42,8 @@ pub(crate) fn plan_old_relay_counts(
         .iterate_live_epochs()
         .filter_map(|(epoch, record)| {
             let mut count = reported_count.unwrap_or(record.old_relay_count);
-            if record.drain.is_some() && drained_names.len() >= usize::from(count) {
+            let known_names = BTreeSet::from_iter(metadata.iterate_known_names(count));
+            if record.drain.is_some() && known_names.union(&drained_names).count() >= count.into() {
                 count = 0;
             }
             (count != record.old_relay_count
@@ -101,12 +82,55 @@ impl Metadata {
         // Two removed relays can deliver nothing more, and their removal has recorded the loss.
         let records = self.iterate_relays().map(|(_, record)| record);
         let mut missing = records.filter(|record| record.is_missing(epoch));
-        let is_missing = |name| self.relays[name].is_missing(epoch);
+        let lacks_drained_peer = |record| {
+            let mut peers = self.iterate_peers(record, epoch).peekable();
+            peers.peek().is_none() || peers.any(|name| self.relays[name].is_missing(epoch))
+        };
         // The first upgraded relay has no peer, but may have envelopes from release 0.2.
         self.takes_batches(epoch)
-            && (self.epochs[&epoch].old_relay_count > 0
-                || missing
-                    .any(|record| record.peers.is_empty() || record.peers.keys().any(is_missing)))
+            && (self.epochs[&epoch].old_relay_count > 0 || missing.any(lacks_drained_peer))
+    }
+
+    /// Iterates over the relays that need not report as one of `old_relay_count` of release 0.2. A
+    /// lower count than at a relay's removal already excludes that relay.
+    fn iterate_known_names(&self, old_relay_count: u8) -> impl Iterator<Item = &String> {
+        let records = self.relays.iter();
+        (records.filter(move |(_, record)| record.old_relay_count <= old_relay_count))
+            .map(|(name, _)| name)
+    }
+
+    /// Lists the epochs that a relay of release 0.2 may hold which is neither upgraded nor removed.
+    pub(super) fn list_old_relay_epochs(&self) -> Vec<Epoch> {
+        let epochs = self.iterate_live_epochs().filter(|&(epoch, record)| {
+            let count = record.old_relay_count;
+            self.takes_batches(epoch) && self.iterate_known_names(count).count() < count.into()
+        });
+        epochs.map(|(epoch, _)| epoch).collect()
+    }
+
+    /// Records that the disk of a relay of release 0.2 is destroyed. Returns false if no epoch waits
+    /// for one.
+    pub(super) fn remove_old_relay(&mut self, name: &str) -> bool {
+        let epochs = self.list_old_relay_epochs();
+        let counts = epochs
+            .iter()
+            .map(|epoch| self.epochs[epoch].old_relay_count);
+        let Some(old_relay_count) = counts.max() else {
+            return false;
+        };
+        // Any two relays of release 0.2 may share copies.
+        if (self.relays.values()).any(|record| record.old_relay_count > 0) {
+            for epoch in epochs {
+                self.record_relay_loss(epoch, "Two relays of release 0.2 were removed by force");
+            }
+        }
+        let record = RelayRecord {
+            role: RelayRole::Removed,
+            old_relay_count,
+            ..RelayRecord::default()
+        };
+        self.relays.insert(name.to_owned(), record);
+        true
     }
 
     pub(crate) fn count_drain_time(&mut self, epoch: Epoch, wall_ms: u64) -> Result<(), String> {

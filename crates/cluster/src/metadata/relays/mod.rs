@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use asterism_cluster_api::{Cause, CauseCode, EpochState};
 use asterism_envelope::{RelayRole, SUCCESSOR_COUNT, SpoolReport};
 use asterism_protocol::Epoch;
-pub(super) use drain::{Drain, plan_drain_times, plan_old_relay_counts};
+pub(super) use drain::{Drain, plan_old_relay_counts};
 use serde::{Deserialize, Serialize};
 pub(super) use status::{can_upload, describe_relays, list_relay_causes};
 pub(crate) use tracker::{RelayObservations, RelayTracker};
@@ -44,6 +44,19 @@ pub(crate) struct RelayRecord {
     may_be_old_copy: bool,
     /// The peers that were down when it last wrote to its disk, so that it has all their copies.
     outage_ids: BTreeMap<String, u32>,
+    /// True from its addition until its first synchronization. It is outside the ring and has no
+    /// peers, so it holds nothing, and no relay that is down delays that synchronization.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    is_new: bool,
+    /// True if another disk was in use since this one synchronized. It must take a new ID.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    has_former_disk: bool,
+    /// True while no node hears it. It then learns no further epoch, so it delays none.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    is_silent: bool,
+    /// For a relay that was removed while it ran release 0.2, the size of that fleet. Otherwise 0.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    old_relay_count: u8,
 }
 
 /// A fact from a relay's report.
@@ -56,6 +69,9 @@ pub(crate) enum RelayChange {
     ConfirmDeletion(Epoch),
     ConfirmHandover,
     SetRole(RelayRole),
+    MarkNew,
+    MarkFormerDisk,
+    SetSilent(bool),
 }
 
 /// The epochs' states must be current, because a lost disk concerns only those that have started.
@@ -89,6 +105,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
         handovers.map(|(name, _)| Change::Relay(name.clone(), RelayChange::ConfirmHandover)),
     );
     changes.extend(tracker::plan_lost_metrics(metadata, observations));
+    changes.extend(plan_silences(metadata, observations));
     let mut relay_count = metadata.iterate_relays().count();
     for (name, spool, _) in reports {
         let mut facts = match metadata.relays.get(name) {
@@ -96,7 +113,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
             None if relay_count >= MAX_RELAY_COUNT => continue,
             record => {
                 relay_count += usize::from(record.is_none());
-                vec![RelayChange::SetDisk(spool.disk_id)]
+                plan_disk_change(metadata, record, spool)
             }
         };
         if (metadata.relays.get(name)).is_none_or(|record| record.role == RelayRole::Joining) {
@@ -114,8 +131,46 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     changes
 }
 
+/// Returns the changes for a report whose disk is not that of `record`.
+fn plan_disk_change(
+    metadata: &Metadata,
+    record: Option<&RelayRecord>,
+    spool: &SpoolReport,
+) -> Vec<RelayChange> {
+    // A disk synchronizes only after its commit. So one that is synchronized already was replaced
+    // since, unless a recovery has lost that commit.
+    let mark = match record {
+        _ if !metadata.supports_v4() => None,
+        Some(record) => (spool.is_synchronized && record.role != RelayRole::Joining)
+            .then_some(RelayChange::MarkFormerDisk),
+        // An upgraded relay already shares copies.
+        None => (!spool.is_synchronized && metadata.list_old_relay_epochs().is_empty())
+            .then_some(RelayChange::MarkNew),
+    };
+    let changes = [RelayChange::SetDisk(spool.disk_id)].into_iter();
+    changes.chain(mark).collect()
+}
+
+fn plan_silences(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
+    let mut reports = observations.nodes.values().filter_map(|node| node.report);
+    let is_complete = reports.any(|report| report.health.relays.is_complete);
+    let up_relays = observations.iterate_relays().filter(|relay| relay.is_up);
+    let up_names = BTreeSet::from_iter(up_relays.map(|relay| &relay.report.name));
+    let changes = metadata.relays.iter().filter_map(|(name, record)| {
+        let is_silent = !up_names.contains(name) && (is_complete || record.is_silent);
+        (is_silent != record.is_silent && metadata.supports_v4())
+            .then(|| Change::Relay(name.clone(), RelayChange::SetSilent(is_silent)))
+    });
+    changes.collect()
+}
+
 impl RelayRecord {
     fn list_changes(&self, metadata: &Metadata, spool: &SpoolReport) -> Vec<RelayChange> {
+        let precedes_readmission =
+            self.is_new && self.role == RelayRole::Member && spool.is_removed;
+        if self.has_former_disk || precedes_readmission {
+            return Vec::new();
+        }
         let deleted = self.stored_epochs.difference(&spool.stored_epochs).copied();
         let deleted = deleted.filter(|&epoch| metadata.is_closed_to_relays(epoch));
         let mut changes = Vec::from_iter(deleted.map(RelayChange::ConfirmDeletion));
@@ -145,6 +200,11 @@ impl RelayRecord {
         changes
     }
 
+    /// Returns whether other relays may have to synchronize with it.
+    fn is_peer(&self) -> bool {
+        self.role != RelayRole::Removed && !self.is_new
+    }
+
     fn record_disk_loss(&mut self) {
         self.unrestored_epochs = &self.stored_epochs - &self.drained_epochs;
         (self.is_synchronized, self.may_be_old_copy) = (false, false);
@@ -171,16 +231,20 @@ impl Metadata {
         let record = self.relays.entry(name.to_owned()).or_default();
         match change {
             RelayChange::SetDisk(disk_id) => {
-                record.disk_id = disk_id;
+                (record.disk_id, record.has_former_disk) = (disk_id, false);
                 record.record_disk_loss();
                 (record.unrestored_epochs).retain(|&epoch| epoch <= current_epoch);
             }
             RelayChange::SetRole(role) => record.role = role,
+            RelayChange::MarkNew => record.is_new = true,
+            RelayChange::MarkFormerDisk => record.has_former_disk = true,
+            RelayChange::SetSilent(is_silent) => record.is_silent = is_silent,
             RelayChange::SetOutageIds(outage_ids) => record.outage_ids = outage_ids,
             RelayChange::SetSynchronized(is_synchronized) => {
                 (record.is_synchronized, record.may_be_old_copy) =
                     (is_synchronized, !is_synchronized);
                 record.unrestored_epochs.retain(|_| !is_synchronized);
+                record.is_new &= !is_synchronized;
             }
             RelayChange::ConfirmDrain(epoch) => drop(record.drained_epochs.insert(epoch)),
             RelayChange::ConfirmDeletion(epoch) => drop(record.stored_epochs.remove(&epoch)),
@@ -201,12 +265,21 @@ impl Metadata {
 
     /// Reverses a removal. Any other relay joins with its first report.
     pub(super) fn add_relay(&mut self, name: &str) {
+        let supports_v4 = self.supports_v4();
         if let Some(record) = self.relays.get_mut(name) {
+            if supports_v4 && record.role == RelayRole::Removed && record.stored_epochs.is_empty() {
+                record.record_disk_loss();
+                (record.is_new, record.old_relay_count) = (true, 0);
+            }
             record.role = RelayRole::Member;
         }
     }
 
     pub(super) fn remove_relay(&mut self, name: &str, is_forced: bool) -> Result<(), String> {
+        let may_be_old = is_forced && self.supports_v4() && !self.relays.contains_key(name);
+        if may_be_old && self.remove_old_relay(name) {
+            return Ok(());
+        }
         let record = self.relays.get_mut(name);
         let record = record.ok_or_else(|| format!("relay {name:?} is not a member"))?;
         if is_forced && record.role != RelayRole::Removed {
@@ -232,16 +305,23 @@ impl Metadata {
                 }
             }
         }
+        // An expiry confirms no deletion.
+        let expired_through = self.expired_through.filter(|_| self.supports_v4());
         for (name, record) in &mut self.relays {
             (record.peers).retain(|_, epoch| open_epochs.range(..=*epoch).next().is_some());
             record.peers.extend(pairs.remove(name).unwrap_or_default());
             let stored = &mut record.stored_epochs;
             match record.role {
+                RelayRole::Member if record.is_new || record.is_silent => {}
                 RelayRole::Member => stored.extend(&open_epochs),
                 RelayRole::Removed => stored.retain(|epoch| open_epochs.contains(epoch)),
                 RelayRole::Joining | RelayRole::Leaving => {}
             }
-            stored.retain(|epoch| self.epochs.contains_key(epoch) || open_epochs.contains(epoch));
+            stored.retain(|epoch| {
+                self.epochs.contains_key(epoch)
+                    || open_epochs.contains(epoch)
+                    || Some(*epoch) <= expired_through
+            });
             for epochs in [&mut record.drained_epochs, &mut record.unrestored_epochs] {
                 epochs.retain(|epoch| open_epochs.contains(epoch));
             }
@@ -260,12 +340,23 @@ impl Metadata {
         (names.chain(awaits_old_relays.then(|| "(release 0.2)".into()))).collect()
     }
 
+    /// Iterates over the deletions of closed or expired epochs that relays have not confirmed.
+    pub(super) fn iterate_relay_deletions(&self) -> impl Iterator<Item = (Epoch, &String)> {
+        let stored = (self.relays.iter()).flat_map(|(name, record)| {
+            record.stored_epochs.iter().map(move |&epoch| (epoch, name))
+        });
+        stored.filter(|(epoch, _)| match self.epochs.get(epoch) {
+            Some(record) => record.state == EpochState::Closed,
+            None => Some(*epoch) <= self.expired_through,
+        })
+    }
+
     /// Marks the epochs in which two peers may both lack their copy of an envelope.
     fn record_double_losses(&mut self) {
         let mut reasons = BTreeMap::new();
         for (name, record) in &self.relays {
             for &epoch in record.unrestored_epochs.range(..=self.find_current_epoch()) {
-                let mut peers = record.peers.keys();
+                let mut peers = self.iterate_peers(record, epoch);
                 if let Some(peer) =
                     peers.find(|&peer| self.relays[peer].may_lack_copies(name, record.role, epoch))
                 {
@@ -298,8 +389,20 @@ impl Metadata {
         (self.relays.iter()).filter(|(_, record)| record.role != RelayRole::Removed)
     }
 
+    /// Iterates over the relays that may share copies of `epoch` with `record`.
+    fn iterate_peers<'a>(
+        &self,
+        record: &'a RelayRecord,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = &'a String> {
+        let peers = record.peers.iter();
+        (peers.filter(move |&(_, &last_epoch)| epoch <= last_epoch || !self.supports_v4()))
+            .map(|(name, _)| name)
+    }
+
     fn list_ring(&self) -> Vec<&str> {
-        let members = (self.relays.iter()).filter(|(_, record)| record.role == RelayRole::Member);
+        let members = (self.relays.iter())
+            .filter(|(_, record)| record.role == RelayRole::Member && !record.is_new);
         members.map(|(name, _)| name.as_str()).collect()
     }
 }

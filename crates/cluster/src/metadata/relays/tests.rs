@@ -1,5 +1,6 @@
 use asterism_cluster_api::{AdminCommand, ClusterStatus, Deletion, NodeId};
 use asterism_envelope::{RelayDirective, RelayEpochState, RelayReport, RelaySync};
+use asterism_protocol::{Attribute, Metric};
 use asterism_storage::FormatVersion;
 
 use super::*;
@@ -94,6 +95,17 @@ impl Fixture {
             electing_groups: BTreeSet::new(),
         };
         compute_status(&self.metadata, &observations, &observer_state)
+    }
+
+    /// Like `run_at`, and then synchronizes each relay whose peers are all in `names`.
+    fn run_and_synchronize(&mut self, time_s: u64, names: &str) {
+        self.run_at(time_s, names);
+        for name in names.chars() {
+            let peers = self.get_directive(name).peers;
+            self.get_relay(name).spool.is_synchronized |=
+                peers.iter().all(|peer| names.contains(peer));
+        }
+        self.run_at(time_s + 1, names);
     }
 
     fn apply_change(&mut self, change: Change) {
@@ -390,28 +402,191 @@ fn second_process_with_the_same_name_does_not_displace_a_member() {
 }
 
 #[test]
-fn drain_timeout_counts_only_available_time() {
-    let mut fixture = Fixture::new("abc");
-    fixture.apply_change(Change::Admin(AdminCommand::SetDrainTimeout(10)));
-    fixture.has_leaders = false;
-    (CLOSE_S..CLOSE_S + 20).for_each(|time_s| drop(fixture.run_at(time_s, "a")));
-    fixture.has_leaders = true;
-    // The outage counts as two steps.
-    for time_s in 820..828 {
-        let status = fixture.run_at(time_s, "a");
-        assert_eq!(list_relay_codes(&status), ["drain_overdue", "relay_silent"]);
-        assert!(matches!(
-            fixture.get_directive('b').epochs[&EPOCH],
-            RelayEpochState::Draining(_)
-        ));
+fn drain_timeout_raises_a_cause_and_only_the_operator_gives_reports_up() {
+    for (version, is_forced) in [(3, false), (4, false), (4, true)] {
+        let mut fixture = Fixture::new("abc");
+        fixture.metadata.cluster_version = FormatVersion(version);
+        (fixture.metadata.epochs.values_mut()).for_each(|record| record.has_v4_rules = false);
+        fixture.apply_change(Change::Admin(AdminCommand::SetDrainTimeout(10)));
+        for time_s in CLOSE_S..CLOSE_S + 30 {
+            let status = fixture.run_at(time_s, "a");
+            assert_eq!(fixture.describe_epoch(), "draining");
+            let has_cause = list_relay_codes(&status).contains(&"drain_timed_out");
+            assert_eq!(has_cause, time_s > CLOSE_S + 10);
+        }
+        if is_forced {
+            fixture.apply_change(Change::Recover(RecoveryChanges {
+                undrained_epoch: Some(EPOCH),
+                ..RecoveryChanges::default()
+            }));
+        }
+        let status = fixture.run_at(CLOSE_S + 30, "abc");
+        let expected = match is_forced {
+            true => ("incomplete", vec!["relay_envelopes_lost"]),
+            false => ("complete", vec![]),
+        };
+        assert_eq!(
+            (fixture.describe_epoch(), list_relay_codes(&status)),
+            expected
+        );
     }
-    let status = fixture.run_at(828, "a");
+}
+
+#[test]
+fn drain_time_in_the_log_of_release_0_3_still_ends_the_wait() {
+    let mut fixture = Fixture::new("abc");
+    fixture.apply_change(Change::Admin(AdminCommand::SetDrainTimeout(1)));
+    fixture.run_at(CLOSE_S, "a");
+    fixture.apply_change(Change::CountDrainTime(EPOCH, CLOSE_S * 1000 + 1000));
     assert_eq!(fixture.describe_epoch(), "incomplete");
-    assert!(list_relay_codes(&status).contains(&"relay_envelopes_lost"));
-    assert_eq!(
-        fixture.get_directive('b').epochs[&EPOCH],
-        RelayEpochState::Closed
+}
+
+#[test]
+fn relays_that_are_down_delay_only_the_epochs_that_they_may_know() {
+    let mut fixture = Fixture::new("abc");
+    fixture.get_relay('a').spool.drained_epochs = (1..9).map(Epoch).collect();
+    for time_s in (120..=520).step_by(20) {
+        fixture.run_at(time_s, "a");
+    }
+    let draining_epochs = (1..=4).filter(|&epoch| fixture.metadata.is_draining(Epoch(epoch)));
+    assert_eq!(Vec::from_iter(draining_epochs), [1, 2]);
+    assert!(
+        fixture
+            .get_directive('b')
+            .epochs
+            .keys()
+            .eq(&[EPOCH, Epoch(2)])
     );
+    fixture.run_at(521, "ab");
+    assert!(fixture.get_directive('b').epochs.contains_key(&Epoch(5)));
+    fixture.run_at(620, "a");
+    assert!(fixture.metadata.relays["b"].is_missing(Epoch(5)));
+}
+
+#[test]
+fn former_neighbors_delay_only_the_epochs_of_their_ring() {
+    let mut fixture = Fixture::new("ad");
+    fixture.run_at(140, "abcdef");
+    for name in "bcef".chars() {
+        fixture.get_relay(name).spool.drained_epochs = (1..9).map(Epoch).collect();
+    }
+    for name in "ad".chars() {
+        fixture.get_relay(name).spool.drained_epochs.clear();
+    }
+    for time_s in (160..=420).step_by(20) {
+        fixture.run_at(time_s, "abcdef");
+    }
+    let draining_epochs = (1..=3).filter(|&epoch| fixture.metadata.is_draining(Epoch(epoch)));
+    assert_eq!(Vec::from_iter(draining_epochs), [1, 2]);
+}
+
+#[test]
+fn former_disk_counts_as_missing_and_is_told_that_it_is_old() {
+    let mut fixture = Fixture::new("abc");
+    let former_spool = fixture.get_relay('a').spool.clone();
+    fixture.replace_disk('a');
+    fixture.run_at(110, "abc");
+    fixture.get_relay('a').spool.is_synchronized = true;
+    fixture.run_at(111, "abc");
+    assert_eq!(fixture.get_directive('a').disk.unwrap().version, 0);
+    fixture.get_relay('a').spool = former_spool;
+    fixture.run_at(CLOSE_S, "ac");
+    assert_eq!(fixture.describe_epoch(), "draining");
+    assert_eq!(fixture.get_directive('a').disk.unwrap().version, u64::MAX);
+    let spool = &mut fixture.get_relay('a').spool;
+    (spool.disk_id, spool.is_synchronized) = (9, false);
+    fixture.run_at(CLOSE_S + 5, "ac");
+    assert_eq!(fixture.get_directive('a').disk.unwrap().version, 0);
+    fixture.get_relay('a').spool.is_synchronized = true;
+    fixture.run_at(CLOSE_S + 6, "ac");
+    assert_eq!(fixture.describe_epoch(), "complete");
+}
+
+#[test]
+fn relay_that_is_added_beside_a_dead_one_does_not_delay_the_close() {
+    let mut fixture = Fixture::new("abc");
+    fixture.get_relay('d').spool.is_synchronized = false;
+    fixture.run_and_synchronize(110, "abd");
+    assert!(fixture.get_directive('d').peers.contains("c"));
+    fixture.run_at(CLOSE_S, "abd");
+    assert_eq!(fixture.describe_epoch(), "complete");
+}
+
+#[test]
+fn relay_that_stops_before_it_has_a_peer_does_not_delay_the_close() {
+    let mut fixture = Fixture::new("abc");
+    fixture.get_relay('d').spool.is_synchronized = false;
+    fixture.run_at(110, "abd");
+    fixture.run_at(CLOSE_S, "ab");
+    assert_eq!(fixture.describe_epoch(), "complete");
+    assert!(fixture.get_directive('d').peers.is_empty());
+    assert!(!fixture.get_directive('a').peers.contains("d"));
+}
+
+#[test]
+fn readmitted_relays_lose_nothing_with_the_disks_that_they_had_emptied() {
+    let mut fixture = Fixture::new("abcd");
+    for name in ['c', 'd'] {
+        fixture.remove_relay(name, false);
+        let spool = &mut fixture.get_relay(name).spool;
+        (spool.is_removed, spool.has_handed_over) = (true, true);
+    }
+    fixture.run_at(110, "abcd");
+    for name in ['c', 'd'] {
+        fixture.apply_change(Change::Admin(AdminCommand::AddRelay(name.into())));
+    }
+    // The last reports of the former disks are still recent.
+    fixture.run_at(111, "ab");
+    for name in ['c', 'd'] {
+        fixture.replace_disk(name);
+        fixture.get_relay(name).spool.is_removed = false;
+    }
+    fixture.run_and_synchronize(120, "abcd");
+    assert_eq!(fixture.describe_epoch(), "open");
+    assert_eq!(fixture.metadata.list_ring(), ["a", "b", "c", "d"]);
+}
+
+#[test]
+fn close_does_not_wait_for_a_relay_of_release_0_2_that_was_removed_by_force() {
+    for (removed_names, new_names, expected) in [
+        ("c", "ab", "complete"),
+        ("cc", "a", "draining"),
+        ("bc", "a", "incomplete"),
+    ] {
+        let mut fixture = Fixture::new("");
+        fixture.run_old_relays_at(110, "abc");
+        (removed_names.chars()).for_each(|name| fixture.remove_relay(name, true));
+        fixture.run_old_relays_at(120, new_names);
+        fixture.run_at(140, new_names);
+        fixture.run_at(CLOSE_S, new_names);
+        assert_eq!(fixture.describe_epoch(), expected, "{removed_names}");
+    }
+}
+
+#[test]
+fn removed_relay_of_release_0_2_does_not_count_once_the_others_stop_counting_it() {
+    let mut fixture = Fixture::new("");
+    fixture.run_old_relays_at(110, "abc");
+    fixture.remove_relay('c', true);
+    let report = RelayReport {
+        relay_count: 2,
+        ..fixture.get_relay('a').report.clone()
+    };
+    fixture.tracker.record_report(report, None, CLOSE_S * 1000);
+    fixture.run_at(CLOSE_S, "");
+    assert_eq!(fixture.describe_epoch(), "draining");
+}
+
+#[test]
+fn retired_metric_is_accepted_in_the_epoch_whose_key_is_reserved() {
+    let mut fixture = Fixture::new("abc");
+    let metric = Metric::new("theme", 50, vec![Attribute::new("a", 1)]).unwrap();
+    fixture.apply_change(Change::Admin(AdminCommand::ApplyMetrics(vec![
+        metric.clone(),
+    ])));
+    fixture.apply_change(Change::Admin(AdminCommand::RetireMetric("theme".into())));
+    assert!(fixture.metadata.reserved_keys.keys().eq([&Epoch(2)]));
+    assert_eq!(fixture.metadata.retired_metrics[&metric.id()], Epoch(2));
 }
 
 #[test]
@@ -448,6 +623,31 @@ fn deletion_waits_for_a_missing_relay_across_restarts_of_the_nodes() {
 }
 
 #[test]
+fn expiry_keeps_the_record_of_unconfirmed_deletions() {
+    let list_codes = |status: ClusterStatus| {
+        let causes = status.health.causes.into_iter();
+        let causes =
+            causes.filter(|cause| cause.code.contains("deletion") && cause.epochs == [EPOCH]);
+        Vec::from_iter(causes.map(|cause| cause.code))
+    };
+    let mut fixture = Fixture::new("abc");
+    fixture.run_at(CLOSE_S, "ab");
+    fixture.apply_change(Change::CloseEpoch(EPOCH, Vec::new()));
+    for last_epoch in [EPOCH, Epoch(0)] {
+        fixture.apply_change(Change::Admin(AdminCommand::ExpireResults(last_epoch)));
+    }
+    assert_eq!(
+        list_codes(fixture.run_at(220, "ab")),
+        ["deletion_pending"; 2]
+    );
+    let codes = list_codes(fixture.run_at(1200, "ab"));
+    assert_eq!(codes, ["deletion_overdue", "relay_deletion_overdue"]);
+    fixture.apply_change(Change::ConfirmDeletion(EPOCH, NodeId(1)));
+    (fixture.relays.values_mut()).for_each(|sync| sync.spool.stored_epochs.clear());
+    assert!(list_codes(fixture.run_at(1201, "abc")).is_empty());
+}
+
+#[test]
 fn removed_relay_counts_as_missing_until_it_has_handed_over() {
     for (is_forced, expected) in [(false, "complete"), (true, "draining")] {
         let mut fixture = Fixture::new("abcd");
@@ -463,6 +663,7 @@ fn removed_relay_counts_as_missing_until_it_has_handed_over() {
         fixture.run_at(CLOSE_S + 5, "bcd");
         assert_eq!(fixture.get_directive('b').role, RelayRole::Removed);
         fixture.apply_change(Change::Admin(AdminCommand::AddRelay("b".into())));
+        fixture.run_and_synchronize(CLOSE_S + 6, "bcd");
         assert_eq!(fixture.get_directive('a').successors, ["b", "c"]);
     }
 }
