@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from asterism_check.client.delivery import SUITE, Upload, encode_info, encrypt_upload, verify_configuration
@@ -29,6 +30,15 @@ def test_configuration_matches_the_vectors(key):
     assert [metric_id.hex() for metric_id in configuration.metric_ids] == VECTORS["metric_ids"]
     with pytest.raises(ValueError, match="signatures verifies"):
         verify_configuration(DOCUMENT[:-1] + b"\xff", key)
+
+
+def test_retired_metrics_follow_a_zero_separator():
+    key, retired_id = Ed25519PrivateKey.from_private_bytes(bytes(32)), (1).to_bytes(8)
+    content = DOCUMENT[2 + 64 * DOCUMENT[1] :] + bytes(8) + retired_id
+    document = b"\x01\x01" + key.sign(b"asterism-v1 configuration" + content) + content
+    configuration = verify_configuration(document, key.public_key().public_bytes_raw())
+    assert [metric_id.hex() for metric_id in configuration.metric_ids] == VECTORS["metric_ids"]
+    assert configuration.retired_metric_ids == (retired_id,)
 
 
 def test_upload_matches_the_vectors():

@@ -16,6 +16,7 @@ from .voprf import prefix_length
 SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_128_GCM)
 ENVELOPE_COUNTS = (8, 16, 32, 64, 128, 256)
 ENVELOPE_OVERHEAD_BYTES = 50
+ID_SEPARATOR = bytes(8)
 SIGNATURE_BYTES = 64
 CONTENT_HEADER = struct.Struct(">QQQIHI32s32s")
 
@@ -29,6 +30,7 @@ class Configuration:
     randomness_key: bytes
     envelope_key: bytes
     metric_ids: tuple[bytes, ...]
+    retired_metric_ids: tuple[bytes, ...]
 
 
 @dataclass(frozen=True)
@@ -59,12 +61,14 @@ def verify_configuration(document: bytes, verification_key: bytes) -> Configurat
     else:
         raise ValueError(f"none of {signature_count} signatures verifies under {verification_key.hex()}")
     fields = CONTENT_HEADER.unpack_from(content)
-    metric_ids = tuple(each for (each,) in struct.iter_unpack("8s", content[CONTENT_HEADER.size :]))
-    if list(metric_ids) != sorted(metric_ids):
-        raise ValueError("metric_ids are not in ascending order")
+    ids = tuple(each for (each,) in struct.iter_unpack("8s", content[CONTENT_HEADER.size :]))
+    separator_index = ids.index(ID_SEPARATOR) if ID_SEPARATOR in ids else len(ids)
+    id_lists = ids[:separator_index], ids[separator_index + 1 :]
+    if any(list(each) != sorted(each) for each in id_lists):
+        raise ValueError("metric_ids or retired_metric_ids are not in ascending order")
     epoch, slot, revision, randomness_key, envelope_key = fields[3:]
     return Configuration(
-        Schedule(*fields[:3]), epoch, slot, revision, randomness_key, envelope_key, metric_ids
+        Schedule(*fields[:3]), epoch, slot, revision, randomness_key, envelope_key, *id_lists
     )
 
 
