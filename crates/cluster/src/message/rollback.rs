@@ -13,6 +13,7 @@ use crate::metadata::Tombstone;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RollbackPing {
     /// When the sender started. It is above that of each earlier unwitnessed start on its disk.
+    /// `None` until the sender has heard a peer.
     pub start_ms: Option<u64>,
     /// The sender's `PeerStarts::admitted_start_ms` for the receiver.
     pub admitted_start_ms: Option<u64>,

@@ -80,7 +80,7 @@ pub(crate) struct RollbackRecord {
 /// The part of the node state that concerns the starts on one disk of a peer.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PeerStarts {
-    /// When this node last admitted a start, or its `start_ms` if that is later. `None` for a peer of protocol version 1.
+    /// When this node last admitted a start, or its `start_ms` if that is later. `None` until a ping has that.
     pub admitted_start_ms: Option<u64>,
     /// The peer's own list, which this node forwards to the witnesses.
     pub unwitnessed_starts: Vec<UnwitnessedStart>,

@@ -10,7 +10,7 @@ use asterism_cluster_api::NodeId;
 
 use super::{RollbackDetector, RollbackScope};
 use crate::ids::{LogId, LogPositions};
-use crate::message::{Ping, RollbackCheck};
+use crate::message::{Ping, RollbackCheck, UnwitnessedStart};
 use crate::metadata::{Metadata, Tombstone};
 use crate::node_state::PeerDisk;
 
@@ -26,7 +26,14 @@ impl RollbackDetector {
         boot_id: u64,
         ping: &Ping,
     ) -> RollbackCheck {
+        if self.start_ms.is_none() {
+            self.get_start_ms(scope, ping.unix_ms);
+            scope.peers.request_pings();
+        }
         for (node, start) in &ping.rollback.unwitnessed_starts {
+            if *node == sender && Some(start.start_ms) == ping.rollback.start_ms {
+                scope.order_running_start(sender, boot_id, start);
+            }
             self.inspect_unwitnessed_start(scope, *node, start);
         }
         let is_rolled_back = !scope.admit_boot(sender, boot_id, ping);
@@ -83,6 +90,20 @@ impl RollbackDetector {
 }
 
 impl RollbackScope<'_> {
+    /// The `start` that runs as `boot_id` is later than any other that this node has admitted,
+    /// whatever the clocks showed. While another one is up, the ping may come from its predecessor.
+    fn order_running_start(&mut self, sender: NodeId, boot_id: u64, start: &UnwitnessedStart) {
+        let is_up = self.peers.is_up(sender, self.context.now_ms());
+        let disk = self.get_peer_disk_mut(sender, start.disk_id);
+        if let Some(disk) = disk.filter(|disk| disk.boot_id != boot_id && !is_up) {
+            let (starts, limit_ms) = (&mut disk.starts, start.start_ms.saturating_sub(1));
+            starts.admitted_start_ms = starts.admitted_start_ms.map(|ms| ms.min(limit_ms));
+            if starts.inspected_start.0 > start.start_ms {
+                starts.inspected_start.0 = limit_ms;
+            }
+        }
+    }
+
     /// Records the start `boot_id` of `sender`, unless its disk lacks something seen before.
     fn admit_boot(&mut self, sender: NodeId, boot_id: u64, ping: &Ping) -> bool {
         let disks = self.state.current.peer_disks.entry(sender).or_default();

@@ -38,7 +38,7 @@ impl RollbackDetector {
         group: RaftGroupId,
         known_tail: Option<LogTail>,
     ) -> bool {
-        let start_ms = self.get_start_ms(scope);
+        let start_ms = self.get_start_ms(scope, 0);
         let mut saved_starts = scope.get_saved_starts().iter();
         if saved_starts.any(|start| start.start_ms == start_ms && start.groups.contains_key(&group))
         {
@@ -303,7 +303,11 @@ impl RollbackScope<'_> {
         self.state.request_save();
     }
 
-    fn get_peer_disk_mut(&mut self, node: NodeId, disk_id: DiskId) -> Option<&mut PeerDisk> {
+    pub(super) fn get_peer_disk_mut(
+        &mut self,
+        node: NodeId,
+        disk_id: DiskId,
+    ) -> Option<&mut PeerDisk> {
         let mut disks = self.state.current.peer_disks.get_mut(&node)?.iter_mut();
         disks.find(|disk| disk.disk_id == disk_id)
     }

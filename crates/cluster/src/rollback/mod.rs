@@ -51,8 +51,8 @@ pub(crate) struct RollbackDetector {
     boot_positions: LogPositions,
     tick_count: u64,
     is_verified: bool,
-    /// 0 until the node has read its clock.
-    start_ms: u64,
+    /// Orders this start among those of the disk. `None` until a peer has shown its clock.
+    start_ms: Option<u64>,
     /// The logs of the replicas as the node found them, with the closed epochs at that time.
     boot_logs: BTreeMap<RaftGroupId, LogSummary>,
     boot_tombstone: Tombstone,
@@ -155,16 +155,15 @@ impl RollbackDetector {
             is_quarantined: scope.is_quarantined(),
             evidence: self.collect_evidence(scope, receiver),
             unwitnessed_starts: scope.list_unwitnessed_starts(receiver),
-            start_ms: Some(self.get_start_ms(scope)),
+            start_ms: self.start_ms,
         }
     }
 
-    fn get_start_ms(&mut self, scope: &mut RollbackScope) -> u64 {
-        if self.start_ms == 0 {
-            let last_start_ms = scope.state.current.rollback.last_unwitnessed_start_ms;
-            self.start_ms = scope.context.now.unix_ms.max(last_start_ms + 1);
-        }
-        self.start_ms
+    /// A restore may also set this node's clock back, so the first call takes that of a peer too.
+    fn get_start_ms(&mut self, scope: &RollbackScope, peer_unix_ms: u64) -> u64 {
+        let last_start_ms = scope.state.current.rollback.last_unwitnessed_start_ms;
+        let unix_ms = scope.context.now.unix_ms.max(peer_unix_ms);
+        *self.start_ms.get_or_insert(unix_ms.max(last_start_ms + 1))
     }
 
     /// Returns the end of the log of this node's replica of `group`, whether or not it runs.

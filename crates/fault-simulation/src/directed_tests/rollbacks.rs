@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, NodeId};
+use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, EpochState, NodeId};
+use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 use rayon::prelude::*;
 
@@ -296,6 +297,49 @@ fn fork_marks_the_epochs_that_lost_reports() {
         };
         std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
     });
+}
+
+#[test]
+fn fork_is_found_although_the_restore_has_set_clocks_back() {
+    // Only the running start shows its order without a correct clock.
+    for (slow_nodes, has_restart) in [
+        (&[RESTORED_NODE][..], true),
+        (&[RESTORED_NODE, LAGGING_NODE], false),
+    ] {
+        let (mut simulation, lost_ms) = start_fork(90, (MountedSnapshot, 2000, 30_000));
+        for &id in slow_nodes {
+            simulation.get_host_mut(id).clock_offset_ms = -600_000;
+        }
+        simulation.run_for(1000);
+        for &id in slow_nodes {
+            simulation.get_host_mut(id).clock_offset_ms = 0;
+        }
+        simulation.run_for(20_000);
+        if has_restart {
+            simulation.inject_crash(RESTORED_NODE, 100);
+        }
+        simulation.run_for(20_000);
+        finish_with_fork(simulation, lost_ms);
+    }
+}
+
+/// Nothing on the two disks that are up differs from a restart of their processes, which must serve.
+#[test]
+#[should_panic(expected = "P1: an acknowledged report is not counted")]
+fn known_issue_rollback_without_a_trace_loses_reports_while_its_witness_is_down() {
+    let (mut simulation, _) = start_fork(60, (MountedSnapshot, 3000, 10_000));
+    simulation.run_for(20_000);
+    simulation.wait_for_status("the epoch is closed", 90_000, |status| {
+        status.epochs[0].state == EpochState::Closed
+    });
+    let process = simulation.select_ready_process().unwrap();
+    let (counters, _) = simulation.read_results(process, Epoch(0));
+    let (acknowledged_count, _) =
+        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
+    assert!(
+        counters.accepted >= acknowledged_count,
+        "P1: an acknowledged report is not counted"
+    );
 }
 
 /// By then its logs are longer than the witness has seen them, and only node 3 knows of the start.
