@@ -32,6 +32,8 @@ pub(crate) struct ResultStore {
     missing_results: BTreeSet<ResultId>,
     /// The stored files that belong on other nodes. An operator may have restored the last copy here.
     unassigned_results: BTreeSet<ResultId>,
+    /// The files that were forgotten after a read error, which may be transient.
+    unreadable_results: BTreeSet<ResultId>,
     /// The stored files whose digest is not the committed one. They are never served.
     diverged_results: BTreeSet<ResultId>,
     /// The peers whose last answer was that they have no copy of a missing file.
@@ -65,6 +67,11 @@ impl ResultStore {
         self.stored.iter().copied()
     }
 
+    /// The files that [`Self::add_result`] restores once the scrub has read them whole.
+    pub fn unreadable_results(&self) -> &BTreeSet<ResultId> {
+        &self.unreadable_results
+    }
+
     /// The stored files of epochs that are not closed yet.
     pub fn new_results(&self) -> &BTreeSet<ResultId> {
         &self.new_results
@@ -82,6 +89,7 @@ impl ResultStore {
         sync: &MetadataSync,
         result: ResultId,
     ) {
+        self.unreadable_results.remove(&result);
         self.stored.insert(result);
         self.reconcile_results(context, state, sync);
     }
@@ -97,6 +105,8 @@ impl ResultStore {
             return;
         };
         let node_id = context.node_id;
+        self.unreadable_results
+            .retain(|&result| metadata.get_placement(get_group(result)).is_some());
         let obsolete = self
             .iterate_stored()
             .filter(|&result| self.is_obsolete(metadata, node_id, result));
@@ -220,6 +230,8 @@ impl ResultStore {
         if was_stored {
             tracing::error!(%error, "a result file is damaged; copying it from a peer");
             context.counters.repair_count += 1;
+            self.unreadable_results
+                .extend(is_unreadable.then_some(result));
             self.reconcile_results(context, state, sync);
         }
         was_stored

@@ -49,11 +49,15 @@ impl Scrubber {
                 .pass_interval
                 .poll_due(context.now_ms(), context.tuning.scrub_interval_ms)
         {
-            let result_files = results.iterate_stored().map(|result| ScrubStep {
-                target: ScrubTarget::File(FileOwner::Result(result)),
-                path: layout::get_result_path(&result),
-                offset: 0,
-            });
+            let unreadable_results = results.unreadable_results().iter().copied();
+            let result_files = results
+                .iterate_stored()
+                .chain(unreadable_results)
+                .map(|result| ScrubStep {
+                    target: ScrubTarget::File(FileOwner::Result(result)),
+                    path: layout::get_result_path(&result),
+                    offset: 0,
+                });
             self.remaining = iterate_segments(replicas)
                 .chain(iterate_checkpoint_files(replicas))
                 .chain(result_files)

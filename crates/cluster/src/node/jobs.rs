@@ -7,7 +7,7 @@ use super::{Node, borrow_download_targets};
 use crate::event::Action;
 use crate::files::Scrubber;
 use crate::ids::{LogId, RaftGroupId, ReplicaId};
-use crate::job::{FileOwner, Outcome, Task, Worker, WorkerOutput};
+use crate::job::{FileOwner, Outcome, ScrubTarget, Task, Worker, WorkerOutput};
 use crate::message::{Caller, Response};
 use crate::metadata::ResultId;
 
@@ -106,6 +106,12 @@ impl Node {
             }
             Outcome::PartDeleted(result) => self.deleter.finish_step(context, result),
             Outcome::PartVerified(step, result) => {
+                if let (ScrubTarget::File(FileOwner::Result(id)), Ok(None)) = (step.target, &result)
+                    && self.results.unreadable_results().contains(&id)
+                {
+                    self.results
+                        .add_result(context, &self.state, &self.sync, id);
+                }
                 if let Some((owner, error)) =
                     self.scrubber
                         .finish_step(context, &mut self.replicas, step, result)

@@ -195,6 +195,27 @@ fn lost_result_file_is_named_and_leaves_the_collectors_healthy() {
 }
 
 #[test]
+fn result_files_return_after_a_transient_read_error_on_every_holder() {
+    let mut simulation = start_cluster(1, create_scenario(30, 1));
+    simulation.faults.damaged_nodes.extend(STORAGE_NODES);
+    simulation.run_for(3000);
+    for (is_failing, expected_count) in [(true, -1), (false, 2)] {
+        for id in STORAGE_NODES {
+            let disk = &simulation.hosts[&id].disk;
+            for path in disk.list_files(Path::new("results/0")).unwrap() {
+                match is_failing {
+                    true => disk.fail_reads(&path).unwrap(),
+                    false => disk.restore_reads(&path).unwrap(),
+                }
+            }
+        }
+        simulation.wait_for_status("the scrub has read the files", 30_000, |status| {
+            status.epochs[0].tolerated_failure_count == expected_count
+        });
+    }
+}
+
+#[test]
 fn result_file_that_is_restored_on_another_node_returns_to_its_holders() {
     let mut simulation = start_cluster(
         1,
