@@ -61,6 +61,7 @@ def test_health_follows_the_majority_for_every_method(create_scenario):
 
     wait_for_health(200, urls + cluster.endpoints.randomness_urls)
     assert check_stop(cluster, 3, "--wait=1m").returncode == 0
+    assert "the stop of node 3 was approved" in check_stop(cluster, 2).stderr
     cluster.kill_nodes(3)
     refusal = check_stop(cluster, 2, "--wait=5s")
     assert refusal.returncode == 1 and "a shard of epoch 0 would have no majority" in refusal.stderr

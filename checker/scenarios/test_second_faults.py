@@ -88,13 +88,15 @@ def test_epoch_is_due_to_close_during_the_wait_for_a_witness(create_scenario):
     scenario.check_promises()
 
 
-@pytest.mark.long
-def test_witness_returns_after_the_wait_has_ended(create_scenario):
+@pytest.mark.short
+def test_witness_returns_after_the_operator_has_ended_the_wait(create_scenario):
     scenario, values = create_scenario(), generate_values()
     cluster = scenario.cluster
     restore_without_witness(scenario, replace_directory, values)
-    reports = scenario.client.seal_cohort(0, values, 5)
-    assert scenario.client.deliver_reports(reports, cluster.list_urls("collector"), 600) == 5
+    wait_until(lambda: "witness_missing" in list_cause_codes(cluster), "node 2 waits for its witness")
+    cluster.run_command("node", "accept-disk", "2", "--yes")
+    deliver_cohort(scenario, values, 5)
+    wait_until(lambda: is_incomplete(cluster, 0), "the epoch is marked without the witness")
     cluster.start_nodes(1)
     wait_until(lambda: "old_disk_voted" in list_cause_codes(cluster), "the rollback is an incident")
     cluster.wait_until_replicated()

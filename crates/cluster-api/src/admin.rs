@@ -53,6 +53,26 @@ pub enum AdminCommand {
     SetDrainTimeout(u64),
     /// Like [`Self::ApplyMetrics`], and replaces the annotations of the metrics with these names.
     ApplyAnnotatedMetrics(Vec<Metric>, BTreeMap<String, MetricAnnotations>),
+    /// Goes to one node instead of the metadata group, and needs no majority.
+    Node(NodeId, NodeCommand),
+}
+
+/// A command that changes only the state of the node that gets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeCommand {
+    /// Sets [`crate::NodeStatus::is_stop_announced`] for [`Self::STOP_ANNOUNCEMENT_DURATION_S`], or
+    /// until the node restarts. The caller selects the announcement's ID.
+    AnnounceStop(u64),
+    /// Ends the announcement with this ID.
+    WithdrawStop(u64),
+    /// Lets a node vote although the witnesses of its disk are down, and marks its open epochs as
+    /// incomplete.
+    AcceptDisk,
+}
+
+impl NodeCommand {
+    /// The time that an operator has to stop a node after `node check-stop`.
+    pub const STOP_ANNOUNCEMENT_DURATION_S: u64 = 60;
 }
 
 /// An error of [`crate::Cluster::execute_command`].

@@ -17,7 +17,7 @@ mod zones;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use admin::{AdminCommand, AdminError};
+pub use admin::{AdminCommand, AdminError, NodeCommand};
 pub use asterism_envelope::{RelayDirective, RelayReport, RelayRole, RelaySync, SpoolReport};
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};

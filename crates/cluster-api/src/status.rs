@@ -88,6 +88,10 @@ pub struct NodeStatus {
     pub replica_count: u32,
     /// The number of shards that it leads.
     pub leader_count: u32,
+    /// Whether `node check-stop` is approving its stop, or has just approved it. `None` if it is
+    /// down, or an earlier release is involved.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub is_stop_announced: Option<bool>,
 }
 
 /// The health of one epoch.
@@ -161,6 +165,9 @@ pub struct GroupStatus {
     pub healthy_replicas: Vec<NodeId>,
     /// How many more of them may fail. Negative if the group is unavailable.
     pub tolerated_failure_count: i32,
+    /// The other nodes that may have its data, such as those that are down and former holders.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub possible_holders: Vec<NodeId>,
 }
 
 /// Encodes a number that protocol version 1 cannot omit, and has as 0 instead.

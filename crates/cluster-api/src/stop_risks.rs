@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use asterism_protocol::Epoch;
 
-use crate::{CauseCode, ClusterStatus, EpochState, GroupStatus, NodeId};
+use crate::{CauseCode, ClusterStatus, EpochState, GroupStatus, NodeId, NodeStatus};
 
 /// A reason not to stop a node now.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +24,9 @@ pub enum StopRisk {
     /// No other healthy node has a result file of this epoch.
     #[error("it has the last available copy of a result file of epoch {0}")]
     LastResultCopy(Epoch),
+    /// Explains the other risks, for which this node counts as stopped.
+    #[error("the stop of node {0} was approved within the last minute, or is being checked")]
+    OtherStop(NodeId),
 }
 
 impl ClusterStatus {
@@ -32,11 +35,7 @@ impl ClusterStatus {
         if self.metadata.leader.is_none() {
             return vec![StopRisk::NoMetadataLeader];
         }
-        let Some(target) = self
-            .nodes
-            .iter()
-            .find(|other| other.member.id == node && other.is_up)
-        else {
+        let Some(target) = self.find_node(node) else {
             return Vec::new();
         };
         let remaining_nodes = self.list_ready_nodes_except(node);
@@ -47,14 +46,15 @@ impl ClusterStatus {
             let lost_replicas = replicas.filter(|other| !remaining_nodes.contains(other));
             group.tolerated_failure_count < lost_replicas.count() as i32
         };
-        let would_lose_majority = |group: &GroupStatus| {
-            (group.replicas.contains(&node) || group.healthy_replicas.contains(&node))
+        let would_lose_file = |group: &GroupStatus| {
+            (group.healthy_replicas.contains(&node) || group.possible_holders.contains(&node))
                 && would_be_unavailable(group)
         };
-        let would_lose_file = |group: &GroupStatus| {
-            group.healthy_replicas.contains(&node) && would_be_unavailable(group)
+        let would_lose_majority = |group: &GroupStatus| {
+            would_lose_file(group) || group.replicas.contains(&node) && would_be_unavailable(group)
         };
-        let mut risks = Vec::from_iter(target.is_draining.then_some(StopRisk::Draining));
+        let is_draining = target.is_draining && target.is_up;
+        let mut risks = Vec::from_iter(is_draining.then_some(StopRisk::Draining));
         risks.extend(would_lose_majority(&self.metadata).then_some(StopRisk::MetadataMajority));
         risks.extend(self.epochs.iter().filter_map(|entry| {
             let mut shards = entry.shards.iter();
@@ -67,7 +67,20 @@ impl ClusterStatus {
                     .then_some(StopRisk::ShardMajority(entry.epoch)),
             }
         }));
+        if !risks.is_empty() {
+            let others = self.nodes.iter().filter(|other| other.member.id != node);
+            let stopping = others.filter(|other| other.is_stop_announced == Some(true));
+            risks.splice(
+                ..0,
+                stopping.map(|other| StopRisk::OtherStop(other.member.id)),
+            );
+        }
         risks
+    }
+
+    /// Returns the status of the member `node`.
+    pub fn find_node(&self, node: NodeId) -> Option<&NodeStatus> {
+        self.nodes.iter().find(|other| other.member.id == node)
     }
 
     fn list_ready_nodes_except(&self, node: NodeId) -> BTreeSet<NodeId> {
@@ -75,7 +88,10 @@ impl ClusterStatus {
             let mut causes = self.health.causes.iter();
             causes.any(|cause| cause.has_code(CauseCode::NodeNotReady) && cause.nodes.contains(id))
         };
-        let up_nodes = self.nodes.iter().filter(|other| other.is_up);
+        let up_nodes = self
+            .nodes
+            .iter()
+            .filter(|other| other.is_up && other.is_stop_announced != Some(true));
         let ids = up_nodes.map(|other| other.member.id);
         ids.filter(|id| *id != node && !is_starting(id)).collect()
     }

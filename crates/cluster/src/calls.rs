@@ -32,6 +32,7 @@ pub(crate) enum Continuation {
     ReadShard(Epoch, ShardId, Reply<Result<ShardResponse, ReadError>>),
     Status(Reply<Result<ClusterStatus, Health>>),
     Command(Reply<Result<(), AdminError>>),
+    NodeCommand(Reply<Result<(), AdminError>>),
     /// The read of the metadata that makes a committed command visible on this node.
     CommandResult(Reply<Result<(), AdminError>>),
     None,

@@ -110,6 +110,7 @@ impl Versioned for AdminCommand {
             | Self::RemoveRelay { .. }
             | Self::SetDrainTimeout(_)
             | Self::ApplyAnnotatedMetrics(..) => FormatVersion::V3,
+            Self::Node(..) => FormatVersion::V4,
         }
     }
 }

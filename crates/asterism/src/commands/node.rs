@@ -48,6 +48,17 @@ pub enum Arguments {
         #[arg(long = "wait", value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
         timeout: Duration,
     },
+    /// Let a node vote although its data directory may be an old copy. Its open epochs become incomplete.
+    AcceptDisk {
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+        /// The node that `witness_missing` says does not vote, such as 3 or node-3.
+        #[arg(value_parser = parse_node_id)]
+        node: NodeId,
+        /// Confirm that the nodes that it waits for cannot return with their disks.
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 #[derive(Args)]
@@ -81,7 +92,24 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             node,
             timeout,
         } => check_stop(&cluster.directory, node, timeout).await,
+        Arguments::AcceptDisk { cluster, node, yes } => {
+            accept_disk(&cluster.directory, node, yes).await
+        }
     }
+}
+
+async fn accept_disk(directory: &Path, id: NodeId, is_confirmed: bool) -> Result<()> {
+    ensure!(
+        is_confirmed,
+        "this permanently gives up any report that only the nodes that are down hold, and marks the open epochs as incomplete; if those nodes cannot return, add --yes"
+    );
+    let path = format!("/v1/nodes/{id}/accept-disk");
+    OperatorClient::load(directory)?
+        .send_request(Method::POST, &path, |request| request)
+        .await?;
+    print_line(format_args!(
+        "Node {id} votes without its witnesses. Its open epochs are marked incomplete."
+    ))
 }
 
 async fn add_node(arguments: AddArguments) -> Result<()> {

@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use asterism_cluster_api::{COLLECTOR_SERVICE, Cause, EpochState, NodeId, RelayReport};
+use asterism_cluster_api::{
+    COLLECTOR_SERVICE, Cause, EpochState, NodeCommand, NodeId, RelayReport,
+};
 use asterism_envelope::SpoolReport;
 use asterism_protocol::Epoch;
 
@@ -28,6 +30,8 @@ pub(crate) struct HealthTracker {
     leader_changes: BTreeMap<RaftGroupId, (Option<NodeId>, u64)>,
     scan_interval: Interval,
     relays: RelayTracker,
+    /// When each announcement of this node's stop ends, by its ID.
+    stop_deadlines_ms: BTreeMap<u64, u64>,
 }
 
 impl HealthTracker {
@@ -78,6 +82,24 @@ impl HealthTracker {
     /// See [`asterism_cluster_api::Cluster::sync_relay`].
     pub fn report_relay(&mut self, report: RelayReport, spool: Option<SpoolReport>, now_ms: u64) {
         self.relays.record_report(report, spool, now_ms);
+    }
+
+    /// See [`NodeCommand::AnnounceStop`].
+    pub fn announce_stop(&mut self, id: u64, now_ms: u64) {
+        self.stop_deadlines_ms
+            .retain(|_, deadline_ms| now_ms < *deadline_ms);
+        self.stop_deadlines_ms.insert(
+            id,
+            now_ms + NodeCommand::STOP_ANNOUNCEMENT_DURATION_S * 1000,
+        );
+    }
+
+    pub fn withdraw_stop(&mut self, id: u64) {
+        self.stop_deadlines_ms.remove(&id);
+    }
+
+    pub fn is_stop_announced(&self, now_ms: u64) -> bool {
+        (self.stop_deadlines_ms.values()).any(|&deadline_ms| now_ms < deadline_ms)
     }
 
     pub fn handle_tick(

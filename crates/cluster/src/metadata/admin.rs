@@ -62,6 +62,7 @@ impl Metadata {
             }
             AdminCommand::ForceClose(epoch) => self.force_close(epoch),
             AdminCommand::Recover { .. } => Err("a recovery is not a log entry".into()),
+            AdminCommand::Node(..) => Err("a node's command is not a log entry".into()),
             AdminCommand::Acknowledge(selection) => self.acknowledge_incidents(selection),
             AdminCommand::ExpireResults(last) => {
                 if self.supports_v4() {

@@ -46,6 +46,9 @@ pub(crate) struct HealthReport {
     pub has_collector: bool,
     pub is_starting: bool,
     pub relays: RelayObservations,
+    /// `None` from an earlier release.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub is_stop_announced: Option<bool>,
 }
 
 /// A leader's description of its group.

@@ -103,6 +103,7 @@ fn describe_node(
             .keys()
             .filter_map(|group| group.epoch())
             .count() as u32,
+        is_stop_announced: report.health.is_stop_announced,
     }
 }
 
@@ -216,6 +217,7 @@ pub(super) fn describe_group(
         replicas: placement.replicas.clone(),
         healthy_replicas: Vec::new(),
         tolerated_failure_count: -1,
+        possible_holders: Vec::new(),
     };
     if let Some(result) = metadata.get_result(group) {
         let replicas = placement.replicas.iter().copied();
@@ -240,5 +242,18 @@ pub(super) fn describe_group(
         status.tolerated_failure_count =
             status.healthy_replicas.len() as i32 - raft::majority(report.voter_count) as i32;
     }
+    let may_have_data = |node: &NodeId| match metadata.get_result(group) {
+        Some(result) => (observations.get_report(*node))
+            .is_none_or(|report| !report.missing_results.contains(&result)),
+        None => metadata.is_live(group),
+    };
+    let holders = placement
+        .replicas
+        .iter()
+        .chain(&placement.retiring)
+        .copied();
+    status.possible_holders = holders
+        .filter(|node| !status.healthy_replicas.contains(node) && may_have_data(node))
+        .collect();
     status
 }

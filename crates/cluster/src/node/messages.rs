@@ -1,6 +1,6 @@
 //! Routes each message to the component that handles it, and each response to its caller.
 
-use asterism_cluster_api::{NodeId, Unavailable};
+use asterism_cluster_api::{AdminCommand, NodeCommand, NodeId, Unavailable};
 use bytes::Bytes;
 
 use super::{Node, borrow_download_targets, borrow_rollback_scope, borrow_routing_inputs};
@@ -194,6 +194,12 @@ impl Node {
                     status.ok_or(Unavailable::NotReady)?,
                 ))));
             }
+            Request::Execute(AdminCommand::Node(_, command)) => {
+                let result = self.execute_node_command(command);
+                return Ok(Some(
+                    result.map_or_else(Response::Rejected, |()| Response::Committed),
+                ));
+            }
             Request::Execute(command) => {
                 if let Err(reason) = self.create_inspector().check_command(&command) {
                     return Ok(Some(Response::Rejected(reason)));
@@ -218,6 +224,16 @@ impl Node {
                 .ok_or(Unavailable::UnknownTransfer)?,
         }
         Ok(None)
+    }
+
+    fn execute_node_command(&mut self, command: NodeCommand) -> Result<(), String> {
+        match command {
+            NodeCommand::AnnounceStop(id) => self.health.announce_stop(id, self.context.now_ms()),
+            NodeCommand::WithdrawStop(id) => self.health.withdraw_stop(id),
+            NodeCommand::AcceptDisk => self.rollback.accept_disk(borrow_rollback_scope!(self))?,
+        }
+        self.peers.request_pings();
+        Ok(())
     }
 
     fn handle_recovery_request(
@@ -305,6 +321,7 @@ impl Node {
                 }
             }),
             Continuation::Command(reply) => requests::finish_command(context, response, reply),
+            Continuation::NodeCommand(reply) => reply(requests::convert_command_response(response)),
             Continuation::CommandResult(reply) => reply(metadata_result.map_err(Into::into)),
             Continuation::None => {}
         }

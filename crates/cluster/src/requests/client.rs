@@ -76,7 +76,11 @@ pub(crate) fn start_command(
     command: AdminCommand,
     reply: Reply<Result<(), AdminError>>,
 ) {
-    context.call_with_retries(Request::Execute(command), Continuation::Command(reply));
+    let continuation = match command {
+        AdminCommand::Node(..) => Continuation::NodeCommand(reply),
+        _ => Continuation::Command(reply),
+    };
+    context.call_with_retries(Request::Execute(command), continuation);
 }
 
 /// A committed command is answered once this node's view shows its effect.
@@ -85,12 +89,19 @@ pub(crate) fn finish_command(
     response: Response,
     reply: Reply<Result<(), AdminError>>,
 ) {
-    match response {
-        Response::Committed => {
+    match convert_command_response(response) {
+        Ok(()) => {
             context.call_with_retries(Request::ReadMetadata, Continuation::CommandResult(reply))
         }
-        Response::Rejected(reason) => reply(Err(AdminError::Rejected(reason))),
-        other => reply(Err(other.get_failure().into())),
+        Err(error) => reply(Err(error)),
+    }
+}
+
+pub(crate) fn convert_command_response(response: Response) -> Result<(), AdminError> {
+    match response {
+        Response::Committed => Ok(()),
+        Response::Rejected(reason) => Err(AdminError::Rejected(reason)),
+        other => Err(other.get_failure().into()),
     }
 }
 
@@ -132,6 +143,9 @@ pub(crate) fn select_target(
     request: &Request,
 ) -> Option<NodeId> {
     let now_ms = context.now_ms();
+    if let Request::Execute(AdminCommand::Node(node, _)) = *request {
+        return peers.is_up(node, now_ms).then_some(node);
+    }
     let Request::ReadShard(epoch, shard, query) = request else {
         return peers.find_leader(RaftGroupId::Metadata, now_ms);
     };

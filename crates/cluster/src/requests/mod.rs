@@ -4,6 +4,7 @@ mod client;
 mod recovery;
 
 pub(crate) use client::{
-    finish_command, finish_read, select_target, start_command, start_read, start_status_read,
+    convert_command_response, finish_command, finish_read, select_target, start_command,
+    start_read, start_status_read,
 };
 pub(crate) use recovery::{RecoveryCoordinator, RecoveryInputs};

@@ -22,7 +22,7 @@ const MAX_UNWITNESSED_START_COUNT: usize = 8;
 
 /// The metadata leader marks the epochs of this cause incomplete.
 pub(super) fn create_fork_cause(node: NodeId, epochs: &BTreeSet<Epoch>) -> Cause {
-    let message = "A node voted with an old copy of its disk while the nodes with its later state \
+    let message = "A node voted with an old or unverified copy of its disk while its witnesses \
                    were down, so reports and operator commands from that time may be lost";
     Cause::new(CauseCode::OldDiskVoted, message)
         .with_nodes([node])

@@ -135,7 +135,7 @@ impl RollbackDetector {
     pub fn list_causes(&self, state: &NodeState) -> impl Iterator<Item = Cause> {
         let forks = state.rollback.found_forks.iter();
         let forks = forks.map(|(&node, epochs)| fork::create_fork_cause(node, epochs));
-        forks.chain(self.describe_witness_wait())
+        forks.chain(self.describe_witness_wait(state))
     }
 
     pub fn create_rollback_ping(

@@ -4,15 +4,19 @@
 //! while the voters that have not answered are a majority together with it. Otherwise one of those
 //! that have answered has the entry, and the replica supports only a leader whose log is as recent
 //! as all of theirs. Once its own log is, it is an ordinary voter again.
+//!
+//! After a boot or a new mount the wait has a timeout. For a copy, only the operator ends it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{Cause, CauseCode, NodeId};
+use asterism_protocol::Epoch;
 
 use super::{RollbackDetector, RollbackScope};
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::log::LogTail;
 use crate::message::{Evidence, Ping, RaftMessage, RollbackRisk};
+use crate::node_state::NodeState;
 
 /// P3 allows 10 minutes. The rest is for the elections, the replay of the logs and the reveal.
 const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
@@ -25,6 +29,8 @@ pub(super) struct Quarantine {
     /// Since when enough nodes have been up for P3 to apply.
     majority_since_ms: Option<u64>,
     has_timed_out: bool,
+    /// True once the operator has ended the wait.
+    is_accepted: bool,
     /// True once a message has come for a replica of this disk. A replica that was replaced gets
     /// none, so it cannot vote, and must not tell its witnesses that it did.
     has_received_message: bool,
@@ -104,12 +110,39 @@ impl RollbackDetector {
         }
     }
 
-    pub(super) fn describe_witness_wait(&self) -> Option<Cause> {
-        let nodes = &self.quarantine.awaited_nodes;
-        let message = "A node whose data directory was copied or remounted does not vote yet, \
-                       because only nodes that are down can show whether it is an old copy";
+    pub(super) fn describe_witness_wait(&self, state: &NodeState) -> Option<Cause> {
+        let (nodes, node_id) = (&self.quarantine.awaited_nodes, state.node_id);
+        let reason = "only nodes that are down can show whether its disk is an old copy";
+        let message = match state.rollback.risk {
+            RollbackRisk::Copied => {
+                format!("Node {node_id} runs on copied files and does not vote, because {reason}")
+            }
+            _ => format!("Node {node_id} does not vote for up to 8 minutes, because {reason}"),
+        };
         (!nodes.is_empty())
             .then(|| Cause::new(CauseCode::WitnessMissing, message).with_nodes(nodes.clone()))
+    }
+
+    /// See [`asterism_cluster_api::NodeCommand::AcceptDisk`].
+    pub fn accept_disk(&mut self, scope: &mut RollbackScope) -> Result<(), String> {
+        let (node_id, nodes) = (scope.context.node_id, &self.quarantine.awaited_nodes);
+        if nodes.is_empty() && !self.quarantine.is_accepted {
+            return Err(format!(
+                "node {node_id} is not waiting for a witness of its disk"
+            ));
+        }
+        tracing::warn!(
+            ?nodes,
+            "the operator has accepted this disk without its witnesses"
+        );
+        self.quarantine.is_accepted = true;
+        // The metadata of an old copy may lack the current epoch, and then creates it again.
+        let replica = scope.replicas.get(&RaftGroupId::Metadata);
+        let metadata = replica.and_then(|replica| replica.metadata.as_ref());
+        let unix_ms = scope.context.now.unix_ms;
+        let current_epoch = metadata.map(|metadata| metadata.settings.schedule.epoch_at(unix_ms));
+        scope.mark_own_epoch(current_epoch);
+        Ok(())
     }
 
     pub(super) fn tick_quarantine(&mut self, scope: &mut RollbackScope) {
@@ -137,7 +170,11 @@ impl RollbackDetector {
         let is_new_wait = quarantine.awaited_nodes.is_empty();
         quarantine.awaited_nodes = awaited_nodes;
         let since_ms = quarantine.majority_since_ms.unwrap_or(now_ms);
-        if now_ms >= since_ms + WITNESS_TIMEOUT_MS && !quarantine.has_timed_out {
+        let risk = scope.state.current.rollback.risk;
+        if now_ms >= since_ms + WITNESS_TIMEOUT_MS
+            && risk == RollbackRisk::Remounted
+            && !quarantine.has_timed_out
+        {
             quarantine.has_timed_out = true;
             let nodes = &quarantine.awaited_nodes;
             tracing::warn!(
@@ -147,7 +184,7 @@ impl RollbackDetector {
         } else if is_new_wait && !quarantine.awaited_nodes.is_empty() {
             tracing::warn!(
                 nodes = ?quarantine.awaited_nodes,
-                timeout_ms = WITNESS_TIMEOUT_MS,
+                ?risk,
                 "only nodes that are down can show whether this disk is an old copy; waiting for them"
             );
         }
@@ -179,13 +216,13 @@ impl RollbackDetector {
         if !members.has_quorum_without(&missing_nodes) {
             return Participation::None;
         }
-        let has_timed_out = self.quarantine.has_timed_out;
+        let has_wait_ended = self.quarantine.has_timed_out || self.quarantine.is_accepted;
         let (own_tail, required_tail) = (
             self.get_log_tail(scope, group),
             self.get_required_tail(group),
         );
         let mut participation = Participation::Full;
-        if scope.is_quarantined() && !has_timed_out && !members.holders.is_empty() {
+        if scope.is_quarantined() && !has_wait_ended && !members.holders.is_empty() {
             let mut witnesses = missing_nodes.clone();
             witnesses.retain(|&node| !self.is_witness_excluded(scope, node));
             if members.is_quorum(&witnesses) {
@@ -194,9 +231,12 @@ impl RollbackDetector {
                 participation = Participation::CatchingUp(required_tail);
             }
         }
-        // After the timeout, all that the voters have is known, so a witness can compare its log.
-        let known_tail = has_timed_out.then(|| self.get_highest_tail(group).max(own_tail));
+        // After the wait, all that the voters have is known, so a witness can compare its log.
+        let known_tail = has_wait_ended.then(|| self.get_highest_tail(group).max(own_tail));
         let can_vote = self.quarantine.has_received_message || !scope.is_quarantined();
+        if self.quarantine.is_accepted && members.is_quorum(&missing_nodes) && can_vote {
+            scope.mark_own_epoch(group.epoch());
+        }
         if members.is_quorum(&missing_nodes)
             && !(can_vote && self.record_unwitnessed_group(scope, group, known_tail))
         {
@@ -341,5 +381,13 @@ fn find_highest_tail<'a>(
 impl RollbackScope<'_> {
     pub(super) fn is_quarantined(&self) -> bool {
         self.state.current.rollback.risk != RollbackRisk::None
+    }
+
+    /// Has the metadata record that this disk may lack reports of `epoch`, or commands.
+    fn mark_own_epoch(&mut self, epoch: Option<Epoch>) {
+        let state = &mut self.state.current;
+        let epochs = state.rollback.found_forks.entry(state.node_id).or_default();
+        epochs.extend(epoch);
+        self.state.request_save();
     }
 }

@@ -41,6 +41,7 @@ impl Inspector<'_> {
                 .collect(),
             has_collector: services.contains_key(COLLECTOR_SERVICE),
             is_starting: !self.sync.is_ready(),
+            is_stop_announced: Some(self.health.is_stop_announced(self.now_ms())),
             relays: self
                 .health
                 .relays()

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use asterism_cluster::JobQueue;
-use asterism_cluster_api::{NodeFault, NodeHealth, NodeId, ReadError, StopRisk, Unavailable};
+use asterism_cluster_api::{
+    AdminCommand, NodeCommand, NodeFault, NodeHealth, NodeId, ReadError, StopRisk, Unavailable,
+};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardQuery};
 use asterism_storage::Disk;
@@ -119,6 +121,67 @@ fn approved_erasure_loses_no_majority_to_a_file_that_only_a_start_reads() {
         simulation.inject_crash(damaged, 100);
         simulation.finish_run();
     }
+}
+
+#[test]
+fn announced_stop_counts_against_other_stops_until_it_ends() {
+    let mut simulation = start_cluster(0, create_scenario(600, 1));
+    let [_, second, third] = STORAGE_NODES;
+    let mut execute_command = |command, duration_ms| {
+        simulation.execute_command(AdminCommand::Node(second, command), |_| {});
+        simulation.run_for(duration_ms);
+        assert_eq!(simulation.list_stop_risks(second), []);
+        simulation.list_stop_risks(third).first().cloned()
+    };
+    use NodeCommand::{AnnounceStop, WithdrawStop};
+    let refusal = Some(StopRisk::OtherStop(second));
+    assert_eq!(execute_command(AnnounceStop(1), 3000), refusal);
+    assert_eq!(execute_command(WithdrawStop(2), 100), refusal);
+    assert_eq!(execute_command(WithdrawStop(1), 100), None);
+    assert_eq!(execute_command(AnnounceStop(3), 61_000), None);
+}
+
+#[test]
+fn stop_check_refuses_a_node_that_is_down_and_may_have_the_last_copies() {
+    let mut simulation = start_cluster(
+        1,
+        Scenario {
+            storage_node_count: 5,
+            replication_factor: Some(3),
+            shard_count: 1,
+            ..create_scenario(60, 1)
+        },
+    );
+    simulation.run_for(3000);
+    let epochs = simulation.fetch_status().unwrap().epochs;
+    let (closed, open) = (&epochs[0], &epochs[1]);
+    let [first, second, _] = open.shards[0].replicas[..] else {
+        panic!("expected three replicas");
+    };
+    for id in [first, second] {
+        simulation.inject_crash(id, 20_000);
+    }
+    simulation.run_for(15_000);
+    let risks = simulation.list_stop_risks(first);
+    assert!(
+        risks.contains(&StopRisk::ShardMajority(open.epoch)),
+        "{risks:?}"
+    );
+
+    simulation.run_for(15_000);
+    let status = simulation.fetch_status().unwrap();
+    let holders = &status.epochs[0].shards[0].replicas;
+    simulation.inject_crash(holders[0], 60_000);
+    for &id in &holders[1..] {
+        simulation.remove_result_files(id, closed.epoch);
+    }
+    // The file's placement moves to other nodes meanwhile.
+    simulation.run_for(15_000);
+    let risks = simulation.list_stop_risks(holders[0]);
+    assert!(
+        risks.contains(&StopRisk::LastResultCopy(closed.epoch)),
+        "{risks:?}"
+    );
 }
 
 #[test]

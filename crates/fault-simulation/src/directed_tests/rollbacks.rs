@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
-use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, EpochState, NodeId};
+use asterism_cluster::Event;
+use asterism_cluster_api::{
+    Acknowledgement, AdminCommand, AdminError, CauseCode, EpochState, NodeCommand, NodeId,
+};
 use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 use rayon::prelude::*;
@@ -132,7 +135,10 @@ fn start_fork(
 /// spans the creation and the close of an epoch.
 #[test]
 fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
-    let mut cases = vec![(FileCopy, 3000, 7 * MINUTE_MS)];
+    let mut cases = vec![
+        (BlockSnapshot, 3000, 7 * MINUTE_MS),
+        (FileCopy, 3000, 10 * MINUTE_MS),
+    ];
     for method in [FileCopy, BlockSnapshot] {
         for age_ms in [300, 3000, 15_000] {
             cases.extend([0, 2500, 10_000].map(|delay_ms| (method, age_ms, delay_ms)));
@@ -287,7 +293,7 @@ fn fork_marks_the_epochs_that_lost_reports() {
         (60, (MountedSnapshot, 3000, 4000)),
         (12, (MountedSnapshot, 15_000, 10_000)),
         (12, (MountedSnapshot, 15_000, 30_000)),
-        (600, (FileCopy, 300, 9 * MINUTE_MS)),
+        (600, (BlockSnapshot, 3000, 9 * MINUTE_MS)),
     ];
     cases.into_par_iter().for_each(|(epoch_length_s, case)| {
         let run_case = || {
@@ -297,6 +303,31 @@ fn fork_marks_the_epochs_that_lost_reports() {
         };
         std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
     });
+}
+
+/// Sends the command through node 3, which has no majority.
+fn accept_restored_disk(simulation: &mut Simulation) -> Result<(), AdminError> {
+    let process = simulation.hosts[&LAGGING_NODE].process.as_ref().unwrap().id;
+    let command = AdminCommand::Node(RESTORED_NODE, NodeCommand::AcceptDisk);
+    let result = simulation.wait_for_reply(|simulation, reply| {
+        simulation.schedule_input(process, 0, Event::ExecuteCommand(command, reply))
+    });
+    result.unwrap()
+}
+
+#[test]
+fn accepted_copy_votes_and_marks_its_epoch_before_the_witness_returns() {
+    let (mut simulation, lost_ms) = start_fork(120, (FileCopy, 300, MINUTE_MS));
+    simulation.run_for(10_000);
+    assert_eq!(accept_restored_disk(&mut simulation), Ok(()));
+    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
+    simulation.wait_for_status("the epoch is marked", 5000, |status| {
+        status.epochs[0].is_incomplete
+    });
+    let result = accept_restored_disk(&mut simulation);
+    assert!(matches!(result, Err(AdminError::Rejected(_))), "{result:?}");
+    simulation.run_for(MINUTE_MS);
+    finish_with_fork(simulation, lost_ms);
 }
 
 #[test]

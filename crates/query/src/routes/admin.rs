@@ -1,6 +1,8 @@
 //! One route per [`AdminCommand`]. Each answers 204 once the command is committed.
 
-use asterism_cluster_api::{Acknowledgement, AdminCommand, AdminError, Member, NodeId};
+use asterism_cluster_api::{
+    Acknowledgement, AdminCommand, AdminError, Member, NodeCommand, NodeId,
+};
 use asterism_http::{Problem, StatusCode};
 use asterism_protocol::Epoch;
 use axum::extract::State;
@@ -55,6 +57,33 @@ pub async fn remove_node(
     Segments(id): Segments<u16>,
 ) -> AdminResponse {
     execute_command(&services, AdminCommand::RemoveNode(NodeId(id))).await
+}
+
+pub async fn announce_stop(
+    State(services): ServiceState,
+    Segments((id, stop_id)): Segments<(u16, u64)>,
+) -> AdminResponse {
+    let command = NodeCommand::AnnounceStop(stop_id);
+    execute_command(&services, AdminCommand::Node(NodeId(id), command)).await
+}
+
+pub async fn withdraw_stop(
+    State(services): ServiceState,
+    Segments((id, stop_id)): Segments<(u16, u64)>,
+) -> AdminResponse {
+    let command = NodeCommand::WithdrawStop(stop_id);
+    execute_command(&services, AdminCommand::Node(NodeId(id), command)).await
+}
+
+pub async fn accept_disk(
+    State(services): ServiceState,
+    Segments(id): Segments<u16>,
+) -> AdminResponse {
+    execute_command(
+        &services,
+        AdminCommand::Node(NodeId(id), NodeCommand::AcceptDisk),
+    )
+    .await
 }
 
 pub async fn add_relay(

@@ -87,6 +87,11 @@ pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router 
         .route("/v1/nodes", post(admin::add_node))
         .route("/v1/nodes/{id}", delete(admin::remove_node))
         .route(
+            "/v1/nodes/{id}/stops/{stop_id}",
+            put(admin::announce_stop).delete(admin::withdraw_stop),
+        )
+        .route("/v1/nodes/{id}/accept-disk", post(admin::accept_disk))
+        .route(
             "/v1/settings/replication-factor",
             put(admin::set_replication_factor),
         )

@@ -2,7 +2,9 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use asterism_cluster_api::{AdminCommand, AdminError, EpochState, Member, NodeId, Unavailable};
+use asterism_cluster_api::{
+    AdminCommand, AdminError, EpochState, Member, NodeCommand, NodeId, Unavailable,
+};
 use asterism_protocol::{Attribute, Epoch, Metric};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -214,6 +216,24 @@ async fn admin_routes_execute_their_command_only_with_an_admin_token() {
             "/v1/nodes/2",
             Value::Null,
             RemoveNode(NodeId(2)),
+        ),
+        (
+            Method::PUT,
+            "/v1/nodes/2/stops/7",
+            Value::Null,
+            Node(NodeId(2), NodeCommand::AnnounceStop(7)),
+        ),
+        (
+            Method::DELETE,
+            "/v1/nodes/2/stops/7",
+            Value::Null,
+            Node(NodeId(2), NodeCommand::WithdrawStop(7)),
+        ),
+        (
+            Method::POST,
+            "/v1/nodes/2/accept-disk",
+            Value::Null,
+            Node(NodeId(2), NodeCommand::AcceptDisk),
         ),
         (
             Method::PUT,
