@@ -160,14 +160,16 @@ impl ServerPool {
     }
 
     /// Returns whether to repeat a forwarded evaluation at the relay, after a backoff. Status 503
-    /// means that the replicas are overloaded, and a direct request would cost them more.
+    /// means that the replicas are overloaded, and a direct request would cost them more. But the
+    /// relay's own link to them may be at fault, so it gets only one retry.
     pub fn handle_forwarding_failure(
         &mut self,
         failure: Failure,
         now_ms: u64,
         generator: &mut Generator,
     ) -> bool {
-        let is_overloaded = failure.status == Some(503);
+        let previous_backoff = std::mem::take(&mut self.forwarding_backoff);
+        let is_overloaded = failure.status == Some(503) && previous_backoff.failure_count == 0;
         if is_overloaded {
             (self.forwarding_backoff).extend_delay(
                 failure.retry_after,

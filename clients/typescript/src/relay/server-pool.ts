@@ -27,6 +27,8 @@ export class ServerPool {
   /** The refusals since the last success or overload backoff. */
   private refusalCount = 0;
   private overloadCount = 0;
+  /** The relay has answered the previous forwarded request with 503. */
+  private isForwardingRetry = false;
 
   constructor(
     private readonly config: Config,
@@ -62,10 +64,14 @@ export class ServerPool {
       }
     });
     if (sendThroughRelay) {
+      const isRetry = this.isForwardingRetry;
+      this.isForwardingRetry = false;
       queue.unshift((signal) =>
         sendThroughRelay(signal).catch((error: unknown) => {
-          // The servers are overloaded, and a direct request would cost them more.
-          if (error instanceof StatusError && error.status === 503) {
+          // The servers are overloaded, and a direct request would cost them more. But the relay's
+          // own link to them may be at fault, so it gets only one retry.
+          if (error instanceof StatusError && error.status === 503 && !isRetry) {
+            this.isForwardingRetry = true;
             queue.length = 0;
             this.timers.pauseService(this.service, error.retryAfterMs);
           }

@@ -28,3 +28,13 @@ async fn destroyed_key_behind_a_relay_is_retried_with_a_backoff() {
     timeout(20 * SECOND, client.flush()).await.unwrap();
     assert_eq!(relays.mock.list_epochs(), [101]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn relay_that_keeps_answering_503_is_bypassed() {
+    let (relays, client) = create_client();
+    relays.lock().features.forwards_evaluations = true;
+    relays.lock().refuses_evaluations = true;
+    client.record("m0", &VALUES).unwrap();
+    timeout(5 * SECOND, client.flush()).await.unwrap();
+    assert_eq!(relays.mock.list_epochs(), [100]);
+}

@@ -36,6 +36,10 @@ pub struct RelayState {
     /// The relays behave like those of release 0.2.
     pub lacks_features: bool,
     pub features: RelayFeatures,
+    /// The relays answer every forwarded evaluation with 503.
+    pub refuses_evaluations: bool,
+    /// An upload that takes over 30 s at this rate times out.
+    pub uplink_bytes_per_s: Option<u32>,
     pub urls: Vec<String>,
     /// The URL and the body of every upload.
     pub uploads: Vec<(String, Vec<u8>)>,
@@ -180,7 +184,17 @@ impl Transport for MockRelays {
         if let Some(Fault::Slow) = fault {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
+        let uplink_bytes_per_s = self.lock().uplink_bytes_per_s;
+        if let Some(rate) = uplink_bytes_per_s.filter(|_| url.ends_with(UPLOAD_PATH)) {
+            let transfer = tokio::time::sleep(Duration::from_secs(body.len() as u64) / rate);
+            tokio::time::timeout(Duration::from_secs(30), transfer).await?;
+        }
+        let is_forwarded = url.contains("relay") && url.ends_with("evaluate");
         let response = match fault {
+            None if is_forwarded && self.lock().refuses_evaluations => HttpResponse {
+                retry_after: Some(Duration::from_secs(1)),
+                ..build_response(503, Vec::new())
+            },
             Some(Fault::Status(status)) => build_response(status, Vec::new()),
             Some(Fault::Refusal(status)) => build_refusal(status),
             Some(Fault::FailedHandshake) => return Err(ConnectError("reset".into()).into()),
