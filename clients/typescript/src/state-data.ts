@@ -94,6 +94,10 @@ export interface Entry {
   report?: SealedReport;
   /** Every attempt to upload `report` was refused. */
   isRefused?: boolean;
+  /** The attempts with an unknown outcome of the large uploads that have contained `report`. */
+  unansweredCount?: number;
+  /** The maximum number of reports in an upload that starts with this one. */
+  uploadLimit?: number;
   timer?: SendTimer;
   /** How often the application was not running when the delay of this report ended. */
   missedCount?: number;

@@ -23,6 +23,7 @@ import { REQUEST_TIMEOUT_MS } from "../transport.js";
 import { Relays, type PendingUpload } from "./relays.js";
 import { ServerPool, type Attempt } from "./server-pool.js";
 import { computeLaterWindows, isExhausted, type LaterWindows } from "./session-budget.js";
+import { countUploadAttempt, getUploadLimit, uncountUploadAttempt } from "./upload-size.js";
 
 const MAX_SESSION_MS = 600_000;
 /** Browsers delay the timers of a hidden tab by up to a minute. */
@@ -218,7 +219,10 @@ export class RelayPath implements DeliveryPath {
       // After a suspension the client may have another address, which equal envelopes would link.
       if (isOverdue(queue[0], nowMs)) this.unconfirmed.delete(epoch);
       const previousIds = this.unconfirmed.get(epoch)?.lease.ids;
-      const isRetry = previousIds && startsWithIds(queue, previousIds);
+      const limit = getUploadLimit(queue);
+      if ((queue[0].unansweredUpload?.ids.length ?? 0) > limit) delete queue[0].unansweredUpload;
+      const isRetry =
+        previousIds && previousIds.length <= limit && startsWithIds(queue, previousIds);
       const resumed = isRetry ? undefined : state.resumeUpload(queue);
       const fixedIds = isRetry ? previousIds : resumed?.ids;
       const metrics = [...this.config.metricsById.values()];
@@ -227,7 +231,10 @@ export class RelayPath implements DeliveryPath {
         !announcement.relayFeatures,
       );
       const reportSizes = queue.map((entry) => state.getMetric(entry).reportSizeBytes);
-      const entries = queue.slice(0, fixedIds?.length ?? layout.countFittingReports(reportSizes));
+      const entries = queue.slice(
+        0,
+        fixedIds?.length ?? Math.min(limit, layout.countFittingReports(reportSizes)),
+      );
       const mayBeStored = entries.some((entry) => isSealed(entry) && !entry.isRefused);
       const slot = epoch === announcement.epoch ? announcement.signed?.slot : SLOTS_PER_EPOCH;
       leaseEntry(entries[0], nowMs);
@@ -292,8 +299,10 @@ export class RelayPath implements DeliveryPath {
       const entry = state.findEntry(ids[0]);
       if (!entry) throw new ClientError("transport", "the upload's reports are no longer pending");
       setTimer(entry, this.timers.observeTime(), UPLOAD_LEASE_MS);
-      for (const other of state.listPendingEntries())
-        if (ids.includes(other.id)) other.isRefused = relayUrl === undefined && !isRepeat;
+      const entries = ids.flatMap((id) => state.findEntry(id) ?? []);
+      if (relayUrl === undefined) uncountUploadAttempt(entries, envelopes.length);
+      else countUploadAttempt(entries, envelopes.length);
+      for (const other of entries) other.isRefused = relayUrl === undefined && !isRepeat;
       entry.unansweredUpload =
         relayUrl === undefined
           ? undefined

@@ -12,6 +12,7 @@ mod partition;
 mod retirement;
 mod session_budget;
 mod single_values;
+mod upload_size;
 mod uploads;
 mod version_1;
 mod version_2;
@@ -109,7 +110,8 @@ pub(crate) struct Entry {
     report: Option<SealedReport>,
     /// When to send it. Drawn once it is sendable.
     pub due_ms: Option<u64>,
-    /// How often the client was not running at `due_ms`.
+    /// How often the client was not running at `due_ms`. With mixing relays, it counts the attempts
+    /// of a large upload instead, as [`upload_size`] describes.
     pub missed_count: u8,
 }
 

@@ -17,4 +17,5 @@ mod random_use;
 mod schedules;
 mod sessions;
 mod single_values;
+mod slow_uplinks;
 mod uploads;

@@ -14,6 +14,9 @@ use crate::sealing::hash_parts;
 use crate::services::{Destination, OK_STATUS, RequestResult};
 use crate::state::UnansweredUpload;
 
+/// A smaller upload is never split, because a relay recognizes only a repeat with the same envelopes.
+const MIN_SPLIT_BYTES: usize = 16_384;
+
 /// An upload without a receipt. Its envelopes stay the same for the rest of the session.
 pub(super) struct PendingUpload {
     /// Sorted. An empty one, from outside a private metric's sample, becomes a padding envelope.
@@ -28,6 +31,8 @@ pub(in crate::client) struct UploadStep {
     epoch: Epoch,
     reports: Arc<[Vec<u8>]>,
     receipt: Receipt,
+    /// The count of attempts before this one, if the upload is large enough to be split.
+    previous_attempt_count: Option<u8>,
 }
 
 impl ClientCore {
@@ -88,7 +93,8 @@ impl ClientCore {
         let report_sizes = assigned
             .iter()
             .map(|measurement| measurement.metric.report_size_bytes());
-        assigned.truncate(layout.count_fitting_reports(report_sizes));
+        let fitting_count = layout.count_fitting_reports(report_sizes);
+        assigned.truncate(fitting_count.min(partition.get_upload_limit(epoch)));
         let is_repeat = assigned.iter().any(|measurement| measurement.is_sealed)
             && !partition.are_all_reports_refused(epoch);
         if is_repeat && partition.can_resume_upload(epoch) {
@@ -154,6 +160,8 @@ impl ClientCore {
             epoch,
             reports: pending.reports.clone(),
             receipt: upload.compute_receipt(),
+            previous_attempt_count: (pending.envelopes.len() > MIN_SPLIT_BYTES)
+                .then(|| (self.state.active).count_upload_attempt(epoch, pending.reports.len())),
         };
         let body = Some(upload.encode());
         let request = (self.collector).build_request_to(relay_index, UPLOAD_PATH, body);
@@ -176,6 +184,13 @@ impl ClientCore {
         };
         let result =
             (self.collector).decode_response(destination, result, OK_STATUS, check_receipt);
+        if let Some(count) = step.previous_attempt_count
+            && (result.is_ok() || failure.is_refusal())
+        {
+            // A receipt shows that the current limit suffices.
+            let count = if result.is_ok() { count & !1 } else { count };
+            self.state.active.set_attempt_count(step.epoch, count);
+        }
         let Err(error) = result else {
             return self.apply_receipt(&step, index, now_ms);
         };
@@ -190,6 +205,9 @@ impl ClientCore {
             relays.handle_upload_failure(attempts, index, failure, now_ms, generator);
             if !attempts.may_be_stored() {
                 (self.state.active).set_refused_count(step.epoch, step.reports.len());
+            }
+            if step.reports.len() > self.state.active.get_upload_limit(step.epoch) {
+                session.uploads.remove(&step.epoch);
             }
         }
     }
