@@ -7,7 +7,7 @@ use asterism_client_core::{Action, ClientCore, Event, RequestId, StoredState};
 use futures::future::{BoxFuture, select_all};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::store::read_state;
 use crate::transport::describe_error;
@@ -15,6 +15,9 @@ use crate::{
     ClientConfig, ClientError, Clock, ConnectError, DropReason, DroppedMeasurement, HttpResponse,
     Result, StateStore, SystemClock, Transport, TransportError, create_generator, run_blocking,
 };
+
+/// Continuous recording extends the pause after a start, and a [`Clock`] that stands still never ends it.
+const MAX_START_DELAY_COUNT: usize = 4;
 
 /// Records measurements and delivers each as one report, with one share per tag and epoch.
 pub struct Client {
@@ -146,8 +149,18 @@ impl Client {
     }
 
     /// Does the work that is due, for applications that schedule the client themselves.
+    ///
+    /// With mixing relays, the first call may wait a few seconds for further measurements.
     pub async fn process_pending(&self) -> Progress {
-        self.run_pass(false).await
+        let mut progress = self.run_pass(false).await;
+        for _ in 0..MAX_START_DELAY_COUNT {
+            if progress.last_error.is_some() || !self.stored.lock().core.is_starting() {
+                break;
+            }
+            sleep(progress.next_delay).await;
+            progress = self.run_pass(false).await;
+        }
+        progress
     }
 
     async fn run_until_done(&self, is_flush: bool) {

@@ -239,6 +239,12 @@ impl ClientCore {
         self.mixing.request_flush();
     }
 
+    /// Returns whether the latest [`Action::Wait`] is the pause of a few seconds in which the first
+    /// measurements join the first session. Each new process has it, so one that exits in it sends nothing.
+    pub fn is_starting(&self) -> bool {
+        self.state.is_enabled && self.mixing.is_starting()
+    }
+
     /// Undoes the immediately preceding [`Self::record`], for a caller that reports a failed save
     /// as a failure to record.
     pub fn retract_measurement(&mut self, metric_name: &str) {

@@ -271,3 +271,16 @@ async fn expired_backlog_uses_no_session_of_a_rarely_used_client() {
         sleep(36 * DAY).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn scheduler_that_starts_a_process_for_each_pass_delivers() {
+    let (relays, store) = (MockRelays::new(), MemoryStore::default());
+    let open_client = || relays.open_client(create_relay_config(), &store);
+    assert!(open_client().process_pending().await.next_delay > 60 * SECOND);
+    for _ in 0..7 {
+        let client = open_client();
+        client.record("m0", &VALUES).unwrap();
+        assert_eq!(client.process_pending().await.acknowledged_count, 1);
+        sleep(DAY).await;
+    }
+}

@@ -75,6 +75,10 @@ impl Mixing {
         self.set_flushing(true);
     }
 
+    pub fn is_starting(&self) -> bool {
+        self.schedule.is_starting()
+    }
+
     pub fn is_flushing(&self) -> bool {
         self.relays.is_flushing
     }

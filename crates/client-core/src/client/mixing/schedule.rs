@@ -32,6 +32,7 @@ pub(super) struct UploadSchedule {
     /// When to become active without a new measurement. `None` before the first poll.
     recheck_ms: Option<u64>,
     is_flush_requested: bool,
+    has_been_active: bool,
     /// While the client is active, how many more reports it may deliver. Later ones wait for the
     /// next session, so that continuous recording does not cause continuous uploads.
     remaining_count: Option<usize>,
@@ -54,6 +55,7 @@ impl UploadSchedule {
             earliest_ms: 0,
             recheck_ms: None,
             is_flush_requested: false,
+            has_been_active: false,
             remaining_count: None,
             is_counted: false,
         }
@@ -73,6 +75,11 @@ impl UploadSchedule {
 
     pub fn has_started(&self) -> bool {
         self.recheck_ms.is_some()
+    }
+
+    /// Whether only the pause after the application's start delays its first session.
+    pub fn is_starting(&self) -> bool {
+        self.has_started() && !self.has_been_active && self.earliest_ms == 0
     }
 
     /// The application has started or resumed, and may be online for only a few seconds.
@@ -95,7 +102,7 @@ impl UploadSchedule {
         let is_due = self.remaining_count.is_none() && self.get_due_ms() <= now_ms;
         if std::mem::take(&mut self.is_flush_requested) || is_due {
             (self.burst_ms, self.remaining_count) = (None, Some(pending_count));
-            self.is_counted = false;
+            (self.is_counted, self.has_been_active) = (false, true);
         }
         self.remaining_count.is_some()
     }
