@@ -229,3 +229,13 @@ test("every drop is reported although onDrop throws", async (context) => {
   await mock.drainClient(client);
   assert.equal(logError.mock.callCount(), 2);
 });
+
+test("the delays of one metric's reports do not add up", async () => {
+  const mock = new Mock();
+  const [client, startMs] = [await mock.openClient({ maxSendDelayMs: 600_000 }), mock.trueMs];
+  for (let index = 0; index < 30; index++) await client.record("m0", ["es"]);
+  await mock.drainClient(client);
+  const timesMs = mock.attempts.map(({ timeMs }) => timeMs - startMs);
+  assert.ok(timesMs[29] <= 600_000 && timesMs[29] - timesMs[0] > 120_000, timesMs.join());
+  assert.equal(mock.listShareFlags().lastIndexOf(true), 0);
+});

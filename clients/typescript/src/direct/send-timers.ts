@@ -3,7 +3,7 @@
 import type { Config } from "../config.js";
 import { drawInteger } from "../random.js";
 import type { Entry } from "../state-data.js";
-import { getDueMs, isOverdue, leaseEntry, setTimer } from "../entry-timers.js";
+import { getAttemptCount, getDueMs, isOverdue, leaseEntry, setTimer } from "../entry-timers.js";
 
 /** Each miss divides the bound of the next delay by 10: by default 600 s, 60 s, then 6 s. */
 const MAX_MISSED_COUNT = 2;
@@ -12,18 +12,18 @@ const MAX_MISSED_COUNT = 2;
 export class SendTimers {
   /** The first entry of each metric. The others wait for it, because it may carry their shares. */
   private readonly heads = new Set<Entry>();
-  private readonly successors = new Set<Entry>();
+  /** By metric. */
+  private readonly queues = new Map<string, Entry[]>();
 
   constructor(
     private readonly config: Config,
     private readonly entries: Entry[],
     private readonly nowMs: number,
   ) {
-    const counts = new Map<string, number>();
     for (const entry of entries) {
-      const index = counts.get(entry.metricId) ?? 0;
-      counts.set(entry.metricId, index + 1);
-      [this.heads, this.successors].at(index)?.add(entry);
+      if (this.queues.get(entry.metricId)?.push(entry)) continue;
+      this.queues.set(entry.metricId, [entry]);
+      this.heads.add(entry);
     }
   }
 
@@ -55,11 +55,12 @@ export class SendTimers {
         nowMs < entry.timer.startMs ||
         overdueHeads.includes(entry) ||
         // It would follow its predecessor at once.
-        (dueMs < nowMs && this.successors.has(entry))
+        (dueMs < nowMs && !this.heads.has(entry))
       ) {
         this.drawDelay(entry);
       }
     }
+    for (const queue of this.queues.values()) sortTimers(queue);
   }
 
   /** Returns the entry that has been due for longest, and defers it for the other tabs. */
@@ -80,4 +81,15 @@ export class SendTimers {
     const maxDelayMs = this.config.maxSendDelayMs / 10 ** (entry.missedCount ?? 0);
     setTimer(entry, this.nowMs, offsetMs + drawInteger(maxDelayMs));
   }
+}
+
+/**
+ * The reports of a metric leave in order, so the earliest timer goes to the first. Otherwise each
+ * would wait for its predecessor and draw again. A report that was attempted keeps its backoff.
+ */
+function sortTimers(queue: Entry[]): void {
+  const entries = queue.filter((entry) => getAttemptCount(entry) === 0);
+  const sorted = [...entries].sort((left, right) => getDueMs(left) - getDueMs(right));
+  for (const [index, timer] of sorted.map(({ timer }) => timer).entries())
+    entries[index].timer = timer;
 }

@@ -10,6 +10,7 @@ use rand::RngExt;
 use super::{ClientCore, Event, PlannedRequest, Step};
 use crate::HttpRequest;
 use crate::services::{Destination, RequestResult, parse_problem_type, read_problem_member};
+use crate::state::Entry;
 
 const REPORTS_PATH: &str = "/v1/reports";
 /// A report that is overdue by more than this has missed its time.
@@ -92,6 +93,7 @@ impl ClientCore {
                     entry.due_ms = Some(now_ms.max(resume_ms) + delay_ms);
                 }
             }
+            sort_due_times(self.state.active.list_sendable(metric, held_epoch));
         }
     }
 
@@ -170,7 +172,7 @@ impl ClientCore {
                 self.timers.pause_collector(&error, now_ms);
                 self.events.push_back(Event::Failed(error));
                 let due_ms = self.timers.delay_report(id, now_ms, &mut *self.generator);
-                return self.set_due_time(step.metric_index, |_| Some(due_ms));
+                return self.set_due_time(step.metric_index, due_ms);
             }
         }
         self.start_next_report(step.metric_index, id, now_ms);
@@ -184,17 +186,27 @@ impl ClientCore {
     /// A successor that is already due draws a new time, or it would arrive right after this report.
     fn start_next_report(&mut self, metric_index: usize, id: MetricId, now_ms: u64) {
         self.timers.reset_report(id);
-        self.set_due_time(metric_index, |due_ms| due_ms.filter(|&ms| ms > now_ms));
+        let metric = &self.config.metrics[metric_index];
+        for entry in self.state.active.list_sendable(metric, None) {
+            entry.due_ms.take_if(|due_ms| *due_ms <= now_ms);
+        }
     }
 
-    fn set_due_time(
-        &mut self,
-        metric_index: usize,
-        update: impl FnOnce(Option<u64>) -> Option<u64>,
-    ) {
+    fn set_due_time(&mut self, metric_index: usize, due_ms: u64) {
         let metric = &self.config.metrics[metric_index];
         if let Some(entry) = self.state.active.list_sendable(metric, None).next() {
-            entry.due_ms = update(entry.due_ms);
+            entry.due_ms = Some(due_ms);
         }
+    }
+}
+
+/// The reports of a metric leave in order, so the earliest time goes to the first. Otherwise each
+/// would wait for its predecessor and draw again. A sealed report keeps the time of its backoff.
+fn sort_due_times<'a>(entries: impl Iterator<Item = &'a mut Entry>) {
+    let entries = Vec::from_iter(entries.filter(|entry| !entry.is_sealed()));
+    let mut due_times = Vec::from_iter(entries.iter().map(|entry| entry.due_ms));
+    due_times.sort_unstable();
+    for (entry, due_ms) in entries.into_iter().zip(due_times) {
+        entry.due_ms = due_ms;
     }
 }

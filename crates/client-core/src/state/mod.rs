@@ -116,7 +116,7 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    fn is_sealed(&self) -> bool {
+    pub fn is_sealed(&self) -> bool {
         self.report.is_some() && self.values.is_empty()
     }
 }

@@ -290,3 +290,18 @@ async fn ten_second_sessions_deliver_every_report() {
     }
     assert_eq!(mock.lock().reports.len(), 175);
 }
+
+#[tokio::test]
+async fn delays_of_one_metric_do_not_add_up() {
+    let (mock, mut config) = (Mock::new(), create_config());
+    config.max_send_delay = Duration::from_secs(600);
+    let client = mock.open_client(config, MemoryStore::default());
+    let start_ms = mock.lock().true_ms;
+    (0..30).for_each(|_| client.record("m0", &VALUES).unwrap());
+    mock.drain_client(&client).await;
+    let times_ms = Vec::from_iter(mock.lock().attempts.iter().map(|(ms, _)| ms - start_ms));
+    // Two reports that draw the same millisecond cause one more draw.
+    assert!(times_ms[27] <= 600_000, "{times_ms:?}");
+    assert!(times_ms[27] - times_ms[0] > 120_000, "{times_ms:?}");
+    assert_eq!(mock.extract_share_flags(VALUES)[0], [true; 2]);
+}
