@@ -14,6 +14,7 @@ epoch's start. It also trusted an age that spanned a restart, although a clock t
   start, the client asks a randomness replica for `unix_time_s`. If none answers, the start of the slot applies.
 - A value of an earlier process must also have a recording time in the epoch, and the clock must not be over 300 s ahead.
 - The TypeScript client bounds the age of a page's own values from below with `performance.now()`.
+- The end of a virtual machine's pause looks like a forward step of the clock. So for a single value, such a step counts as elapsed time unless the recording time was implausible.
 
 Using only the slot's start was rejected: it drops most values that are recorded in an epoch's first hour.
 

@@ -230,7 +230,7 @@ impl ClientCore {
     /// keeps any step of the Unix time from changing the age of this process's measurements.
     pub fn observe_uptime(&mut self, uptime_ms: u64, now_ms: u64) {
         self.uptime_ms = Some(uptime_ms);
-        (self.state.active).correct_recording_times(uptime_ms, now_ms);
+        (self.state.active).correct_recording_times(&self.config, uptime_ms, now_ms);
     }
 
     /// Uploads the pending measurements without waiting for more, as before a shutdown. Without

@@ -3,11 +3,11 @@
 //! An age is the difference of two readings of the local clock, so a constant error does not affect
 //! it. A correction between the readings does, so an age that shows signs of one is unknown.
 
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Metric, Mode};
 
 use super::{Drops, Entry, Partition};
 use crate::services::Numbering;
-use crate::{CLOCK_TOLERANCE_MS, DropReason};
+use crate::{CLOCK_TOLERANCE_MS, ClientConfig, DropReason};
 
 /// A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer.
 const MAX_PLAUSIBLE_AGE_MS: u64 = 5 * 365 * 86_400_000;
@@ -45,12 +45,30 @@ impl Partition {
     }
 
     /// Applies a step of the local clock to the times of the measurements of this process.
-    pub fn correct_recording_times(&mut self, uptime_ms: u64, now_ms: u64) {
-        for entry in self.queues.values_mut().flatten() {
-            if let (Some(recorded_ms), Some(start_ms)) = (&mut entry.recorded_ms, entry.uptime_ms) {
+    ///
+    /// The end of a virtual machine's pause looks like a forward step. So a single value keeps a time
+    /// that may have been right: one in or after the pinned epoch, or without a pinned epoch, one that
+    /// is under two epochs from the new time.
+    pub fn correct_recording_times(&mut self, config: &ClientConfig, uptime_ms: u64, now_ms: u64) {
+        let schedule = &config.schedule;
+        for (&id, queue) in &mut self.queues {
+            let is_single_value =
+                |metric: &Metric| metric.id() == id && metric.mode() != Mode::AllValues;
+            for entry in queue {
+                let (Some(recorded_ms), Some(start_ms)) = (entry.recorded_ms, entry.uptime_ms)
+                else {
+                    continue;
+                };
                 let expected_ms = now_ms.saturating_sub(uptime_ms.saturating_sub(start_ms));
-                if expected_ms.abs_diff(*recorded_ms) > CLOCK_TOLERANCE_MS {
-                    *recorded_ms = expected_ms;
+                let earliest_ms = match entry.earliest_epoch {
+                    Some(epoch) => schedule.start_ms(epoch),
+                    None => expected_ms.saturating_sub(schedule.length_s.saturating_mul(2000)),
+                };
+                if expected_ms.abs_diff(recorded_ms) > CLOCK_TOLERANCE_MS
+                    && !((earliest_ms..expected_ms).contains(&recorded_ms)
+                        && config.metrics.iter().any(is_single_value))
+                {
+                    entry.recorded_ms = Some(expected_ms);
                 }
             }
         }

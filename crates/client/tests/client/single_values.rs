@@ -6,7 +6,7 @@ use std::time::Duration;
 use asterism_client::*;
 use tokio::time::{sleep, timeout};
 
-use crate::mock::{create_config, create_config_with_mode};
+use crate::mock::{Mock, create_config, create_config_with_mode};
 use crate::mock_relays::{Fault, MockRelays, create_relay_config};
 use crate::uploads::{DAY, SECOND};
 
@@ -134,5 +134,36 @@ async fn failed_request_for_the_time_neither_blocks_a_session_nor_moves_a_value(
         let times = [(first_s, 120), (HOUR_S - 1, 120)];
         let values = record_twice(&relays, create_relay_config(), times, true).await;
         assert_eq!(values, expected_values);
+    }
+}
+
+#[tokio::test]
+async fn paused_virtual_machine_moves_no_value_to_the_next_epoch() {
+    /// Its uptime stands still, so the end of the pause looks like a step of the Unix time.
+    struct PausedClock(Arc<Mock>);
+
+    impl Clock for PausedClock {
+        fn read_unix_ms(&self) -> u64 {
+            self.0.read_unix_ms()
+        }
+
+        fn read_uptime_ms(&self) -> Option<u64> {
+            Some(0)
+        }
+    }
+
+    for (has_pinned_epoch, pause_days) in [(false, 7), (true, 7), (true, 30)] {
+        let (mock, config) = (Mock::new(), create_config_with_mode(Mode::SingleValue));
+        mock.lock().mode = Mode::SingleValue;
+        let client = mock.open_client(config, MemoryStore::default());
+        let client = client.with_clock(Arc::new(PausedClock(mock.clone())));
+        if has_pinned_epoch {
+            client.record("m1", &SECOND_VALUES).unwrap();
+            mock.drain_client(&client).await;
+        }
+        client.record("m0", &FIRST_VALUES).unwrap();
+        mock.advance_time(pause_days * DAY_S * 1000);
+        mock.deliver_values(&client, SECOND_VALUES).await;
+        assert_eq!(mock.extract_share_flags(SECOND_VALUES), [[true; 2]]);
     }
 }
