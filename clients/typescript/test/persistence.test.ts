@@ -1,9 +1,10 @@
 /** Crashes, rollbacks, damage and concurrent use of the client's state. */
 
 import assert from "node:assert/strict";
-import { readdir, stat } from "node:fs/promises";
+import { readdir, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { hash } from "node:crypto";
 import { FileStore } from "../src/stores/file.js";
 import { DAY_MS, generateMutations, METRICS, Mock } from "./harness/mock.js";
@@ -119,4 +120,32 @@ test("FileStore loses no update among processes, and keeps one private state fil
   assert.equal(await new FileStore(directory).readState(), "400");
   assert.deepEqual(await readdir(directory), ["initialized", "state.400"]);
   assert.equal((await stat(join(directory, "state.400"))).mode & 0o777, 0o600);
+});
+
+test("a frequent writer does not starve a slow update of a FileStore", async () => {
+  const directory = createTemporaryDirectory();
+  const script = `
+    import { FileStore } from "./src/stores/file.ts";
+    const store = new FileStore(process.argv[1]);
+    while ((await store.readState()) !== "stop")
+      await store.updateState((state) => (state === "stop" ? state : String(Number(state ?? 0) + 1)));`;
+  const args = ["--import=tsx", "--input-type=module", "--eval", script, directory];
+  const writer = runCommand(PACKAGE_DIRECTORY, process.execPath, ...args);
+  const store = new FileStore(directory);
+  while ((await store.readState()) === undefined) await setTimeout(10);
+  let attemptCount = 0;
+  await store.updateState(() => {
+    // Blocks this thread, as the sealing of an upload does.
+    if (++attemptCount <= 20) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 300);
+    return "stop";
+  });
+  await writer;
+  assert.ok(attemptCount < 20, `attemptCount=${attemptCount}`);
+});
+
+test("the priority of a killed writer delays a FileStore only once", async () => {
+  const directory = createTemporaryDirectory();
+  await writeFile(join(directory, "priority"), "");
+  await new FileStore(directory).updateState(() => "state");
+  assert.deepEqual(await readdir(directory), ["initialized", "state.1"]);
 });

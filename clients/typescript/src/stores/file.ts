@@ -11,6 +11,7 @@ import { randomUUID } from "node:crypto";
 import { link, mkdir, open, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 import type { StateStore } from "./store.js";
+import { WritePriority } from "./write-priority.js";
 
 const TEMPORARY_PREFIX = "state.temporary-";
 /** Created after the first state, so that a missing state is not mistaken for a new store. */
@@ -32,8 +33,11 @@ export class FileStore implements StateStore {
   }
 
   async updateState(transform: (state: string | undefined) => string): Promise<void> {
-    await this.runOperation(async () => {
+    const priority = new WritePriority(this.directory);
+    const update = this.runOperation(async () => {
+      await priority.waitForTurn();
       const generation = await this.commitGeneration(transform);
+      await priority.releasePriority();
       await syncDirectory(this.directory);
       // An update that changes nothing also completes the work of a writer that was killed.
       const names = await readdir(this.directory);
@@ -41,6 +45,7 @@ export class FileStore implements StateStore {
         await writeFile(join(this.directory, MARKER_NAME), "", { flag: "a", mode: 0o600 });
       await this.removeObsoleteFiles(names, generation);
     });
+    await update.finally(() => priority.releasePriority());
   }
 
   /** Serializes this instance's operations, and repeats one that conflicts with another process. */
