@@ -21,7 +21,8 @@ pub struct FigureContext {
     pub is_lower_bound: bool,
     /// Whether one client can count in several rows.
     has_overlapping_rows: bool,
-    is_summed: bool,
+    /// Whether the values are summed over attributes between the prefix and theirs.
+    pub is_summed: bool,
     /// The distinct clients with the prefix, if it has a row.
     pub parent_clients: Option<u64>,
     /// Whether each value is one stored row that has lost no report.

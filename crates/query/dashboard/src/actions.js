@@ -8,6 +8,8 @@ import { buildLink, readRoute } from "./route.js";
 /** @import { View } from "./route.js" */
 
 const OBJECT_URL_LIFETIME_MS = 60_000;
+/** For the head of a download's response, and between two of its chunks. */
+const IDLE_TIMEOUT_MS = 120_000;
 
 const statusOutput = getElement("action-status", HTMLOutputElement);
 
@@ -29,7 +31,7 @@ export function bindActions(getView) {
     getElement("download-dialog", HTMLDialogElement).showModal(),
   );
   getElement("download-form").addEventListener("submit", ({ submitter }) => {
-    if (submitter?.id === "start-download") void runAction("Download", downloadRows);
+    if (submitter?.id === "start-download") void runAction("Download", downloadWithTimeout);
   });
 }
 
@@ -52,28 +54,58 @@ async function copyLink({ metric, epoch }) {
   return "Link copied, without your token";
 }
 
+/** @param {View} view */
+async function downloadWithTimeout(view) {
+  const controller = new AbortController();
+  let timer = 0;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    const error = new Error(`no data within ${IDLE_TIMEOUT_MS / 1000} s`);
+    timer = setTimeout(() => controller.abort(error), IDLE_TIMEOUT_MS);
+  };
+  restartTimer();
+  try {
+    return await downloadRows(view, controller.signal, restartTimer);
+  } catch (error) {
+    throw controller.signal.reason ?? error;
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
 /**
  * Saves the file only after its last byte has arrived.
  * @param {View} view
+ * @param {AbortSignal} signal
+ * @param {() => void} handleProgress
  */
-async function downloadRows({ route, metric, epoch, apiPath, attributeIndex }) {
+async function downloadRows(
+  { route, metric, epoch, apiPath, attributeIndex },
+  signal,
+  handleProgress,
+) {
   const form = new FormData(getElement("download-form", HTMLFormElement));
   statusOutput.value = "Downloading";
-  const response = await sendRequest(`${apiPath}/export`, {
-    format: String(form.get("format")),
-    bom: true,
-    labels: form.has("labels"),
-    // The page, the file name and each row say "incomplete".
-    allow_incomplete: epoch.is_incomplete,
-    ...(form.get("scope") === "view" && {
-      prefix: route.prefix,
-      attribute: metric.attributes[attributeIndex].name,
-      search: route.search,
-    }),
-  });
+  const response = await sendRequest(
+    `${apiPath}/export`,
+    {
+      format: String(form.get("format")),
+      bom: true,
+      labels: form.has("labels"),
+      // The page, the file name and each row say "incomplete".
+      allow_incomplete: epoch.is_incomplete,
+      ...(form.get("scope") === "view" && {
+        prefix: route.prefix,
+        attribute: metric.attributes[attributeIndex].name,
+        search: route.search,
+      }),
+    },
+    signal,
+  );
   let sizeBytes = 0;
   const progress = new TransformStream({
     transform(chunk, controller) {
+      handleProgress();
       sizeBytes += chunk.length;
       statusOutput.value = `Downloading: ${formatBytes(sizeBytes)}`;
       controller.enqueue(chunk);

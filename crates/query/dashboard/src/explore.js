@@ -29,6 +29,8 @@ import { updateValueTable } from "./value-table.js";
 /** @typedef {{view: View, page: ValuesPage, trendValues: string[], timeMs: number}} Display */
 
 const PAGE_SIZE = 100;
+/** Above the number of buckets, because the server pages by count and the table is in their order. */
+const NUMERIC_PAGE_SIZE = 1000;
 const MAX_SEARCHED_EPOCH_COUNT = 104;
 const SEARCH_DELAY_MS = 120;
 const NEW_VALUE_LIFETIME_MS = 10_000;
@@ -84,7 +86,7 @@ export function openExplorePage(route, signal, loadMetrics) {
       prefix: route.prefix,
       search: route.search,
       offset: route.offset,
-      limit: PAGE_SIZE,
+      limit: getPageSize(view),
       max_age_s: reusedTimeMs ? Math.ceil((startMs - reusedTimeMs) / 1000) : 0,
     });
     displayPage(view, page, findNewValues(page), reusedTimeMs ?? startMs);
@@ -102,7 +104,7 @@ export function openExplorePage(route, signal, loadMetrics) {
     results.ariaBusy = "false";
     results.classList.add("no-data");
     updateContent("value-heading", "Values");
-    if (!requestedView) updateHeader(undefined);
+    updateHeader(requestedView);
     updateNextSteps(undefined);
     updateContent("histogram");
     updateContent("upload-status");
@@ -130,10 +132,14 @@ async function loadView(route, loadMetrics, signal) {
       requestedView?.epoch.epoch ?? (await findLastResults(name, candidates, signal)) ?? "",
     );
   }
-  updateEpochMenu(epochs, epoch);
-  requestedView = { ...resolveRoute({ ...route, epoch }, metrics, epochs), route };
-  updateHeader(requestedView);
-  return requestedView;
+  // The menu, the header and the actions describe the displayed table until a new one replaces it.
+  const current = displayed?.view.route === route ? displayed : undefined;
+  updateEpochMenu(epochs, current ? String(current.view.epoch.epoch) : epoch);
+  const view = { ...resolveRoute({ ...route, epoch }, metrics, epochs), route };
+  if (!current) requestedView = view;
+  if (!displayed) updateHeader(view);
+  else if (current?.view.epoch.epoch === view.epoch.epoch) updateHeader(view, current.page);
+  return view;
 }
 
 /**
@@ -204,7 +210,10 @@ function displayPage(view, page, newValues, timeMs) {
     getElement("value-scroller").scrollTop = 0;
   if (!sameList) clearTrend();
   displayed = { view, page, trendValues, timeMs };
+  requestedView = view;
 
+  updateEpochMenu(view.epochs, String(view.epoch.epoch));
+  updateHeader(view, page);
   results.classList.remove("no-data");
   results.ariaBusy = "false";
   updateStatistics(view, page);
@@ -221,11 +230,17 @@ function displayPage(view, page, newValues, timeMs) {
   getElement("next-page", HTMLButtonElement).disabled = page.next_cursor === null;
 }
 
+/** @param {View | undefined} view */
+function getPageSize(view) {
+  return view?.metric.attributes[view.attributeIndex].buckets ? NUMERIC_PAGE_SIZE : PAGE_SIZE;
+}
+
 /** @param {number} direction 1 for the next page, -1 for the previous one. */
 function turnPage(direction) {
   const route = readRoute();
-  const lastOffset = (Math.ceil((displayed?.page.match_count ?? 0) / PAGE_SIZE) - 1) * PAGE_SIZE;
-  const offset = Math.max(0, Math.min(route.offset + direction * PAGE_SIZE, lastOffset));
+  const pageSize = getPageSize(displayed?.view);
+  const lastOffset = (Math.ceil((displayed?.page.match_count ?? 0) / pageSize) - 1) * pageSize;
+  const offset = Math.max(0, Math.min(route.offset + direction * pageSize, lastOffset));
   // The route names the values of the trend, because its default is the first values of the page.
   navigateTo(buildLink({ ...route, offset, trend: displayed?.trendValues }));
 }

@@ -9,6 +9,13 @@ export const formatCompact = new Intl.NumberFormat("en", {
   maximumSignificantDigits: 3,
 }).format;
 
+/** Rounds down, so that a lower bound stays true. */
+export const formatCompactMinimum = new Intl.NumberFormat("en", {
+  notation: "compact",
+  maximumSignificantDigits: 3,
+  roundingMode: "floor",
+}).format;
+
 /**
  * @param {number} count
  * @param {boolean} isLowerBound

@@ -2,15 +2,16 @@
 
 import { renderNote } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
+import { describeClients } from "./figures.js";
 import { formatCount } from "./format.js";
 
-/** @import { Quantile, ValuesPage } from "./types.js" */
+/** @import { Figures, Quantile, ValuesPage } from "./types.js" */
 
 const MAX_BAR_HEIGHT_PX = 64;
 const CHARACTER_WIDTH_PX = 7;
 
 /** @param {ValuesPage} page */
-export function updateHistogram({ histogram, value_count }) {
+export function updateHistogram({ histogram, value_count, is_incomplete }) {
   if (!histogram || !value_count) return updateContent("histogram");
   const maxReports = Math.max(1, ...histogram.buckets.map(({ figures }) => figures?.reports ?? 0));
   const starts = histogram.buckets.map(({ value }) => /^(?:\[|>=)(-?\d+)/.exec(value)?.[1] ?? "");
@@ -18,8 +19,16 @@ export function updateHistogram({ histogram, value_count }) {
   const labelStride = Math.ceil(
     (starts.length * labelWidthPx) / getElement("histogram").clientWidth,
   );
+  const isSampled = histogram.buckets.some(({ figures }) => figures?.estimated_clients);
+  const heading = `${isSampled ? "Estimated clients" : "Reports"} by bucket`;
+  const absence = is_incomplete ? "unknown" : "empty or sealed";
+  /** @param {Figures} figures */
+  const describeBucket = (figures) =>
+    isSampled
+      ? describeClients(figures)
+      : `${formatCount(figures.reports, figures.is_lower_bound)} reports`;
   const columns = histogram.buckets.map(({ value, figures }, index) => {
-    const title = `${value}: ${figures ? `${formatCount(figures.reports, figures.is_lower_bound)} reports` : "empty or sealed"}`;
+    const title = `${value}: ${figures ? describeBucket(figures) : absence}`;
     const heightPx = figures ? Math.ceil((figures.reports / maxReports) * MAX_BAR_HEIGHT_PX) : 0;
     return createElement(
       "li",
@@ -30,10 +39,11 @@ export function updateHistogram({ histogram, value_count }) {
   });
   updateContent(
     "histogram",
-    createElement("ol", { "aria-label": "Reports by bucket" }, ...columns),
+    createElement("ol", { "aria-label": heading }, ...columns),
     createElement("ul", { "aria-label": "Quantiles" }, ...histogram.quantiles.map(renderQuantile)),
     renderNote(
-      "Reports by bucket; dotted ones are empty or sealed. ",
+      `${heading}; dotted ones are ${absence}. `,
+      is_incomplete && "Any bucket may have lost reports. ",
       histogram.quantiles.length
         ? "Quantiles allow for any content of the sealed reports."
         : "Quantiles are unknown, because the total is.",

@@ -12,6 +12,7 @@ import { createElement, getElement, updateContent } from "./dom.js";
 import { formatAbsence, formatClientBounds, formatClients, isPrivate } from "./figures.js";
 import {
   formatCompact,
+  formatCompactMinimum,
   formatCount,
   formatInteger,
   formatMinimumShare,
@@ -48,8 +49,11 @@ const OUTCOMES = /** @type {const} */ ([
   },
 ]);
 
-/** @param {View | undefined} view `undefined` if the route cannot be resolved. */
-export function updateHeader(view) {
+/**
+ * @param {View | undefined} view `undefined` if the route cannot be resolved.
+ * @param {ValuesPage} [page] Its counts may be older than the state of the view's epoch.
+ */
+export function updateHeader(view, page) {
   for (const id of ["copy-link", "open-download"])
     getElement(id, HTMLButtonElement).disabled = !view;
   document.title = view ? `${view.metric.name} · Asterism` : "Asterism";
@@ -57,7 +61,11 @@ export function updateHeader(view) {
     updateContent("metric-heading");
     return updateContent("attribute-path");
   }
-  const { badge, note } = describeFinality(view.epoch);
+  const { badge, note } = describeFinality({
+    ...view.epoch,
+    state: (page ?? view.epoch).state,
+    is_incomplete: view.epoch.is_incomplete || !!page?.is_incomplete,
+  });
   const isRetired = view.metric.lastEpoch !== undefined;
   const { description, owner, expires_ms } = view.metric.annotations ?? {};
   const expiryMs = !isRetired && expires_ms;
@@ -112,7 +120,7 @@ export function updateEpochMenu(epochs, requestedEpoch) {
 export function updateStatistics(view, page) {
   const [clients, reports] = describeTotals(view, page);
   const isSampled = isPrivate(view.metric);
-  updateMetricTotals(page, isSampled);
+  updateMetricTotals(view, page);
   updateContent(
     "value-statistics",
     renderStatistic("Clients", ...clients),
@@ -126,7 +134,7 @@ export function updateStatistics(view, page) {
     ),
     isSampled
       ? renderStatistic("Coverage", "Hidden", "for differential privacy")
-      : renderStatistic("Coverage", ...describeCoverage(page)),
+      : renderStatistic("Coverage", ...describeCoverage(view, page)),
   );
 }
 
@@ -175,44 +183,55 @@ function describeTotals(
 }
 
 /**
+ * @param {View} view
  * @param {ValuesPage} page
  * @returns {[string, string]}
  */
-function describeCoverage(page) {
+function describeCoverage({ route, attributeIndex }, page) {
   const { coverage, max_coverage, sealed, revealed, metric_reports, is_incomplete } = page;
   if (is_incomplete) return ["Unknown", "reports were lost"];
   if (coverage === null || max_coverage === null) return ["–", "needs a row"];
   if (coverage < max_coverage)
     return [formatMinimumShare(coverage), `at most ${formatShare(max_coverage)}`];
   const sealedCount = metric_reports ? metric_reports.accepted - revealed.reports : sealed?.reports;
+  const outcome = metric_reports?.invalid ? "sealed or invalid" : "sealed";
+  const depth = attributeIndex > route.prefix.length ? "at or before" : "at";
   const note =
     sealedCount === undefined
       ? "of all reports"
-      : `${formatQuantity(sealedCount, "report")} sealed`;
+      : `${formatQuantity(sealedCount, "report")} ${outcome} ${depth} ${page.attribute}`;
   return [formatShare(coverage), note];
 }
 
 /**
  * The page has no total over all metrics, which would disclose the size of a private one's sample.
+ * @param {View} view
  * @param {ValuesPage} page
- * @param {boolean} isSampled
  */
-function updateMetricTotals({ metric_reports: reports, is_incomplete }, isSampled) {
-  getElement("metric-totals").hidden = !reports && !isSampled;
+function updateMetricTotals({ metric }, { metric_reports: reports, is_incomplete }) {
+  getElement("metric-totals").hidden = !reports && !isPrivate(metric);
   if (!reports) {
-    const note =
-      "Once the epoch is final, these results are differentially private for readers whose token permits only private metrics and closed epochs.";
+    const note = is_incomplete
+      ? "The guarantee of differential privacy does not cover an incomplete epoch."
+      : "Once the epoch is final, these results are differentially private for readers whose token permits only private metrics and closed epochs.";
     return updateContent("metric-totals", renderNote(note));
   }
   const bars = OUTCOMES.filter(({ key }) => reports[key] > 0).map(({ key, className }) =>
     renderBar(reports[key] / reports.accepted, className),
   );
+  /** @param {(typeof OUTCOMES)[number]["key"]} key */
+  const formatOutcome = (key) => {
+    const count = is_incomplete
+      ? `≥${formatCompactMinimum(reports[key])}`
+      : formatCompact(reports[key]);
+    return `${count} ${key}${key === "sealed" ? ` at ${metric.attributes[0].name}` : ""}`;
+  };
   const legend = OUTCOMES.map(({ key, description, color }) =>
     createElement(
       "li",
       { title: `${formatInteger(reports[key])} ${description}` },
       renderSwatch(color),
-      `${is_incomplete ? "≥" : ""}${formatCompact(reports[key])} ${key}`,
+      formatOutcome(key),
     ),
   );
   updateContent(

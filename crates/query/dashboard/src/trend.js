@@ -100,6 +100,7 @@ export async function refreshTrend({ view, trendValues }, signal) {
       value: values,
       epoch_count: TREND_EPOCH_COUNT,
       max_age_s: MAX_AGE_S,
+      allow_unavailable: true,
     });
   const isShort = encodeParameters({ value: trendValues }).length <= MAX_QUERY_LENGTH;
   const groups = isShort ? [trendValues] : trendValues.map((value) => [value]);
@@ -110,6 +111,8 @@ export async function refreshTrend({ view, trendValues }, signal) {
       const other = points.find(({ epoch }) => epoch === point.epoch);
       point.counts.push(other?.counts[0] ?? null);
       point.is_lower_bound ||= other?.is_lower_bound ?? false;
+      if (other?.is_unavailable)
+        Object.assign(point, { is_unavailable: true, absence: "unknown", unpublished_share: null });
     }
   }
   displayed = { view, trend };
@@ -144,6 +147,9 @@ function updateTrend() {
   const changes = values.map(
     (_, index) => compared[1] && formatChange(compared[1].counts[index]?.change),
   );
+  const unavailableEpochs = points
+    .filter((point) => point.is_unavailable)
+    .map(({ epoch }) => epoch);
   const { counts, absence, unpublished_share } = points[selectedIndex];
   const items = values.map((value, index) =>
     createElement(
@@ -184,6 +190,7 @@ function updateTrend() {
       changes.includes("?") && "?: unknown. ",
       hasRowSums && "Lines are row sums, in which a client counts once for each of its rows. ",
       "Dotted: provisional or a lower bound. Gap: not published.",
+      unavailableEpochs.length > 0 && ` Cannot be read now: epoch ${unavailableEpochs.join(", ")}.`,
     ),
   );
 }

@@ -1,7 +1,7 @@
 // The documents of the operator API. Only the type checker reads this file.
 
 /** @typedef {"open" | "grace" | "closing" | "closed"} EpochState */
-/** @typedef {{name: string, threshold: number, mode?: string, attributes: {name: string}[], lastEpoch?: number, annotations?: Annotations}} Metric */
+/** @typedef {{name: string, threshold: number, mode?: string, attributes: {name: string, buckets?: object}[], lastEpoch?: number, annotations?: Annotations}} Metric */
 /** @typedef {{clients: number, reports: number}} Counts */
 /** @typedef {{min: number | null, max: number | null}} Interval */
 /** @typedef {{min: number, max: number | null}} ClientBounds */
@@ -25,7 +25,7 @@
 /** @typedef {{current_epoch: number, epochs: EpochSummary[]}} EpochList */
 /** @typedef {Record<"accepted" | "duplicate" | "counted" | "sealed" | "invalid", number>} ReportCounts */
 /** @typedef {EpochSummary & {reports: ReportCounts, row_count: number}} EpochDocument */
-/** @typedef {EpochSummary & {counts: (Figures & {change: Interval} | null)[], is_lower_bound: boolean, absence: Absence, unpublished_share: Interval | null}} TrendPoint */
+/** @typedef {EpochSummary & {counts: (Figures & {change: Interval} | null)[], is_unavailable?: boolean, is_lower_bound: boolean, absence: Absence, unpublished_share: Interval | null}} TrendPoint */
 /** @typedef {{values: string[], points: TrendPoint[]}} Trend */
 /** @typedef {{severity: "info" | "warning" | "critical", message: string, remedy: string}} Cause */
 /** @typedef {{state: "healthy" | "degraded" | "critical", causes: Cause[]}} Health */

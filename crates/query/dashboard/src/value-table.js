@@ -34,9 +34,11 @@ export function updateValueTable(view, page, trendValues, newValues) {
     reports: Math.max(...allCounts.map(({ reports }) => reports)),
   };
   const labels = page.histogram?.buckets.map(({ value }) => value) ?? [];
-  const sortedRows = page.values.toSorted(
-    (a, b) => labels.indexOf(a.value) - labels.indexOf(b.value),
-  );
+  // In the order of the buckets, one that is on another page would look sealed.
+  const sortedRows =
+    page.values.length < page.match_count
+      ? page.values
+      : page.values.toSorted((a, b) => labels.indexOf(a.value) - labels.indexOf(b.value));
   const isSampled = isPrivate(view.metric);
   const headings = isSampled ? ["Sampled", "Estimate"] : ["Clients", "Reports", "Share"];
   const rowTexts = sortedRows.map((row) =>
@@ -111,7 +113,8 @@ function listDefinitions({ metric }, page) {
     return [
       "Sampled counts a 10.5% sample. The estimate and the trend are for all clients, ± one standard error.",
       `Only measurements whose attributes all match in ${metric.threshold} sampled clients count. The others are hidden, so shares are unknown.`,
-      page.is_lower_bound && "≥\u00a0means at least, because rarer measurements are left out.",
+      page.is_lower_bound &&
+        `≥\u00a0means at least, because ${page.is_incomplete ? "reports may be lost" : "rarer measurements are left out"}.`,
     ].filter(Boolean);
   }
   const isSingle = metric.mode === "single_value";
@@ -204,11 +207,13 @@ function renderCountCells(counts, scale, texts, barClass) {
  * @param {View} view
  * @param {ValuesPage} page
  */
-function renderEmptyRow({ route, metric, epoch, epochs }, page) {
+function renderEmptyRow({ route, metric, epoch, epochs, attributeIndex }, page) {
   const previous = epochs[epochs.indexOf(epoch) - 1];
   const threshold = `${metric.threshold} ${isPrivate(metric) ? "sampled clients with equal measurements" : "clients"}`;
   let cause = `Values appear here as they reach ${threshold}. `;
   if (page.absence === "not_collected") cause = "The metric was not collected in this epoch. ";
+  else if (attributeIndex > route.prefix.length)
+    cause = `No row is published, so the values of ${page.attribute} are unknown. A common one can be spread over sealed rows. `;
   else if (page.state === "closed")
     cause = page.is_incomplete
       ? "No value is published. "

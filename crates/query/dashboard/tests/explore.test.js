@@ -143,10 +143,10 @@ describe("an open epoch", () => {
         "attribute=locale",
         "usage-0-provisional-by-locale-lower-bounds.csv",
         [
-          "locale,depth,clients,reports,min_distinct_clients,max_distinct_clients",
-          '"de-DE",2,110,110,60,159',
-          '"es-MX",2,70,70,70,119',
-          '"fr-FR",2,51,51,51,100',
+          "locale,depth,clients,reports,is_lower_bound,min_distinct_clients,max_distinct_clients",
+          '"de-DE",2,110,110,true,60,159',
+          '"es-MX",2,70,70,true,70,119',
+          '"fr-FR",2,51,51,true,51,100',
         ],
       ],
     ]) {

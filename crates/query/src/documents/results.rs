@@ -203,6 +203,10 @@ pub struct TrendPoint {
     /// The epoch.
     #[serde(flatten)]
     pub summary: EpochSummary,
+    /// True if a shard of the epoch cannot be read, which only `allow_unavailable` permits. Every
+    /// figure is then unknown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unavailable: bool,
     /// In the order of [`Trend::values`]. `None` if the value is not published in this epoch.
     pub counts: Vec<Option<TrendFigures>>,
     /// True if `counts` may lack sealed or lost reports.

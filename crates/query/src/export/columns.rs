@@ -2,6 +2,7 @@
 
 use super::labels::{Labels, Timestamp};
 use crate::documents::Figures;
+use crate::figures::FigureContext;
 
 /// A row without its values.
 #[derive(Clone, Copy, Default)]
@@ -27,7 +28,11 @@ pub struct Column {
 }
 
 /// New columns go last, because programs may read CSV by index.
-pub fn list_columns(is_private: bool, has_labels: bool, has_client_bounds: bool) -> Vec<Column> {
+pub fn list_columns(
+    is_private: bool,
+    has_labels: bool,
+    breakdown: Option<&FigureContext>,
+) -> Vec<Column> {
     use Cell::*;
     let mut columns = Vec::new();
     let mut add = |name, read_cell| columns.push(Column { name, read_cell });
@@ -58,12 +63,12 @@ pub fn list_columns(is_private: bool, has_labels: bool, has_client_bounds: bool)
             OptionalFraction(row.figures.share.map(|share| share.max))
         });
     }
-    if is_private || has_labels {
+    if is_private || has_labels || breakdown.is_some_and(|context| context.is_summed) {
         add("is_lower_bound", |row, _| {
             Boolean(row.figures.is_lower_bound)
         });
     }
-    if has_client_bounds {
+    if breakdown.is_some_and(FigureContext::has_client_bounds) {
         add("min_distinct_clients", |row, _| {
             Integer(row.figures.get_client_bounds().min)
         });

@@ -149,13 +149,11 @@ fn write_file(
     options: &ExportOptions,
     mut output: ChunkWriter,
 ) -> Result<(), QueryError> {
-    let has_client_bounds =
-        (options.breakdown.as_ref()).is_some_and(|breakdown| breakdown.context.has_client_bounds());
-    let columns = list_columns(
-        source.is_private(),
-        options.has_label_columns,
-        has_client_bounds,
-    );
+    let context = options
+        .breakdown
+        .as_ref()
+        .map(|breakdown| &breakdown.context);
+    let columns = list_columns(source.is_private(), options.has_label_columns, context);
     let mut attribute_names = name_attribute_columns(source, &columns);
     if let Some(breakdown) = &options.breakdown {
         breakdown.remove_unused_columns(&mut attribute_names);

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use asterism_cluster_api::EpochState;
+use asterism_cluster_api::{EpochState, ReadError};
 use asterism_http::Problem;
-use asterism_protocol::Epoch;
 use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +12,7 @@ use super::parameters::{Parameters, build_bad_request};
 use super::values::{take_max_age, take_selection};
 use super::{ServiceState, Services};
 use crate::TokenScope;
-use crate::documents::{Trend, TrendFigures, TrendPoint};
+use crate::documents::{Absence, Trend, TrendFigures, TrendPoint};
 use crate::error::QueryError;
 use crate::figures::compute_change;
 use crate::ranking::{Freshness, Selection};
@@ -37,6 +36,7 @@ pub async fn get_trend(
         .take_integer("epoch_count", 1..=MAX_TREND_EPOCH_COUNT)?
         .unwrap_or(DEFAULT_TREND_EPOCH_COUNT);
     let values = parameters.take_list("value");
+    let allows_unavailable = parameters.take_value("allow_unavailable")?.unwrap_or(false);
     parameters.refuse_remaining()?;
     if !(1..=MAX_TREND_VALUE_COUNT).contains(&values.len()) {
         return Err(build_bad_request(format!(
@@ -45,6 +45,27 @@ pub async fn get_trend(
         )));
     }
     let view = services.cluster.get_view();
+    let (services, scope, selection, names) = (&services, &scope, &selection, &values);
+    let metric_index = source.metric_index;
+    let read_point = |epoch| async move {
+        let source = MetricSource {
+            epoch: EpochSource::open(&services.cluster, epoch)?,
+            metric_index,
+        };
+        match read_trend_point(services, scope, &source, selection, names, max_age).await {
+            Err(QueryError::Read(ReadError::Unavailable { .. })) if allows_unavailable => {
+                Ok(TrendPoint {
+                    summary: source.epoch.summary,
+                    is_unavailable: true,
+                    counts: vec![None; names.len()],
+                    is_lower_bound: false,
+                    absence: Absence::Unknown,
+                    unpublished_share: None,
+                })
+            }
+            result => result,
+        }
+    };
     let mut reads = Vec::new();
     // An epoch can close before an earlier one.
     for (&epoch, _) in view
@@ -54,15 +75,7 @@ pub async fn get_trend(
         .filter(|(_, epoch_view)| scope.permits_state(epoch_view.state))
         .take(epoch_count)
     {
-        reads.push(read_trend_point(
-            &services,
-            &scope,
-            epoch,
-            source.metric_index,
-            &selection,
-            &values,
-            max_age,
-        ));
+        reads.push(read_point(epoch));
     }
     reads.reverse();
     let mut points: Vec<_> = stream::iter(reads)
@@ -80,23 +93,18 @@ pub async fn get_trend(
 async fn read_trend_point(
     services: &Services,
     scope: &TokenScope,
-    epoch: Epoch,
-    metric_index: u32,
+    source: &MetricSource,
     selection: &Selection,
     values: &[String],
     max_age: Duration,
 ) -> Result<TrendPoint, QueryError> {
-    let source = MetricSource {
-        epoch: EpochSource::open(&services.cluster, epoch)?,
-        metric_index,
-    };
     let freshness = Freshness {
         max_age,
         version: None,
     };
     let snapshot = services
         .rankings
-        .get_snapshot(&source, selection, freshness)
+        .get_snapshot(source, selection, freshness)
         .await?;
     let context = snapshot.get_context(scope);
     let counts = values.iter().map(|value| {
@@ -107,6 +115,7 @@ async fn read_trend_point(
     });
     Ok(TrendPoint {
         summary: source.epoch.summary,
+        is_unavailable: false,
         counts: counts.collect(),
         is_lower_bound: context.is_lower_bound,
         absence: snapshot.absence,

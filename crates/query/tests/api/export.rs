@@ -256,15 +256,15 @@ async fn breakdown_is_exported_with_one_summed_row_per_value() {
     assert_eq!(
         response.text().await.unwrap(),
         format!(
-            "age,count,depth,clients,reports,min_distinct_clients,max_distinct_clients\r\n\
-             {cell},\"'=2\",3,110,200,60,210\r\n{cell},\"1\",3,70,100,70,170\r\n"
+            "age,count,depth,clients,reports,is_lower_bound,min_distinct_clients,max_distinct_clients\r\n\
+             {cell},\"'=2\",3,110,200,true,60,210\r\n{cell},\"1\",3,70,100,true,70,170\r\n"
         )
     );
     let text = fixture.get_text(&format!("{path}&search=1")).await;
     assert_eq!(
         serde_json::from_str::<serde_json::Value>(&text).unwrap(),
         serde_json::json!({"values": [age, "1"], "clients": 70, "reports": 100,
-            "min_distinct_clients": 70, "max_distinct_clients": 170})
+            "is_lower_bound": true, "min_distinct_clients": 70, "max_distinct_clients": 170})
     );
     assert_problem(
         fixture.send_get(&format!("{path}&depth=3")).await,

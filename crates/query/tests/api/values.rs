@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 
 use asterism_cluster_api::EpochState;
-use asterism_query::documents::{Counts, Trend, ValueCount, ValuesPage};
+use asterism_query::documents::{Absence, Counts, Trend, ValueCount, ValuesPage};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reqwest::Method;
@@ -369,6 +369,38 @@ async fn trend_distinguishes_unpublished_from_zero() {
             });
         assert_eq!(Vec::from_iter(points), expected, "{query}");
     }
+}
+
+#[tokio::test]
+async fn trend_has_a_gap_for_an_unavailable_epoch_only_on_request() {
+    let fixture = start_with_tree().await;
+    for epoch in [6, EPOCH] {
+        fixture.cluster.set_epoch_state(epoch, EpochState::Closed);
+    }
+    // Only the later epoch is in the cache when the shards fail.
+    get_page(&fixture, "values").await;
+    fixture.cluster.read_limit.store(0, SeqCst);
+    let path = format!("{METRIC_PATH}/trend?value=old");
+    assert_eq!(fixture.send_get(&path).await.status(), 503);
+    let trend: Trend = fixture
+        .get_json(&format!("{path}&allow_unavailable=true"))
+        .await;
+    let [gap, point] = &trend.points[..] else {
+        panic!("{trend:?}")
+    };
+    assert_eq!(
+        (gap.is_unavailable, gap.counts[0], gap.absence),
+        (true, None, Absence::Unknown)
+    );
+    let entry = point.counts[0].unwrap();
+    assert_eq!(
+        (
+            point.is_unavailable,
+            entry.figures.counts.clients,
+            entry.change
+        ),
+        (false, 300, Default::default())
+    );
 }
 
 #[tokio::test]
