@@ -21,4 +21,4 @@ No measurement applies; the options differ in their failure cases.
 
 The third. `retention_epochs` without `archive` stops the node at startup unless `allow_unarchived_expiry` is set,
 and `epoch expire` tries each node until one has verified its archive, unless it has `--allow-unarchived`.
-One archive is sufficient: if nodes write to different locations, the others may lack an expired epoch.
+That let one archive permit the expiry for all, which [a later fix](expiry-and-archives.md) ended.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use asterism_protocol::Metric;
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -132,10 +132,11 @@ impl Archive {
     /// Returns whether the manifest is up to date and each of its files has the listed size.
     async fn contains_epoch(&self, source: &EpochSource, expected: &EpochDocument) -> Result<bool> {
         let path = build_path(source, MANIFEST_NAME);
-        let Some(manifest) = self.detect_absence(self.store.get(&path).await).await? else {
+        if self.find_size(&path).await?.is_none() {
             return Ok(false);
-        };
-        let bytes = manifest.bytes().await?;
+        }
+        let bytes = (async { self.store.get(&path).await?.bytes().await }.await)
+            .with_context(|| format!("{path} exists, but cannot be read"))?;
         let describe_damage = || format!("{path} is invalid; delete it to archive the epoch again");
         let ManifestHeader { version } =
             serde_json::from_slice(&bytes).with_context(describe_damage)?;
@@ -144,11 +145,22 @@ impl Archive {
             "{path} has version {version}, expected {MANIFEST_VERSION}"
         );
         let manifest: Manifest = serde_json::from_slice(&bytes).with_context(describe_damage)?;
+        let damaged_path = self.find_damaged_file(source, &manifest.files).await?;
         let mut archived = manifest.epoch;
         let is_incomplete = expected.summary.is_incomplete;
         // The cluster has lost result files since, so it must not replace the only complete copy.
-        if is_incomplete && archived.reports.accepted > expected.reports.accepted {
-            return Ok(true);
+        if is_incomplete
+            && (archived.reports.accepted > expected.reports.accepted
+                || archived.row_count > expected.row_count)
+        {
+            return match damaged_path {
+                None => Ok(true),
+                Some(damaged_path) => bail!(
+                    "{damaged_path} is missing or has another size, and the cluster has lost \
+                     results that {path} lists; restore the file, or move the epoch's files away \
+                     to archive the remaining results"
+                ),
+            };
         }
         // An epoch can become incomplete after its close. Another node may know that first.
         let was_incomplete = std::mem::replace(&mut archived.summary.is_incomplete, is_incomplete);
@@ -156,25 +168,30 @@ impl Archive {
             archived == *expected,
             "{path} describes other results; each cluster needs its own archive location"
         );
-        if !manifest.has_labels || (is_incomplete && !was_incomplete) {
-            return Ok(false);
-        }
-        for file in &manifest.files {
-            let result = self.store.head(&build_path(source, &file.name)).await;
-            let metadata = self.detect_absence(result).await?;
-            if metadata.is_none_or(|metadata| metadata.size != file.size_bytes) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        Ok(manifest.has_labels && (was_incomplete || !is_incomplete) && damaged_path.is_none())
     }
 
-    /// Returns `None` if the `result` of a read means that the object does not exist.
+    async fn find_damaged_file(
+        &self,
+        source: &EpochSource,
+        files: &[ArchivedFile],
+    ) -> Result<Option<Path>> {
+        for file in files {
+            let path = build_path(source, &file.name);
+            if self.find_size(&path).await? != Some(file.size_bytes) {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if the object does not exist.
     ///
+    /// It sends HEAD, because S3 answers GET with 403 for an object in an offline storage class.
     /// Without `s3:ListBucket`, S3 answers 403 for a missing key. It does the same without
     /// `s3:GetObject`, so an object that exists must be readable before 403 allows an overwrite.
-    async fn detect_absence<T>(&self, result: object_store::Result<T>) -> Result<Option<T>> {
-        match result {
+    async fn find_size(&self, path: &Path) -> Result<Option<u64>> {
+        match self.store.head(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(object_store::Error::PermissionDenied { .. }) => {
                 let path = Path::from(PROBE_NAME);
@@ -184,7 +201,7 @@ impl Archive {
                 result.context("the archive needs s3:GetObject")?;
                 Ok(None)
             }
-            result => Ok(Some(result?)),
+            result => Ok(Some(result?.size)),
         }
     }
 
@@ -236,6 +253,8 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
         "operator.archive.s3.endpoint is {:?}, expected an http or https URL",
         config.endpoint
     );
+    // `Path::from` would percent-encode the prefix, and the store encodes it again.
+    let prefix = Path::parse(&config.prefix).context("operator.archive.s3.prefix is invalid")?;
     let path = config.credentials_path.display();
     let text = tokio::fs::read_to_string(&config.credentials_path)
         .await
@@ -252,6 +271,8 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
         .with_allow_http(config.endpoint.starts_with("http://"))
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)
+        // A bucket with Object Lock refuses a write without a checksum.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_retry(RetryConfig {
             retry_timeout: RETRY_TIMEOUT,
             ..RetryConfig::default()
@@ -261,5 +282,5 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
     if let Some(session_token) = credentials.session_token {
         builder = builder.with_token(session_token);
     }
-    Ok(PrefixStore::new(builder.build()?, config.prefix.as_str()))
+    Ok(PrefixStore::new(builder.build()?, prefix))
 }

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use asterism_cluster_api::{AdminCommand, AdminError, Cluster, EpochState};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use asterism_cluster_api::{AdminCommand, AdminError, Cause, CauseCode, Cluster, EpochState};
 use asterism_http::register_metric;
 use asterism_protocol::Epoch;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tokio::time::timeout;
 
 use crate::archive::Archive;
 use crate::source::{EpochSource, get_ready_view, list_closed_epochs};
@@ -18,6 +19,11 @@ use crate::{ArchiveConfig, OperatorConfig};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// An attempt that takes longer is reported as failing, and continues.
+const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(3600);
+/// The time for a close to reach every running node, and for their causes to reach the status.
+const CAUSE_PROPAGATION_TIME: Duration = Duration::from_secs(3);
+const ARCHIVE_SERVICE: &str = "archive";
 
 pub struct Retention {
     cluster: Arc<dyn Cluster>,
@@ -89,6 +95,7 @@ impl Retention {
         let mut views = self.cluster.watch_view();
         let mut archived_epochs = BTreeSet::new();
         let mut retry_delay = MIN_RETRY_DELAY;
+        let mut is_failing = false;
         loop {
             let view = views.borrow_and_update().clone();
             let closed_epochs = if view.is_ready {
@@ -97,12 +104,12 @@ impl Retention {
                 Vec::new()
             };
             let get_version = |epoch: &Epoch| (*epoch, view.epochs[epoch].is_incomplete);
+            let versions = Vec::from_iter(closed_epochs.iter().map(get_version));
+            archived_epochs.retain(|version| versions.binary_search(version).is_ok());
             let archive_result = self
-                .archive_new_epochs(
-                    &Vec::from_iter(closed_epochs.iter().map(get_version)),
-                    &mut archived_epochs,
-                )
+                .archive_new_epochs(&versions, &mut archived_epochs, is_failing)
                 .await;
+            is_failing = archive_result.is_err();
             if let Err(error) = archive_result.and(self.expire_old_epochs(&closed_epochs).await) {
                 self.failure_count.inc();
                 tracing::warn!(?retry_delay, "{error:#}");
@@ -117,10 +124,8 @@ impl Retention {
         }
     }
 
-    /// Deletes the results through `last_epoch`, after checking that the archive holds them now.
-    ///
-    /// A node without an archive cannot know whether another node has yet to archive them, so it
-    /// needs `allow_unarchived`.
+    /// Deletes the results through `last_epoch`, after checking that this node's archive holds them
+    /// now, and unless `allow_unarchived` is set, that no other node has yet to archive them.
     pub async fn expire_results(
         &self,
         last_epoch: Epoch,
@@ -132,6 +137,11 @@ impl Retention {
                 .map_err(ExpiryError::NotArchived)?;
         } else if !allow_unarchived {
             return Err(ExpiryError::NoArchive);
+        }
+        if !allow_unarchived {
+            self.check_other_archives(last_epoch)
+                .await
+                .map_err(ExpiryError::NotArchived)?;
         }
         Ok(self
             .cluster
@@ -145,24 +155,80 @@ impl Retention {
         &self,
         closed_epochs: &[(Epoch, bool)],
         archived_epochs: &mut BTreeSet<(Epoch, bool)>,
+        is_failing: bool,
     ) -> Result<()> {
-        archived_epochs.retain(|epoch| closed_epochs.binary_search(epoch).is_ok());
-        self.pending_epoch_count
-            .set((closed_epochs.len() - archived_epochs.len()) as i64);
+        let report_progress = |archived_epochs: &BTreeSet<_>, is_failing| {
+            let pending = closed_epochs
+                .iter()
+                .filter(|version| !archived_epochs.contains(*version));
+            self.report_pending_epochs(pending.map(|&(epoch, _)| epoch).collect(), is_failing);
+        };
         let mut result = Ok(());
         for &version @ (epoch, _) in closed_epochs {
             if archived_epochs.contains(&version) {
                 continue;
             }
-            match self.archive_epoch(epoch).await {
-                Ok(()) => {
-                    archived_epochs.insert(version);
-                    self.pending_epoch_count.dec();
+            report_progress(archived_epochs, is_failing || result.is_err());
+            let mut attempt = std::pin::pin!(self.archive_epoch(epoch));
+            let attempt_result = match timeout(MAX_ATTEMPT_DURATION, &mut attempt).await {
+                Ok(attempt_result) => attempt_result,
+                Err(_) => {
+                    report_progress(archived_epochs, true);
+                    attempt.await
                 }
-                error => result = result.and(error),
+            };
+            if attempt_result.is_ok() {
+                archived_epochs.insert(version);
             }
+            result = result.and(attempt_result);
         }
+        report_progress(archived_epochs, result.is_err());
         result
+    }
+
+    fn report_pending_epochs(&self, epochs: Vec<Epoch>, is_failing: bool) {
+        if self.archive.is_none() {
+            return;
+        }
+        self.pending_epoch_count.set(epochs.len() as i64);
+        let cause = match is_failing {
+            true => Cause::new(CauseCode::ArchiveFailing, "A node fails to archive results"),
+            false => Cause::new(CauseCode::ArchivePending, "A node is archiving results"),
+        };
+        let causes = (!epochs.is_empty()).then(|| cause.with_epochs(epochs));
+        self.cluster
+            .report_causes(ARCHIVE_SERVICE, Vec::from_iter(causes));
+    }
+
+    /// Each node has its own archive setting, so one that is down or starting may lack an epoch.
+    async fn check_other_archives(&self, last_epoch: Epoch) -> Result<()> {
+        let fetch_status = async || {
+            let status = self.cluster.fetch_status().await;
+            status.map_err(|_| anyhow!("the status of the other nodes' archives is unavailable"))
+        };
+        if fetch_status().await?.nodes.len() <= 1 {
+            return Ok(());
+        }
+        tokio::time::sleep(CAUSE_PROPAGATION_TIME).await;
+        let status = fetch_status().await?;
+        let is_blocking = |cause: &&Cause| {
+            let is_archive_cause = cause.has_code(CauseCode::ArchivePending)
+                || cause.has_code(CauseCode::ArchiveFailing);
+            cause.has_code(CauseCode::NodeNotReady)
+                || (is_archive_cause && cause.epochs.iter().any(|&epoch| epoch <= last_epoch))
+        };
+        let busy_ids = status.health.causes.iter().filter(is_blocking);
+        let busy_ids = busy_ids.flat_map(|cause| cause.nodes.iter().copied());
+        let down_nodes = status.nodes.iter().filter(|node| !node.is_up);
+        let own_id = self.cluster.get_view().node_id;
+        let mut ids = busy_ids.chain(down_nodes.map(|node| node.member.id));
+        if let Some(id) = ids.find(|&id| id != own_id) {
+            bail!(
+                "node {id} is down, is starting or has yet to archive an epoch through \
+                 {last_epoch}; allow_unarchived expires the results without it"
+            );
+        }
+        Ok(())
     }
 
     async fn expire_old_epochs(&self, closed_epochs: &[Epoch]) -> Result<()> {

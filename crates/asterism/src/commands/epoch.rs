@@ -48,7 +48,8 @@ pub enum Arguments {
         /// The last epoch whose results are deleted.
         #[arg(long, value_name = "EPOCH")]
         through: u32,
-        /// Let a node without an archive delete results that may be in no archive.
+        /// Delete the results although a node that is down or failing may not have archived them,
+        /// or although no node has an archive.
         #[arg(long)]
         allow_unarchived: bool,
         /// Confirm the deletion.
@@ -134,7 +135,7 @@ async fn expire_results(client: &OperatorClient, request: ExpireRequest) -> Resu
             result => return result,
         }
     }
-    bail!("no node has archived the results; without an archive, add --allow-unarchived:{refusals}")
+    bail!("an archive may lack the results; --allow-unarchived deletes them anyway:{refusals}")
 }
 
 pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Tests of the `asterism` binary, with real processes, sockets, disks and clients.
 
+mod archives;
 mod bootstrap;
 mod capacity;
 mod client_state;

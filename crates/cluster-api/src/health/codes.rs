@@ -149,6 +149,11 @@ define_codes! {
          confirm-time --yes`.";
     VerdictMissing = "verdict_missing", Warning Condition,
         "Ask a storage node that is upgraded, or complete the upgrade.";
+    ArchiveFailing = "archive_failing", Warning Condition,
+        "Read the node's log, and repair its archive or its credentials. The epochs do not expire \
+         meanwhile.";
+    ArchivePending = "archive_pending", Info Condition,
+        "Wait. The epochs do not expire meanwhile.";
     UpgradePending = "upgrade_pending", Info Condition,
         "Upgrade the remaining nodes.";
     TimeUnconfirmed = "time_unconfirmed", Info Condition,

@@ -204,6 +204,18 @@ async fn archive_keeps_the_results_that_the_cluster_has_lost() {
     manifest["reports"]["accepted"] = 40.into();
     fs::write(directory.join("manifest.json"), manifest.to_string()).unwrap();
     fixture.cluster.mark_incomplete(5);
+
+    let (path, moved_path) = (directory.join("usage.parquet"), directory.join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    assert_problem(
+        expire_results(&fixture, 5).await,
+        409,
+        "5/usage.parquet is missing",
+    )
+    .await;
+    assert_eq!(*fixture.cluster.commands.lock(), []);
+
+    fs::rename(moved_path, path).unwrap();
     assert_eq!(expire_results(&fixture, 5).await.status(), 204);
     assert_eq!(read_manifest(&directory), manifest);
 }

@@ -417,7 +417,7 @@ async fn rows_of_a_single_value_metric_add_up_to_distinct_clients() {
     let page = get_document(&fixture, "breakdown?attribute=locale").await;
     let export = export_rows(&fixture, "attribute=locale").await;
     assert_eq!(page["values"][0]["clients"], 120);
-    assert_eq!(export[0]["is_lower_bound"], true);
+    assert_eq!(export[0]["is_lower_bound"], page["is_lower_bound"]);
     assert!(!json!([page, export]).to_string().contains("distinct"));
 }
 

@@ -57,6 +57,10 @@ impl Fixture {
             OperatorConfig::new(ListenerConfig::new("127.0.0.1:0"), "admin-tokens".into());
         config.read_tokens_path = Some("read-tokens".into());
         update_config(&mut config);
+        cluster.has_status.store(
+            config.archive.is_some(),
+            std::sync::atomic::Ordering::SeqCst,
+        );
         config.resolve_paths(directory.path());
 
         let mut registry = Registry::with_prefix("asterism");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use asterism_cluster_api::*;
 use asterism_protocol::{Epoch, EpochSchedule, Metric};
@@ -27,6 +27,8 @@ pub struct MemoryCluster {
     pub progress_read_count: AtomicUsize,
     pub commands: Mutex<Vec<AdminCommand>>,
     pub command_error: Mutex<Option<AdminError>>,
+    /// Without it, the node has no status.
+    pub has_status: AtomicBool,
     pub read_count: AtomicUsize,
     /// Reads fail once `read_count` reaches this.
     pub read_limit: AtomicUsize,
@@ -68,6 +70,7 @@ impl MemoryCluster {
             progress_read_count: 0.into(),
             commands: Mutex::default(),
             command_error: Mutex::default(),
+            has_status: false.into(),
             read_count: 0.into(),
             read_limit: usize::MAX.into(),
         }
@@ -216,7 +219,15 @@ impl Cluster for MemoryCluster {
     }
 
     async fn fetch_status(&self) -> Result<ClusterStatus, Health> {
-        Err(Cause::new(CauseCode::StatusUnavailable, "This node is starting").into())
+        if !self.has_status.load(SeqCst) {
+            return Err(Cause::new(CauseCode::StatusUnavailable, "This node is starting").into());
+        }
+        let status = serde_json::json!({
+            "settings": self.view.borrow().settings, "cluster_time_ms": 0, "confirmed_time_ms": 0,
+            "current_epoch": 0, "next_node_id": 2, "nodes": [], "epochs": [],
+            "metadata": {"replicas": [], "healthy_replicas": [], "tolerated_failure_count": 0},
+        });
+        Ok(serde_json::from_value(status).unwrap())
     }
 
     fn report_causes(&self, _: &'static str, _: Vec<Cause>) {}

@@ -5,12 +5,11 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Stdio;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use asterism_cluster_api::EpochState;
 use axum::body::Bytes;
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use object_store::ObjectStoreExt;
 use object_store::aws::AmazonS3Builder;
 use rand::rngs::StdRng;
@@ -76,19 +75,37 @@ async fn epoch_expires_only_after_its_multipart_upload() {
     assert!(parse_parquet(object.bytes().await.unwrap()) == expected);
 }
 
-#[tokio::test]
-async fn archive_needs_get_object_but_not_list_bucket() {
-    let objects = Arc::new(Mutex::new(HashMap::<String, Bytes>::new()));
-    let can_get_objects = Arc::new(AtomicBool::new(false));
-    let state = (objects.clone(), can_get_objects.clone());
-    let handle_request = async move |method: Method, uri: Uri, body: Bytes| {
-        let (mut objects, path) = (state.0.lock().unwrap(), uri.path().to_owned());
-        let (status, body) = match objects.get(&path) {
+/// A bucket whose credentials lack `s3:ListBucket`.
+#[derive(Default)]
+struct BucketModel {
+    /// By the path of the request.
+    objects: HashMap<String, Bytes>,
+    denies_get_object: bool,
+    has_object_lock: bool,
+    /// Whether the objects are in a storage class such as GLACIER.
+    is_offline: bool,
+}
+
+/// Returns once epoch 5 is closed.
+async fn start_with_bucket(
+    bucket: BucketModel,
+    prefix: &str,
+) -> (Fixture, Arc<Mutex<BucketModel>>, tempfile::NamedTempFile) {
+    let bucket = Arc::new(Mutex::new(bucket));
+    let state = bucket.clone();
+    let handle_request = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        let (mut bucket, path) = (state.lock().unwrap(), uri.path().to_owned());
+        let has_checksum = headers.contains_key("x-amz-checksum-sha256");
+        let is_denied = bucket.denies_get_object || (bucket.is_offline && method == Method::GET);
+        let (status, body) = match bucket.objects.get(&path) {
+            _ if method == Method::PUT && bucket.has_object_lock && !has_checksum => {
+                (StatusCode::BAD_REQUEST, Bytes::new())
+            }
             _ if method == Method::PUT => {
-                objects.insert(path, body);
+                bucket.objects.insert(path, body);
                 (StatusCode::OK, Bytes::new())
             }
-            Some(object) if state.1.load(SeqCst) => (StatusCode::OK, object.clone()),
+            Some(object) if !is_denied => (StatusCode::OK, object.clone()),
             _ => (StatusCode::FORBIDDEN, Bytes::new()),
         };
         (status, [("etag", "\"1\"")], body)
@@ -99,26 +116,72 @@ async fn archive_needs_get_object_but_not_list_bucket() {
 
     let credentials = tempfile::NamedTempFile::new().unwrap();
     fs::write(&credentials, "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
-    let s3 =
-        json!({"endpoint": endpoint, "bucket": "results", "credentials_path": credentials.path()});
+    let s3 = json!({
+        "endpoint": endpoint, "bucket": "results", "prefix": prefix,
+        "credentials_path": credentials.path(),
+    });
     let fixture = Fixture::start_with(&["a"], 1, |config| {
         config.archive = serde_json::from_value(json!({"s3": s3})).unwrap();
     });
     let fixture = fixture.await.unwrap();
     fixture.cluster.add_row(5, 0, &["x"], (50, 71));
     fixture.cluster.set_epoch_state(5, EpochState::Closed);
-    let has_object = |name| {
-        objects
-            .lock()
-            .unwrap()
-            .contains_key(&format!("/results/5/{name}"))
-    };
-    assert_problem(expire_results(&fixture, 5).await, 409, "s3:GetObject").await;
-    assert!(!has_object("usage.parquet"));
+    (fixture, bucket, credentials)
+}
 
-    can_get_objects.store(true, SeqCst);
+fn has_object(bucket: &Mutex<BucketModel>, key: &str) -> bool {
+    let path = format!("/results/{key}");
+    bucket.lock().unwrap().objects.contains_key(&path)
+}
+
+#[tokio::test]
+async fn archive_needs_get_object_but_not_list_bucket() {
+    let bucket = BucketModel {
+        denies_get_object: true,
+        ..Default::default()
+    };
+    let (fixture, bucket, _credentials) = start_with_bucket(bucket, "").await;
+    assert_problem(expire_results(&fixture, 5).await, 409, "s3:GetObject").await;
+    assert!(!has_object(&bucket, "5/usage.parquet"));
+
+    bucket.lock().unwrap().denies_get_object = false;
     assert_eq!(expire_results(&fixture, 5).await.status(), 204);
-    assert!(has_object("usage.parquet") && has_object("manifest.json"));
+    assert!(has_object(&bucket, "5/usage.parquet") && has_object(&bucket, "5/manifest.json"));
+}
+
+#[tokio::test]
+async fn bucket_with_object_lock_accepts_the_archive() {
+    let bucket = BucketModel {
+        has_object_lock: true,
+        ..Default::default()
+    };
+    let (fixture, bucket, _credentials) = start_with_bucket(bucket, "").await;
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    assert!(has_object(&bucket, "5/manifest.json"));
+}
+
+#[tokio::test]
+async fn prefix_is_encoded_once() {
+    let (fixture, bucket, _credentials) = start_with_bucket(Default::default(), "é~/").await;
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    assert!(has_object(&bucket, "%C3%A9~/5/manifest.json"));
+}
+
+#[tokio::test]
+async fn offline_manifest_is_not_overwritten() {
+    let (fixture, bucket, _credentials) = start_with_bucket(Default::default(), "").await;
+    wait_until(async || has_object(&bucket, "5/manifest.json")).await;
+    let get_manifest = || bucket.lock().unwrap().objects["/results/5/manifest.json"].clone();
+    let expected = get_manifest();
+    bucket.lock().unwrap().is_offline = true;
+    fixture.cluster.mark_incomplete(5);
+    assert_problem(
+        expire_results(&fixture, 5).await,
+        409,
+        "exists, but cannot be read",
+    )
+    .await;
+    assert_eq!(get_manifest(), expected);
 }
 
 /// Returns the process, which ends when it is dropped, and its S3 endpoint.
