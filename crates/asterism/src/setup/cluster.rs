@@ -15,8 +15,8 @@ use super::relay::select_relay_settings;
 use super::tokens::generate_token;
 use super::{
     ClusterOptions, Endpoint, Gateways, NodePlan, NodeRole, NodeTemplate, PortAllocator,
-    RandomnessService, RelayService, create_randomness_service, initialize_forwarding, layout,
-    open_submit_store,
+    RandomnessService, RelayService, create_randomness_service, create_submit_store,
+    initialize_forwarding, layout,
 };
 use crate::files::{populate_directory, write_json_file};
 use crate::input::read_metrics;
@@ -97,7 +97,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
             0
         };
         save_cluster_file(directory, &cluster)?;
-        open_submit_store(directory)?;
+        create_submit_store(directory)?;
         let endpoints = ports.allocate_endpoints(&options.relay_hosts, local_count)?;
         if let Some(first) = endpoints.first() {
             let settings = select_relay_settings(genesis.settings.schedule, first.is_loopback());

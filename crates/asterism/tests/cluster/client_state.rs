@@ -115,6 +115,21 @@ async fn submit_refuses_in_a_backup_that_omits_its_store() {
 }
 
 #[tokio::test]
+async fn submit_asks_whether_a_directory_of_an_earlier_release_is_a_backup() {
+    let cluster = TestCluster::start("--nodes 1").await;
+    let directory = &cluster.directory;
+    write_rows(directory, 25);
+    let command = "submit --metric extensions rows.csv";
+    std::fs::remove_file(directory.get_path("submit.marker")).unwrap();
+    std::fs::remove_dir_all(directory.get_path("submit")).unwrap();
+    directory
+        .assert_failure(command, "restored from a backup")
+        .await;
+    std::fs::create_dir(directory.get_path("submit")).unwrap();
+    directory.run_command(command).await;
+}
+
+#[tokio::test]
 async fn submit_that_cannot_print_its_result_is_repeated_without_counting_twice() {
     let cluster = TestCluster::start("--nodes 1").await;
     let directory = &cluster.directory;

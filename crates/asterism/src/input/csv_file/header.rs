@@ -3,6 +3,8 @@
 use super::{create_reader, fold_name, is_blank};
 
 const SAMPLE_ROW_COUNT: usize = 100;
+/// More lines above the header that fill the same cells are data.
+const MAX_SIMILAR_TITLE_COUNT: usize = 10;
 
 /// The most plausible header under one delimiter.
 pub struct Header {
@@ -68,26 +70,37 @@ impl Header {
         })
     }
 
-    /// Returns whether `title` could be a data row: it fills the same cells as the header or such a
-    /// row, and another title does too or one of its cells is like those below it.
-    pub fn resembles_data(&self, title: &[String]) -> bool {
+    /// Returns whether `title` could be a data row. Either it has an identifier in the key column, or
+    /// many titles fill the same cells, or it fills the same cells as the header or a data row and
+    /// another title does too or one of its cells is like those below it.
+    pub fn resembles_data(&self, title: &[String], key_index: Option<usize>) -> bool {
         let list_filled = |row: &[String]| list_filled_indexes(row.iter().map(String::as_str));
         let filled_indexes = list_filled(title);
         let has_same_cells = |row: &Vec<String>| list_filled(row) == filled_indexes;
         // A single cell is the usual title, which a later export of a concatenation repeats.
         let data_rows = self.data_rows.iter().filter(|_| filled_indexes.len() > 1);
-        let has_digit = |cell: &str| cell.contains(|character: char| character.is_ascii_digit());
         let is_like_column = |&index: &usize| {
             let mut cells = self.data_rows.iter().filter_map(|row| row.get(index));
             cells.any(|cell| *cell == title[index] || has_digit(cell) && has_digit(&title[index]))
         };
-        let similar_titles = self
-            .title_rows
-            .iter()
-            .filter(|(_, row)| has_same_cells(row));
-        data_rows.chain([&self.cells]).any(has_same_cells)
-            && (similar_titles.count() > 1 || filled_indexes.iter().any(is_like_column))
+        let similar_titles = (self.title_rows.iter()).filter(|(_, row)| has_same_cells(row));
+        let similar_count = similar_titles.count();
+        let has_identifier = |row: &[String]| {
+            let key = key_index.and_then(|index| row.get(index));
+            key.is_some_and(|key| has_digit(key) && !key.trim().contains(' '))
+        };
+        let is_keyed = has_identifier(title)
+            && (filled_indexes.len() > 1 || similar_count > 1)
+            && self.data_rows.iter().any(|row| has_identifier(row));
+        is_keyed
+            || similar_count > MAX_SIMILAR_TITLE_COUNT
+            || (data_rows.chain([&self.cells]).any(has_same_cells)
+                && (similar_count > 1 || filled_indexes.iter().any(is_like_column)))
     }
+}
+
+pub fn has_digit(cell: &str) -> bool {
+    cell.contains(|character: char| character.is_ascii_digit())
 }
 
 /// Returns the indexes of the cells that are not blank.

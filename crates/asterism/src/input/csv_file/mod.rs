@@ -16,7 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use asterism_deployment::escape_control_characters;
 use csv::{ByteRecord, ErrorKind, Reader, ReaderBuilder, StringRecord};
 
-use self::header::{Header, list_filled_indexes};
+use self::header::{Header, has_digit, list_filled_indexes};
 use self::validator::{LineCounter, RowValidator};
 use crate::terminal::format_list;
 
@@ -102,7 +102,8 @@ impl CsvFile {
             if let Some((_, title)) = title_rows.next_if(|(index, _)| *index == row_index) {
                 let cells = || title.iter().map(String::as_str);
                 ensure!(
-                    !header.resembles_data(title) && !self.resembles_header(cells()),
+                    !header.resembles_data(title, self.key_index)
+                        && !self.resembles_header(cells()),
                     "{}: the line looks like a row or a header, but precedes the header {:?}; \
                      move that header to the top, or delete the line if it is a title",
                     self.format_location(),
@@ -235,7 +236,8 @@ impl CsvFile {
             && self.record.iter().skip(column_count).all(is_blank)
     }
 
-    /// Returns whether `cells` name the key column and another, or without a key most columns.
+    /// Returns whether `cells` name the key column and another, or the other columns beside a key
+    /// without a digit, or without a key column most columns.
     fn resembles_header<'a>(&self, cells: impl Iterator<Item = &'a str> + Clone) -> bool {
         let has_name =
             |name: &&String| !name.is_empty() && cells.clone().any(|cell| match_name(cell, name));
@@ -245,7 +247,10 @@ impl CsvFile {
         };
         let key = &self.folded_columns[key_index];
         let key_cell = cells.clone().nth(key_index);
-        has_name(&key) && (count_names() > 1 || key_cell.is_some_and(|cell| match_name(cell, key)))
+        if has_name(&key) {
+            return count_names() > 1 || key_cell.is_some_and(|cell| match_name(cell, key));
+        }
+        !key_cell.is_some_and(has_digit) && count_names() >= (self.columns.len() - 1).clamp(1, 2)
     }
 
     /// Returns the file name and the line of the last record, for an error message.

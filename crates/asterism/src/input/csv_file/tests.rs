@@ -181,6 +181,22 @@ fn concatenated_sorted_and_truncated_files_are_refused_with_the_line() {
             "line 1: the line looks like a row",
         ),
         (
+            "c1,a,\nclient_id,locale,note\nc2,b,x\n",
+            "line 1: the line looks like a row",
+        ),
+        (
+            &("al,\n".repeat(11) + "client_id,locale\nbo,b\n"),
+            "line 1: the line looks like a row",
+        ),
+        (
+            "client_id,locale,note\n1,a,b\nuser,note,locale\n2,b,a\n",
+            "line 3: the line is a header",
+        ),
+        (
+            "client_id,locale\n1,a\nuser,locale\n2,b\n",
+            "line 3: the line is a header",
+        ),
+        (
             "May,\nclient_id,locale\n1,a\nJune,\n\nclient_id,locale\n2,b\n",
             "line 6: the header repeats",
         ),
