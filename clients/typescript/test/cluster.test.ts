@@ -211,7 +211,7 @@ test("the packed package installs outside the checkout, with types and example",
       cluster.clientOptions.collectorUrls,
       relayUrls,
       randomnessUrls,
-    ].map((urls) => `${urls[0]}`) as [string, string, string];
+    ].map((urls) => urls[0]) as [string, string, string];
     for (const [commit, serviceArguments, expected] of [
       ["5c48e36", [collectorUrl, randomnessUrl], "1 acknowledged\n"],
       ["9e1b233", [relayUrl, verificationKey, randomnessUrl], "delivered\n"],
