@@ -9,6 +9,8 @@
 **Fix.** Such a measurement takes the same steps as any other, with an empty report. A relay gets it as a padding envelope. Without relays it leaves the queue at its due time, with no request.
 Omitting private metrics from `report_count` was rejected: the pending count and the drops would still differ. The stored format is unchanged, and an earlier release cannot seal such a measurement.
 
+A second test found that the empty report changed the size of an upload with a wide metric: 79 sampled profiles of 700 sent 6,954 bytes, and the others 3,480. The padding now follows from the metrics' report sizes.
+
 **Tests.** `private_sample.rs` and `private-sample.test.ts` compare all that profiles in and outside the sample observe.
 
 **Cost.** Every client evaluates a private metric's prefixes and uploads, instead of 10.5% of them. Without relays, a failure of the report's request still occurs only in the sample.

@@ -1,7 +1,8 @@
 /** Nothing that the client tells the application depends on a private metric's secret sample. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import type { MetricDefinition } from "../src/index.js";
 import { Metric } from "../src/protocol/metric.js";
 import { isSampled } from "../src/protocol/seal.js";
 import { MockRelays } from "./harness/mock-relays.js";
@@ -19,21 +20,9 @@ for (const [name, createMock, holdUntilKeyDestroyed, days, isDelivered] of [
   ["an expired held measurement", () => new MockRelays(), true, [0, 8], false],
 ] as const) {
   test(`${name} does not disclose the sample`, async (context) => {
-    let secret = secrets[0];
-    const getRandomValues = crypto.getRandomValues.bind(crypto);
-    // The client's secret is the first draw of its size.
-    let isSecretDrawn = false;
-    context.mock.method(crypto, "getRandomValues", (bytes: Uint8Array<ArrayBuffer>) => {
-      if (bytes.length !== secret.length || isSecretDrawn) return getRandomValues(bytes);
-      isSecretDrawn = true;
-      bytes.set(secret);
-      return bytes;
-    });
     const histories = [];
     for (const isInSample of [false, true]) {
-      const metric = new Metric(metrics[0]);
-      secret = secrets.filter((secret) => isSampled(metric, secret) === isInSample)[0];
-      isSecretDrawn = false;
+      mockSecret(context, metrics[0], isInSample);
       const mock = Object.assign(createMock(), { registeredMetrics: metrics });
       const [startMs, history] = [mock.trueMs, [] as unknown[]];
       for (const day of days) {
@@ -47,6 +36,38 @@ for (const [name, createMock, holdUntilKeyDestroyed, days, isDelivered] of [
       assert.equal(mock.reports.length, Number(isInSample && isDelivered));
     }
     assert.deepEqual(histories[0], histories[1]);
+  });
+}
+
+test("the size of an upload does not disclose the sample of a wide metric", async (context) => {
+  const plain = { name: "plain", attributes: [{ name: "url", maxBytes: 1200 }] };
+  const sampled = { ...plain, name: "sampled", mode: "differentially_private" as const };
+  const metrics = [...METRICS, plain, sampled];
+  const sizes = [];
+  for (const isInSample of [false, true]) {
+    mockSecret(context, sampled, isInSample);
+    const mock = Object.assign(new MockRelays(), { registeredMetrics: metrics });
+    const client = await mock.openClient({ metrics });
+    for (const { name } of [plain, sampled]) await client.record(name, ["a"]);
+    await client.processPending();
+    assert.equal(mock.reports.length, 1 + Number(isInSample));
+    sizes.push(mock.uploads.map(({ envelopes }) => envelopes.length));
+  }
+  assert.deepEqual(sizes[0], sizes[1]);
+});
+
+/** Sets the secret of the next client, which is the first draw of its size. */
+function mockSecret(context: TestContext, definition: MetricDefinition, isInSample: boolean): void {
+  const metric = new Metric(definition);
+  const [secret] = secrets.filter((secret) => isSampled(metric, secret) === isInSample);
+  context.mock.restoreAll();
+  const getRandomValues = crypto.getRandomValues.bind(crypto);
+  let isSecretDrawn = false;
+  context.mock.method(crypto, "getRandomValues", (bytes: Uint8Array<ArrayBuffer>) => {
+    if (bytes.length !== secret.length || isSecretDrawn) return getRandomValues(bytes);
+    isSecretDrawn = true;
+    bytes.set(secret);
+    return bytes;
   });
 }
 

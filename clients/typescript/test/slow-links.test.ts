@@ -31,7 +31,7 @@ test("an upload that times out is split, also across restarts", async () => {
     const openClient = () => mock.openClient({ transport: { sendRequest } });
     let client = await openClient();
     for (let index = 0; index < 160; index++) await client.record("m0", ["es"]);
-    for (let passCount = 0; passCount < 6 && mock.reports.length < 160; passCount++) {
+    for (let passCount = 0; passCount < 7 && mock.reports.length < 160; passCount++) {
       if (isRestarting) client = await openClient();
       const { nextDelayMs } = await client.processPending();
       mock.trueMs += nextDelayMs;

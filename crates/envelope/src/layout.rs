@@ -63,9 +63,22 @@ impl UploadLayout {
         reports: &[impl AsRef<[u8]>],
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<u8>, UploadError> {
+        let sizes_bytes = reports.iter().map(|report| report.as_ref().len());
+        self.seal_padded_envelopes(key, epoch, reports, sizes_bytes, rng)
+    }
+
+    /// Like [`Self::seal_envelopes`], but pads for reports of `report_sizes_bytes`. An empty report
+    /// can then replace any of them without a change of the upload's size.
+    pub fn seal_padded_envelopes(
+        &self,
+        key: &EnvelopeKey,
+        epoch: Epoch,
+        reports: &[impl AsRef<[u8]>],
+        report_sizes_bytes: impl Iterator<Item = usize>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<u8>, UploadError> {
         let reports = reports.iter().map(AsRef::as_ref);
-        let padded_counts =
-            Vec::from_iter(self.list_padded_counts(reports.clone().map(<[u8]>::len)));
+        let padded_counts = Vec::from_iter(self.list_padded_counts(report_sizes_bytes));
         if padded_counts.len() < reports.len() {
             return Err(UploadError::ReportCount {
                 count: reports.len(),

@@ -59,15 +59,17 @@ export class UploadLayout {
     return this.listPaddedCounts(reportSizesBytes).length;
   }
 
-  /** Returns one envelope per report, and padding envelopes. */
+  /**
+   * Returns one envelope per report, and padding envelopes. The padding is for `reportSizesBytes`, so
+   * an empty report can replace any report without a change of the upload's size.
+   */
   async sealEnvelopes(
     envelopeKey: Uint8Array,
     epoch: number,
     reports: Uint8Array[],
+    reportSizesBytes = reports.map(({ length }) => length),
   ): Promise<Uint8Array> {
-    const paddedCount = this.listPaddedCounts(reports.map(({ length }) => length)).at(
-      reports.length - 1,
-    );
+    const paddedCount = this.listPaddedCounts(reportSizesBytes).at(reports.length - 1);
     if (!paddedCount) throw new Error(`${reports.length} reports do not fit into one upload`);
     const suite = createCipherSuite();
     const publicKey = await suite.DeserializePublicKey(envelopeKey);

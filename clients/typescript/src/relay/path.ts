@@ -39,6 +39,8 @@ interface Lease {
   layout: UploadLayout;
   ids: string[];
   reports: string[];
+  /** Those of their metrics. A report outside a private sample is empty. */
+  reportSizes: number[];
   /** A relay may have stored one of the reports before this lease. */
   mayBeStored: boolean;
   attemptCount: number;
@@ -244,6 +246,7 @@ export class RelayPath implements DeliveryPath {
         layout,
         ids: entries.map(({ id }) => id),
         reports: entries.map((entry) => state.sealMeasurement(entry, nowMs, slot).bytes),
+        reportSizes: reportSizes.slice(0, entries.length),
         mayBeStored,
         attemptCount: getAttemptCount(entries[0]),
         resumed,
@@ -323,7 +326,7 @@ export class RelayPath implements DeliveryPath {
     const envelopes = resumed
       ? hexToBytes(resumed.envelopes)
       : await layout
-          .sealEnvelopes(hexToBytes(envelopeKey), epoch, reports.map(hexToBytes))
+          .sealEnvelopes(hexToBytes(envelopeKey), epoch, reports.map(hexToBytes), lease.reportSizes)
           .catch((error: unknown) => {
             throw convertError(
               "config",

@@ -167,3 +167,14 @@ async fn private_metric_publishes_estimates_and_no_remainder() {
         assert!(page["values"][0]["estimated_clients"].is_u64(), "{page}");
     }
 }
+
+/// A later row would otherwise be sent if its chunk fell into the next epoch.
+#[tokio::test]
+async fn submit_selects_the_first_rows_before_it_forms_chunks() {
+    let cluster = start_cluster().await;
+    let csv = "client_id,value\n1,yes\n2,yes\n1,no\n";
+    cluster.directory.write_file("rows.csv", csv);
+    let command = "submit --metric answer --dry-run rows.csv";
+    let output = cluster.directory.run_command(command).await;
+    assert_eq!(output, "[\"1\",\"yes\"]\n[\"2\",\"yes\"]\n");
+}

@@ -40,6 +40,8 @@ pub struct RelayState {
     pub refuses_evaluations: bool,
     /// An upload that takes over 30 s at this rate times out.
     pub uplink_bytes_per_s: Option<u32>,
+    /// Registered beside the metrics of the mock.
+    pub extra_metrics: Vec<Metric>,
     pub urls: Vec<String>,
     /// The URL and the body of every upload.
     pub uploads: Vec<(String, Vec<u8>)>,
@@ -115,6 +117,7 @@ impl MockRelays {
         let is_replayed = matches!(fault, Some(Fault::ReplayedConfiguration));
         let epoch = Epoch(schedule.epoch_at(now_ms).0 - u32::from(is_replayed));
         let mut metrics = create_config_with_mode(self.mock.lock().mode).metrics;
+        metrics.extend(self.lock().extra_metrics.clone());
         metrics.retain(|metric| Some(metric) != self.mock.lock().unregistered_metric.as_ref());
         let configuration = EpochConfiguration {
             retired_metric_ids: [].into(),

@@ -78,3 +78,26 @@ async fn held_measurement_does_not_disclose_the_sample() {
     assert!(compare_profiles(config.clone(), &[], &[0, 6]).await > 0);
     assert_eq!(compare_profiles(config, &[], &[0, 8]).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn upload_size_does_not_disclose_the_sample_of_a_wide_metric() {
+    let create_metric = |name| Metric::new(name, 50, vec![Attribute::new("url", 1200)]).unwrap();
+    let private_metric = create_metric("private").with_mode(Mode::DifferentiallyPrivate);
+    let wide_metrics = vec![create_metric("plain"), private_metric.unwrap()];
+    let mut config = create_relay_config();
+    config.metrics.extend(wide_metrics.clone());
+    let (mut shapes, mut report_counts) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..PROFILE_COUNT {
+        let relays = MockRelays::new();
+        relays.lock().extra_metrics = wide_metrics.clone();
+        let client = relays.open_client(config.clone(), &MemoryStore::default());
+        for metric in &wide_metrics {
+            client.record(metric.name(), &["a"]).unwrap();
+        }
+        client.flush().await;
+        shapes.insert(relays.list_upload_shapes());
+        report_counts.insert(relays.mock.lock().reports.len());
+    }
+    assert_eq!(report_counts, BTreeSet::from([1, 2]));
+    assert_eq!(shapes.len(), 1, "{shapes:?}");
+}

@@ -136,10 +136,11 @@ async fn send_rows(
     }
     drop(bar);
     let excluded_count = submitter.excluded_count();
-    if excluded_count > 0 {
+    let omitted_count = excluded_count + rows.omitted_count;
+    if omitted_count > 0 {
         let mode = metric.mode().as_str();
         print_line(format_args!(
-            "{excluded_count} rows were left out, because the metric's mode is {mode}."
+            "{omitted_count} rows were left out, because the metric's mode is {mode}."
         ))?;
     }
     print_line(format_args!(
@@ -154,7 +155,7 @@ async fn send_rows(
 fn describe_failure(error: ClientError) -> anyhow::Error {
     match error {
         ClientError::Unconfirmed(indexes) => anyhow!(
-            "data rows {} to {} were sent, but a collector refused some before their outcome was \
+            "rows {} to {} of `--dry-run` were sent, but a collector refused some before their outcome was \
              known, as after the close of their epoch; any of them may count. Repeat the command \
              with `--unconfirmed resend`, which may count them twice, or `--unconfirmed skip`",
             indexes.start + 1,

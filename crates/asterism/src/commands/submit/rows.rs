@@ -1,10 +1,11 @@
 //! The measurements in the CSV file of `submit`.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::Result;
 use asterism_client::Measurement;
-use asterism_protocol::Metric;
+use asterism_protocol::{Metric, Mode};
 use csv::StringRecord;
 
 use crate::input::MeasurementFile;
@@ -13,6 +14,8 @@ use crate::input::MeasurementFile;
 pub struct Rows {
     fields: StringRecord,
     column_count: usize,
+    /// The rows that follow their client's first one, if the metric takes one value per client.
+    pub omitted_count: usize,
 }
 
 impl Rows {
@@ -20,15 +23,22 @@ impl Rows {
         let file = MeasurementFile::open_for_metric(path, metric, delimiter)?;
         file.require_client_ids()?;
         let mut fields = StringRecord::new();
+        let (mut client_ids, mut omitted_count) = (HashSet::new(), 0);
         file.read_rows(|client_id, values| {
             metric.encode_values(values)?;
-            fields.push_field(client_id.expect("the file has a client_id column"));
+            let client_id = client_id.expect("the file has a client_id column");
+            if metric.mode() != Mode::AllValues && !client_ids.insert(client_id.to_owned()) {
+                omitted_count += 1;
+                return Ok(());
+            }
+            fields.push_field(client_id);
             fields.extend(values);
             Ok(())
         })?;
         Ok(Self {
             fields,
             column_count: 1 + metric.attributes().len(),
+            omitted_count,
         })
     }
 

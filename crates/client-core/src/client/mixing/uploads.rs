@@ -102,9 +102,11 @@ impl ClientCore {
         }
         let generator = &mut *self.generator;
         let sealed_reports = assigned.into_iter().filter_map(|measurement| {
-            partition.seal_measurement(measurement.metric, measurement.index, slot, generator)
+            let (metric, index) = (measurement.metric, measurement.index);
+            let (_, report) = partition.seal_measurement(metric, index, slot, generator)?;
+            Some((metric.report_size_bytes(), report))
         });
-        let mut reports = Vec::from_iter(sealed_reports.map(|(_, report)| report));
+        let (sizes_bytes, mut reports): (Vec<_>, Vec<_>) = sealed_reports.unzip();
         reports.sort();
         if reports.is_empty() {
             return None;
@@ -120,7 +122,8 @@ impl ClientCore {
             )
         } else {
             let generator = &mut self.generator;
-            match layout.seal_envelopes(&envelope_key, epoch, &plaintexts, generator) {
+            let (key, sizes_bytes) = (&envelope_key, sizes_bytes.into_iter());
+            match layout.seal_padded_envelopes(key, epoch, &plaintexts, sizes_bytes, generator) {
                 Ok(envelopes) => (envelopes.into(), None),
                 Err(error) => {
                     self.mixing.relays.delay_epoch(epoch, now_ms, generator);
