@@ -137,6 +137,34 @@ def test_lost_nodes_need_a_statement_and_stay_fenced(create_scenario):
     wait_for_counts(scenario, 0, {values: 70}, 1)
 
 
+@pytest.mark.short
+def test_lost_nodes_are_missed_until_they_are_replaced(create_scenario):
+    scenario = create_scenario()
+    cluster = scenario.cluster
+    scenario.start_servers()
+    cluster.wait_until_replicated()
+    cluster.kill_nodes(1, 2)
+    time.sleep(3)
+    cluster.run_command("recover", "--lost-node=1", "--lost-node=2", "--yes")
+    cluster.run_command("acknowledge", "removed_node_not_erased")
+    file = json.loads((cluster.directory / "cluster.json").read_text())
+    for section in ("collector", "operator"):
+        assert file[f"{section}_urls"] == cluster.list_urls(section, 3)
+    assert (
+        cluster.nodes[1].get_url("collector") not in (cluster.relays[1].directory / "config.toml").read_text()
+    )
+
+    def get_state():
+        return cluster.wait_for_status()["health"]["state"]
+
+    for _ in range(2):
+        cluster.wait_until_ready()
+        wait_until(lambda: "too few storage nodes" in json.dumps(cluster.fetch_status()), "status says so")
+        assert get_state() != "healthy"
+        cluster.add_node("both")
+    wait_until(lambda: get_state() == "healthy", "the cluster is healthy")
+
+
 def test_forced_close_counts_the_reports_of_the_intact_replica(create_scenario):
     scenario = create_scenario("--epoch-length 20s --grace-period 1s")
     cluster, values = scenario.cluster, generate_values()

@@ -34,6 +34,9 @@ pub enum Refusal {
     /// A recovery has created the epoch anew.
     #[error("the envelope key of epoch {0} differs from the key of the batch")]
     UnknownKey(Epoch),
+    /// Its shards cannot continue without wrong counts, or the lost majority may have closed it.
+    #[error("a recovery has stopped the intake of epoch {0}")]
+    EpochStopped(Epoch),
 }
 
 impl Refusal {
@@ -61,15 +64,22 @@ impl ClusterView {
 
     /// Checks that `epoch` takes reports that no relay has confirmed.
     pub fn check_direct_report(&self, epoch: Epoch) -> Result<(), Refusal> {
-        match self.check_epoch(epoch)?.is_draining {
-            true => Err(Refusal::EpochClosed(epoch)),
-            false => Ok(()),
+        let view = self.check_epoch(epoch)?;
+        // A report after a lost close could reveal a value that was sealed for good.
+        let may_be_closed = view.state == EpochState::Grace && view.restored_shard_count.is_some();
+        match (view.is_draining, view.is_stopped || may_be_closed) {
+            (true, _) => Err(Refusal::EpochClosed(epoch)),
+            (false, true) => Err(Refusal::EpochStopped(epoch)),
+            (false, false) => Ok(()),
         }
     }
 
     /// Returns the epoch of a relay's batch, if this view can open and validate all of it.
     pub fn check_batch(&self, query: &BatchQuery) -> Result<&EpochView, Refusal> {
         let view = self.check_epoch(query.epoch)?;
+        if view.is_stopped {
+            return Err(Refusal::EpochStopped(query.epoch));
+        }
         if (query.key).is_some_and(|key| key != view.derive_envelope_secret().to_public_key()) {
             return Err(Refusal::UnknownKey(query.epoch));
         }

@@ -59,6 +59,11 @@ pub struct EpochView {
     pub has_metric_counters: bool,
     /// True while the grace period is over, and only the batches of relays are accepted.
     pub is_draining: bool,
+    /// True if a recovery has frozen the shards, so that they take no reports.
+    pub is_stopped: bool,
+    /// Present if a recovery may have lost the epoch's close: the number of shards whose results
+    /// are those of that close. The results of a closed epoch change when it grows.
+    pub restored_shard_count: Option<u16>,
 }
 
 impl EpochView {

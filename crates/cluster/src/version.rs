@@ -138,6 +138,7 @@ impl Versioned for Change {
             | Self::SetExpectedMetricCount(_)
             | Self::ReserveKey(..)
             | Self::SetOldRelayCount(..) => FormatVersion::V3,
+            Self::History(_) => FormatVersion::V4,
         }
     }
 }

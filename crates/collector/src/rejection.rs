@@ -123,6 +123,7 @@ impl Rejection {
             Self::ComputeQueueFull => (Status::Unavailable, "compute_queue_full"),
             Self::Paused => (Status::Unavailable, "paused"),
             Self::ShareExceeded(..) => (Status::Unavailable, "share_exceeded"),
+            Self::View(Refusal::EpochStopped(_)) => (Status::Unavailable, "epoch_stopped"),
             Self::View(Refusal::UnknownKey(_)) => (Status::Unavailable, "unknown_key"),
             Self::Cluster(Unavailable::NotReady)
             | Self::View(Refusal::NotReady)

@@ -132,7 +132,8 @@ pub struct RelayDirective {
     /// Every epoch that takes batches, and each of [`SpoolReport::stored_epochs`] that is closed.
     /// Any other epoch is unknown: the relay neither admits nor deletes it.
     pub epochs: BTreeMap<Epoch, RelayEpochState>,
-    /// The epochs that take batches, and of which both copies of an envelope may be lost.
+    /// The epochs that are not closed, and of which both copies of an envelope may be lost. One that
+    /// `epochs` lacks was stopped by a recovery.
     #[serde(default)]
     pub incomplete_epochs: BTreeSet<Epoch>,
 }

@@ -147,6 +147,11 @@ impl Archive {
         let manifest: Manifest = serde_json::from_slice(&bytes).with_context(describe_damage)?;
         let damaged_path = self.find_damaged_file(source, &manifest.files).await?;
         let mut archived = manifest.epoch;
+        if archived.summary.is_incomplete {
+            // Release 0.3.0 archived the counter of a stopped epoch instead of this sum.
+            let reports = &mut archived.reports;
+            reports.accepted = reports.counted + reports.sealed + reports.invalid;
+        }
         let is_incomplete = expected.summary.is_incomplete;
         // The cluster has lost result files since, so it must not replace the only complete copy.
         if is_incomplete
@@ -164,6 +169,11 @@ impl Archive {
         }
         // An epoch can become incomplete after its close. Another node may know that first.
         let was_incomplete = std::mem::replace(&mut archived.summary.is_incomplete, is_incomplete);
+        // After a recovery, the archive may have the smaller of an epoch's two closes.
+        let has_two_closes = source.restored_shard_count.is_some();
+        if has_two_closes && archived.summary == expected.summary && archived != *expected {
+            return Ok(false);
+        }
         ensure!(
             archived == *expected,
             "{path} describes other results; each cluster needs its own archive location"

@@ -25,6 +25,9 @@ const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(3600);
 const CAUSE_PROPAGATION_TIME: Duration = Duration::from_secs(3);
 const ARCHIVE_SERVICE: &str = "archive";
 
+/// What can change in a closed epoch: `is_incomplete` and `restored_shard_count`.
+type ResultVersion = (bool, Option<u16>);
+
 pub struct Retention {
     cluster: Arc<dyn Cluster>,
     archive: Option<ArchiveConfig>,
@@ -103,7 +106,10 @@ impl Retention {
             } else {
                 Vec::new()
             };
-            let get_version = |epoch: &Epoch| (*epoch, view.epochs[epoch].is_incomplete);
+            let get_version = |epoch: &Epoch| {
+                let record = &view.epochs[epoch];
+                (*epoch, (record.is_incomplete, record.restored_shard_count))
+            };
             let versions = Vec::from_iter(closed_epochs.iter().map(get_version));
             archived_epochs.retain(|version| versions.binary_search(version).is_ok());
             let archive_result = self
@@ -150,11 +156,11 @@ impl Retention {
     }
 
     /// One failing epoch does not prevent the later ones from being archived. Each epoch comes
-    /// with its `is_incomplete`, so that it is archived again if that changes.
+    /// with its version, so that it is archived again if that changes.
     async fn archive_new_epochs(
         &self,
-        closed_epochs: &[(Epoch, bool)],
-        archived_epochs: &mut BTreeSet<(Epoch, bool)>,
+        closed_epochs: &[(Epoch, ResultVersion)],
+        archived_epochs: &mut BTreeSet<(Epoch, ResultVersion)>,
         is_failing: bool,
     ) -> Result<()> {
         let report_progress = |archived_epochs: &BTreeSet<_>, is_failing| {

@@ -18,6 +18,7 @@ pub struct EpochSource {
     view: Arc<ClusterView>,
     pub summary: EpochSummary,
     pub shard_count: u16,
+    pub restored_shard_count: Option<u16>,
 }
 
 /// One metric of an [`EpochSource`].
@@ -38,6 +39,7 @@ impl EpochSource {
             cluster: cluster.clone(),
             summary: summarize_epoch(&view, epoch, epoch_view),
             shard_count: epoch_view.shard_count,
+            restored_shard_count: epoch_view.restored_shard_count,
             view,
         })
     }
@@ -91,6 +93,10 @@ impl EpochSource {
             };
             total += counters;
         }
+        // A recovery can lose reports between the shard that accepts and the one that counts them.
+        if self.summary.state == EpochState::Closed && self.summary.is_incomplete {
+            total.accepted = total.counted + total.sealed + total.invalid;
+        }
         Ok(total)
     }
 
@@ -134,7 +140,9 @@ impl EpochSource {
     /// After a forced close a lost shard reads as empty, which must not pass as a complete answer.
     fn check_completeness(&self) -> Result<(), QueryError> {
         let current = Self::open(&self.cluster, self.summary.epoch)?;
-        if current.summary.is_incomplete != self.summary.is_incomplete {
+        if current.summary.is_incomplete != self.summary.is_incomplete
+            || current.restored_shard_count != self.restored_shard_count
+        {
             return Err(QueryError::ForceClosed(self.summary.epoch));
         }
         Ok(())

@@ -30,6 +30,9 @@ pub enum Refusal {
     /// A recovery of the cluster has replaced the key that clients use.
     #[error("the cluster no longer has the envelope key of epoch {0}")]
     UnknownKey(Epoch),
+    /// The epoch's shards cannot continue without wrong counts.
+    #[error("a recovery of the cluster has stopped the intake of epoch {0}")]
+    EpochStopped(Epoch),
     /// The disk is new or possibly restored, and no directive has arrived since.
     #[error("the relay has not reached a collector yet")]
     NoClusterState,

@@ -67,6 +67,11 @@ impl Deleter {
         }
     }
 
+    /// The epochs whose directory may exist.
+    pub fn stored_epochs(&self) -> &BTreeSet<Epoch> {
+        &self.stored_epochs
+    }
+
     /// Returns whether any file may have sealed data or a secret of `epoch`.
     pub fn may_store_epoch(&self, state: &StateFile, epoch: Epoch) -> bool {
         self.stored_epochs.contains(&epoch) || self.key_eraser.may_store_key(&state.current, epoch)

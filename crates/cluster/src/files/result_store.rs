@@ -30,6 +30,8 @@ pub(crate) struct ResultStore {
     stored: BTreeSet<ResultId>,
     new_results: BTreeSet<ResultId>,
     missing_results: BTreeSet<ResultId>,
+    /// The files that were on the disk at the start, and that no replica has written since.
+    found_results: BTreeSet<ResultId>,
     /// The stored files that belong on other nodes. An operator may have restored the last copy here.
     unassigned_results: BTreeSet<ResultId>,
     /// The files that were forgotten after a read error, which may be transient.
@@ -54,6 +56,7 @@ pub(crate) enum ResultSource {
 impl ResultStore {
     pub fn new(stored: BTreeSet<ResultId>) -> Self {
         Self {
+            found_results: stored.clone(),
             stored,
             ..Self::default()
         }
@@ -72,7 +75,7 @@ impl ResultStore {
         &self.unreadable_results
     }
 
-    /// The stored files of epochs that are not closed yet.
+    /// The stored files of epochs that are not closed yet, and those restored from a lost close.
     pub fn new_results(&self) -> &BTreeSet<ResultId> {
         &self.new_results
     }
@@ -91,6 +94,7 @@ impl ResultStore {
     ) {
         self.unreadable_results.remove(&result);
         self.stored.insert(result);
+        self.found_results.remove(&result);
         self.reconcile_results(context, state, sync);
     }
 
@@ -135,6 +139,8 @@ impl ResultStore {
         let diverged = self.iterate_stored().filter(|&result| {
             let expected = metadata.get_result(get_group(result));
             expected.is_some_and(|expected| expected != result)
+                && !self.is_restored(metadata, result)
+                && !metadata.is_result_replaced(&result)
         });
         let diverged: BTreeSet<_> = diverged.collect();
         for result in diverged.difference(&self.diverged_results) {
@@ -146,14 +152,25 @@ impl ResultStore {
         self.diverged_results = diverged;
         self.refusals
             .retain(|(result, _)| self.missing_results.contains(result));
-        let is_new = |&result: &ResultId| metadata.is_live(get_group(result));
+        let is_new = |&result: &ResultId| match self.is_restored(metadata, result) {
+            true => metadata.may_restore_result(&result),
+            false => metadata.is_live(get_group(result)),
+        };
         self.new_results = self.iterate_stored().filter(is_new).collect();
+    }
+
+    /// Returns whether `result` may be from a close that a recovery has lost.
+    fn is_restored(&self, metadata: &Metadata, result: ResultId) -> bool {
+        self.found_results.contains(&result) && metadata.has_lost_close(result.epoch)
     }
 
     fn is_obsolete(&self, metadata: &Metadata, node_id: NodeId, result: ResultId) -> bool {
         let group = get_group(result);
         match (metadata.get_placement(group), metadata.get_result(group)) {
             (None, _) => Some(result.epoch) <= metadata.expired_through,
+            _ if self.is_restored(metadata, result) || metadata.is_result_replaced(&result) => {
+                false
+            }
             (Some(placement), Some(expected)) if expected != result => {
                 // The file is the only evidence until the incident is committed.
                 metadata.has_incident(&create_divergence_cause(node_id, result.epoch))

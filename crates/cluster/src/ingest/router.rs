@@ -207,7 +207,11 @@ impl IntakeRouter {
             let is_outcome_unknown = task.is_outcome_unknown || !task.targets.is_empty();
             return (task.reply)(match (is_outcome_unknown, task.is_epoch_closed) {
                 (true, _) => IntakeOutcome::Unavailable(Unavailable::Timeout),
-                (false, true) => IntakeOutcome::Closed,
+                (false, true) if inputs.is_intake_closed(task.intake.epoch) => {
+                    IntakeOutcome::Closed
+                }
+                // A shard that a recovery has stopped answers like a closed one.
+                (false, true) => IntakeOutcome::Unavailable(Unavailable::NotReady),
                 (false, false) => IntakeOutcome::Unavailable(task.last_failure),
             });
         }

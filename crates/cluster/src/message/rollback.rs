@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::NodeId;
+use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{DiskId, LogPositions, RaftGroupId};
@@ -22,6 +23,9 @@ pub(crate) struct RollbackPing {
     pub evidence: Option<Evidence>,
     /// The sender's own, and those of other nodes that the receiver has missed.
     pub unwitnessed_starts: Vec<(NodeId, UnwitnessedStart)>,
+    /// The epochs that the sender has served in a history that a recovery has given up.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub abandoned_epochs: BTreeSet<Epoch>,
 }
 
 impl RollbackPing {

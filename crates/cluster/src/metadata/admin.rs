@@ -135,21 +135,26 @@ impl Metadata {
         let record = self.get_member_mut(node)?;
         let holds_replicas = record.member.is_storage && record.disk_id.is_some();
         record.is_draining = true;
-        let required_count = self
-            .settings
-            .replication_factor
-            .unwrap_or(MIN_REPLICATED_NODE_COUNT);
-        let remaining_count = self
-            .iterate_storage_nodes()
-            .filter(|record| record.disk_id.is_some())
-            .count();
-        if holds_replicas && remaining_count < usize::from(required_count) {
+        let required_count = self.get_required_node_count();
+        let remaining_count = self.count_started_storage_nodes();
+        if holds_replicas && remaining_count < required_count {
             return Err(format!(
                 "removing node {node} leaves {remaining_count} storage nodes, expected at least \
                  {required_count}; add and start its replacement first"
             ));
         }
         Ok(())
+    }
+
+    pub(super) fn count_started_storage_nodes(&self) -> usize {
+        let records = self.iterate_storage_nodes();
+        records.filter(|record| record.disk_id.is_some()).count()
+    }
+
+    /// Returns how many storage nodes a removal must leave.
+    pub(super) fn get_required_node_count(&self) -> usize {
+        let factor = self.settings.replication_factor;
+        factor.unwrap_or(MIN_REPLICATED_NODE_COUNT).into()
     }
 
     fn set_replication_factor(&mut self, factor: u8) -> Result<(), String> {

@@ -114,6 +114,11 @@ fn list_cluster_causes(
             ),
         ),
         (
+            metadata.lacks_storage_nodes(),
+            CauseCode::RedundancyReduced,
+            "A recovery has left too few storage nodes for every replica; `asterism node add` replaces the lost ones",
+        ),
+        (
             !metadata.is_upgraded(),
             CauseCode::UpgradePending,
             "A node runs an earlier release, so relays of this release cannot join",
@@ -243,7 +248,7 @@ fn list_epoch_causes(
              is confirmed",
         ),
         (
-            entry.state == EpochState::Open && metadata.epochs[&entry.epoch].is_incomplete,
+            !is_closed && metadata.epochs[&entry.epoch].is_incomplete,
             CauseCode::EpochStopped,
             "A recovery has ended the epoch early, because its shards cannot continue without \
              wrong counts; it refuses all reports",

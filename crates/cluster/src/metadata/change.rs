@@ -5,6 +5,7 @@ use asterism_protocol::{Epoch, PublicKeyBytes};
 use asterism_storage::FormatVersion;
 use serde::{Deserialize, Serialize};
 
+use super::lost_history::HistoryChange;
 use super::relays::{Drain, RelayChange};
 use super::{ClusterTime, Digest, EpochRecord, Metadata, Placement, RecoveryChanges};
 use crate::ids::{DiskId, RaftGroupId};
@@ -36,6 +37,7 @@ pub(crate) enum Change {
     SetExpectedMetricCount(u32),
     ReserveKey(Epoch, [u8; 32]),
     SetOldRelayCount(Epoch, u8),
+    History(HistoryChange),
 }
 
 impl Metadata {
@@ -135,6 +137,7 @@ impl Metadata {
             Change::RecordIncident(cause) => self.record_incident(cause),
             Change::MarkLostReports(epoch) => self.get_epoch_mut(epoch)?.has_lost_reports = true,
             Change::Recover(changes) => self.apply_recovery(changes)?,
+            Change::History(change) => self.apply_history_change(change)?,
             Change::Relay(name, change) => self.apply_relay_change(&name, change),
             Change::CountDrainTime(epoch, wall_ms) => self.count_drain_time(epoch, wall_ms)?,
             Change::SetExpectedMetricCount(count) => self.expected_metric_count = count,

@@ -8,6 +8,7 @@ use asterism_shard::ShardId;
 use rand::{RngExt, rngs::StdRng};
 
 use super::incidents::{plan_incidents, plan_unerased_removal};
+use super::lost_history::{plan_lost_history, plan_restored_results};
 use super::placement::Planner;
 use super::public_keys::plan_public_keys;
 use super::relays::{plan_old_relay_counts, plan_relay_changes};
@@ -31,7 +32,12 @@ pub(crate) fn plan_changes(
     if let Some(change) = plan_upgrade(metadata, observations) {
         return vec![change];
     }
-    let mut changes = plan_disk_changes(metadata, observations);
+    let mut changes = plan_lost_history(metadata, observations, rng);
+    if !changes.is_empty() {
+        return changes;
+    }
+    changes.extend(plan_disk_changes(metadata, observations));
+    changes.extend(plan_restored_results(metadata, observations));
     // A close removes the replicas that report an incident, so both commit together.
     changes.extend(plan_incidents(metadata, observations));
     changes.extend(plan_closes(metadata, observations));
@@ -185,6 +191,7 @@ pub(super) fn create_epoch(
         has_metric_counters: metadata.supports_v2(),
         has_retry_queue: metadata.supports_v3(),
         has_v4_rules: metadata.supports_v4(),
+        lost_close: None,
     }
 }
 

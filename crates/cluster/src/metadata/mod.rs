@@ -5,6 +5,7 @@ mod causes;
 mod change;
 mod controller;
 mod incidents;
+mod lost_history;
 mod metrics;
 mod observation;
 mod placement;
@@ -93,6 +94,8 @@ pub(crate) struct Metadata {
     /// The `pending_deletions` of the epochs whose results have expired.
     #[serde(default, with = "asterism_storage::since_v4")]
     expired_deletions: BTreeSet<(Epoch, NodeId)>,
+    #[serde(default, with = "asterism_storage::since_v4")]
+    lost_history: Option<lost_history::LostHistory>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,6 +151,9 @@ pub(crate) struct EpochRecord {
     /// Whether the shards apply the rules of version 4. It is fixed at the creation.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub has_v4_rules: bool,
+    /// Set if a recovery ran after the grace period, so that it may have lost the epoch's close.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub lost_close: Option<lost_history::LostClose>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +180,11 @@ impl Tombstone {
         } else {
             self.exceptions.insert(epoch);
         }
+    }
+
+    /// Returns whether the confirmed time of the metadata had reached `epoch`.
+    pub fn has_started(&self, epoch: Epoch) -> bool {
+        epoch < self.closed_below
     }
 
     pub fn contains(&self, epoch: Epoch) -> bool {
@@ -216,6 +227,7 @@ impl Metadata {
             metric_records: Arc::default(),
             reserved_keys: BTreeMap::new(),
             expired_deletions: BTreeSet::new(),
+            lost_history: None,
         };
         metadata.apply_genesis(genesis)?;
         for record in metadata.members.values_mut() {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::controller::{create_epoch, iterate_due_epochs};
 use super::incidents::plan_unerased_removal;
+use super::lost_history::HistoryChange;
 use super::placement::Planner;
 use super::{Change, Metadata, Observations, ResultId};
 use crate::ids::RaftGroupId;
@@ -76,6 +77,12 @@ impl Metadata {
                 self.apply_change(Change::RemoveMember(node))?;
             }
         }
+        // A node whose removal had begun is needed again.
+        if self.supports_v4() && self.lacks_storage_nodes() && !nodes.is_empty() {
+            let records = self.members.values_mut();
+            (records.filter(|record| record.member.is_storage))
+                .for_each(|record| record.is_draining = false);
+        }
         // A shard without any holder gets empty replicas, of which the recovery promotes one.
         for group in groups {
             if self.get_placement_mut(group)?.replicas.is_empty() {
@@ -123,17 +130,33 @@ impl Metadata {
         // Relays may have confirmed reports under a lost metric or a lost ring, and a lost close may
         // not have waited for them. They may also serve the lost key of an epoch after `last_epoch`.
         let clocks = surveys.values().map(|node| node.unix_ms);
-        let last_epoch = self
-            .settings
-            .schedule
-            .epoch_at(clocks.fold(self.time_ms, u64::max));
+        let unix_ms = clocks.fold(self.time_ms, u64::max);
+        let last_epoch = self.settings.schedule.epoch_at(unix_ms);
         let lossy_epochs = metadata.epochs.keys().copied().filter(|&epoch| {
             !metadata.relays.is_empty()
                 && (epoch <= last_epoch || !self.has_hash_key(epoch))
                 && (self.takes_batches(epoch) || metadata.takes_batches(epoch))
         });
-        let changes = lossy_epochs.map(Change::MarkLostReports).collect();
+        let mut changes = Vec::from_iter(lossy_epochs.map(Change::MarkLostReports));
+        metadata.lost_history =
+            (self.supports_v4()).then(|| self.create_lost_history(unix_ms, lost_nodes));
+        changes.extend(metadata.plan_loss_marks(unix_ms));
+        let closed_epochs = (self.iterate_live_epochs().map(|(epoch, _)| epoch)).filter(|epoch| {
+            self.supports_v4() && metadata.epochs[epoch].state == EpochState::Closed
+        });
+        changes.extend(
+            closed_epochs.map(|epoch| Change::History(HistoryChange::MarkLostClose(epoch))),
+        );
         metadata.apply_changes(changes).expect(INVARIANT)
+    }
+
+    /// Returns whether the removal of lost nodes has left fewer copies than `node remove` permits.
+    pub(super) fn lacks_storage_nodes(&self) -> bool {
+        let has_removed_nodes = self.members.len() + 1 < usize::from(self.next_node_id.0);
+        let is_recovered = Generation::from_counter(self.version) > Generation::default();
+        (self.settings.replication_factor.is_some() || is_recovered)
+            && has_removed_nodes
+            && self.count_started_storage_nodes() < self.get_required_node_count()
     }
 
     fn has_hash_key(&self, epoch: Epoch) -> bool {
@@ -197,4 +220,28 @@ impl Metadata {
 
 fn is_deleted(surveys: &BTreeMap<NodeId, NodeSurvey>, epoch: Epoch) -> bool {
     surveys.values().any(|node| node.tombstone.contains(epoch))
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_cluster_api::AdminCommand;
+    use rand::SeedableRng;
+
+    use super::super::tests::create_metadata;
+    use super::*;
+
+    #[test]
+    fn survivor_that_was_being_removed_holds_replicas_again() {
+        let removal = Change::Admin(AdminCommand::RemoveNode(NodeId(1)));
+        let metadata = create_metadata(4, None).unwrap();
+        let metadata = (metadata.apply_changes(vec![removal]).unwrap()).create_recovered(
+            Generation::default().get_next(),
+            NodeId(1),
+            &[2, 3, 4].map(NodeId).into(),
+            &BTreeMap::new(),
+            &mut StdRng::seed_from_u64(0),
+        );
+        assert_eq!(metadata.placement.replicas, [NodeId(1)]);
+        assert_eq!(metadata.epochs[&Epoch(0)].shards.len(), 2);
+    }
 }

@@ -26,6 +26,12 @@ impl Node {
             }
             Err(error) => return tracing::warn!(%sender, %error, "ignoring a frame"),
         };
+        for message in &frame.messages {
+            if let Message::Ping(ping) = message {
+                borrow_rollback_scope!(self)
+                    .record_lost_node_epochs(sender, &ping.rollback.abandoned_epochs);
+            }
+        }
         frame.remove_forbidden(self.sync.is_removed(sender), is_forwarded);
         for message in frame.messages.extract_if(.., |message| message.is_ping()) {
             if let Message::Ping(ping) = message {
@@ -174,12 +180,12 @@ impl Node {
             }
             Request::ReadShard(epoch, shard, query) => {
                 let group = RaftGroupId::Shard(epoch, shard);
-                match self
-                    .sync
-                    .metadata()
-                    .and_then(|metadata| metadata.get_result(group))
-                {
-                    Some(result) => self.results.start_query(context, caller, result, query)?,
+                let metadata = self.sync.metadata();
+                match metadata.and_then(|metadata| Some((metadata, metadata.get_result(group)?))) {
+                    Some((metadata, result)) => {
+                        let query = metadata.restrict_query(&result, query);
+                        self.results.start_query(context, caller, result, query)?
+                    }
                     None => replicas
                         .wake_replica(group)?
                         .start_read(caller, Some(query))?,

@@ -417,6 +417,8 @@ impl Node {
         if !self.sync.adopt_metadata(&mut self.state, metadata, now_ms) {
             return;
         }
+        borrow_rollback_scope!(self)
+            .record_abandoned_epochs(metadata, self.deleter.stored_epochs());
         self.rollback
             .check_current_disk(borrow_rollback_scope!(self), metadata);
         let context = &mut self.context;

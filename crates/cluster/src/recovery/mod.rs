@@ -84,6 +84,9 @@ pub(crate) struct ReplicaSurvey {
     pub is_leader: bool,
     /// True if the close is committed, so the log has every acknowledged report.
     pub is_intake_closed: bool,
+    /// The number of metrics that a shard has defined, once the replica has caught up.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub metric_count: Option<u32>,
 }
 
 /// Makes a surveyed replica the only voter of its group.

@@ -122,7 +122,8 @@ impl Surveys {
         // The latest epoch comes first, because it takes the new reports.
         let epochs: Vec<_> = metadata.iterate_live_epochs().collect();
         let mut steps = epochs.into_iter().rev();
-        let step = steps.find_map(|(epoch, record)| self.plan_epoch_step(epoch, record));
+        let step = (steps.find_map(|(epoch, record)| self.plan_epoch_step(epoch, record)))
+            .or_else(|| self.plan_metric_audit(metadata));
         let mut lost_members = scope.lost_nodes.iter().copied();
         let lost_member = lost_members.find(|node| metadata.members.contains_key(node));
         if step.is_some() {
@@ -202,6 +203,26 @@ impl Surveys {
             }
         }
         (!survivors.is_empty()).then_some(Step::RecoverEpoch(epoch, survivors))
+    }
+
+    /// Shards that have kept their majority may have metrics that the recovered metadata lacks. The
+    /// next registration would give their indexes, and with them their rows, to other metrics.
+    fn plan_metric_audit(&self, metadata: &Metadata) -> Option<Step> {
+        let mut epochs = (metadata.iterate_live_epochs())
+            .filter(|(_, record)| metadata.has_lost_history() && !record.is_incomplete);
+        epochs.find_map(|(epoch, record)| {
+            let counts = (record.iterate_shards()).map(|(shard, _)| {
+                self.find_leader(RaftGroupId::Shard(epoch, shard))?
+                    .metric_count
+            });
+            let Some(counts) = counts.collect::<Option<Vec<_>>>() else {
+                return Some(Step::Wait);
+            };
+            (counts
+                .iter()
+                .any(|&count| count as usize > metadata.metrics.len()))
+            .then(|| Step::RecoverEpoch(epoch, BTreeMap::new()))
+        })
     }
 
     fn assess_group(&self, group: RaftGroupId) -> GroupCondition<'_> {
@@ -337,7 +358,8 @@ impl Surveys {
         }
         let schedule = &metadata.settings.schedule;
         let clocks = self.0.values().map(|node| node.unix_ms);
-        let has_started = epoch <= schedule.epoch_at(clocks.fold(metadata.time_ms, u64::max));
+        let has_started = record.public_key.is_some()
+            || epoch <= schedule.epoch_at(clocks.fold(metadata.time_ms, u64::max));
         let may_lack_reports =
             has_started && survivors.values().any(|replica| !replica.is_intake_closed);
         Ok(RecoveryChanges {

@@ -49,7 +49,13 @@ impl Replica {
             voters: self.consensus.state.voters.clone(),
             is_leader: self.is_leader(),
             is_intake_closed: self.consensus.state.phase != Phase::Open,
+            metric_count: self.is_caught_up().then_some(self.progress.metric_count),
         })
+    }
+
+    /// Returns whether the applied state of a shard has any report.
+    pub fn has_reports(&self) -> bool {
+        self.progress.counters.accepted > 0
     }
 
     /// Returns whether a leader or candidate of `term` belongs to this replica's history.

@@ -8,6 +8,7 @@
 //!
 //! See `journal/rollback-detection.md`.
 
+mod abandoned;
 mod check;
 mod fork;
 mod quarantine;
@@ -153,6 +154,7 @@ impl RollbackDetector {
         RollbackPing {
             admitted_start_ms: peer_disk.and_then(|disk| disk.starts.admitted_start_ms),
             is_quarantined: scope.is_quarantined(),
+            abandoned_epochs: scope.list_abandoned_epochs(),
             evidence: self.collect_evidence(scope, receiver),
             unwitnessed_starts: scope.list_unwitnessed_starts(receiver),
             start_ms: self.start_ms,

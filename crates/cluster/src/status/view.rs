@@ -26,6 +26,9 @@ impl Inspector<'_> {
                     is_incomplete: record.is_incomplete || record.has_lost_reports,
                     has_metric_counters: record.has_metric_counters,
                     is_draining: record.drain.is_some(),
+                    is_stopped: record.is_incomplete,
+                    restored_shard_count: (record.lost_close.as_ref())
+                        .map(|close| close.restored_shards.len() as u16),
                 };
                 (epoch, view)
             });
@@ -38,6 +41,8 @@ impl Inspector<'_> {
                 is_incomplete: false,
                 has_metric_counters: true,
                 is_draining: false,
+                is_stopped: false,
+                restored_shard_count: None,
             };
             (epoch, view)
         });

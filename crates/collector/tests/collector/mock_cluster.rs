@@ -50,6 +50,8 @@ impl<S> MockCluster<S> {
             hash_key: HASH_KEY,
             is_incomplete: false,
             is_draining: false,
+            is_stopped: false,
+            restored_shard_count: None,
             has_metric_counters: true,
         });
         let view = ClusterView {

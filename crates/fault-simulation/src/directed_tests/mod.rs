@@ -5,6 +5,7 @@ mod commit_rate;
 mod disk_space;
 mod health;
 mod idle_epochs;
+mod lost_history;
 mod node_health;
 mod placement;
 mod public_keys;

@@ -1,6 +1,6 @@
 //! Scripted faults between a relay's receipt and the close of its epoch.
 
-use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId};
+use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId, Refusal};
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::{Disk, MemoryDisk};
 
@@ -308,6 +308,77 @@ fn recovery_marks_the_next_epoch_only_if_its_reserved_key_is_lost() {
         let marked_epochs = simulation.finish_relay_run();
         assert_eq!(marked_epochs.contains(&Epoch(2)), is_key_lost);
     }
+}
+
+#[test]
+fn recovery_from_metadata_older_than_the_first_relay_marks_the_next_epoch() {
+    let data_loss = Some(DataLoss::NodeMajority);
+    let mut simulation = Simulation::new(Scenario {
+        relays: Some(RelayScenario { data_loss, ..FLEET }),
+        ..create_scenario(100, 20)
+    });
+    simulation.run_for(8000);
+    for id in [NodeId(1), NodeId(4)] {
+        simulation.inject_crash(id, 25_000);
+    }
+    simulation.start_relays();
+    simulation.run_sessions(1, 0);
+    simulation.recover_from_survivor(0);
+    let schedule = simulation.scenario.schedule;
+    simulation.run_for(schedule.start_ms(Epoch(2)) + 2000 - simulation.now_ms);
+    let marks = [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch(epoch)));
+    assert_eq!(marks, [true, true, false]);
+}
+
+/// Returns a fleet with confirmed uploads of [`EPOCH`], one of whose shards has lost every replica.
+fn stop_loaded_epoch() -> Simulation {
+    let data_loss = Some(DataLoss::NodeMajority);
+    let mut simulation = Simulation::new(Scenario {
+        relays: Some(RelayScenario { data_loss, ..FLEET }),
+        profile: Profile::Overlapping,
+        storage_node_count: 7,
+        replication_factor: Some(3),
+        ..create_scenario(90, 1)
+    });
+    simulation.start_relays();
+    assert_eq!(simulation.run_sessions(60, 50), 60);
+    simulation.relays.unavailable_epoch = Some(EPOCH);
+    simulation.send_new_reports();
+    simulation.run_for(3000);
+    let mut status = simulation.fetch_status().unwrap();
+    for id in status.epochs.remove(0).shards.remove(0).replicas {
+        simulation.inject_empty_disk(id, 100);
+    }
+    simulation.run_outage();
+    simulation.run_recovery(NodeId(8), &[]);
+    simulation.relays.unavailable_epoch = None;
+    simulation.run_for(15_000);
+    simulation
+}
+
+#[test]
+fn stopped_epoch_is_closed_neither_to_clients_nor_to_relays() {
+    let mut simulation = stop_loaded_epoch();
+    let process = simulation.select_ready_process().unwrap();
+    let view = &simulation.get_process_mut(process).unwrap().view;
+    assert_eq!(
+        view.check_direct_report(EPOCH),
+        Err(Refusal::EpochStopped(EPOCH))
+    );
+    let mut hosts = simulation.relays.hosts.values();
+    assert!(hosts.any(|host| host.list_stored_epochs().contains(&EPOCH)));
+}
+
+#[test]
+#[should_panic(expected = "the stopped epoch lacks reports that the relays hold")]
+fn known_issue_stopped_epoch_counts_the_reports_that_relays_have_confirmed() {
+    let mut simulation = stop_loaded_epoch();
+    simulation.wait_for_first_close();
+    assert_eq!(
+        simulation.count_waiting_reports(),
+        0,
+        "the stopped epoch lacks reports that the relays hold"
+    );
 }
 
 #[test]

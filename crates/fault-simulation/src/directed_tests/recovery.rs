@@ -15,8 +15,8 @@ use crate::model::assert_at_least;
 use crate::simulation::{Host, Simulation, create_member};
 use crate::{Profile, Scenario, start_simulation};
 
-const SURVIVOR: NodeId = NodeId(1);
-const VICTIMS: [NodeId; 2] = [NodeId(2), NodeId(3)];
+pub(super) const SURVIVOR: NodeId = NodeId(1);
+pub(super) const VICTIMS: [NodeId; 2] = [NodeId(2), NodeId(3)];
 const EPOCH: Epoch = Epoch(0);
 /// A replica that keeps up has every report that was acknowledged this long ago.
 const REPLICATION_DELAY_MS: u64 = 500;
@@ -31,7 +31,7 @@ enum Survivor {
     CatchingUp,
 }
 
-fn start_cluster(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
+pub(super) fn start_cluster(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
     let Scenario {
         tuning,
         shard_count,
@@ -63,12 +63,16 @@ impl Simulation {
         );
     }
 
-    /// Restarts `id` with damage at the start of each log that is not the metadata's.
     fn damage_epoch_logs(&mut self, id: NodeId) {
+        self.damage_logs(id, "epochs");
+    }
+
+    /// Restarts `id` with damage at the start of each log below `directory`.
+    pub(super) fn damage_logs(&mut self, id: NodeId, directory: &str) {
         self.inject_crash(id, 100);
         self.faults.damaged_nodes.push(id);
         let disk = &self.hosts[&id].disk;
-        let paths = disk.list_files(Path::new("epochs")).unwrap();
+        let paths = disk.list_files(Path::new(directory)).unwrap();
         for path in paths
             .iter()
             .filter(|path| path.parent().unwrap().ends_with("log"))
@@ -79,7 +83,7 @@ impl Simulation {
         }
     }
 
-    fn is_incomplete(&mut self, epoch: Epoch) -> bool {
+    pub(super) fn is_incomplete(&mut self, epoch: Epoch) -> bool {
         let status = self.fetch_status().unwrap();
         let mut epochs = status.epochs.iter();
         epochs.any(|entry| entry.epoch == epoch && entry.is_incomplete)

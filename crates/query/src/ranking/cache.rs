@@ -36,6 +36,8 @@ pub(super) struct CacheKey {
     epoch: Epoch,
     /// It can become true after the close.
     is_incomplete: bool,
+    /// It can grow after the close.
+    restored_shard_count: Option<u16>,
     metric_index: u32,
     pub selection: Selection,
 }
@@ -74,6 +76,7 @@ impl RankingCache {
         let key = CacheKey {
             epoch,
             is_incomplete,
+            restored_shard_count: source.epoch.restored_shard_count,
             metric_index: source.metric_index,
             selection: selection.clone(),
         };

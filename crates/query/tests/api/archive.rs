@@ -196,6 +196,28 @@ async fn archived_rows_say_that_their_epoch_became_incomplete() {
 }
 
 #[tokio::test]
+async fn restored_results_of_a_lost_close_replace_the_archived_and_cached_ones() {
+    let fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&fixture, 5).await;
+    let directory = fixture.directory.path().join("archive/5");
+    fixture.cluster.mark_incomplete(5);
+    wait_until(async || read_manifest(&directory)["is_incomplete"] == true).await;
+    let path = "/v1/epochs/5/metrics/usage/values";
+    assert!(fixture.get_text(path).await.contains(r#""reports":71"#));
+    let mut manifest = read_manifest(&directory);
+    manifest["reports"]["counted"] = 1.into();
+    fs::write(directory.join("manifest.json"), manifest.to_string()).unwrap();
+    fixture.cluster.add_row(5, 0, &["x"], (30, 30));
+    fixture.cluster.update_view(|view| {
+        let record = view.epochs.values_mut().find(|record| record.is_incomplete);
+        record.unwrap().restored_shard_count = Some(3);
+    });
+    wait_until(async || read_manifest(&directory)["reports"]["counted"] == 21).await;
+    assert!(read_first_row(&directory).contains("reports: 101"));
+    assert!(fixture.get_text(path).await.contains(r#""reports":101"#));
+}
+
+#[tokio::test]
 async fn archive_keeps_the_results_that_the_cluster_has_lost() {
     let fixture = start_with_archive(None).await;
     close_and_archive_epoch(&fixture, 5).await;

@@ -468,3 +468,15 @@ async fn open_epoch_without_metric_totals_allows_for_a_running_reveal() {
     let page = get_document(&fixture, "values").await;
     assert!(contains_number(&page["values"][0]["share"], 0.25), "{page}");
 }
+
+#[tokio::test]
+async fn totals_of_an_incomplete_epoch_add_up_once_it_is_closed() {
+    let fixture = Fixture::start_with(&["a"], 1, |_| {}).await.unwrap();
+    fixture.cluster.accepted_count.store(13, SeqCst);
+    for (state, expected) in [(EpochState::Grace, 13), (EpochState::Closed, 10)] {
+        fixture.cluster.set_epoch_state(5, state);
+        fixture.cluster.mark_incomplete(5);
+        let document: Value = fixture.get_json("/v1/epochs/5").await;
+        assert_eq!(document["reports"]["accepted"], expected);
+    }
+}

@@ -30,6 +30,8 @@ pub struct MemoryCluster {
     /// Without it, the node has no status.
     pub has_status: AtomicBool,
     pub read_count: AtomicUsize,
+    /// The counter `accepted` of each shard. Its parts add up to 10.
+    pub accepted_count: AtomicUsize,
     /// Reads fail once `read_count` reaches this.
     pub read_limit: AtomicUsize,
 }
@@ -72,6 +74,7 @@ impl MemoryCluster {
             command_error: Mutex::default(),
             has_status: false.into(),
             read_count: 0.into(),
+            accepted_count: 10.into(),
             read_limit: usize::MAX.into(),
         }
     }
@@ -87,6 +90,8 @@ impl MemoryCluster {
             hash_key: [0; 32],
             is_incomplete: false,
             is_draining: false,
+            is_stopped: false,
+            restored_shard_count: None,
             has_metric_counters: false,
         };
         self.update_view(|view| {
@@ -183,7 +188,7 @@ impl Cluster for MemoryCluster {
         } = query
         else {
             return Ok(ShardResponse::Counters(ShardCounters {
-                accepted: 10,
+                accepted: self.accepted_count.load(SeqCst) as u64,
                 duplicate: 4,
                 counted: 7,
                 sealed: 2,

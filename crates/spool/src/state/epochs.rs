@@ -53,15 +53,18 @@ impl Record {
         }
         for record in self.epochs.values_mut() {
             record.cluster_state = None;
+            record.is_incomplete &= record.is_closed;
             record.loss_report_count = record.loss_report_count.saturating_sub(1);
         }
         for (epoch, state) in directive.epochs {
             let record = self.epochs.entry(epoch).or_default();
             record.cluster_state = Some(state);
             record.is_closed |= state == RelayEpochState::Closed;
-            record.is_incomplete |= directive.incomplete_epochs.contains(&epoch);
             // A new or restored disk may have forgotten its refusal.
             record.is_refused |= record.is_draining() && !self.is_synchronized;
+        }
+        for epoch in directive.incomplete_epochs {
+            self.epochs.entry(epoch).or_default().is_incomplete = true;
         }
         self.outage_ids.retain(|name, _| {
             directive.peers.contains(name) || directive.outage_ids.contains_key(name)
@@ -90,7 +93,10 @@ impl Record {
             let is_past_cutoff =
                 |schedule| unix_ms >= Deadlines::new(settings, &schedule, epoch).cutoff_ms;
             record.is_refused |= record.is_draining() && schedule.is_none_or(is_past_cutoff);
-            Some(epoch) >= first_open_epoch || has_files(epoch) || record.loss_report_count > 0
+            Some(epoch) >= first_open_epoch
+                || has_files(epoch)
+                || record.loss_report_count > 0
+                || record.is_stopped()
         });
     }
 
@@ -120,6 +126,9 @@ impl Record {
 
     pub fn check_copy(&self, epoch: Epoch) -> Result<(), Refusal> {
         let record = self.get_epoch(epoch);
+        if record.is_stopped() {
+            return Err(Refusal::EpochStopped(epoch));
+        }
         if record.is_refused || record.is_closed || Some(epoch) < self.find_first_open_epoch() {
             return Err(Refusal::EpochClosing(epoch));
         }
@@ -154,7 +163,7 @@ impl Record {
             revision: self.revision,
             key: record.key,
         };
-        (!record.is_closed && !record.has_unknown_key()).then_some(query)
+        (!record.is_closed && !record.is_undeliverable()).then_some(query)
     }
 
     fn find_first_open_epoch(&self) -> Option<Epoch> {
@@ -165,6 +174,16 @@ impl Record {
 impl EpochRecord {
     pub fn is_draining(&self) -> bool {
         matches!(self.cluster_state, Some(RelayEpochState::Draining(_)))
+    }
+
+    /// Returns whether a recovery has ended the epoch's intake before its close.
+    pub fn is_stopped(&self) -> bool {
+        self.is_incomplete && self.cluster_state.is_none() && !self.is_closed
+    }
+
+    /// Returns whether no collector and no peer takes the envelopes, which stay until the close.
+    pub fn is_undeliverable(&self) -> bool {
+        self.has_unknown_key() || self.is_stopped()
     }
 
     pub fn has_unknown_key(&self) -> bool {

@@ -39,11 +39,11 @@ pub(super) fn answer_poll(
     } = context;
     let is_ready = is_ready(context);
     let sender = sender_index.map(|index| &peers[index]);
-    // No peer takes a copy of an epoch whose key is lost, and that epoch is already marked.
+    // No peer takes a copy of an epoch that is stopped or whose key is lost, and that epoch is already marked.
     let has_copies = |time_ms| {
         !files
             .iter()
-            .filter(|(id, _)| !record.get_epoch(id.epoch).has_unknown_key())
+            .filter(|(id, _)| !record.get_epoch(id.epoch).is_undeliverable())
             .any(|(_, file)| file.stored_ms <= time_ms && file.lacks_copy(peers))
     };
     let epochs = record.epochs.keys().copied();
@@ -83,7 +83,7 @@ fn describe_file(context: &Context, id: FileId) -> FileStatus {
     if context.files.is_replaced(id) && context.is_disk_hung() {
         (status.held_count, status.is_claimed) = (0, false);
     }
-    if record.has_unknown_key() && record.is_incomplete {
+    if record.is_undeliverable() && record.is_incomplete {
         (status.held_count, status.is_claimed) = (0, false);
     }
     status

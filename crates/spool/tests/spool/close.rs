@@ -257,3 +257,22 @@ fn receipts_of_an_epoch_are_erased_before_its_deletion_is_confirmed() {
         assert_eq!(world.get_status(0).stored_envelope_total, 0);
     }
 }
+
+#[test]
+fn epoch_that_a_recovery_has_stopped_is_refused_and_kept_until_its_close() {
+    let mut world = World::start();
+    world.batch_permit_count = 0;
+    world.send_uploads(0, 0..10);
+    world.epochs.remove(&EPOCH);
+    world.has_double_loss = true;
+    world.run_for(2 * DELAY_MS);
+    for index in 0..3 {
+        assert_eq!(
+            world.send_upload(index, 10 + index as u32),
+            Err(Refusal::EpochStopped(EPOCH).into())
+        );
+    }
+    assert!(world.count_files() > 0);
+    world.epochs.insert(EPOCH, RelayEpochState::Closed);
+    world.wait_until(10_000, |world| world.count_files() == 0);
+}

@@ -58,7 +58,10 @@ impl Metadata {
             },
             disk: Some(disk),
             incomplete_epochs: (self.epochs.iter())
-                .filter(|&(&epoch, record)| record.has_lost_reports && self.takes_batches(epoch))
+                .filter(|&(&epoch, record)| {
+                    (record.has_lost_reports || record.is_incomplete)
+                        && !self.is_closed_to_relays(epoch)
+                })
                 .map(|(&epoch, _)| epoch)
                 .collect(),
             is_synchronized: record.is_some_and(|record| record.is_synchronized),

@@ -56,15 +56,18 @@ pub(crate) fn plan_old_relay_counts(
 
 impl Metadata {
     /// Iterates over the epochs whose uploads relays may confirm, with their hash keys.
-    pub(super) fn iterate_open_keys(&self) -> impl Iterator<Item = (Epoch, &[u8; 32])> {
+    pub fn iterate_open_keys(&self) -> impl Iterator<Item = (Epoch, &[u8; 32])> {
         let records = (self.epochs.iter()).filter(|&(&epoch, _)| self.takes_batches(epoch));
         let keys = records.map(|(epoch, record)| (epoch, &record.hash_key));
         (keys.chain(&self.reserved_keys)).map(|(&epoch, key)| (epoch, key))
     }
 
-    /// Returns whether `epoch` will never take a batch again.
+    /// Returns whether the relays must delete `epoch`.
     pub(super) fn is_closed_to_relays(&self, epoch: Epoch) -> bool {
-        !self.takes_batches(epoch) && (epoch < self.next_epoch || self.epochs.contains_key(&epoch))
+        let record = self.epochs.get(&epoch);
+        record.map_or(epoch < self.next_epoch, |record| {
+            record.state >= EpochState::Closing
+        })
     }
 
     /// Returns whether `epoch` refuses direct reports, and still takes the relays' batches.

@@ -711,7 +711,7 @@ fn close_does_not_wait_for_two_destroyed_disks() {
 }
 
 #[test]
-fn stopped_epoch_closes_no_other_epoch() {
+fn stop_of_an_epoch_closes_neither_it_nor_another() {
     let mut fixture = Fixture::new("abc");
     fixture.run_at(205, "abc");
     fixture.apply_change(Change::Recover(RecoveryChanges {
@@ -719,12 +719,11 @@ fn stopped_epoch_closes_no_other_epoch() {
         ..RecoveryChanges::default()
     }));
     fixture.get_relay('a').spool.stored_epochs = [0, 1, 2, 9].map(Epoch).into();
-    let epochs = fixture.get_directive('a').epochs.into_iter();
+    let directive = fixture.get_directive('a');
+    let epochs = directive.epochs.into_iter();
     let states = epochs.map(|(epoch, state)| (epoch.0, state == RelayEpochState::Closed));
-    assert_eq!(
-        Vec::from_iter(states),
-        [(0, true), (1, false), (2, true), (3, false)]
-    );
+    assert_eq!(Vec::from_iter(states), [(0, true), (1, false), (3, false)]);
+    assert_eq!(directive.incomplete_epochs, [Epoch(2)].into());
 }
 
 #[test]

@@ -158,7 +158,7 @@ pub(super) fn plan_lost_metrics(
 
 impl Observations<'_> {
     /// Iterates over every report that any node has of any relay.
-    pub(super) fn iterate_relays(&self) -> impl Iterator<Item = &RelayStatus> {
+    pub fn iterate_relays(&self) -> impl Iterator<Item = &RelayStatus> {
         let reports = self.nodes.values().filter_map(|node| node.report);
         reports.flat_map(|report| &report.health.relays.relays)
     }

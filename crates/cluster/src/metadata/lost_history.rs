@@ -1,0 +1,313 @@
+//! The epochs that a lost majority of the metadata group may have started, keyed or closed.
+//!
+//! A survivor's metadata may be arbitrarily old, and its clock wrong. But clients can report only
+//! in the epochs that the randomness service has reached. So the lost history may extend to any
+//! epoch, until the cluster and that service agree on the current one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use asterism_cluster_api::{EpochState, NodeId};
+use asterism_protocol::Epoch;
+use asterism_shard::{ShardId, ShardQuery, row_key};
+use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
+
+use super::controller::{create_epoch, iterate_due_epochs};
+use super::{
+    Change, Digest, EpochRecord, Metadata, Observations, Placement, ResultId, ShardRecord,
+};
+use crate::recovery::Generation;
+
+/// Of the epochs that ended without the survivors, at most this many get a record.
+const MAX_MISSED_EPOCH_COUNT: u32 = 1000;
+
+/// What the last recovery of the metadata group knows of the changes that it has lost.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LostHistory {
+    /// The first epoch that the surviving metadata had not drained.
+    first_open_epoch: Epoch,
+    /// The first epoch of which it had no `hash_key`.
+    first_unkeyed_epoch: Epoch,
+    /// The first epoch that had not started by the clocks of the recovery.
+    first_future_epoch: Epoch,
+    /// The last epoch that may have started, once the randomness service has confirmed it.
+    last_epoch: Option<Epoch>,
+    /// True once it is known that relays served the lost history.
+    has_relays: bool,
+    /// The nodes that this recovery or an earlier one has removed.
+    lost_nodes: BTreeSet<NodeId>,
+}
+
+/// The state of an epoch whose first close may be lost. A backup may have that close's result files.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LostClose {
+    /// The result files of that close may use later metric indexes for unknown metrics.
+    metric_count: u32,
+    /// True if the lost history may have divided the rows among its shards in another way.
+    is_recreated: bool,
+    pub restored_shards: BTreeSet<ShardId>,
+    /// The files of the recovered cluster's own close that restored ones have replaced.
+    replaced_digests: BTreeMap<ShardId, Digest>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum HistoryChange {
+    SetLastEpoch(Epoch),
+    ConfirmRelays,
+    MarkLostClose(Epoch),
+    RestoreResult(ResultId),
+}
+
+/// Must precede every creation and close of an epoch.
+pub(super) fn plan_lost_history(
+    metadata: &Metadata,
+    observations: &Observations,
+    rng: &mut StdRng,
+) -> Vec<Change> {
+    let Some((history, time)) = metadata.lost_history.as_ref().zip(observations.time) else {
+        return Vec::new();
+    };
+    let (schedule, time) = (metadata.settings.schedule, time.raise_to(metadata.time_ms));
+    let current_epoch = schedule.epoch_at(time.wall_ms);
+    let mut changes = metadata.plan_loss_marks(time.wall_ms);
+    let mut reports = observations.nodes.values().filter_map(|node| node.report);
+    if history.last_epoch.is_none()
+        && reports.any(|report| (report.randomness.key).is_some_and(|key| key.0 == current_epoch))
+    {
+        changes.push(Change::History(HistoryChange::SetLastEpoch(current_epoch)));
+    }
+    // A relay stores an epoch only after its admission.
+    let mut relays = observations.iterate_relays();
+    if !history.has_relays
+        && relays.any(|relay| {
+            !metadata.relays.contains_key(&relay.report.name)
+                && (relay.spool.as_ref()).is_some_and(|spool| !spool.stored_epochs.is_empty())
+        })
+    {
+        changes.push(Change::History(HistoryChange::ConfirmRelays));
+    }
+    let verified_ms = history.last_epoch.map_or(0, |last| schedule.start_ms(last));
+    let last_epoch = history.last_epoch.unwrap_or(current_epoch);
+    let missed_epochs = metadata.list_missed_epochs(last_epoch, time.confirmed_ms.max(verified_ms));
+    for epoch in missed_epochs {
+        let mut record = create_epoch(metadata, observations, epoch, rng);
+        (record.state, record.is_incomplete) = (EpochState::Closed, true);
+        (record.hash_key, record.has_lost_reports) = ([0; 32], true);
+        record.initial_disks.clear();
+        (record.shards.iter_mut()).for_each(|shard| shard.initial_voters.clear());
+        changes.push(Change::CreateEpoch(epoch, record));
+        changes.push(Change::History(HistoryChange::MarkLostClose(epoch)));
+    }
+    changes
+}
+
+/// Commits the result files of lost closes that an operator has restored.
+pub(super) fn plan_restored_results(
+    metadata: &Metadata,
+    observations: &Observations,
+) -> Vec<Change> {
+    let reports = observations.nodes.values().filter_map(|node| node.report);
+    // An older report may list a file that the node has just computed.
+    let results = reports
+        .filter(|report| report.metadata_version == metadata.version)
+        .flat_map(|report| &report.new_results)
+        .filter(|result| metadata.may_restore_result(result));
+    let results = BTreeMap::from_iter(results.map(|result| ((result.epoch, result.shard), result)));
+    let changes = results.into_values().copied();
+    Vec::from_iter(changes.map(|result| Change::History(HistoryChange::RestoreResult(result))))
+}
+
+impl Metadata {
+    /// Returns the history that a recovery from this state at `unix_ms` loses.
+    pub(super) fn create_lost_history(
+        &self,
+        unix_ms: u64,
+        lost_nodes: &BTreeSet<NodeId>,
+    ) -> LostHistory {
+        let get_next = |epoch: Epoch| Epoch(epoch.0.saturating_add(1));
+        let first_open_epoch = self.iterate_open_keys().map(|(epoch, _)| epoch).min();
+        let last_keyed_epoch = self.epochs.keys().chain(self.reserved_keys.keys()).max();
+        let mut history = LostHistory {
+            first_open_epoch: first_open_epoch
+                .map_or(self.next_epoch, |epoch| epoch.min(self.next_epoch)),
+            first_unkeyed_epoch: last_keyed_epoch.copied().map_or(self.next_epoch, get_next),
+            first_future_epoch: get_next(self.settings.schedule.epoch_at(unix_ms)),
+            last_epoch: None,
+            has_relays: !self.relays.is_empty(),
+            lost_nodes: lost_nodes.clone(),
+        };
+        let earlier = self.lost_history.as_ref();
+        (history.lost_nodes).extend(earlier.iter().flat_map(|earlier| &earlier.lost_nodes));
+        if let Some(earlier) = earlier.filter(|earlier| earlier.last_epoch.is_none()) {
+            history.first_future_epoch = history.first_future_epoch.min(earlier.first_future_epoch);
+            history.first_unkeyed_epoch = earlier.first_unkeyed_epoch;
+        }
+        history
+    }
+
+    /// Marks the epochs that may lack reports, or may have been closed, at the time `wall_ms`.
+    pub(super) fn plan_loss_marks(&self, wall_ms: u64) -> Vec<Change> {
+        let Some(history) = &self.lost_history else {
+            return Vec::new();
+        };
+        let schedule = self.settings.schedule;
+        let last_epoch = history.last_epoch.unwrap_or(schedule.epoch_at(wall_ms));
+        let next_epoch = Epoch(last_epoch.0.saturating_add(1));
+        let mut changes = Vec::new();
+        for (&epoch, record) in &self.epochs {
+            let has_started = epoch <= last_epoch;
+            // The recovery of the shards judges the earlier epochs.
+            let may_lack_reports =
+                has_started && epoch >= history.first_future_epoch.min(history.first_unkeyed_epoch);
+            let is_key_lost = epoch == next_epoch && epoch >= history.first_unkeyed_epoch;
+            let may_lack_envelopes = history.has_relays
+                && epoch >= history.first_open_epoch
+                && (has_started || is_key_lost);
+            if (may_lack_reports || may_lack_envelopes) && !record.has_lost_reports {
+                changes.push(Change::MarkLostReports(epoch));
+            }
+            if history.last_epoch.is_none()
+                && record.state != EpochState::Closed
+                && record.lost_close.is_none()
+                && schedule.close_ms(epoch) <= wall_ms
+            {
+                changes.push(Change::History(HistoryChange::MarkLostClose(epoch)));
+            }
+        }
+        changes
+    }
+
+    /// Lists the epochs through `last_epoch` that have no record, and are too old at `time_ms` to
+    /// get shards.
+    fn list_missed_epochs(&self, last_epoch: Epoch, time_ms: u64) -> Vec<Epoch> {
+        let schedule = self.settings.schedule;
+        let due_epochs =
+            BTreeSet::from_iter(iterate_due_epochs(self, time_ms, schedule.grace_period_s));
+        let end = (schedule.epoch_at(time_ms).0).min(last_epoch.0.saturating_add(1));
+        let first = (self.next_epoch.0).max(end.saturating_sub(MAX_MISSED_EPOCH_COUNT));
+        let epochs = (first..end).map(Epoch).filter(|epoch| {
+            !self.epochs.contains_key(epoch)
+                && !due_epochs.contains(epoch)
+                && Some(*epoch) > self.expired_through
+        });
+        epochs.collect()
+    }
+
+    pub fn has_lost_history(&self) -> bool {
+        self.lost_history.is_some()
+    }
+
+    pub fn is_lost_node(&self, node: NodeId) -> bool {
+        (self.lost_history.as_ref()).is_some_and(|history| history.lost_nodes.contains(&node))
+    }
+
+    /// Returns whether `epoch` would pass as complete, although the lost history may have served it.
+    pub fn may_hide_loss(&self, epoch: Epoch) -> bool {
+        let is_unmarked = |record: &EpochRecord| {
+            let close = record.lost_close.as_ref();
+            !record.has_lost_reports && close.is_none_or(|close| close.restored_shards.is_empty())
+        };
+        (self.lost_history.as_ref()).is_some_and(|history| epoch >= history.first_open_epoch)
+            && (self.epochs.get(&epoch)).map_or(epoch >= self.next_epoch, is_unmarked)
+    }
+
+    pub fn has_lost_close(&self, epoch: Epoch) -> bool {
+        self.get_lost_close(epoch).is_some()
+    }
+
+    fn get_lost_close(&self, epoch: Epoch) -> Option<&LostClose> {
+        self.epochs.get(&epoch)?.lost_close.as_ref()
+    }
+
+    /// Returns whether `result` is a file of a lost close, unless this history has computed it.
+    pub fn may_restore_result(&self, result: &ResultId) -> bool {
+        let shard = self.get_shard(result.epoch, result.shard);
+        self.get_lost_close(result.epoch).is_some_and(|close| {
+            self.epochs[&result.epoch].state == EpochState::Closed
+                && !close.restored_shards.contains(&result.shard)
+                && !self.is_result_replaced(result)
+                && shard.map_or(close.is_recreated, |own| own.digest != Some(result.digest))
+        })
+    }
+
+    pub fn is_result_replaced(&self, result: &ResultId) -> bool {
+        self.get_lost_close(result.epoch)
+            .is_some_and(|close| close.replaced_digests.get(&result.shard) == Some(&result.digest))
+    }
+
+    /// Restricts a read of `result` to the metrics whose indexes are known to be this history's.
+    pub fn restrict_query(&self, result: &ResultId, mut query: ShardQuery) -> ShardQuery {
+        let close = self.get_lost_close(result.epoch);
+        if let Some(close) = close.filter(|close| close.restored_shards.contains(&result.shard)) {
+            match &mut query {
+                ShardQuery::Rows { end_key, .. } => {
+                    let first_unknown_key = row_key::build_metric_range(close.metric_count).start;
+                    *end_key = first_unknown_key.min(std::mem::take(end_key));
+                }
+                ShardQuery::MetricCounters(index) if *index >= close.metric_count => {
+                    *index = u32::MAX;
+                }
+                _ => {}
+            }
+        }
+        query
+    }
+
+    pub(super) fn apply_history_change(&mut self, change: HistoryChange) -> Result<(), String> {
+        const NO_HISTORY: &str = "no recovery has lost a history";
+        let history = self.lost_history.as_mut().ok_or(NO_HISTORY)?;
+        match change {
+            HistoryChange::SetLastEpoch(epoch) => history.last_epoch = Some(epoch),
+            HistoryChange::ConfirmRelays => history.has_relays = true,
+            HistoryChange::MarkLostClose(epoch) => self.mark_lost_close(epoch)?,
+            HistoryChange::RestoreResult(result) => self.restore_result(result)?,
+        }
+        Ok(())
+    }
+
+    /// The files of an epoch that is closed already are those of the lost close.
+    fn mark_lost_close(&mut self, epoch: Epoch) -> Result<(), String> {
+        let (generation, metric_count) =
+            (Generation::from_counter(self.version), self.metrics.len());
+        let record = self.get_epoch_mut(epoch)?;
+        let closed_shards = record
+            .iterate_shards()
+            .filter(|(_, own)| own.digest.is_some());
+        record.lost_close = Some(LostClose {
+            metric_count: metric_count as u32,
+            is_recreated: Generation::from_counter(record.created_version) == generation,
+            restored_shards: closed_shards.map(|(shard, _)| shard).collect(),
+            replaced_digests: BTreeMap::new(),
+        });
+        Ok(())
+    }
+
+    /// The epoch stays incomplete, because the lost history may have marked it.
+    fn restore_result(&mut self, result: ResultId) -> Result<(), String> {
+        let (version, index) = (self.version, usize::from(result.shard.0));
+        let record = self.get_epoch_mut(result.epoch)?;
+        let close = (record.lost_close.as_mut()).ok_or("the epoch has no lost close")?;
+        // The files of two layouts may contain the same row.
+        let replaces_all = close.is_recreated && close.restored_shards.is_empty();
+        for (shard, own) in (0..).map(ShardId).zip(&mut record.shards) {
+            let digest = own
+                .digest
+                .take_if(|_| replaces_all || shard == result.shard);
+            (close.replaced_digests).extend(digest.map(|digest| (shard, digest)));
+        }
+        let lost_shard = ShardRecord {
+            initial_voters: Vec::new(),
+            placement: Placement {
+                retiring: Vec::new(),
+                ..record.shards[0].placement.clone()
+            },
+            digest: None,
+        };
+        (record.shards).resize(record.shards.len().max(index + 1), lost_shard);
+        let shard = &mut record.shards[index];
+        (shard.digest, shard.placement.version) = (Some(result.digest), version);
+        close.restored_shards.insert(result.shard);
+        record.has_lost_reports = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,213 @@
+//! A recovery from a survivor that has missed the start or the close of epochs.
+
+use std::path::{Path, PathBuf};
+
+use asterism_cluster::Event;
+use asterism_cluster_api::{AdminCommand, CauseCode, EpochState, NodeId, REQUEST_TIMEOUT, Refusal};
+use asterism_protocol::{Epoch, Metric};
+use asterism_storage::Disk;
+
+use super::create_scenario;
+use super::recovery::{SURVIVOR, VICTIMS, start_cluster};
+use crate::model::Rows;
+use crate::simulation::Simulation;
+
+const COLLECTOR: NodeId = NodeId(4);
+
+impl Simulation {
+    fn run_to(&mut self, time_ms: u64) {
+        self.run_for(time_ms - self.now_ms);
+    }
+
+    /// Stops every node with a copy of the metadata but the victims, until `time_ms`.
+    fn stop_survivors_until(&mut self, time_ms: u64) {
+        for id in [SURVIVOR, COLLECTOR] {
+            self.inject_crash(id, time_ms - self.now_ms + 100);
+        }
+        self.run_to(time_ms);
+    }
+
+    fn lose_victims(&mut self) {
+        for id in VICTIMS {
+            self.inject_crash(id, 1000);
+            self.hosts.remove(&id);
+        }
+        // The checks of these span the lost history.
+        self.model.closed_epochs.extend((0..100).map(Epoch));
+        self.run_outage();
+        self.run_recovery(SURVIVOR, &VICTIMS);
+    }
+
+    fn read_epoch_rows(&mut self, epoch: Epoch) -> Rows {
+        let process = self.select_ready_process().unwrap();
+        self.read_results(process, epoch).1
+    }
+
+    fn back_up_results(&self, id: NodeId) -> Vec<(PathBuf, Vec<u8>)> {
+        let disk = &self.hosts[&id].disk;
+        let paths = disk.list_files(Path::new("results")).unwrap().into_iter();
+        let files = paths.map(|path| {
+            let file = disk.open_file(&path).unwrap();
+            let mut content = vec![0; file.get_size().unwrap() as usize];
+            file.read_at(0, &mut content).unwrap();
+            (path, content)
+        });
+        files.collect()
+    }
+
+    fn restore_results(&mut self, id: NodeId, files: &[(PathBuf, Vec<u8>)]) {
+        self.inject_crash(id, 100);
+        let disk = &self.hosts[&id].disk;
+        for (path, content) in files {
+            disk.create_directory(path.parent().unwrap()).unwrap();
+            disk.create_file(path)
+                .unwrap()
+                .write_at(0, content)
+                .unwrap();
+        }
+    }
+
+    fn wait_for_closed_state(&mut self, epoch: Epoch) {
+        self.wait_for_status("the epoch is closed", 120_000, |status| {
+            (status.epochs.iter()).any(|own| own.epoch == epoch && own.state == EpochState::Closed)
+        });
+    }
+}
+
+/// The survivor has shards of epoch 0, gets empty ones of epoch 10, and none of epoch 2.
+#[test]
+fn missed_epochs_are_marked_and_get_their_results_from_a_backup() {
+    let mut simulation = start_cluster(1, 3, 12);
+    let (schedule, epochs) = (simulation.scenario.schedule, [0, 2, 10].map(Epoch));
+    for id in [SURVIVOR, COLLECTOR] {
+        simulation.inject_crash(id, schedule.start_ms(Epoch(13)) + 100 - simulation.now_ms);
+    }
+    simulation.wait_for_closed_state(Epoch(5));
+    simulation.wait_for_closed_state(Epoch(10));
+    simulation.run_for(1000);
+    let expected = epochs.map(|epoch| simulation.read_epoch_rows(epoch));
+    let backup = simulation.back_up_results(VICTIMS[0]);
+    simulation.run_to(schedule.start_ms(Epoch(13)));
+    simulation.lose_victims();
+    for (epoch, expected) in epochs.into_iter().zip(&expected) {
+        simulation.wait_for_closed_state(epoch);
+        assert!(simulation.is_incomplete(epoch), "epoch {epoch}");
+        assert_ne!(&simulation.read_epoch_rows(epoch), expected);
+    }
+    // The second start finds the files that the backup has replaced.
+    for _ in 0..2 {
+        simulation.restore_results(SURVIVOR, &backup);
+        simulation.run_for(15_000);
+        assert!(epochs.map(|epoch| simulation.read_epoch_rows(epoch)) == expected);
+        let health = simulation.fetch_status().unwrap().health;
+        assert_eq!(health.find_cause(CauseCode::ResultDiverged), None);
+        assert!(health.find_cause(CauseCode::RedundancyReduced).is_some());
+    }
+}
+
+#[test]
+fn epoch_whose_close_is_lost_takes_no_late_report() {
+    let mut simulation = start_cluster(1, 3, 600);
+    simulation.stop_faults();
+    // The survivor confirms this downtime only after 36 s, so the epoch returns to its grace period.
+    simulation.stop_survivors_until(simulation.now_ms + 3_900_000);
+    simulation.lose_victims();
+    simulation.run_until("the survivor is ready", 15_000, |own| own.are_all_ready());
+    let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+    assert_eq!(
+        view.check_direct_report(Epoch(0)),
+        Err(Refusal::EpochStopped(Epoch(0)))
+    );
+}
+
+#[test]
+fn epoch_that_the_slow_clock_of_the_survivor_hides_is_marked() {
+    let mut simulation = start_cluster(2, 3, 100);
+    let schedule = simulation.scenario.schedule;
+    simulation.stop_survivors_until(schedule.start_ms(Epoch(1)) + 3000);
+    for id in [SURVIVOR, COLLECTOR] {
+        simulation.get_host_mut(id).clock_offset_ms = -90_000;
+    }
+    simulation.lose_victims();
+    for id in [SURVIVOR, COLLECTOR] {
+        simulation.get_host_mut(id).clock_offset_ms = 0;
+    }
+    simulation.run_to(schedule.start_ms(Epoch(2)) + 3000);
+    let marks = [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch(epoch)));
+    assert_eq!(marks, [true, true, false]);
+}
+
+/// Starts the lost nodes again, and returns 10 s into epoch 1. That ends any partition.
+fn start_lost_majority(is_partitioned: bool) -> Simulation {
+    // It has no readers, which would compare the counts of the two histories.
+    let mut simulation = Simulation::new(create_scenario(60, 30));
+    simulation.run_for(8000);
+    let lost_hosts = VICTIMS.map(|id| {
+        simulation.inject_crash(id, 1000);
+        (id, simulation.hosts.remove(&id).unwrap())
+    });
+    simulation.run_outage();
+    simulation.run_recovery(SURVIVOR, &VICTIMS);
+    simulation.run_for(3000);
+    simulation.hosts.remove(&COLLECTOR);
+    let end_ms = simulation.scenario.schedule.start_ms(Epoch(1)) + 10_000;
+    if !is_partitioned {
+        simulation.run_to(end_ms);
+    }
+    simulation.hosts.extend(lost_hosts);
+    simulation.block_links(SURVIVOR, end_ms - simulation.now_ms, [1.0, 1.0]);
+    VICTIMS.into_iter().for_each(|id| simulation.start_node(id));
+    simulation.run_to(end_ms);
+    simulation
+}
+
+#[test]
+fn epoch_is_marked_only_if_the_lost_majority_has_served_it() {
+    for is_partitioned in [true, false] {
+        let mut simulation = start_lost_majority(is_partitioned);
+        simulation.run_for(10_000);
+        simulation.hosts.retain(|&id, _| id == SURVIVOR);
+        assert_eq!(simulation.is_incomplete(Epoch(1)), is_partitioned);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a removed node takes reports")]
+fn known_issue_lost_majority_that_hears_no_recovered_node_refuses_reports() {
+    let simulation = start_lost_majority(true);
+    let view = &simulation.hosts[&VICTIMS[0]].process.as_ref().unwrap().view;
+    let result = view.check_direct_report(Epoch(1));
+    assert!(result.is_err(), "a removed node takes reports");
+}
+
+#[test]
+fn metric_that_only_the_shards_know_is_registered_again() {
+    let mut simulation = start_cluster(4, 3, 600);
+    simulation.stop_faults();
+    for id in [SURVIVOR, COLLECTOR] {
+        simulation.inject_crash(id, 10_100);
+    }
+    simulation.run_for(5000);
+    let attributes = simulation.workload.metrics[0].attributes().to_vec();
+    let metric = Metric::new("lost", 50, attributes).unwrap();
+    let command = AdminCommand::ApplyMetrics(vec![metric.clone()]);
+    assert_eq!(simulation.send_command(VICTIMS[0], command), Some(Ok(())));
+    let process = simulation.hosts[&VICTIMS[0]].process.as_ref().unwrap();
+    let (process, view) = (process.id, process.view.clone());
+    let event = Event::SubmitIntake {
+        epoch: Epoch(0),
+        timeout: REQUEST_TIMEOUT,
+        metric_count: view.metrics.len() as u32,
+        intake: simulation.build_intake(0..1, &view.epochs[&Epoch(0)].hash_key),
+        reply: Box::new(drop),
+    };
+    simulation.schedule_input(process, 0, event);
+    simulation.run_for(3000);
+    for id in VICTIMS {
+        simulation.damage_logs(id, "metadata");
+    }
+    simulation.run_outage();
+    simulation.run_recovery(SURVIVOR, &[]);
+    let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+    assert_eq!(view.metrics.last(), Some(&metric));
+}

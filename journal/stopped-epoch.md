@@ -1,0 +1,19 @@
+# An epoch that a recovery stopped passed as closed
+
+**Found by** a review of the journal, the tests and the documents' limits, and an independent, model-run test of recorded histories.
+
+**Symptom.** After `recover` from a survivor whose shards contradicted each other, the epoch answered 410 for up to a week, and the relays deleted their confirmed reports.
+Its final `accepted` differed from `counted + sealed + invalid`, and the command named only open epochs.
+
+**Cause.** A frozen shard answers like one whose intake is closed, and the collector passed that on. The reports in lost batches were in `accepted` and nowhere else, or the reverse.
+
+**Fix.** Only the metadata closes an epoch. Collectors and relays answer 503 for a stopped one, and the relays keep its files until the close. `accepted` of a closed, incomplete epoch is the sum of its parts.
+
+**Not fixed.** The epoch still takes no reports, so those on the relays never count. Its shards [cannot continue](survivor-recovery.md): they have forgotten the IDs of reports that other shards have counted, and
+a tally has only sums, so nothing tells a retry from a new report. A second set of shards could take new reports, but only the larger of the two counts of a row would be safe to publish. That would acknowledge
+reports that change no count, which is worse than refusing them.
+
+**Tests.** `stopped_epoch_is_closed_neither_to_clients_nor_to_relays`, `epoch_that_a_recovery_has_stopped_is_refused_and_kept_until_its_close`, `totals_of_an_incomplete_epoch_add_up_once_it_is_closed`, and
+`known_issue_stopped_epoch_counts_the_reports_that_relays_have_confirmed`.
+
+**Cost.** Clients retry, with their backoff, until the epoch closes.
