@@ -28,7 +28,7 @@ closed before anyone could react. The randomness service has another operator an
 |---|---|
 | The median of the estimate, the wall clock and the witness | It also shortens the delays, so a step closes an epoch at once where both parties share a machine or a time source. |
 | The leader closes only once the witness has passed the deadline | A slow or lying witness keeps sealed data for as long as it likes. |
-| **The estimate adopts the wall clock only up to the witness, after the same delays** | With the witness unreachable for an hour, the wall clock wins. |
+| **The estimate adopts the wall clock only up to the witness, after the same delays** | With the witness unreachable, [downtime delays a close](node-clocks-ahead.md). |
 
 The estimate still runs on the monotonic clock, so a slow witness delays a close by the unmeasured downtime at most. Of two replicas the earlier
 counts, because closing late can be repaired. The witness has whole seconds. Rounding up closed an epoch early in the simulation, so it rounds down.

@@ -23,8 +23,7 @@ The key is committed by the metadata leader from the nodes' reports, like every 
 
 ## What the replica can know
 
-A backup looks like a long downtime. A reseed changes only later epochs, so the key of the file's own epoch is right in both cases. After a gap above
-`max_restart_gap_s` without a peer, the replica therefore serves that epoch and no later one. Applying this to every restart was rejected: one restart
-during a peer's outage would stop all clients at the next epoch.
+A backup looks like a long downtime. A reseed changes only later epochs, so the key of the file's own epoch is right in both cases. After [any restart](missed-reseed.md)
+without a peer, the replica therefore serves that epoch and no later one.
 
 Letting collectors tell a replica the committed key was rejected too. Its public listener is unauthenticated, so anybody could stop it.

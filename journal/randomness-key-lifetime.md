@@ -14,7 +14,7 @@ and checked by simulation, not by benchmarks.
 | Monotonic time, anchored to the wall clock at start if that lies in the stored epoch | A clock five days ahead passes that check, and the key dies five days early. |
 | The minimum of two wall clocks | A clock a week behind keeps the key for an extra week. |
 | A lower bound that peers only ever raise | It follows the fastest oscillator, and never recovers from a period in which two clocks were wrong. |
-| **The median of the monotonic estimate, the own wall clock and a peer's** | Two wrong sources win. |
+| **The median of the monotonic estimate, the own wall clock and a peer's** | Two wrong sources win, so [destruction also waits](replica-clocks-ahead.md). |
 
 The estimate is saved every 10 s and stands still while the process is down, so on its own it can only be late. For a replica without peers that
 would turn each restart into a permanent lag. It therefore trusts a gap of up to five minutes, and needs the operator beyond that.
@@ -57,5 +57,5 @@ before it serves.
 
 ## Check
 
-`crates/randomness/src/replica/tests.rs` runs the production code on virtual clocks and in-memory disks. Besides the cases above, it cuts the power at each
+`crates/randomness/src/replica/tests/` runs the production code on virtual clocks and in-memory disks. Besides the cases above, it cuts the power at each
 step of the overwrite, tries every 32-byte window of the disk as a seed, and runs 40 seeds of 60 random crashes, clock jumps, and empty or old disks.

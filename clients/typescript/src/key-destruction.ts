@@ -28,7 +28,7 @@ export async function fetchFirstEpochWithKey(
       reportError(error);
     }
   }
-  const epochs = answers.map(({ epoch }) => epoch);
+  const epochs = answers.map(({ oldestKeyEpoch }) => oldestKeyEpoch);
   if (answers.length < randomnessUrls.length) {
     const waitMs = (schedule.gracePeriodS * 1000) / UNANSWERED_WAIT_DIVISOR;
     epochs.push(...answers.map(({ timeMs = readUnixMs() }) => schedule.getEpoch(timeMs - waitMs)));

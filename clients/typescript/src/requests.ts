@@ -66,11 +66,23 @@ export function buildEvaluation(key: EpochKey, inputs: Uint8Array[]): Exchange<U
   };
 }
 
-/** Returns a randomness replica's epoch, and its time if it tells it. */
-export function decodeKeysDocument(body: Uint8Array): { epoch: number; timeMs?: number } {
-  const { current_epoch: epoch, unix_time_s: timeS } = parseDocument(body);
+/** Returns a randomness replica's epoch, that of its oldest key, and its time if it tells it. */
+export function decodeKeysDocument(body: Uint8Array): {
+  epoch: number;
+  oldestKeyEpoch: number;
+  timeMs?: number;
+} {
+  const {
+    current_epoch: epoch,
+    oldest_key_epoch: oldest,
+    unix_time_s: timeS,
+  } = parseDocument(body);
   if (typeof epoch !== "number") throw new Error("current_epoch is not a number");
-  return { epoch, timeMs: typeof timeS === "number" ? timeS * 1000 : undefined };
+  return {
+    epoch,
+    oldestKeyEpoch: typeof oldest === "number" ? oldest : epoch,
+    timeMs: typeof timeS === "number" ? timeS * 1000 : undefined,
+  };
 }
 
 export function parseDocument(body: Uint8Array): JsonObject {

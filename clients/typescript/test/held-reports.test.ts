@@ -47,3 +47,8 @@ test("a held report is never sent while no replica answers", async () => {
   assert.deepEqual(mock.uploads, []);
   assert.ok(mock.trueMs >= SCHEDULE.getCloseMs(100));
 });
+
+test("a held report waits for a key that outlives its epoch", async () => {
+  const delayMs = (await measureDelayMs(new Mock(), { destructionDelayMs: 6 * HOUR_MS })) ?? NaN;
+  assert.ok(6 * HOUR_MS <= delayMs && delayMs < 8 * HOUR_MS, `${delayMs}`);
+});

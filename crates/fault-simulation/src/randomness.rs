@@ -56,6 +56,7 @@ impl Simulation {
             let epochs = [epoch, Epoch(epoch.0 + 1)];
             (!replica.is_down).then(|| KeysDocument {
                 current_epoch: epoch,
+                oldest_key_epoch: Some(epoch),
                 public_keys: epochs.map(|each| (each, replica.derive_key(each))).into(),
                 unix_time_s: Some(unix_ms / 1000),
                 seed_generation: Some(replica.reseeds.len() as u32),

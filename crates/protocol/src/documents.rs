@@ -16,11 +16,13 @@ pub struct PublicKeyBytes(#[serde(with = "hex")] pub [u8; 32]);
 pub struct KeysDocument {
     /// The current epoch according to the service's clock.
     pub current_epoch: Epoch,
+    /// The keys before this epoch are destroyed. If it is omitted, it equals `current_epoch`.
+    pub oldest_key_epoch: Option<Epoch>,
     /// Public keys of the current and future epochs.
     pub public_keys: BTreeMap<Epoch, PublicKeyBytes>,
-    /// The replica's wall clock. A service of version 0.1 omits it.
+    /// The replica's time, which one wrong clock does not change. A service of version 0.1 omits it.
     pub unix_time_s: Option<u64>,
-    /// The number of reseeds that the replica knows. A service of version 0.1 omits it.
+    /// It grows with each reseed that the replica knows. A service of version 0.1 omits it.
     pub seed_generation: Option<u32>,
 }
 

@@ -24,7 +24,7 @@ pub struct RandomnessConfig {
     /// File with the secret that authenticates replicas and the operator. Default: `replica.key`.
     #[serde(default = "get_default_secret_path")]
     pub secret_path: PathBuf,
-    /// Longest downtime for which a replica without peers trusts its wall clock. Default: 300.
+    /// Longest downtime that ends an epoch without a delay or the operator. Default: 300.
     #[serde(default = "get_default_max_restart_gap_s")]
     pub max_restart_gap_s: u64,
     /// The cluster's epoch parameters.

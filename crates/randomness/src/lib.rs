@@ -2,7 +2,7 @@
 //!
 //! Two invariants shape it. All replicas use the same key in an epoch, or the shares of one value
 //! would split over two tags. And a key is unrecoverable once its epoch has ended, but no single
-//! wall clock can end an epoch.
+//! wall clock, and no brief error of all, can destroy it.
 //!
 //! [`initialize_replicas`] creates a service, [`serve`] runs one replica, and [`AdminClient`] sends
 //! the operator's commands. `docs/randomness.md` is the manual.

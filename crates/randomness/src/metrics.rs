@@ -49,12 +49,12 @@ impl StatusMetrics {
                 "serving",
                 "1 if the replica serves keys, 0 if it answers 503",
             ),
-            key_epoch: register("key_epoch", "Earliest epoch whose key exists"),
+            key_epoch: register("key_epoch", "Epoch whose key the replica serves"),
             key_fingerprint: register(
                 "key_fingerprint",
                 "First 32 bits of that epoch's public key",
             ),
-            seed_generation: register("seed_generation", "Number of known reseeds"),
+            seed_generation: register("seed_generation", "Generation of the latest known seed"),
             clock_offset_seconds: register(
                 "clock_offset_seconds",
                 "Wall clock minus confirmed time",

@@ -183,7 +183,8 @@ impl From<KeyError> for Problem {
         match error {
             KeyError::Destroyed(_) => Self::new(StatusCode::GONE, error.to_string()),
             KeyError::NotStarted(_) => Self::new(StatusCode::TOO_EARLY, error.to_string()),
-            KeyError::MissingState
+            KeyError::Ended(_)
+            | KeyError::MissingState
             | KeyError::Unseeded
             | KeyError::Unsaved
             | KeyError::Unverified(_)

@@ -33,6 +33,8 @@ export class Mock implements Transport, StateStore {
   keySeeds = [0, 0, 0];
   /** How far the clock of each randomness replica is behind, in `/v1/keys`. */
   replicaLagsMs = [0, 0];
+  /** For how long the replicas keep a key after its epoch. */
+  destructionDelayMs = 0;
   /** Statuses for the next reports. 0 saves the report and loses the response. */
   reportStatuses: number[] = [];
   evaluationStatuses: number[] = [];
@@ -114,7 +116,13 @@ export class Mock implements Transport, StateStore {
     });
     switch (new URL(request.url).pathname) {
       case "/v1/keys":
-        return Response.json({ unix_time_s: Math.floor(timeMs / 1000), ...buildDocument(1) });
+        return Response.json({
+          unix_time_s: Math.floor(timeMs / 1000),
+          ...(this.destructionDelayMs > 0 && {
+            oldest_key_epoch: this.schedule.getEpoch(timeMs - this.destructionDelayMs),
+          }),
+          ...buildDocument(1),
+        });
       case "/v1/config":
         return Response.json({
           metrics: this.registeredMetrics.map(({ name, mode }) => ({

@@ -62,7 +62,7 @@ impl ClientCore {
     ) {
         let read_answer = |keys: KeysDocument| {
             let time_ms = (keys.unix_time_s).map_or(now_ms, |time_s| time_s.saturating_mul(1000));
-            (keys.current_epoch, time_ms)
+            (keys.oldest_key_epoch.unwrap_or(keys.current_epoch), time_ms)
         };
         let answer = (self.randomness)
             .decode_response(destination, result, OK_STATUS, decode_document)

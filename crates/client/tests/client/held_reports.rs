@@ -5,7 +5,7 @@ use std::time::Duration;
 use asterism_client::*;
 use tokio::time::{sleep, timeout};
 
-use crate::mock::{VALUES, create_config};
+use crate::mock::{MockState, VALUES, create_config};
 use crate::mock_relays::{MockRelays, create_relay_config};
 use crate::uploads::{DAY, SECOND, run_session};
 
@@ -15,8 +15,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// The faults start at that end.
 async fn measure_delay(
     config: ClientConfig,
-    replica_lags_ms: [u64; 2],
-    unreachable_pattern: Option<&'static str>,
+    inject_fault: impl FnOnce(&mut MockState),
 ) -> Option<Duration> {
     let (relays, end_ms) = (MockRelays::new(), config.schedule.end_ms(Epoch(100)));
     let config = ClientConfig {
@@ -27,8 +26,7 @@ async fn measure_delay(
     client.record("m0", &VALUES).unwrap();
     run_session(&client, 10 * SECOND).await;
     sleep(6 * DAY - 10 * SECOND).await;
-    relays.mock.lock().replica_lags_ms = replica_lags_ms;
-    relays.mock.lock().unreachable_pattern = unreachable_pattern;
+    inject_fault(&mut relays.mock.lock());
     timeout(2 * DAY, client.flush()).await.ok();
     assert!(relays.lock().urls.len() < 1000);
     let attempts = &relays.mock.lock().attempts;
@@ -41,7 +39,9 @@ async fn held_report_waits_for_every_replica_that_still_has_the_key() {
         let lag_ms = lag.as_millis() as u64;
         for lags_ms in [[lag_ms, 0], [0, lag_ms], [lag_ms; 2]] {
             for config in [create_config(), create_relay_config()] {
-                let delay = measure_delay(config, lags_ms, None).await.unwrap();
+                let delay = measure_delay(config, |mock| mock.replica_lags_ms = lags_ms)
+                    .await
+                    .unwrap();
                 let max_delay = (8 * lag + 5 * SECOND).min(lag + 2 * HOUR);
                 assert!((lag..max_delay).contains(&delay), "{lags_ms:?}: {delay:?}");
             }
@@ -52,13 +52,26 @@ async fn held_report_waits_for_every_replica_that_still_has_the_key() {
 #[tokio::test(start_paused = true)]
 async fn unreachable_replica_delays_a_held_report_by_a_quarter_of_the_grace_period() {
     for config in [create_config(), create_relay_config()] {
-        let delay = measure_delay(config, [0; 2], Some("randomness-2")).await;
+        let delay = measure_delay(config, |mock| {
+            mock.unreachable_pattern = Some("randomness-2")
+        })
+        .await;
         assert!((6 * HOUR..8 * HOUR).contains(&delay.unwrap()), "{delay:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn held_report_is_never_sent_while_no_replica_answers() {
-    let delay = measure_delay(create_relay_config(), [0; 2], Some("randomness")).await;
+    let delay = measure_delay(create_relay_config(), |mock| {
+        mock.unreachable_pattern = Some("randomness")
+    })
+    .await;
     assert_eq!(delay, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_report_waits_for_a_key_that_outlives_its_epoch() {
+    let delay_ms = 6 * HOUR.as_millis() as u64;
+    let delay = measure_delay(create_config(), |mock| mock.destruction_delay_ms = delay_ms).await;
+    assert!((6 * HOUR..8 * HOUR).contains(&delay.unwrap()), "{delay:?}");
 }

@@ -29,6 +29,8 @@ pub struct MockState {
     pub key_seeds: [u8; 3],
     /// How far the clock of each randomness replica is behind, in `/v1/keys`.
     pub replica_lags_ms: [u64; 2],
+    /// For how long the replicas keep a key after its epoch.
+    pub destruction_delay_ms: u64,
     /// Statuses for the next reports. 0 saves the report and loses the response.
     pub report_statuses: VecDeque<u16>,
     /// Statuses with which a proxy answers the next requests for reports.
@@ -253,6 +255,8 @@ impl MockState {
             "keys" => {
                 let document = KeysDocument {
                     current_epoch,
+                    oldest_key_epoch: (self.destruction_delay_ms > 0)
+                        .then(|| schedule.epoch_at(self.true_ms - self.destruction_delay_ms)),
                     public_keys: list_keys(self.key_seeds[1]),
                     unix_time_s: Some((self.true_ms - lag_ms) / 1000),
                     ..KeysDocument::default()

@@ -4,6 +4,7 @@
 //! their difference has lasted long enough, but never beyond the clock of the randomness service. That
 //! clock only withholds a confirmation, so it alone cannot close an epoch. See `journal/close-confirmation.md`.
 
+use crate::metadata::Metadata;
 use crate::node_state::ClockRecord;
 use crate::state_file::StateFile;
 use crate::time::Timestamp;
@@ -16,13 +17,11 @@ const MAX_BACKWARD_DELAY_MS: u64 = 3_600_000;
 const TRUSTED_DOWNTIME_MS: u64 = 300_000;
 /// The rest is adopted after this fraction of it, in which a wrong clock can be corrected.
 const DOWNTIME_DELAY_DIVISOR: u64 = 100;
-/// The wall clock is trusted alone once the randomness service has been unreachable for this long.
-const WITNESS_TIMEOUT_MS: u64 = 3_600_000;
 const SAVE_INTERVAL_MS: u64 = 10_000;
 const MAX_UNSAVED_STEP_MS: u64 = 1000;
 
 pub(crate) struct ConfirmedClock {
-    /// `None` on a new disk, which trusts its first reading.
+    /// `None` on a new disk until it has read a committed time, at which its estimate starts.
     record: Option<ClockRecord>,
     last_reading: Option<Timestamp>,
     /// The monotonic time at which the estimate last adopted the wall clock.
@@ -41,32 +40,24 @@ impl ConfirmedClock {
         }
     }
 
-    fn observe_witness(&mut self, reading: Timestamp) {
-        self.witness = Some(reading);
-        if let Some(record) = &mut self.record {
-            record.has_witness = true;
-        }
-    }
-
-    /// Returns the latest time that the randomness service does not contradict.
-    fn compute_limit_ms(&self, monotonic_ms: u64) -> u64 {
-        let has_witness = self.record.is_some_and(|record| record.has_witness);
-        let age_ms = monotonic_ms - self.witness.map_or(0, |witness| witness.monotonic_ms);
-        if !has_witness || age_ms >= WITNESS_TIMEOUT_MS {
-            return u64::MAX;
-        }
-        self.witness
-            .map_or(0, |witness| witness.unix_ms.saturating_add(age_ms))
-    }
-
-    /// `committed_ms` is a time that a majority or the operator has confirmed.
-    pub fn advance_to(&mut self, now: Timestamp, committed_ms: u64) {
-        let limit_ms = self.compute_limit_ms(now.monotonic_ms);
-        let record = self.record.get_or_insert(ClockRecord {
-            estimate_ms: now.unix_ms,
-            step_ms: 0,
-            has_witness: false,
+    /// Returns the latest time that the randomness service supports, if the cluster has one.
+    fn compute_limit_ms(&self, monotonic_ms: u64) -> Option<u64> {
+        let witness_ms = self.witness.map_or(0, |witness| {
+            (witness.unix_ms).saturating_add(monotonic_ms - witness.monotonic_ms)
         });
+        self.record?.has_witness.then_some(witness_ms)
+    }
+
+    /// Raises the estimate to the time of `metadata`, which a majority or the operator has confirmed.
+    pub fn advance_to(&mut self, now: Timestamp, metadata: Option<&Metadata>) {
+        let committed_ms = metadata.map_or(0, |metadata| metadata.time_ms);
+        if self.record.is_none() {
+            self.record = metadata.filter(|_| committed_ms > 0).map(ClockRecord::new);
+        }
+        let limit_ms = self.compute_limit_ms(now.monotonic_ms);
+        let Some(record) = &mut self.record else {
+            return;
+        };
         if let Some(last) = self.last_reading.replace(now) {
             let elapsed_ms = now.monotonic_ms - last.monotonic_ms;
             record.estimate_ms += elapsed_ms;
@@ -77,10 +68,21 @@ impl ConfirmedClock {
         }
         record.estimate_ms = record.estimate_ms.max(committed_ms);
         // The estimate keeps running, so a slow witness delays a close by the downtime at most.
-        let target_ms = now.unix_ms.min(limit_ms.max(record.estimate_ms));
+        let target_ms = limit_ms.map_or(now.unix_ms, |limit_ms| {
+            (record.estimate_ms).clamp(now.unix_ms.min(limit_ms), now.unix_ms.max(limit_ms))
+        });
         if now.monotonic_ms - self.adopted_ms >= record.compute_delay_ms(target_ms) {
             (record.estimate_ms, self.adopted_ms) = (target_ms, now.monotonic_ms);
-            record.step_ms = record.step_ms.clamp(0, (now.unix_ms - target_ms) as i64);
+            record.step_ms = record
+                .step_ms
+                .clamp(0, now.unix_ms.saturating_sub(target_ms) as i64);
+        }
+    }
+
+    /// Takes the time that a majority has confirmed, so that a new disk need not wait for its own.
+    pub fn observe_majority(&mut self, confirmed_ms: u64) {
+        if let Some(record) = &mut self.record {
+            record.estimate_ms = record.estimate_ms.max(confirmed_ms);
         }
     }
 
@@ -88,7 +90,10 @@ impl ConfirmedClock {
     /// so that a restart does not confirm a step.
     pub fn handle_tick(&mut self, now: Timestamp, state: &mut StateFile, witness_ms: Option<u64>) {
         if let Some(unix_ms) = witness_ms {
-            self.observe_witness(Timestamp { unix_ms, ..now });
+            self.witness = Some(Timestamp { unix_ms, ..now });
+        }
+        if let Some(record) = &mut self.record {
+            record.has_witness |= self.witness.is_some();
         }
         let stored = &mut state.current.clock;
         if stored.zip(self.record).is_none_or(|(old, new)| {
@@ -109,6 +114,16 @@ impl ConfirmedClock {
 }
 
 impl ClockRecord {
+    /// A new disk is like one that has been down since the committed time.
+    fn new(metadata: &Metadata) -> Self {
+        let mut records = metadata.epochs.values();
+        Self {
+            estimate_ms: metadata.time_ms,
+            step_ms: 0,
+            has_witness: records.any(|record| record.public_key.is_some()),
+        }
+    }
+
     /// Returns how long the wall clock must differ from the estimate before it is adopted.
     fn compute_delay_ms(&self, unix_ms: u64) -> u64 {
         let difference_ms = unix_ms.abs_diff(self.estimate_ms);

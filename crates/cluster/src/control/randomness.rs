@@ -222,8 +222,8 @@ mod tests {
             let create_document = |&(epoch, seed_generation, byte)| KeysDocument {
                 current_epoch: Epoch(epoch),
                 public_keys: [(Epoch(1), PublicKeyBytes([byte; 32]))].into(),
-                unix_time_s: None,
                 seed_generation,
+                ..KeysDocument::default()
             };
             let observer = RandomnessObserver {
                 documents: replicas.iter().map(create_document).collect(),

@@ -147,8 +147,8 @@ impl Node {
 
     /// Takes one input. `now.monotonic_ms` must never decrease.
     pub fn handle_event(&mut self, event: Event, now: Timestamp) {
-        let committed_ms = self.sync.metadata().map_or(0, |metadata| metadata.time_ms);
-        self.clock.advance_to(now, committed_ms);
+        self.clock
+            .advance_to(now, self.sync.metadata().map(|metadata| &**metadata));
         (self.context.now, self.needs_poll) = (now, true);
         let context = &mut self.context;
         match event {
@@ -311,6 +311,11 @@ impl Node {
             let mut rng = StdRng::from_rng(&mut self.context.rng);
             let changes = self.create_inspector().plan_changes(&metadata, &mut rng);
             Controller::propose_changes(&mut self.replicas, &changes);
+        }
+        if let Some(metadata) = self.sync.metadata().filter(|metadata| metadata.time_ms > 0)
+            && let Some(time) = self.create_inspector().compute_cluster_time(metadata)
+        {
+            self.clock.observe_majority(time.confirmed_ms);
         }
         let inspector = self.create_inspector();
         let (epoch, is_ready) = (

@@ -207,9 +207,14 @@ impl Inspector<'_> {
             readings.into_iter().nth_back(voters.len() / 2)
         };
         let (wall_readings, confirmed_readings) = voters.iter().filter_map(read_clock).unzip();
+        let wall_ms = select_majority(wall_readings)?;
         Some(ClusterTime {
-            wall_ms: select_majority(wall_readings)?,
-            confirmed_ms: select_majority(confirmed_readings)?,
+            wall_ms,
+            // The first time of a cluster closes nothing, and starts the nodes' estimates.
+            confirmed_ms: match metadata.time_ms {
+                0 => wall_ms,
+                _ => select_majority(confirmed_readings)?,
+            },
         })
     }
 

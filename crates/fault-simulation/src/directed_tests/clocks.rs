@@ -11,9 +11,13 @@ use crate::{Profile, Scenario, start_simulation};
 const HOUR_MS: u64 = 3_600_000;
 
 fn start_cluster() -> Simulation {
+    start_with_epoch_length(60)
+}
+
+fn start_with_epoch_length(length_s: u64) -> Simulation {
     let mut simulation = start_simulation(Scenario {
         profile: Profile::Overlapping,
-        ..create_scenario(60, 5)
+        ..create_scenario(length_s, 5)
     });
     simulation.run_for(5000);
     simulation
@@ -112,9 +116,8 @@ fn randomness_clocks_alone_neither_close_an_epoch_early_nor_keep_it_open() {
 }
 
 #[test]
-fn epoch_closes_an_hour_after_an_outage_if_the_randomness_service_stays_down() {
-    let mut simulation = start_simulation(create_scenario(7200, 5));
-    simulation.run_for(5000);
+fn outage_delays_the_close_by_its_length_if_the_randomness_service_stays_down() {
+    let mut simulation = start_with_epoch_length(7200);
     simulation.stop_faults();
     for replica in &mut simulation.randomness.replicas {
         replica.is_down = true;
@@ -122,8 +125,76 @@ fn epoch_closes_an_hour_after_an_outage_if_the_randomness_service_stays_down() {
     simulation.inject_everywhere(Simulation::inject_crash, 2 * HOUR_MS);
     simulation.run_for(100_000);
     simulation.wait_for_first_epoch(EpochState::Grace, 0);
-    simulation.inject_everywhere(Simulation::inject_pause, HOUR_MS - 100_000);
+    simulation.wait_for_cause(CauseCode::CloseAwaitsTime, 10_000);
+    simulation.inject_everywhere(Simulation::inject_pause, 2 * HOUR_MS - 100_000);
     simulation.wait_for_first_epoch(EpochState::Closed, 80_000);
+}
+
+#[test]
+fn restart_with_clocks_ahead_closes_no_epoch_however_long_the_randomness_service_is_down() {
+    let mut simulation = start_with_epoch_length(24 * 3600);
+    simulation.stop_faults();
+    for replica in &mut simulation.randomness.replicas {
+        replica.is_down = true;
+    }
+    for id in simulation.hosts.keys().copied().collect::<Vec<_>>() {
+        simulation.inject_crash(id, 1000);
+    }
+    simulation.set_clock_offsets(30 * HOUR_MS as i64);
+    for _ in 0..3 {
+        simulation.run_for(10_000);
+        simulation.inject_everywhere(Simulation::inject_pause, HOUR_MS);
+    }
+    simulation.wait_for_first_epoch(EpochState::Grace, 10_000);
+}
+
+/// Erases the disks of all nodes but the first, one after the other.
+fn replace_disks(simulation: &mut Simulation, clock_offset_ms: i64) {
+    for id in simulation.hosts.keys().copied().skip(1).collect::<Vec<_>>() {
+        simulation.inject_empty_disk(id, 1000);
+        simulation.get_host_mut(id).clock_offset_ms = clock_offset_ms;
+        simulation.run_for(15_000);
+    }
+}
+
+#[test]
+fn new_disks_with_clocks_ahead_close_no_epoch() {
+    // 200 s is within the downtime that a node trusts at once.
+    for offset_ms in [200_000, 216 * HOUR_MS as i64] {
+        let mut simulation = start_simulation(create_scenario(180, 5));
+        simulation.run_for(5000);
+        simulation.stop_faults();
+        replace_disks(&mut simulation, offset_ms);
+        simulation.wait_for_first_epoch(EpochState::Grace, 10_000);
+        simulation.set_clock_offsets(0);
+        simulation.wait_for_first_epoch(EpochState::Open, 2000);
+    }
+}
+
+#[test]
+fn new_disks_close_an_epoch_on_time_without_the_randomness_service() {
+    let mut simulation = start_with_epoch_length(180);
+    simulation.stop_faults();
+    for replica in &mut simulation.randomness.replicas {
+        replica.is_down = true;
+    }
+    simulation.run_for(60_000);
+    replace_disks(&mut simulation, 0);
+    let close_ms = simulation.scenario.schedule.close_ms(Epoch(0));
+    simulation.wait_for_first_epoch(EpochState::Closed, close_ms + 5000 - simulation.now_ms);
+}
+
+#[test]
+fn epoch_closes_on_time_after_all_clocks_were_behind_for_hours() {
+    let mut simulation = start_with_epoch_length(4 * 3600);
+    simulation.stop_faults();
+    simulation.set_clock_offsets(-24 * (HOUR_MS as i64));
+    simulation.inject_everywhere(Simulation::inject_pause, 2 * HOUR_MS);
+    simulation.run_for(10_000);
+    simulation.set_clock_offsets(0);
+    simulation.run_for(10_000);
+    simulation.inject_everywhere(Simulation::inject_pause, 2 * HOUR_MS);
+    simulation.wait_for_first_epoch(EpochState::Closed, 10_000);
 }
 
 #[test]

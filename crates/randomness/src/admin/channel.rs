@@ -112,7 +112,9 @@ impl Handshake {
     fn decrypt_message<T: DeserializeOwned>(&mut self, message: &[u8]) -> Result<T, BoxError> {
         let mut plaintext = Zeroizing::new(vec![0; MAX_MESSAGE_BYTES]);
         let length = self.0.read_message(message, &mut plaintext)?;
-        let payload = postcard::from_bytes(&plaintext[..length]);
+        // The fields that an earlier release lacks are at the end, and decode from zeros.
+        plaintext[length..].fill(0);
+        let payload = postcard::from_bytes(&plaintext);
         erase_stack();
         Ok(payload?)
     }
@@ -151,6 +153,17 @@ mod tests {
                 "bit={bit}"
             );
         }
+    }
+
+    #[test]
+    fn update_of_release_0_3_0_decodes_without_its_flags() {
+        let channel = create_channel();
+        let (mut sender, request) = start_handshake(&channel);
+        let mut responder = channel.accept_request(&request).unwrap().1;
+        // The variant, both times, and the number of chains.
+        let response = responder.encrypt_message(&(0_u8, 5_u64, 5_u64, 0_u8));
+        let response = sender.decrypt_message(&response.unwrap()).unwrap();
+        assert!(matches!(response, AdminResponse::Update(_)));
     }
 
     #[test]

@@ -13,6 +13,9 @@ use crate::replica::ChainId;
 use crate::{Clock, RandomnessConfig, RandomnessError, Result, SystemClock};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
+/// A reseed that skips a replica raises the generation by a random step up to this one. The skipped
+/// replica may have a reseed of its own, and the cluster tells seeds apart only by their generation.
+const MAX_FORCED_GENERATION_STEP: u32 = 1 << 16;
 
 /// Sends commands to the replica that a configuration describes (the local one) and to its peers.
 pub struct AdminClient {
@@ -53,7 +56,7 @@ impl AdminClient {
     /// once every replica has stored the new seed.
     ///
     /// A replica that misses the reseed would serve other keys, so an unreachable peer is an error
-    /// unless `force` is set. A stopped peer fetches the new seed when it starts.
+    /// unless `force` is set, which skips one. A stopped peer fetches the new seed when it starts.
     pub async fn reseed(&self, first_epoch: Option<Epoch>, force: bool) -> Result<Epoch> {
         let statuses = self.synchronize_replicas(force).await?;
         let local_status = self
@@ -65,12 +68,16 @@ impl AdminClient {
             .next()
             .unwrap_or_default();
         let first_epoch = first_epoch.unwrap_or(Epoch(key_epoch.0.saturating_add(1)));
+        let generation_step = match statuses.len() < self.urls.len() {
+            true => rand::random_range(2..=MAX_FORCED_GENERATION_STEP),
+            false => 1,
+        };
         let generation = statuses
             .iter()
             .map(|(_, status)| status.seed_generation)
             .max()
             .unwrap_or_default()
-            + 1;
+            .saturating_add(generation_step);
         let id = ChainId {
             generation,
             nonce: rand::random(),
@@ -79,11 +86,13 @@ impl AdminClient {
             .send_request(self.local_url(), &AdminRequest::Reseed { first_epoch, id })
             .await?;
 
-        for (url, status) in self.synchronize_replicas(force).await? {
+        // A replica that has answered before must not be skipped, because it is not stopped.
+        let can_skip = statuses.len() < self.urls.len();
+        for (url, status) in self.synchronize_replicas(can_skip).await? {
             if status.public_keys.get(&first_epoch) != expected.public_keys.get(&first_epoch) {
                 let reason = format!(
-                    "it has not copied the new seed; restore its connection to its peers, or stop it \
-                     before epoch {first_epoch} starts"
+                    "it has not stored the new seed; repair its disk or its connection to its peers, or \
+                     stop it before epoch {first_epoch} starts"
                 );
                 return Err(RandomnessError::Replica { url, reason });
             }
@@ -98,14 +107,26 @@ impl AdminClient {
     /// Makes each replica poll its peers, and returns the resulting statuses.
     async fn synchronize_replicas(
         &self,
-        skip_unreachable: bool,
+        can_skip_one: bool,
     ) -> Result<Vec<(String, ReplicaStatus)>> {
-        let results = self.broadcast_request(&AdminRequest::PollPeers).await;
-        results
+        let mut results = self.broadcast_request(&AdminRequest::PollPeers).await;
+        let failure_index = results.iter().position(|(_, result)| result.is_err());
+        let skipped_url =
+            (failure_index.filter(|_| can_skip_one)).map(|index| results.remove(index).0);
+        let statuses = results
             .into_iter()
-            .filter(|(_, result)| result.is_ok() || !skip_unreachable)
-            .map(|(url, result)| Ok((url, result?)))
-            .collect()
+            .map(|(url, result)| match (result, &skipped_url) {
+                // Two skipped replicas would verify each other's outdated state.
+                (Err(_), Some(skipped_url)) => Err(RandomnessError::Replica {
+                    url,
+                    reason: format!(
+                        "it is unreachable as well as {skipped_url}, and --force skips only one \
+                     replica; start one of them, or run `asterism randomness remove`"
+                    ),
+                }),
+                (result, _) => Ok((url, result?)),
+            });
+        statuses.collect()
     }
 
     async fn broadcast_request(

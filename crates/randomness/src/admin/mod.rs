@@ -54,9 +54,9 @@ pub struct ReplicaStatus {
     pub unavailable_reason: Option<String>,
     /// The wall clock minus the confirmed time.
     pub clock_offset_ms: i64,
-    /// Number of reseeds that the replica knows of.
+    /// The generation of the latest seed that the replica knows of.
     pub seed_generation: u32,
-    /// Public keys of the earliest epoch whose key exists, and of the next ones.
+    /// Public keys of the current epoch and the next ones, if their seeds are stored.
     pub public_keys: BTreeMap<Epoch, PublicKeyBytes>,
 }
 

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::channel::Channel;
 use super::{AdminRequest, AdminResponse};
+use crate::replica::PeerUpdate;
 use crate::server::SharedReplica;
 use crate::{RandomnessConfig, Result};
 
@@ -53,10 +54,8 @@ impl Peers {
     }
 
     pub async fn poll_once(&self) {
-        let outcomes = join_all(self.peers.iter().map(|peer| self.poll_peer(peer))).await;
-        if outcomes.into_iter().all(|is_reachable| is_reachable) {
-            self.replica.lock().generate_first_seed();
-        }
+        let updates = join_all((0..self.peers.len()).map(|index| self.poll_peer(index))).await;
+        self.replica.lock().merge_updates(updates);
     }
 
     pub async fn poll_periodically(&self) {
@@ -72,8 +71,8 @@ impl Peers {
         }
     }
 
-    /// Returns whether `peer` sent an update.
-    async fn poll_peer(&self, peer: &Peer) -> bool {
+    async fn poll_peer(&self, index: usize) -> Option<PeerUpdate> {
+        let peer = &self.peers[index];
         let known_ids = self.replica.lock().list_chain_ids();
         let request = AdminRequest::GetUpdate {
             instance_id: self.instance_id,
@@ -85,16 +84,15 @@ impl Peers {
                 AdminResponse::Update(update) => Some(update),
                 _ => None,
             });
-        let result = result
-            .await
-            .map(|update| self.replica.lock().handle_update(update));
+        let result =
+            (result.await).inspect(|update| self.replica.lock().observe_peer_time(index, update));
         let is_reachable = result.is_ok();
         if peer.is_reachable.lock().replace(is_reachable) != Some(is_reachable) {
-            match result {
-                Ok(()) => tracing::info!(url = peer.url, "peer is reachable"),
+            match &result {
+                Ok(_) => tracing::info!(url = peer.url, "peer is reachable"),
                 Err(error) => tracing::warn!(%error, "peer is unreachable"),
             }
         }
-        is_reachable
+        result.ok()
     }
 }

@@ -1,8 +1,12 @@
-//! The time that may end an epoch.
+//! The time that starts an epoch, and the time that may destroy its key.
+//!
+//! Serving a later epoch can be undone, so it follows any two clocks that agree. Destruction cannot,
+//! so it follows them only once they have agreed for a while. See `journal/replica-clocks-ahead.md`.
 
-use std::sync::LazyLock;
-use std::time::{Instant, UNIX_EPOCH};
+use std::collections::BTreeMap;
+use std::time::UNIX_EPOCH;
 
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 /// Two wall clocks that differ by at most this much confirm each other.
@@ -11,6 +15,16 @@ const AGREEMENT_TOLERANCE_MS: u64 = 1000;
 const READ_ERROR_MS: u64 = 2;
 /// The wall clock may drift from the monotonic clock by one part in this many, twice NTP's limit.
 const DRIFT_DIVISOR: u64 = 1000;
+/// A lead of the agreed time over the confirmed time is adopted after this many times its size.
+const LEAD_DELAY_FACTOR: u64 = 10;
+/// Bounds that delay, for which an ended key exists without being served.
+const MAX_LEAD_DELAY_MS: u64 = 6 * 3_600_000;
+
+/// Unlike the clock of `Instant`, this one advances while the machine is suspended.
+#[cfg(target_os = "linux")]
+const MONOTONIC_CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const MONOTONIC_CLOCK: ClockId = ClockId::Monotonic;
 
 /// A source of time.
 pub trait Clock: Send + Sync {
@@ -23,7 +37,7 @@ pub trait Clock: Send + Sync {
 pub struct ClockReading {
     /// Unix time. It may be wrong, and may jump in either direction.
     pub wall_ms: u64,
-    /// Time since an arbitrary instant in the life of the process.
+    /// Time since an arbitrary instant.
     pub monotonic_ms: u64,
 }
 
@@ -33,9 +47,9 @@ pub struct SystemClock;
 
 impl Clock for SystemClock {
     fn read_time(&self) -> ClockReading {
-        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        let time = clock_gettime(MONOTONIC_CLOCK);
         ClockReading {
-            monotonic_ms: ORIGIN.elapsed().as_millis() as u64,
+            monotonic_ms: (time.tv_sec * 1000 + time.tv_nsec / 1_000_000) as u64,
             wall_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
     }
@@ -48,21 +62,51 @@ pub(crate) struct PeerTime {
     pub confirmed_ms: u64,
 }
 
+struct PeerReading {
+    time: PeerTime,
+    has_gap: bool,
+    monotonic_ms: u64,
+}
+
+/// A difference by which the agreed time has been ahead of the confirmed time.
+#[derive(Clone, Copy)]
+struct Lead {
+    size_ms: u64,
+    start_monotonic_ms: u64,
+}
+
 /// Unix time that is backed by more than this machine's wall clock.
 ///
 /// It runs on the monotonic clock and stops while the process is down, so without further evidence
 /// it can be late, which delays the destruction of a key, but not early.
-#[derive(Debug)]
 pub(super) struct ConfirmedClock {
     confirmed_ms: u64,
     reading: ClockReading,
+    /// True while `confirmed_ms` may lack the last downtime.
+    has_gap: bool,
+    /// The longest downtime that is adopted without a delay.
+    max_gap_ms: u64,
+    max_delay_ms: u64,
+    /// By index in `peer_urls`.
+    peers: BTreeMap<usize, PeerReading>,
+    lead: Option<Lead>,
 }
 
 impl ConfirmedClock {
-    pub fn new(confirmed_ms: u64, reading: ClockReading) -> Self {
+    pub fn new(
+        confirmed_ms: u64,
+        reading: ClockReading,
+        max_gap_ms: u64,
+        epoch_length_ms: u64,
+    ) -> Self {
         Self {
             confirmed_ms,
             reading,
+            has_gap: true,
+            max_gap_ms,
+            max_delay_ms: MAX_LEAD_DELAY_MS.min(epoch_length_ms),
+            peers: BTreeMap::new(),
+            lead: None,
         }
     }
 
@@ -70,6 +114,25 @@ impl ConfirmedClock {
         PeerTime {
             wall_ms: self.reading.wall_ms,
             confirmed_ms: self.confirmed_ms,
+        }
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
+    }
+
+    /// Returns the latest time that this replica and one peer support, or else the confirmed time.
+    pub fn compute_agreed_ms(&self) -> u64 {
+        let times_ms = self.peers.values().map(|peer| self.combine_times(peer));
+        times_ms.max().unwrap_or(self.confirmed_ms)
+    }
+
+    /// Returns the time for clients and the cluster. It is the wall clock alone only if nothing else
+    /// can measure the last downtime.
+    pub fn compute_published_ms(&self) -> u64 {
+        match self.has_gap && self.peers.is_empty() {
+            true => self.confirmed_ms.max(self.reading.wall_ms),
+            false => self.compute_agreed_ms(),
         }
     }
 
@@ -83,25 +146,86 @@ impl ConfirmedClock {
             self.confirmed_ms,
             READ_ERROR_MS + elapsed_ms / DRIFT_DIVISOR,
         );
+        self.follow_agreed_time();
+        // A peer that has stopped supports a lead for long enough to have it adopted.
+        let max_age_ms = 2 * self.max_delay_ms;
+        (self.peers).retain(|_, peer| reading.monotonic_ms <= peer.monotonic_ms + max_age_ms);
     }
 
-    /// Takes the median of three independent sources: both wall clocks and the monotonic estimate.
-    /// The median lies between the two correct ones, whichever single source is wrong.
-    pub fn observe_peer(&mut self, peer: PeerTime) {
-        if !self.confirm_wall_clock(peer.wall_ms, AGREEMENT_TOLERANCE_MS) {
-            let estimate_ms = self.confirmed_ms.max(peer.confirmed_ms);
-            let mut sources = [estimate_ms, self.reading.wall_ms, peer.wall_ms];
-            sources.sort_unstable();
-            self.confirmed_ms = sources[1];
-        }
+    pub fn observe_peer(&mut self, peer_index: usize, time: PeerTime, has_gap: bool) {
+        let peer = PeerReading {
+            time,
+            has_gap,
+            monotonic_ms: self.reading.monotonic_ms,
+        };
+        // The peer has measured that time, or has waited for it.
+        let adopted_ms = self.combine_times(&peer).min(time.confirmed_ms);
+        self.confirmed_ms = self.confirmed_ms.max(adopted_ms);
+        self.peers.insert(peer_index, peer);
+        self.follow_agreed_time();
+        self.has_gap &= has_gap || self.lead.is_some();
     }
 
     /// Adopts the wall clock if it is within `tolerance_ms` of `reference_ms`.
     pub fn confirm_wall_clock(&mut self, reference_ms: u64, tolerance_ms: u64) -> bool {
         let is_confirmed = self.reading.wall_ms.abs_diff(reference_ms) <= tolerance_ms;
         if is_confirmed {
-            self.confirmed_ms = self.reading.wall_ms;
+            (self.confirmed_ms, self.has_gap) = (self.reading.wall_ms, false);
         }
         is_confirmed
+    }
+
+    /// Only for a service that has no key yet.
+    pub fn confirm_agreed_time(&mut self) {
+        self.confirmed_ms = self.compute_agreed_ms();
+    }
+
+    /// Takes the median of three independent sources: both wall clocks and the monotonic estimate.
+    /// The median lies between the two correct ones, whichever single source is wrong.
+    fn combine_times(&self, peer: &PeerReading) -> u64 {
+        let age_ms = self.reading.monotonic_ms.saturating_sub(peer.monotonic_ms);
+        let wall_ms = self.reading.wall_ms;
+        let peer_wall_ms = peer.time.wall_ms.saturating_add(age_ms);
+        if wall_ms.abs_diff(peer_wall_ms) <= AGREEMENT_TOLERANCE_MS {
+            return wall_ms;
+        }
+        // A slew moves both clocks of the peer, so its estimate is no independent source. It only
+        // measures a downtime for which this replica's wall clock gives no short, plausible length.
+        let lowest_ms = self.confirmed_ms.saturating_sub(AGREEMENT_TOLERANCE_MS);
+        let plausible_ms = lowest_ms..=self.confirmed_ms.saturating_add(self.max_gap_ms);
+        let estimate_ms = match self.has_gap && !plausible_ms.contains(&wall_ms) {
+            true => (self.confirmed_ms).max(peer.time.confirmed_ms.saturating_add(age_ms)),
+            false => self.confirmed_ms,
+        };
+        let (earlier_ms, later_ms) = (wall_ms.min(peer_wall_ms), wall_ms.max(peer_wall_ms));
+        // After an outage of both, the estimate is only a lower bound. It refutes a wall clock
+        // below it, which leaves one source.
+        let is_refuted = earlier_ms.saturating_add(AGREEMENT_TOLERANCE_MS) < estimate_ms;
+        match self.has_gap && peer.has_gap && is_refuted {
+            true => later_ms,
+            false => estimate_ms.clamp(earlier_ms, later_ms),
+        }
+    }
+
+    /// Adopts an earlier agreed time at once, and a later one once its lead has lasted.
+    fn follow_agreed_time(&mut self) {
+        let (agreed_ms, now_ms) = (self.compute_agreed_ms(), self.reading.monotonic_ms);
+        let size_ms = agreed_ms.saturating_sub(self.confirmed_ms);
+        let lead = (self.lead.take())
+            .filter(|lead| size_ms <= lead.size_ms.saturating_add(AGREEMENT_TOLERANCE_MS))
+            .unwrap_or(Lead {
+                size_ms,
+                start_monotonic_ms: now_ms,
+            });
+        let delay_ms = match self.has_gap && size_ms <= self.max_gap_ms {
+            true => 0,
+            false => (self.max_delay_ms).min(size_ms.saturating_mul(LEAD_DELAY_FACTOR)),
+        };
+        if now_ms < lead.start_monotonic_ms + delay_ms {
+            self.lead = Some(lead);
+        } else {
+            self.confirmed_ms = agreed_ms;
+            self.has_gap &= self.reading.wall_ms.abs_diff(agreed_ms) > AGREEMENT_TOLERANCE_MS;
+        }
     }
 }

@@ -31,7 +31,7 @@ pub(crate) fn generate_secret_bytes() -> SecretBytes {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ChainId {
-    /// Number of reseeds up to and including the one that created the chain.
+    /// 0 for the first seed. A reseed exceeds every generation that it knows.
     pub generation: u32,
     /// Orders concurrent reseeds, and identifies a repeated request.
     pub nonce: u64,

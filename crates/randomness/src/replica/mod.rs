@@ -2,6 +2,7 @@
 
 mod clock;
 mod keyring;
+mod keys;
 mod seed_marker;
 mod state_file;
 #[cfg(test)]
@@ -11,7 +12,7 @@ use std::ops::DerefMut;
 use std::sync::Arc;
 
 use asterism_oprf::ServerKey;
-use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, PublicKeyBytes};
+use asterism_protocol::{Epoch, EpochSchedule, KeysDocument};
 use asterism_storage::Disk;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ pub use self::clock::{Clock, ClockReading, SystemClock};
 use self::clock::{ConfirmedClock, PeerTime};
 use self::keyring::{Chain, Keyring};
 pub(crate) use self::keyring::{ChainId, SecretBytes, generate_secret_bytes};
+use self::keys::Keys;
 pub(crate) use self::seed_marker::create_seed_marker;
 use self::seed_marker::{has_seed_marker, remove_seed_marker};
 pub(crate) use self::state_file::{STATE_FILE_NAME, StoredState};
@@ -46,11 +48,15 @@ pub(crate) struct Replica {
     has_seed_marker: bool,
 }
 
-/// What one replica tells another.
+/// What one replica tells another. Release 0.3.0 omits the flags, which then decode as false.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PeerUpdate {
     time: PeerTime,
     chains: Vec<Chain>,
+    has_time_gap: bool,
+    lacks_keys: bool,
+    /// The sender may lack a reseed.
+    is_unverified: bool,
 }
 
 /// Why a replica does not provide a key.
@@ -58,6 +64,8 @@ pub(crate) struct PeerUpdate {
 pub(crate) enum KeyError {
     #[error("the key of epoch {0} is destroyed")]
     Destroyed(Epoch),
+    #[error("epoch {0} has ended, and its key is destroyed once the time is confirmed")]
+    Ended(Epoch),
     #[error("epoch {0} has not started")]
     NotStarted(Epoch),
     #[error(
@@ -69,8 +77,8 @@ pub(crate) enum KeyError {
     #[error("this replica cannot write its state file")]
     Unsaved,
     #[error(
-        "this replica started from an old state, so its keys after epoch {0} may lack a reseed; it \
-         waits for a peer or for `randomness confirm-epoch`"
+        "this replica has reached no peer with a state since its start, so its keys after epoch {0} \
+         may lack a reseed; it waits for a peer or for `randomness confirm-epoch`"
     )]
     Unverified(Epoch),
     #[error(
@@ -119,15 +127,14 @@ impl Replica {
         let mut clock = ConfirmedClock::new(
             state.as_ref().map_or(0, |state| state.confirmed_ms),
             reading,
+            config.max_restart_gap_s.saturating_mul(1000),
+            config.epochs.length_s.saturating_mul(1000),
         );
         if let Some(state) = &mut state {
             check_schedule(state, &config.epochs)?;
-            // A restored backup looks like a long downtime, and a reseed may have happened in either.
-            let gap_ms = reading.wall_ms.saturating_sub(state.confirmed_ms);
-            if has_peers && gap_ms > config.max_restart_gap_s.saturating_mul(1000) {
-                let epoch = state.keyring.epoch();
-                state.last_verified_epoch.get_or_insert(epoch);
-            }
+            // A peer may have been reseeded during any downtime, however short.
+            let verified_epoch = state.last_verified_epoch.unwrap_or(state.keyring.epoch());
+            state.last_verified_epoch = has_peers.then_some(verified_epoch);
         }
         if !has_peers {
             // Before the first start no client has used a key, so a wrong clock destroys none.
@@ -163,24 +170,28 @@ impl Replica {
     /// The next epoch's key is available shortly before its start, when relays announce it.
     pub fn get_key(&self, epoch: Epoch) -> Result<Arc<ServerKey>, KeyError> {
         // Clients that hold their reports rely on `Destroyed`, so it must be true of the file too.
-        let key_epoch = self.get_saved_keys()?.state.keyring.epoch();
-        let index = (epoch.0.checked_sub(key_epoch.0)).ok_or(KeyError::Destroyed(epoch))?;
-        let (keys, time) = (self.get_current_keys()?, self.clock.get_time());
+        if epoch < self.get_saved_keys()?.state.keyring.epoch() {
+            return Err(KeyError::Destroyed(epoch));
+        }
+        let keys = self.get_current_keys()?;
+        let index = (epoch.0.checked_sub(keys.get_epoch().0)).ok_or(KeyError::Ended(epoch))?;
         let lead_ms = self.schedule.get_lead_ms()
             + MAX_RELAY_CLOCK_OFFSET_MS.min(self.get_epoch_length_ms() / 10);
         let first_ms = self.schedule.start_ms(epoch).saturating_sub(lead_ms);
         let key = (keys.server_keys.get(index as usize))
-            .filter(|_| time.confirmed_ms.max(time.wall_ms) >= first_ms)
+            .filter(|_| self.compute_latest_ms() >= first_ms)
             .ok_or(KeyError::NotStarted(epoch))?;
         keys.check_verified(epoch)?;
         Ok(key.clone())
     }
 
     pub fn get_keys_document(&self) -> Result<KeysDocument, KeyError> {
-        Ok(KeysDocument {
-            unix_time_s: Some(self.clock.get_time().wall_ms / 1000),
-            ..self.get_current_keys()?.document.clone()
-        })
+        let keys = self.get_current_keys()?;
+        let mut document = keys.document.clone();
+        document.unix_time_s = Some(self.clock.compute_published_ms() / 1000);
+        // Relays prefetch the next epoch's key.
+        (document.public_keys).retain(|&epoch, _| keys.check_verified(epoch).is_ok());
+        Ok(document)
     }
 
     pub fn get_status(&self) -> ReplicaStatus {
@@ -189,9 +200,8 @@ impl Replica {
             unavailable_reason: self.get_current_keys().err().map(|error| error.to_string()),
             clock_offset_ms: time.wall_ms.wrapping_sub(time.confirmed_ms).cast_signed(),
             seed_generation: self.get_keyring().map_or(0, Keyring::generation),
-            public_keys: self
-                .keys
-                .iter()
+            // `reseed` takes a listed key as the proof that its seed is stored.
+            public_keys: (self.get_saved_keys().iter())
                 .flat_map(|keys| keys.document.public_keys.clone())
                 .collect(),
         }
@@ -209,20 +219,42 @@ impl Replica {
         PeerUpdate {
             time: self.clock.get_time(),
             chains: chains.cloned().collect(),
+            has_time_gap: self.clock.has_gap(),
+            lacks_keys: self.keys.is_none(),
+            is_unverified: (self.keys.as_ref())
+                .is_some_and(|keys| keys.state.last_verified_epoch.is_some()),
         }
     }
 
-    pub fn handle_update(&mut self, update: PeerUpdate) {
-        self.clock.observe_peer(update.time);
-        self.insert_chains(update.chains);
-        self.mark_keys_verified();
+    /// Takes the time of an update as soon as it arrives.
+    pub fn observe_peer_time(&mut self, peer_index: usize, update: &PeerUpdate) {
+        (self.clock).observe_peer(peer_index, update.time, update.has_time_gap);
+        self.refresh_keys(false);
     }
 
-    /// Generates the seed of a new service, if this replica has the marker and no state. Call it
-    /// only after an update from every peer, because an unreachable one may have a seed.
-    pub fn generate_first_seed(&mut self) {
-        if self.has_seed_marker && self.keys.is_none() {
+    /// Takes the seeds of one poll of all peers, with `None` for each that is unreachable.
+    pub fn merge_updates(&mut self, updates: Vec<Option<PeerUpdate>>) {
+        let is_complete = updates.iter().all(Option::is_some);
+        let updates = updates.into_iter().flatten();
+        let updates = Vec::from_iter(updates.filter(|update| !update.lacks_keys));
+        // A reseed skips one replica at most, so any two states together have every reseed. An empty
+        // replica copies nothing less, because its copy would count as the second state.
+        let has_every_reseed = is_complete
+            || updates.len() + usize::from(self.keys.is_some()) >= 2
+            || updates.iter().any(|update| !update.is_unverified);
+        if !has_every_reseed {
+            return;
+        }
+        self.insert_chains(
+            updates
+                .into_iter()
+                .flat_map(|update| update.chains)
+                .collect(),
+        );
+        self.mark_keys_verified();
+        if is_complete && self.has_seed_marker && self.keys.is_none() {
             tracing::info!("generating the first seed, because no replica has one");
+            self.clock.confirm_agreed_time();
             let state = StoredState::generate(&self.schedule, self.clock.get_time().confirmed_ms);
             log_save_error(self.install_state(state));
         }
@@ -247,11 +279,10 @@ impl Replica {
 
     /// Derives the keys from `first_epoch` on from a new seed. A repeated `id` changes nothing.
     pub fn reseed(&mut self, first_epoch: Epoch, id: ChainId) -> Result<(), CommandError> {
-        let key_epoch = self.get_current_keys()?.state.keyring.epoch();
+        let key_epoch = self.get_current_keys()?.get_epoch();
         let lead_ms = MAX_RESEED_LEAD_MS.min(self.get_epoch_length_ms() / 2);
-        let imminent_epoch = self
-            .schedule
-            .epoch_at(self.clock.get_time().confirmed_ms.saturating_add(lead_ms));
+        let imminent_epoch =
+            (self.schedule).epoch_at(self.compute_latest_ms().saturating_add(lead_ms));
         let earliest = imminent_epoch.max(key_epoch).0.saturating_add(1);
         let latest = key_epoch.0.saturating_add(FUTURE_KEY_COUNT);
         if !(earliest..=latest).contains(&first_epoch.0) {
@@ -314,7 +345,8 @@ impl Replica {
             has_new_chain |= match &mut self.keys {
                 Some(keys) => keys.state.keyring.insert_chain(chain),
                 None => {
-                    self.keys = Some(Keys::new(StoredState::new(&self.schedule, 0, chain)));
+                    let state = StoredState::new(&self.schedule, 0, chain);
+                    self.keys = Some(Keys::new(state, Epoch(0)));
                     true
                 }
             };
@@ -330,19 +362,26 @@ impl Replica {
         {
             log_save_error(self.install_state(keys.state));
         }
+        let agreed_epoch = self.get_agreed_epoch();
+        let is_outdated =
+            |keys: &mut Keys| keys.get_epoch() != agreed_epoch.max(keys.state.keyring.epoch());
+        if let Some(keys) = self.keys.take_if(is_outdated) {
+            self.keys = Some(Keys::new(keys.state, agreed_epoch));
+            erase_stack();
+        }
     }
 
     fn install_state(&mut self, mut state: StoredState) -> Result<()> {
         state.keyring.advance_to(self.get_confirmed_epoch());
         tracing::info!(epoch = %state.keyring.epoch(), seed_generation = state.keyring.generation(), "derived epoch key");
-        self.keys = Some(Keys::new(state));
+        self.keys = Some(Keys::new(state, self.get_agreed_epoch()));
         self.has_unsaved_keys = true;
         self.save_state()
     }
 
     fn get_current_keys(&self) -> Result<&Keys, KeyError> {
         let keys = self.get_saved_keys()?;
-        let key_epoch = keys.state.keyring.epoch();
+        let key_epoch = keys.get_epoch();
         let wall_epoch = self.schedule.epoch_at(self.clock.get_time().wall_ms);
         if wall_epoch > key_epoch {
             return Err(KeyError::Unconfirmed {
@@ -377,50 +416,16 @@ impl Replica {
         self.schedule.epoch_at(self.clock.get_time().confirmed_ms)
     }
 
+    fn get_agreed_epoch(&self) -> Epoch {
+        self.schedule.epoch_at(self.clock.compute_agreed_ms())
+    }
+
+    fn compute_latest_ms(&self) -> u64 {
+        (self.clock.compute_agreed_ms()).max(self.clock.get_time().wall_ms)
+    }
+
     fn get_epoch_length_ms(&self) -> u64 {
         self.schedule.length_s.saturating_mul(1000)
-    }
-}
-
-/// The stored state and what is derived from it.
-struct Keys {
-    state: StoredState,
-    /// Of the current epoch and the next one.
-    server_keys: [Arc<ServerKey>; 2],
-    document: KeysDocument,
-}
-
-impl Keys {
-    fn new(state: StoredState) -> Self {
-        let keyring = &state.keyring;
-        let current_epoch = keyring.epoch();
-        let public_keys = (current_epoch.0..=current_epoch.0.saturating_add(FUTURE_KEY_COUNT))
-            .map(Epoch)
-            .map(|epoch| {
-                (
-                    epoch,
-                    PublicKeyBytes(*keyring.derive_key(epoch).public_key().as_bytes()),
-                )
-            })
-            .collect();
-        Self {
-            server_keys: [current_epoch, Epoch(current_epoch.0.saturating_add(1))]
-                .map(|epoch| Arc::new(keyring.derive_key(epoch))),
-            document: KeysDocument {
-                current_epoch,
-                public_keys,
-                unix_time_s: None,
-                seed_generation: Some(keyring.generation()),
-            },
-            state,
-        }
-    }
-
-    fn check_verified(&self, epoch: Epoch) -> Result<(), KeyError> {
-        match self.state.last_verified_epoch {
-            Some(last_epoch) if last_epoch < epoch => Err(KeyError::Unverified(last_epoch)),
-            _ => Ok(()),
-        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod evaluation;
 mod harness;
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU8;
 use std::os::unix::fs::PermissionsExt;
 
@@ -235,6 +236,34 @@ async fn reseed_needs_every_replica_unless_forced() {
         second.fetch_keys().await.public_keys[&Epoch(102)],
         keys[&Epoch(102)]
     );
+}
+
+#[tokio::test]
+async fn forced_reseed_skips_only_one_replica() {
+    let [first, mut second, mut third] = start_replicas();
+    let admin = AdminClient::new(&first.config).unwrap();
+    third.stop_server().await;
+    admin.reseed(None, true).await.unwrap();
+    let keys = first.fetch_keys().await.public_keys;
+    second.stop_server().await;
+    let error = admin.reseed(None, true).await.unwrap_err();
+    assert!(error.to_string().contains("skips only one"), "{error}");
+    assert_eq!(first.fetch_keys().await.public_keys, keys);
+}
+
+#[tokio::test]
+async fn forced_reseeds_that_miss_each_other_get_different_generations() {
+    let mut generations = BTreeSet::new();
+    // Three rounds, because the steps are random.
+    for _ in 0..3 {
+        let [mut replica, mut peer] = start_replicas();
+        peer.stop_server().await;
+        let admin = AdminClient::new(&replica.config).unwrap();
+        admin.reseed(None, true).await.unwrap();
+        generations.insert(replica.fetch_keys().await.seed_generation);
+        replica.stop_server().await;
+    }
+    assert!(generations.len() > 1);
 }
 
 #[test]

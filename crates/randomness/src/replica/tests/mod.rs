@@ -4,18 +4,25 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use asterism_http::ListenerConfig;
+use asterism_protocol::PublicKeyBytes;
 use asterism_storage::MemoryDisk;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 
-const DAY_MS: i64 = 86_400_000;
+mod clocks;
+mod reseeds;
+
+const HOUR_MS: i64 = 3_600_000;
+const DAY_MS: i64 = 24 * HOUR_MS;
 const WEEK_MS: i64 = 7 * DAY_MS;
 
 struct Machine {
     disk: Arc<MemoryDisk>,
     clock_error_ms: i64,
+    /// What a time daemon has added to both the wall clock and the monotonic clock.
+    slew_ms: u64,
     replica: Option<Replica>,
 }
 
@@ -45,6 +52,7 @@ impl Simulation {
             simulation.machines.push(Machine {
                 disk,
                 clock_error_ms: 0,
+                slew_ms: 0,
                 replica: None,
             });
             simulation.restart_replica(index).unwrap();
@@ -53,12 +61,11 @@ impl Simulation {
     }
 
     fn read_clock(&self, index: usize) -> ClockReading {
-        let wall_ms = self
-            .true_ms
-            .saturating_add_signed(self.machines[index].clock_error_ms);
+        let machine = &self.machines[index];
+        let monotonic_ms = self.true_ms + machine.slew_ms;
         ClockReading {
-            wall_ms,
-            monotonic_ms: self.true_ms,
+            wall_ms: monotonic_ms.saturating_add_signed(machine.clock_error_ms),
+            monotonic_ms,
         }
     }
 
@@ -92,17 +99,29 @@ impl Simulation {
     fn advance_time(&mut self, duration_ms: i64) {
         self.true_ms += duration_ms as u64;
         for index in self.list_running() {
-            for peer in self
-                .list_running()
-                .into_iter()
-                .filter(|&peer| peer != index)
-            {
+            let peers = (0..self.machines.len()).filter(|&peer| peer != index);
+            let updates = peers.map(|peer| {
+                self.machines[peer].replica.as_ref()?;
                 let known_ids = self.get_replica(index).list_chain_ids();
                 let update = self.get_replica(peer).build_update(&known_ids);
-                self.get_replica(index).handle_update(update);
-            }
+                self.get_replica(index).observe_peer_time(peer, &update);
+                Some(update)
+            });
+            let updates = updates.collect();
+            self.get_replica(index).merge_updates(updates);
             Replica::save_state_if_due(self.get_replica(index));
         }
+    }
+
+    fn set_clock_errors(&mut self, error_ms: i64) {
+        (self.machines.iter_mut()).for_each(|machine| machine.clock_error_ms = error_ms);
+    }
+
+    fn restart_after_outage(&mut self, downtime_ms: i64) {
+        (0..self.machines.len()).for_each(|index| self.stop_replica(index));
+        self.advance_time(downtime_ms);
+        (0..self.machines.len()).for_each(|index| self.restart_replica(index).unwrap());
+        self.advance_time(1);
     }
 
     fn get_key(&mut self, index: usize, epoch: u32) -> Result<PublicKeyBytes, KeyError> {
@@ -172,175 +191,6 @@ fn key_is_destroyed_in_memory_and_on_disk_exactly_when_its_epoch_ends() {
 }
 
 #[test]
-fn clock_a_week_ahead_destroys_no_key_even_across_a_restart() {
-    for replica_count in 1..=3 {
-        let mut simulation = Simulation::new(replica_count, 0);
-        let key = simulation.get_published_key(0, 100);
-        simulation.machines[0].clock_error_ms = WEEK_MS;
-        simulation.advance_time(1000);
-        assert!(is_unconfirmed(simulation.get_key(0, 100)));
-        simulation.restart_replica(0).unwrap();
-        simulation.advance_time(DAY_MS);
-        assert!(is_unconfirmed(simulation.get_key(0, 101)));
-        simulation.machines[0].clock_error_ms = 0;
-        for index in 0..replica_count {
-            assert_eq!(simulation.get_key(index, 100), Ok(key));
-        }
-    }
-}
-
-#[test]
-fn clock_ahead_within_the_epoch_does_not_end_it_early_after_a_restart() {
-    let mut simulation = Simulation::new(1, 0);
-    simulation.machines[0].clock_error_ms = 5 * DAY_MS;
-    simulation.restart_replica(0).unwrap();
-    simulation.advance_time(2 * DAY_MS);
-    simulation.machines[0].clock_error_ms = 0;
-    assert!(simulation.get_key(0, 100).is_ok());
-}
-
-#[test]
-fn clock_a_week_behind_does_not_extend_a_key() {
-    for replica_count in 1..=2 {
-        let mut simulation = Simulation::new(replica_count, 0);
-        simulation.machines[0].clock_error_ms = -WEEK_MS;
-        simulation.restart_replica(0).unwrap();
-        simulation.advance_time(6 * DAY_MS);
-        assert_eq!(
-            simulation.get_key(0, 100),
-            Err(KeyError::Destroyed(Epoch(100)))
-        );
-        assert!(simulation.get_key(0, 101).is_ok());
-    }
-}
-
-#[test]
-fn replicas_confirm_each_other_after_an_outage_across_two_boundaries() {
-    let mut simulation = Simulation::new(2, 0);
-    let key = simulation.get_published_key(0, 102);
-    simulation.stop_replica(0);
-    simulation.stop_replica(1);
-    simulation.advance_time(2 * WEEK_MS);
-    simulation.restart_replica(0).unwrap();
-    assert!(is_unconfirmed(simulation.get_key(0, 102)));
-    simulation.restart_replica(1).unwrap();
-    simulation.advance_time(1);
-    assert_eq!(
-        [0, 1].map(|index| simulation.get_key(index, 102)),
-        [Ok(key); 2]
-    );
-}
-
-#[test]
-fn single_replica_needs_the_operator_only_beyond_max_restart_gap() {
-    for (downtime_ms, needs_operator) in [(300_000, false), (300_001, true)] {
-        let mut simulation = Simulation::new(1, 0);
-        simulation.advance_time(6 * DAY_MS - 1000);
-        simulation.stop_replica(0);
-        simulation.advance_time(downtime_ms);
-        simulation.restart_replica(0).unwrap();
-        let true_ms = simulation.true_ms;
-        let replica = simulation.get_replica(0);
-        assert!(replica.confirm_epoch(Epoch(102), true_ms).is_err());
-        assert_eq!(
-            replica.confirm_epoch(Epoch(101), true_ms - 60_001),
-            Err(CommandError::ClockMismatch)
-        );
-        assert_eq!(is_unconfirmed(simulation.get_key(0, 101)), needs_operator);
-        simulation
-            .get_replica(0)
-            .confirm_epoch(Epoch(101), true_ms)
-            .unwrap();
-        assert!(simulation.get_key(0, 101).is_ok());
-    }
-}
-
-#[test]
-fn reseed_changes_only_future_keys_and_reaches_a_replica_that_was_down() {
-    let mut simulation = Simulation::new(2, 0);
-    let old_keys = [101, 102].map(|epoch| simulation.get_published_key(0, epoch));
-    simulation.stop_replica(1);
-    assert!(simulation.reseed(0, 100, 1).is_err());
-    assert!(simulation.reseed(0, 105, 1).is_err());
-    simulation.reseed(0, 102, 1).unwrap();
-    let new_key = simulation.get_published_key(0, 102);
-    assert_eq!(simulation.get_published_key(0, 101), old_keys[0]);
-    assert_ne!(new_key, old_keys[1]);
-
-    // The same request again, as in a replay.
-    simulation.reseed(0, 102, 1).unwrap();
-    simulation.advance_time(2 * WEEK_MS);
-    simulation.restart_replica(1).unwrap();
-    simulation.advance_time(1);
-    assert_eq!(
-        [0, 1].map(|index| simulation.get_key(index, 102)),
-        [Ok(new_key); 2]
-    );
-}
-
-#[test]
-fn replica_restored_from_before_a_reseed_serves_no_later_epoch_until_a_peer_answers() {
-    let mut simulation = Simulation::new(2, 0);
-    let backup = Arc::new(simulation.machines[0].disk.create_deep_copy());
-    simulation.reseed(0, 101, 1).unwrap();
-    simulation.advance_time(DAY_MS);
-    let [key, reseeded_key] = [100, 101].map(|epoch| simulation.get_published_key(1, epoch));
-    simulation.stop_replica(1);
-    simulation.machines[0].disk = backup;
-    simulation.restart_replica(0).unwrap();
-    assert_eq!(simulation.get_key(0, 100), Ok(key));
-
-    let refusal = Err(KeyError::Unverified(Epoch(100)));
-    simulation.advance_time(5 * DAY_MS - 1);
-    assert_eq!(simulation.get_key(0, 101), refusal);
-    simulation.advance_time(2 * DAY_MS + 1);
-    assert_eq!(simulation.get_key(0, 101), refusal);
-    simulation.restart_replica(0).unwrap();
-    assert_eq!(simulation.get_key(0, 101), refusal);
-    simulation.restart_replica(1).unwrap();
-    simulation.advance_time(1);
-    assert_eq!(simulation.get_key(0, 101), Ok(reseeded_key));
-}
-
-#[test]
-fn replica_whose_peer_is_down_needs_the_operator_only_beyond_max_restart_gap() {
-    for (downtime_ms, needs_operator) in [(300_000, false), (300_001, true)] {
-        let mut simulation = Simulation::new(2, 0);
-        (0..2).for_each(|index| simulation.stop_replica(index));
-        simulation.advance_time(downtime_ms);
-        simulation.restart_replica(0).unwrap();
-        simulation.advance_time(WEEK_MS);
-        assert_eq!(simulation.get_key(0, 101).is_err(), needs_operator);
-        let true_ms = simulation.true_ms;
-        let replica = simulation.get_replica(0);
-        replica.confirm_epoch(Epoch(101), true_ms).unwrap();
-        assert!(simulation.get_key(0, 101).is_ok());
-    }
-}
-
-#[test]
-fn reseed_is_refused_in_the_last_minute_before_its_epoch() {
-    let mut simulation = Simulation::new(1, 0);
-    simulation.advance_time(6 * DAY_MS - 60_001);
-    assert_eq!(simulation.reseed(0, 101, 1), Ok(()));
-    simulation.advance_time(1);
-    assert!(simulation.reseed(0, 101, 2).is_err());
-}
-
-#[test]
-fn concurrent_reseeds_converge() {
-    for first_epochs in [[101, 101], [101, 103], [103, 101]] {
-        let mut simulation = Simulation::new(2, 0);
-        for (index, first_epoch) in first_epochs.into_iter().enumerate() {
-            simulation.reseed(index, first_epoch, 1).unwrap();
-        }
-        simulation.advance_time(1);
-        let [first, second] = [0, 1].map(|index| simulation.get_replica(index).get_status());
-        assert_eq!(first, second);
-    }
-}
-
-#[test]
 fn key_is_not_reported_destroyed_until_the_file_is_overwritten() {
     let mut simulation = Simulation::new(1, 0);
     simulation.machines[0].disk.set_sync_failure(true);
@@ -381,7 +231,7 @@ fn first_seed_survives_power_loss_once_served_and_is_never_generated_again() {
         let [first_result, second_result] = [Some(seed % 16), None].map(|operation_limit| {
             simulation.restart_replica(0).unwrap();
             disk.set_operation_limit(operation_limit);
-            simulation.get_replica(0).generate_first_seed();
+            simulation.get_replica(0).merge_updates(Vec::new());
             disk.set_operation_limit(None);
             simulation.get_key(0, 100)
         });
