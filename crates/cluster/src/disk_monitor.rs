@@ -111,7 +111,7 @@ impl DiskMonitor {
         self.is_cluster_full
     }
 
-    /// True if this node knows a shard whose existing voters with free space are no majority.
+    /// True if this node leads a shard whose existing voters with free space are no majority.
     pub fn needs_low_voter(&self) -> bool {
         self.needs_low_voter
     }
@@ -239,20 +239,21 @@ impl DiskMonitor {
                 "free space crossed disk_reserve_mib"
             );
         }
-        let needs_low_voter = self.poll_own_vote(now_ms, demand) || demand.needs_low_voter;
+        let needs_low_voter = demand.needs_low_voter;
         if (space, needs_low_voter) != (self.announced_space, self.needs_low_voter) {
             (self.announced_space, self.needs_low_voter) = (space, needs_low_voter);
             peers.request_pings();
         }
         self.update_cluster_space(context, sync, peers);
-        if !self.is_low() || self.is_cluster_full {
+        if self.poll_own_vote(now_ms, demand) || !self.is_low() || self.is_cluster_full {
             self.unpaused_ms = now_ms;
         }
         self.should_pause_shards = now_ms >= self.unpaused_ms + PAUSE_DELAY_MS;
     }
 
     /// Returns whether a shard may need this low disk for an election. Only a leader knows the
-    /// existing voters, since a paused replica misses their changes.
+    /// existing voters, since a paused replica misses their changes. This node may just be cut off, so
+    /// only a leader stops the intake.
     fn poll_own_vote(&mut self, now_ms: u64, demand: &ReplicaDemand) -> bool {
         let since_ms = self.leaderless_since_ms.unwrap_or(now_ms);
         self.leaderless_since_ms =

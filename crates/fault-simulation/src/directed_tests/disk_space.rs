@@ -143,6 +143,15 @@ fn full_disks_are_replaced_in_turn() {
 }
 
 #[test]
+fn low_disk_that_hears_no_peer_does_not_stop_the_others() {
+    let mut simulation = start_cluster(create_scenario(600, 1));
+    set_free_bytes(&simulation, NodeId(3), RESERVE_BYTES * 7 / 8);
+    simulation.block_links(NodeId(3), 600_000, [0.0, 1.0]);
+    simulation.run_for(20_000);
+    assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
+}
+
+#[test]
 fn low_disk_votes_until_the_replicas_of_a_dead_node_have_moved() {
     let mut simulation = start_cluster(Scenario {
         storage_node_count: 5,
