@@ -1,6 +1,7 @@
 //! The plaintext model: what was sent, what was answered, and which counts follow from that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use asterism_protocol::Epoch;
 use asterism_shard::ShardId;
@@ -31,6 +32,12 @@ pub(crate) struct Model {
     pub closed_epochs: BTreeSet<Epoch>,
     /// The incomplete epochs, whose counts are lower bounds.
     pub stopped_epochs: BTreeSet<Epoch>,
+    /// The last time at which the faults may have left a group without a majority.
+    pub last_outage_ms: u64,
+    /// The last time at which a reader had every row that was due.
+    pub last_timely_read_ms: u64,
+    /// When the commits were made that only the lost nodes of a recovery may have had.
+    pub node_loss_ms: Option<Range<u64>>,
     /// The highest counts that a finished read of each shard has returned.
     pub observed_rows: BTreeMap<(Epoch, ShardId), Rows>,
 }
@@ -69,6 +76,13 @@ impl Model {
                 &tracked.report,
             );
         }
+    }
+
+    /// Returns whether faults beyond the tolerance may have destroyed every copy of a report: it
+    /// never left the relays, or only the lost nodes had it.
+    pub fn may_be_lost(&self, tracked: &TrackedReport) -> bool {
+        let loss_ms = self.node_loss_ms.as_ref();
+        (tracked.committed_ms).is_none_or(|time_ms| loss_ms.is_some_and(|ms| ms.contains(&time_ms)))
     }
 
     /// Returns the number of reports that satisfy `is_included`, and the rows that they reveal.

@@ -44,10 +44,9 @@ pub(crate) fn decode_rows(page: &RowPage) -> Rows {
 
 impl Simulation {
     pub fn start_readers(&mut self) {
+        self.model.last_timely_read_ms = self.now_ms;
         self.read_random_shard();
-        if self.scenario.profile != Profile::Overlapping {
-            self.check_timeliness();
-        }
+        self.check_timeliness();
     }
 
     pub fn read_shard(
@@ -73,6 +72,9 @@ impl Simulation {
     fn read_random_shard(&mut self) {
         let interval_ms = self.rng.random_range(0..150);
         self.schedule_event(interval_ms, Self::read_random_shard);
+        if !self.has_healthy_majority() {
+            self.model.last_outage_ms = self.now_ms;
+        }
         let Some(process) = self.select_ready_process() else {
             return;
         };
@@ -131,8 +133,11 @@ impl Simulation {
             target,
             create_rows_query(),
             move |simulation, result| {
-                let Ok(ShardResponse::Rows(page)) = result else {
-                    return;
+                let page = match result {
+                    Ok(ShardResponse::Rows(page)) => page,
+                    Err(ReadError::UnknownEpoch(_)) => return handler(simulation, Rows::new()),
+                    // `check_timeliness` limits for how long reads may fail.
+                    _ => return,
                 };
                 let rows = decode_rows(&page);
                 simulation.model.check_upper_bound(target.0, &rows);
@@ -158,15 +163,25 @@ impl Simulation {
 
     fn check_timeliness(&mut self) {
         self.schedule_event(TIMELINESS_CHECK_INTERVAL_MS, Self::check_timeliness);
+        let due_ms = self.now_ms - REVEAL_DEADLINE_MS;
+        let last_outage_ms = self.model.last_outage_ms;
+        assert!(
+            self.model
+                .last_timely_read_ms
+                .max(last_outage_ms + REVEAL_DEADLINE_MS)
+                >= due_ms,
+            "P3: every read has failed for {REVEAL_DEADLINE_MS} ms although a majority is up"
+        );
+        if self.scenario.profile == Profile::Overlapping && last_outage_ms > due_ms {
+            return;
+        }
         let Some(process) = self.select_ready_process() else {
             return;
         };
-        let due_ms = self.now_ms - REVEAL_DEADLINE_MS;
         let epoch = self.scenario.schedule.epoch_at(due_ms);
         let (_, due_rows) = self.model.compute_rows(epoch, |tracked| {
-            tracked
-                .committed_ms
-                .is_some_and(|time_ms| time_ms <= due_ms)
+            (tracked.committed_ms).is_some_and(|time_ms| time_ms <= due_ms)
+                && !self.model.may_be_lost(tracked)
         });
         self.collect_due_rows(process, (epoch, ShardId(0)), Rows::new(), due_rows);
     }
@@ -179,6 +194,7 @@ impl Simulation {
         due_rows: Rows,
     ) {
         if shard.0 == self.scenario.shard_count {
+            self.model.last_timely_read_ms = self.now_ms;
             return assert_at_least(&all_rows, &due_rows, "P3: a reveal is overdue");
         }
         self.read_rows(process, (epoch, shard), move |simulation, rows| {

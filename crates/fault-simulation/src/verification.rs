@@ -72,18 +72,18 @@ impl Simulation {
         }
     }
 
-    /// A node that was damaged on purpose may have lost its copy since it reported it.
+    /// A node whose disk was replaced during the close may have lost its copy since it reported it.
     fn check_result_copies(&self, epoch: Epoch) {
         let directory = Path::new("results").join(epoch.to_string());
         for shard in 0..self.scenario.shard_count {
             let prefix = format!("shard-{shard}-");
-            let holders = self.hosts.iter().filter(|(id, host)| {
+            let holders = self.hosts.values().filter(|host| {
                 let names = host
                     .disk
                     .list_directory(&directory)
                     .expect("listing never fails");
                 names.iter().any(|name| name.starts_with(&prefix))
-                    || self.faults.damaged_nodes.contains(id)
+                    || host.disk_replaced_ms >= Some(self.scenario.schedule.close_ms(epoch))
             });
             assert!(
                 holders.count() > self.scenario.get_minority_size(),
@@ -222,16 +222,14 @@ impl Simulation {
     }
 
     fn verify_results(&mut self, epoch: Epoch, counters: &ShardCounters, rows: &Rows) {
-        let (acknowledged_count, lower) = self
-            .model
-            .compute_rows(epoch, |tracked| tracked.acknowledged_ms.is_some());
+        let is_marked = self.model.stopped_epochs.contains(&epoch);
+        let (acknowledged_count, lower) = self.model.compute_rows(epoch, |tracked| {
+            tracked.acknowledged_ms.is_some() && !(is_marked && self.model.may_be_lost(tracked))
+        });
         let (unrefused_count, upper) = self
             .model
             .compute_rows(epoch, |tracked| tracked.unrefused_attempt_count > 0);
         assert_at_least(&upper, rows, "P1: a refused or repeated report is counted");
-        if self.model.stopped_epochs.contains(&epoch) {
-            return assert!(counters.accepted <= unrefused_count);
-        }
         assert_at_least(rows, &lower, "P1: an acknowledged report is not counted");
         let expected = acknowledged_count..=unrefused_count;
         assert!(
@@ -239,6 +237,10 @@ impl Simulation {
             "P1: accepted is {}, expected {expected:?}",
             counters.accepted
         );
+        if is_marked && self.model.node_loss_ms.is_some() {
+            // A recovery may have frozen the epoch, with reports between two shards.
+            return;
+        }
         assert_eq!(
             (counters.counted + counters.sealed, counters.invalid),
             (counters.accepted, 0)

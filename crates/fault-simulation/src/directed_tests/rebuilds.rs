@@ -39,11 +39,13 @@ fn count_acknowledgements(simulation: &mut Simulation, duration_ms: u64) -> usiz
         .count()
 }
 
-#[test]
-fn rebuild_converges_over_a_link_that_is_slower_than_the_log() {
+fn rebuild_over_slow_link(bytes_per_ms: u64) {
     let mut simulation = start_loaded_cluster(Profile::Overlapping);
     (0..8).for_each(|_| simulation.send_new_reports());
-    simulation.network.bytes_per_ms.insert(FAULTY_NODE, 60);
+    simulation
+        .network
+        .bytes_per_ms
+        .insert(FAULTY_NODE, bytes_per_ms);
     simulation.inject_empty_disk(FAULTY_NODE, 100);
     simulation.run_for(3000);
     simulation.wait_for_status("the replicas are rebuilt", 140_000, |status| {
@@ -51,6 +53,18 @@ fn rebuild_converges_over_a_link_that_is_slower_than_the_log() {
     });
     simulation.network.bytes_per_ms.clear();
     simulation.finish_run();
+}
+
+#[test]
+fn rebuild_converges_over_a_link_that_is_slower_than_the_log() {
+    rebuild_over_slow_link(60);
+}
+
+/// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production.
+#[test]
+#[should_panic(expected = "expected that the replicas are rebuilt")]
+fn known_issue_follower_below_the_floor_of_the_throttle_never_catches_up_under_load() {
+    rebuild_over_slow_link(12);
 }
 
 #[test]

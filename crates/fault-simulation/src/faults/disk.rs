@@ -65,8 +65,7 @@ impl Simulation {
     /// Restores a copy in the worst position: the nodes that have the later entries are down, and
     /// the restored node would complete a majority of nodes that lack them.
     pub(super) fn inject_old_disk(&mut self, id: NodeId, duration_ms: u64) {
-        // A lagging node learns the log positions from pings, so the copy is older than one.
-        let age_ms = duration_ms.clamp(1000, 6000);
+        let age_ms = duration_ms.min(6000);
         let others = self
             .hosts
             .iter()
@@ -80,6 +79,11 @@ impl Simulation {
                 .insert(lagging, self.now_ms + age_ms);
         }
         let disk = self.hosts[&id].disk.create_deep_copy();
+        // A lagging node learns the log positions from pings. For a younger copy without any trace,
+        // see `known_issue_rollback_without_a_trace_loses_reports_while_its_witness_is_down`.
+        if age_ms < 1000 {
+            disk.remount();
+        }
         self.schedule_step(id, age_ms, move |simulation| {
             current
                 .into_iter()
@@ -103,8 +107,9 @@ impl Simulation {
     pub fn replace_disk(&mut self, id: NodeId, disk: MemoryDisk, duration_ms: u64) {
         self.inject_crash(id, duration_ms);
         self.faults.damaged_nodes.push(id);
+        let now_ms = self.now_ms;
         let host = self.get_host_mut(id);
-        host.disk = disk;
+        (host.disk, host.disk_replaced_ms) = (disk, Some(now_ms));
         host.deleted_epochs.clear();
         host.observed_epochs.clear();
     }

@@ -175,12 +175,25 @@ impl Simulation {
     /// Runs the next step of a fault after `delay_ms`, unless node `id` is removed by then.
     fn schedule_step(&mut self, id: NodeId, delay_ms: u64, step: impl FnOnce(&mut Self) + 'static) {
         self.faults.active_count += 1;
+        if let Some(host) = self.hosts.get_mut(&id) {
+            host.fault_count += 1;
+        }
         self.schedule_event(delay_ms, move |simulation| {
             simulation.faults.active_count -= 1;
-            if simulation.hosts.contains_key(&id) {
+            if let Some(host) = simulation.hosts.get_mut(&id) {
+                host.fault_count -= 1;
                 step(simulation);
             }
         });
+    }
+
+    /// Returns whether every group has a majority of nodes that are ready and have no fault.
+    pub fn has_healthy_majority(&self) -> bool {
+        let hosts = self.hosts.values().filter(|host| host.is_storage);
+        let faulty_hosts = hosts.filter(|host| {
+            host.fault_count > 0 || self.now_ms < host.paused_until_ms || !host.is_ready()
+        });
+        faulty_hosts.count() <= self.scenario.get_minority_size()
     }
 
     pub fn get_host_mut(&mut self, id: NodeId) -> &mut Host {

@@ -8,6 +8,8 @@ use crate::simulation::Simulation;
 
 /// Longer than every retry of a read or an intake from before the loss.
 pub(crate) const OUTAGE_MS: u64 = 12_000;
+/// Without faults, every replica has applied a report and its reveal this soon after the commit.
+const PIPELINE_DELAY_MS: u64 = 3000;
 
 impl Simulation {
     /// Runs the scenario's load with one recovery at a random time.
@@ -22,6 +24,7 @@ impl Simulation {
 
     /// Erases nodes 2 and 3, and recovers from node 1, which was down for the last `lag_ms`.
     pub fn recover_from_survivor(&mut self, lag_ms: u64) {
+        self.model.node_loss_ms = Some(self.now_ms - PIPELINE_DELAY_MS..self.now_ms);
         if lag_ms > 0 {
             self.inject_crash(NodeId(1), lag_ms + 100);
             // The collector-only node would keep a later copy of the metadata.
@@ -73,6 +76,7 @@ impl Simulation {
         // All collectors share one cache here, and it must not keep the keys of a stopped node.
         self.workload.revealed_keys.clear();
         let lost_nodes = lost_nodes.to_vec();
+        self.model.node_loss_ms.get_or_insert(0..0).end = u64::MAX;
         self.run_until("the recovery succeeds", 60_000, |simulation| {
             let lost_nodes = lost_nodes.clone();
             match simulation.send_command(id, AdminCommand::Recover { lost_nodes }) {
@@ -87,5 +91,6 @@ impl Simulation {
                 outcome => outcome == Some(Ok(())),
             }
         });
+        self.model.node_loss_ms.get_or_insert(0..0).end = self.now_ms;
     }
 }

@@ -8,7 +8,6 @@ use asterism_storage::MemoryDisk;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
-use crate::scenario::Profile;
 use crate::simulation::Simulation;
 
 /// Exceeds the age of a status, so that `check-stop` sees the effect of the previous operation.
@@ -68,11 +67,9 @@ impl Simulation {
         let others = self.hosts.iter();
         let others = others.filter(|&(&other, host)| other != id && host.is_storage);
         let lagging_count = self.scenario.get_minority_size();
-        // Overlapping faults can isolate the node whose evidence excuses a remount from waiting.
-        let is_file_copy = self.scenario.profile == Profile::Overlapping || self.rng.random();
         let restore = Restore {
             node: id,
-            method: if is_file_copy {
+            method: if self.rng.random() {
                 RestoreMethod::FileCopy
             } else {
                 RestoreMethod::BlockSnapshot
@@ -94,10 +91,6 @@ impl Simulation {
 
     /// Copies, erases and restores the disks of four nodes. Each phase has its own random order.
     pub fn inject_disk_sequence(&mut self, _: NodeId, _: u64) {
-        // `check-stop` cannot see damage that no node has read yet.
-        if self.faults.has_hidden_damage {
-            return;
-        }
         let mut nodes = self.hosts.keys().copied().sample(&mut self.rng, 4);
         let mut operations = VecDeque::new();
         for (operation, probability) in [

@@ -19,6 +19,9 @@ const RESTART_DELAY_MS: u64 = 500;
 pub(crate) struct Host {
     pub is_storage: bool,
     pub disk: MemoryDisk,
+    pub disk_replaced_ms: Option<u64>,
+    /// The faults of this node that have not ended.
+    pub fault_count: usize,
     pub process: Option<Process>,
     pub clock_offset_ms: i64,
     /// Replaces the budget that each start draws.
@@ -56,6 +59,8 @@ impl Host {
         Self {
             is_storage,
             disk: MemoryDisk::new(rng.random()),
+            disk_replaced_ms: None,
+            fault_count: 0,
             process: None,
             clock_offset_ms: 0,
             memory_budget_mib: None,
