@@ -1,10 +1,12 @@
 //! Reads and prepares a data directory. This blocks, and ends before the node takes any event.
 //!
-//! The replicas of a damaged log lose their identities here, and rejoin as learners.
+//! The replicas of a damaged log lose their identities here, and rejoin as learners. A file that stays
+//! unreadable counts as damaged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use asterism_cluster_api::{ClusterConfig, Genesis, NodeId};
 use asterism_protocol::Epoch;
@@ -25,7 +27,7 @@ use crate::message::RollbackRisk;
 use crate::metadata::{Metadata, ResultId};
 use crate::node_state::{NodeState, ReplicaRecord, update_origin};
 use crate::stored::WithPath;
-use crate::tuning::Tuning;
+use crate::tuning::{READ_RETRY_COUNT, READ_RETRY_DELAY_MS, Tuning};
 
 /// The environment of a [`crate::Node`].
 pub struct NodeOptions {
@@ -39,6 +41,8 @@ pub struct NodeOptions {
     pub disk: Arc<dyn Disk>,
     /// Seeds every random choice. It must be secret and differ at each start.
     pub seed: [u8; 32],
+    /// Blocks between the attempts to read a file at the start.
+    pub sleep: fn(Duration),
 }
 
 /// Why a node cannot be initialized, started or kept running.
@@ -118,14 +122,46 @@ pub(crate) struct StoredNode {
 }
 
 impl StoredNode {
-    pub fn read_directory(disk: &dyn Disk, context: &mut Context) -> Result<Self, NodeError> {
+    pub fn read_directory(
+        disk: &dyn Disk,
+        context: &mut Context,
+        sleep: fn(Duration),
+    ) -> Result<Self, NodeError> {
+        for _ in 0..READ_RETRY_COUNT {
+            match Self::read_files(disk, context, false) {
+                Err(NodeError::Storage(error)) if error.get_unreadable_range().is_some() => {
+                    tracing::error!(%error, "a file is unreadable; reading it again");
+                    sleep(Duration::from_millis(READ_RETRY_DELAY_MS));
+                }
+                result => return result,
+            }
+        }
+        Self::read_files(disk, context, true)
+    }
+
+    fn read_files(
+        disk: &dyn Disk,
+        context: &mut Context,
+        is_last_attempt: bool,
+    ) -> Result<Self, NodeError> {
         let root = Path::new("");
         let inventory = Inventory::read_directory(disk, root).with_path(root)?;
+        let is_readable = |path: &PathBuf| {
+            let result = disk.open_file(path);
+            result.is_ok_and(|file| file.read_at(0, &mut [0]).is_ok())
+        };
+        // An outage of the whole volume may end, and may affect the peers too.
+        let is_damage = |error: &StorageError| {
+            error.is_corrupt()
+                || is_last_attempt
+                    && error.get_unreadable_range().is_some()
+                    && inventory.files.iter().any(is_readable)
+        };
         inventory.isolate_strays(disk).with_path(root)?;
         let reserve_file = disk.open_file(Path::new(layout::RESERVE_FILE));
         let mut stored = Self {
             boot_id: context.rng.random(),
-            state: read_state(disk, context)?,
+            state: read_state(disk, context, &is_damage)?,
             epochs: list_epochs(disk)?,
             results: list_results(disk, &inventory.files)?,
             logs: BTreeMap::new(),
@@ -134,12 +170,17 @@ impl StoredNode {
             available_bytes: disk.get_available_bytes().unwrap_or(0),
             reserve_file_bytes: reserve_file.and_then(|file| file.get_size()).unwrap_or(0),
         };
-        stored.recover_logs(disk, context)?;
+        stored.recover_logs(disk, context, &is_damage)?;
         stored.inspect_disk(disk);
         Ok(stored)
     }
 
-    fn recover_logs(&mut self, disk: &dyn Disk, context: &mut Context) -> Result<(), StorageError> {
+    fn recover_logs(
+        &mut self,
+        disk: &dyn Disk,
+        context: &mut Context,
+        is_damage: &dyn Fn(&StorageError) -> bool,
+    ) -> Result<(), StorageError> {
         let (state, mut logs) = (&mut self.state, Vec::new());
         for &epoch in &self.epochs {
             if disk
@@ -161,7 +202,7 @@ impl StoredNode {
                 &mut self.recovered_logs,
             );
             let log = match result {
-                Err(error) if error.is_corrupt() => {
+                Err(error) if is_damage(&error) => {
                     tracing::error!(%error, "a log is damaged; rebuilding its replicas from peers");
                     context.counters.repair_count += 1;
                     // The identities must be gone before the evidence is.
@@ -217,7 +258,11 @@ impl StoredNode {
     }
 }
 
-fn read_state(disk: &dyn Disk, context: &mut Context) -> Result<NodeState, NodeError> {
+fn read_state(
+    disk: &dyn Disk,
+    context: &mut Context,
+    is_damage: &dyn Fn(&StorageError) -> bool,
+) -> Result<NodeState, NodeError> {
     let node_id = context.node_id;
     match NodeState::read_file(disk) {
         Ok(Some(state)) if state.node_id == node_id => Ok(state),
@@ -225,7 +270,7 @@ fn read_state(disk: &dyn Disk, context: &mut Context) -> Result<NodeState, NodeE
             actual: state.node_id,
             expected: node_id,
         }),
-        Err(error) if !error.is_corrupt() => Err(error.into()),
+        Err(error) if !is_damage(&error) => Err(error.into()),
         Ok(None) | Err(_) => {
             tracing::warn!(
                 "the data directory is new, or its node state is damaged; joining with new replicas"

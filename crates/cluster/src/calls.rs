@@ -7,6 +7,7 @@ use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardResponse};
 
 use crate::event::Reply;
+use crate::ids::{RaftGroupId, ReplicaId};
 use crate::message::{Request, Response};
 
 const CALL_TIMEOUT_MS: u64 = 5000;
@@ -32,6 +33,8 @@ pub(crate) enum Continuation {
     ReadShard(Epoch, ShardId, Reply<Result<ShardResponse, ReadError>>),
     Status(Reply<Result<ClusterStatus, Health>>),
     Command(Reply<Result<(), AdminError>>),
+    /// The status that decides whether this replica is rebuilt.
+    UnreadableReplica(RaftGroupId, ReplicaId),
     NodeCommand(Reply<Result<(), AdminError>>),
     /// The read of the metadata that makes a committed command visible on this node.
     CommandResult(Reply<Result<(), AdminError>>),

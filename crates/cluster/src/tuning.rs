@@ -8,6 +8,9 @@ pub const TICK_INTERVAL_MS: u64 = 50;
 pub(crate) const HEARTBEAT_TICKS: u64 = 5;
 pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = HEARTBEAT_TICKS * TICK_INTERVAL_MS;
 
+/// A read that fails with `EIO` is repeated this often before the file counts as damaged.
+pub(crate) const READ_RETRY_COUNT: u32 = 30;
+pub(crate) const READ_RETRY_DELAY_MS: u64 = 1000;
 pub(crate) const MIB: u64 = 1 << 20;
 /// Keeps the metadata log small, since a segment is the unit of truncation.
 const METADATA_SEGMENT_BYTES: u64 = 64 << 10;

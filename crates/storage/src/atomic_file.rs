@@ -28,7 +28,7 @@ pub fn read_atomic(disk: &dyn Disk, path: &Path, version: u32) -> Result<Option<
     let content = match read_file(disk, path) {
         Ok(content) => content,
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        Err(error) => return Err(StorageError::io(path, error)),
+        Err(error) => return Err(StorageError::read(path, 0..u64::MAX, error)),
     };
     let (stored_version, payload) = decode_content(&content)
         .ok_or_else(|| StorageError::corrupt(path, "checksum or magic number mismatch"))?;

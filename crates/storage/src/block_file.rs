@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::fmt;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -145,7 +146,7 @@ pub struct BlockReader {
 impl BlockReader {
     /// Opens a file and verifies its footer. A missing or truncated file is corrupt.
     pub fn open(disk: &dyn Disk, path: &Path) -> Result<Self> {
-        let convert_error = |error| convert_read_error(path, error);
+        let convert_error = |error| convert_read_error(path, 0..0, error);
         let file = disk.open_file(path).map_err(convert_error)?;
         let footer_offset = file
             .get_size()
@@ -153,7 +154,7 @@ impl BlockReader {
             .saturating_sub(FOOTER_BYTES as u64);
         let mut footer = [0; FOOTER_BYTES];
         file.read_at(footer_offset, &mut footer)
-            .map_err(convert_error)?;
+            .map_err(|error| convert_read_error(path, footer_offset..u64::MAX, error))?;
         let (size_bytes, version) = decode_footer(&footer)
             .ok_or_else(|| StorageError::corrupt(path, "the footer is missing or damaged"))?;
         if version != FORMAT_VERSION {
@@ -273,17 +274,18 @@ impl BlockReader {
     }
 
     fn read_physical(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let range = offset..offset + buffer.len() as u64;
         self.file
             .read_at(offset, buffer)
-            .map_err(|error| convert_read_error(self.path(), error))
+            .map_err(|error| convert_read_error(self.path(), range, error))
     }
 }
 
-fn convert_read_error(path: &Path, error: io::Error) -> StorageError {
+fn convert_read_error(path: &Path, range: Range<u64>, error: io::Error) -> StorageError {
     match error.kind() {
         io::ErrorKind::NotFound => StorageError::corrupt(path, "the file is missing"),
         io::ErrorKind::UnexpectedEof => StorageError::corrupt(path, "the file is truncated"),
-        _ => StorageError::io(path, error),
+        _ => StorageError::read(path, range, error),
     }
 }
 

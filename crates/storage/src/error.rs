@@ -1,7 +1,10 @@
 //! The error type of all storage operations.
 
 use std::io;
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+const EIO: i32 = 5;
 
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -16,6 +19,8 @@ pub enum StorageError {
         path: PathBuf,
         /// The operating system's error.
         source: io::Error,
+        /// The offsets of the failed read, unless the operation was another one.
+        read_range: Option<Range<u64>>,
     },
     /// A file is missing, truncated or damaged.
     #[error("{path} is corrupt: {reason}")]
@@ -41,6 +46,29 @@ impl StorageError {
         Self::Io {
             path: path.into(),
             source,
+            read_range: None,
+        }
+    }
+
+    /// Creates a [`StorageError::Io`] for a read of the offsets `range`.
+    pub fn read(path: impl Into<PathBuf>, range: Range<u64>, source: io::Error) -> Self {
+        Self::Io {
+            path: path.into(),
+            source,
+            read_range: Some(range),
+        }
+    }
+
+    /// Returns the file and the offsets of a read that has failed with `EIO`. That may be a bad
+    /// sector or a checksum error of the file system, but also an outage of the volume.
+    pub fn get_unreadable_range(&self) -> Option<(&Path, Range<u64>)> {
+        match self {
+            Self::Io {
+                path,
+                source,
+                read_range: Some(range),
+            } if source.raw_os_error() == Some(EIO) => Some((path, range.clone())),
+            _ => None,
         }
     }
 

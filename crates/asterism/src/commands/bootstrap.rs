@@ -69,7 +69,11 @@ pub fn run_command(Arguments { config, source }: Arguments) -> Result<()> {
     let has_claim = target_claim.try_exists()?;
     // A node repairs a corrupt state from its peers, so that must not prevent its start.
     let has_target_state = has_state(target).or_else(|error| match error.downcast_ref() {
-        Some(NodeError::Storage(cause)) if cause.is_corrupt() => Ok(true),
+        Some(NodeError::Storage(cause))
+            if cause.is_corrupt() || cause.get_unreadable_range().is_some() =>
+        {
+            Ok(true)
+        }
         _ => Err(error),
     })?;
     let message = if has_target_state {

@@ -22,7 +22,6 @@ use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::state_file::StateFile;
 
-const EIO: i32 = 5;
 const MAX_OPEN_FILE_COUNT: usize = 64;
 
 #[derive(Default)]
@@ -236,9 +235,7 @@ impl ResultStore {
         result: ResultId,
         error: StorageError,
     ) -> bool {
-        // A bad sector, or a checksum error of the file system, appears as EIO.
-        let is_unreadable =
-            matches!(&error, StorageError::Io { source, .. } if source.raw_os_error() == Some(EIO));
+        let is_unreadable = error.get_unreadable_range().is_some();
         if !error.is_corrupt() && !is_unreadable {
             context.send_signal(Signal::IoFailed(error));
             return false;

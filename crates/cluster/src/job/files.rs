@@ -1,5 +1,6 @@
 //! Reads, writes and verifies the immutable files of checkpoints and results, and verifies the logs.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -182,6 +183,17 @@ impl DownloadFiles {
     pub(super) fn remove_directory(&self, disk: &dyn Disk) -> std::io::Result<()> {
         inventory::remove_directory(disk, &self.directory)
     }
+}
+
+/// Returns whether a read of the offsets `range`, as far as the file has them, fails with `EIO`.
+pub(super) fn is_range_unreadable(disk: &dyn Disk, path: &Path, range: Range<u64>) -> bool {
+    let result = disk.open_file(path).and_then(|file| {
+        let size_bytes = range.end.min(file.get_size()?).saturating_sub(range.start);
+        file.read_at(range.start, &mut vec![0; size_bytes as usize])
+    });
+    result.is_err_and(|error| {
+        (StorageError::read(path, range, error).get_unreadable_range()).is_some()
+    })
 }
 
 /// The rest of a file that the scrub verifies.

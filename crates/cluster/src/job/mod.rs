@@ -6,6 +6,7 @@ mod worker;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -93,6 +94,8 @@ pub(crate) enum Task {
     ListDirectories(Vec<PathBuf>),
     DeletePart(DeletionStep),
     VerifyPart(ScrubStep),
+    /// Repeats a read of these offsets.
+    ProbeRead(RaftGroupId, ReplicaId, PathBuf, Range<u64>),
     /// Does nothing, but after every job that the replica has started.
     AwaitCheckpoint(RaftGroupId, ScrubStep, StorageError),
 }
@@ -125,6 +128,10 @@ pub(crate) enum Outcome {
     /// Has the offset of the rest of the file, if any.
     PartVerified(ScrubStep, Result<Option<u64>>),
     CheckpointAwaited(ScrubStep, StorageError),
+    ReadProbed {
+        replica: (RaftGroupId, ReplicaId),
+        is_unreadable: bool,
+    },
     None,
 }
 
@@ -163,7 +170,7 @@ impl Job {
             | Task::CloseFiles(_)
             | Task::ListDirectories(_)
             | Task::DeletePart(_) => JobQueue::Deletion,
-            Task::VerifyPart(_) => JobQueue::Scrub,
+            Task::VerifyPart(_) | Task::ProbeRead(..) => JobQueue::Scrub,
         };
         Self { queue, id, task }
     }
@@ -250,6 +257,10 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
             let result = step.verify_part(disk);
             Outcome::PartVerified(step, result)
         }
+        Task::ProbeRead(group, id, path, range) => Outcome::ReadProbed {
+            replica: (group, id),
+            is_unreadable: files::is_range_unreadable(disk, &path, range),
+        },
         Task::AwaitCheckpoint(_, step, error) => Outcome::CheckpointAwaited(step, error),
     }
 }

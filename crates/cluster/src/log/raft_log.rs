@@ -60,7 +60,8 @@ impl StoredEntry {
             Err(error)
                 if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
             {
-                Err(StorageError::io(path, error))
+                let range = offset..offset + data.len() as u64;
+                Err(StorageError::read(path, range, error))
             }
             _ => Err(StorageError::corrupt(
                 path,

@@ -35,7 +35,8 @@ pub(crate) fn recover_log(
     let mut end_position = segments.front().map_or(0, |first| first.start_position);
     let mut content = Vec::new();
     for segment in &segments {
-        read_file(disk, &segment.path, &mut content).with_path(&segment.path)?;
+        read_file(disk, &segment.path, &mut content)
+            .map_err(|error| StorageError::read(&segment.path, 0..u64::MAX, error))?;
         if let Some(version) = find_later_version(&content) {
             let path = segment.path.clone();
             return Err(StorageError::UnsupportedVersion { path, version });

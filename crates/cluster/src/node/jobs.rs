@@ -124,6 +124,10 @@ impl Node {
                     self.handle_file_error(owner, error);
                 }
             }
+            Outcome::ReadProbed {
+                replica,
+                is_unreadable,
+            } => (self.read_prober).finish_read(context, &mut self.disk, replica, is_unreadable),
             Outcome::None => {}
         }
     }
@@ -199,8 +203,13 @@ impl Node {
     }
 
     /// Rebuilds the replica if `error` is damage, and stops the node for a later format. After an
-    /// I/O error the replica retries by itself.
-    fn handle_replica_error(&mut self, group: RaftGroupId, id: ReplicaId, error: StorageError) {
+    /// I/O error the replica retries by itself, and a read that keeps failing becomes damage.
+    pub(super) fn handle_replica_error(
+        &mut self,
+        group: RaftGroupId,
+        id: ReplicaId,
+        error: StorageError,
+    ) {
         let context = &mut self.context;
         match error {
             _ if !self.state.current.has_replica(group, id) => {}
@@ -208,7 +217,10 @@ impl Node {
                 self.replicas
                     .rebuild_replica(context, &mut self.state, &self.sync, group, &error);
             }
-            StorageError::Io { .. } => self.disk.record_error(context, &error),
+            StorageError::Io { .. } => {
+                self.read_prober.record_error(group, id, &error);
+                self.disk.record_error(context, &error);
+            }
             StorageError::UnsupportedVersion { .. } => {
                 context.actions.push_front(Action::Stop(error))
             }

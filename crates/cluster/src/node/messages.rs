@@ -326,6 +326,14 @@ impl Node {
                         .ok_or_else(|| inspector.explain_missing_status())
                 }
             }),
+            Continuation::UnreadableReplica(group, id) => {
+                if let Response::Status(status) = response
+                    && let Some(error) =
+                        (self.read_prober).confirm_damage(context.node_id, (group, id), &status)
+                {
+                    self.handle_replica_error(group, id, error);
+                }
+            }
             Continuation::Command(reply) => requests::finish_command(context, response, reply),
             Continuation::NodeCommand(reply) => reply(requests::convert_command_response(response)),
             Continuation::CommandResult(reply) => reply(metadata_result.map_err(Into::into)),

@@ -17,7 +17,7 @@ use crate::context::{Context, Signal};
 use crate::control::{ConfirmedClock, Controller, HealthTracker, RandomnessObserver};
 use crate::disk_monitor::DiskMonitor;
 use crate::event::{Action, Event};
-use crate::files::{Deleter, Downloader, ResultStore, Scrubber, Uploader};
+use crate::files::{Deleter, Downloader, ReadProber, ResultStore, Scrubber, Uploader};
 use crate::ingest::{Intake, IntakeRouter};
 use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
@@ -46,6 +46,7 @@ pub struct Node {
     downloader: Downloader,
     deleter: Deleter,
     scrubber: Scrubber,
+    read_prober: ReadProber,
     rollback: RollbackDetector,
     intakes: IntakeRouter,
     recovery: RecoveryCoordinator,
@@ -110,7 +111,7 @@ impl Node {
     pub fn open(options: NodeOptions) -> Result<Self, NodeError> {
         let rng = StdRng::from_seed(options.seed);
         let mut context = Context::new(options.node_id, options.config, options.tuning, rng);
-        let stored = StoredNode::read_directory(&*options.disk, &mut context)?;
+        let stored = StoredNode::read_directory(&*options.disk, &mut context, options.sleep)?;
         let state = stored.state;
         let mut peers = PeerTable::new(context.node_id, state.cluster_version);
         peers.publish_addresses(&mut context, &state.addresses);
@@ -132,6 +133,7 @@ impl Node {
             uploader: Uploader::default(),
             downloader: Downloader::default(),
             scrubber: Scrubber::default(),
+            read_prober: ReadProber::default(),
             intakes: IntakeRouter::default(),
             recovery: RecoveryCoordinator::default(),
             randomness: RandomnessObserver::default(),
@@ -337,6 +339,7 @@ impl Node {
     fn tick_files(&mut self) {
         let (context, is_ready) = (&mut self.context, self.sync.is_ready());
         self.uploader.handle_tick(context, &self.replicas);
+        self.read_prober.handle_tick(context, &self.state);
         self.downloader
             .handle_tick(context, borrow_download_targets!(self));
         if !self.downloader.is_downloading_result()

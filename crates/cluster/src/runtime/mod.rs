@@ -70,6 +70,7 @@ pub fn start_node(
         tuning: Tuning::default(),
         disk: disk.clone(),
         seed: rand::random(),
+        sleep: std::thread::sleep,
     };
     let gauges = metrics::register_metrics(registry);
     let (started_sender, started) = std::sync::mpsc::channel();

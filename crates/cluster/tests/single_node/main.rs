@@ -55,5 +55,6 @@ fn create_options(disk: Arc<dyn Disk>, checkpoint_interval_bytes: u64) -> NodeOp
         },
         disk,
         seed: [1; 32],
+        sleep: drop,
     }
 }

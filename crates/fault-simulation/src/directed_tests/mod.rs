@@ -3,6 +3,7 @@
 mod clocks;
 mod commit_rate;
 mod disk_space;
+mod failing_files;
 mod health;
 mod idle_epochs;
 mod lost_history;

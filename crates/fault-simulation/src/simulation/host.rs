@@ -138,6 +138,7 @@ impl Simulation {
             tuning: self.scenario.tuning.clone(),
             disk: disk.clone(),
             seed: self.rng.random(),
+            sleep: drop,
         };
         let Ok(node) = Node::open(options) else {
             return self.schedule_event(RESTART_DELAY_MS, move |simulation| {

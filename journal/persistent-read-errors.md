@@ -1,0 +1,15 @@
+# A bad sector was retried forever
+
+**Found by** a review of the journal, the tests and the documents' limits.
+
+**Symptom.** If every read of `node-state` or a log segment failed with `EIO`, the node exited at each start. With such a checkpoint it ran, but its replica never recovered.
+
+**Cause.** Only a wrong checksum counted as damage, and every I/O error as transient.
+
+**Fix.** A read that fails with `EIO` is repeated 30 times, a second apart, and the file then counts as damaged. Treating the first error as damage was rejected: one
+outage of shared storage would discard every replica of a group. For the same reason, a running node first checks that the group has a majority on disks that report no failure.
+A starting node cannot ask its peers, so it checks that it can read some other file.
+
+**Tests.** `file_with_a_bad_sector_is_rebuilt_from_the_peers` and `read_errors_that_end_discard_nothing`.
+
+**Cost.** Such a start takes 30 s longer. A log that is unreadable for that long on a starting majority, while their other files are readable, needs `recover` like a wrong checksum.
