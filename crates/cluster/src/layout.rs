@@ -5,6 +5,7 @@
 //! anchor                                     empty; its inode tells the directory from a copy
 //! reserve                                    released when the disk is full
 //! metadata/DISK/…                            as below
+//! obsolete/NAME                              removed files of the metadata, until they are overwritten
 //! epochs/EPOCH/closed                        stands for a tombstone that is not saved yet
 //! epochs/EPOCH/DISK/log/POSITION             log segments
 //! epochs/EPOCH/DISK/SHARD-REPLICA/manifest   the current checkpoint
@@ -29,6 +30,7 @@ pub(crate) const ANCHOR_FILE: &str = "anchor";
 pub(crate) const RESERVE_FILE: &str = "reserve";
 pub(crate) const EPOCHS_DIRECTORY: &str = "epochs";
 pub(crate) const RESULTS_DIRECTORY: &str = "results";
+pub(crate) const OBSOLETE_DIRECTORY: &str = "obsolete";
 /// Holds result files during their download.
 pub(crate) const DOWNLOADS_DIRECTORY: &str = "downloads";
 pub(crate) const DOWNLOAD_FILE: &str = "result";
@@ -53,6 +55,8 @@ pub(crate) fn get_entry_type(path: &Path) -> Option<EntryType> {
             Some(Directory)
         }
         [DOWNLOADS_DIRECTORY, DOWNLOAD_FILE] => Some(File),
+        [OBSOLETE_DIRECTORY] => Some(Directory),
+        [OBSOLETE_DIRECTORY, name] => parse_hex_name(name).map(|_| File),
         [EPOCHS_DIRECTORY | RESULTS_DIRECTORY, epoch, ..] if !is_epoch(epoch) => None,
         [EPOCHS_DIRECTORY | RESULTS_DIRECTORY, _] => Some(Directory),
         [RESULTS_DIRECTORY, ..] => parse_result_path(path).map(|_| File),
@@ -90,6 +94,15 @@ fn get_type_in_disk_directory(names: &[&str]) -> Option<EntryType> {
             .map(|_| File),
         _ => None,
     }
+}
+
+/// Returns whether the file at `path` is a log segment or a checkpoint of the metadata.
+pub(crate) fn may_hold_key(path: &Path) -> bool {
+    let name = path.file_name().and_then(|name| name.to_str());
+    path.starts_with("metadata")
+        && name.is_some_and(|name| {
+            parse_hex_name(name).is_some() || FileSet::parse_name(name).is_some()
+        })
 }
 
 /// Parses the name of a disk, a file set or a log segment.

@@ -34,6 +34,7 @@ mod control;
 #[cfg(test)]
 mod decoder_tests;
 mod disk_monitor;
+mod erasing_disk;
 mod event;
 mod files;
 #[cfg(fuzzing)]

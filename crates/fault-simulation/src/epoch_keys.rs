@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use asterism_cluster_api::{ClusterView, EpochState, NodeId};
 use asterism_protocol::Epoch;
-use asterism_storage::{Disk, MemoryDisk};
+use asterism_storage::{Disk, File, MemoryDisk};
 
 use crate::simulation::Simulation;
 
@@ -22,12 +22,16 @@ impl EpochKeys {
         let mut paths = disk.list_files(Path::new("")).expect("listing never fails");
         paths.retain(|path| {
             let file = disk.open_file(path).expect("the file was listed");
-            let mut content = vec![0; file.get_size().expect("reads never fail") as usize];
-            file.read_at(0, &mut content).expect("reads never fail");
-            let mut keys = self.keys.get(&epoch).into_iter().flatten();
-            keys.any(|key| memchr::memmem::find(&content, key).is_some())
+            self.contains_key(&*file, epoch)
         });
         paths
+    }
+
+    pub fn contains_key(&self, file: &dyn File, epoch: Epoch) -> bool {
+        let mut content = vec![0; file.get_size().expect("the handle is valid") as usize];
+        let mut keys = self.keys.get(&epoch).into_iter().flatten();
+        file.read_at(0, &mut content).is_ok()
+            && keys.any(|key| memchr::memmem::find(&content, key).is_some())
     }
 }
 

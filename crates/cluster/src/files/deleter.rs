@@ -29,8 +29,6 @@ pub(crate) struct Deleter {
     stored_epochs: BTreeSet<Epoch>,
     queue: VecDeque<Deletion>,
     is_running: bool,
-    /// No step starts before this time.
-    retry_ms: u64,
     /// The logs whose unused directories are deleted or in `queue`.
     swept_logs: BTreeSet<LogId>,
     /// The log whose directories a job is listing, unless that listing is outdated.
@@ -50,6 +48,8 @@ struct Deletion {
     first_safe_job_id: u64,
     /// Set by the first step.
     step_bytes: Option<u64>,
+    /// After a failure, the other deletions run until this time.
+    retry_ms: u64,
 }
 
 impl Deleter {
@@ -58,7 +58,6 @@ impl Deleter {
             stored_epochs,
             queue: VecDeque::new(),
             is_running: false,
-            retry_ms: 0,
             swept_logs: BTreeSet::new(),
             sweeping_log: None,
             is_space_scarce: false,
@@ -127,30 +126,32 @@ impl Deleter {
             self.key_eraser.poll_start(metadata, replicas);
         }
         if self.swept_logs.contains(&LogId::Metadata)
-            && self.queue.iter().all(|deletion| deletion.epoch.is_some())
+            && !(self.queue.iter()).any(|deletion| deletion.directory.starts_with("metadata"))
         {
             self.key_eraser.poll_completion(replicas);
         }
+        self.key_eraser.poll_overwrite(context);
         let (now_ms, log_bytes) = (context.now_ms(), replicas.sum_log_sizes());
         if log_bytes != self.last_log_write.0 {
             self.last_log_write = (log_bytes, now_ms);
         }
-        if self.is_running || now_ms < self.retry_ms {
+        if self.is_running {
             return;
         }
         // A recovery or a fork of the metadata can reopen an epoch.
         let tombstone = &state.current.tombstone;
         self.queue
             .retain(|deletion| deletion.epoch.is_none_or(|epoch| tombstone.contains(epoch)));
-        if self.queue.is_empty() {
-            for epoch in self.iterate_pending_epochs(state).collect::<Vec<_>>() {
-                let directory = layout::get_root_directory(LogId::Epoch(epoch));
-                self.queue_deletion(context, directory, Some(epoch));
-            }
+        for epoch in self.iterate_pending_epochs(state).collect::<Vec<_>>() {
+            let directory = layout::get_root_directory(LogId::Epoch(epoch));
+            self.queue_deletion(context, directory, Some(epoch));
         }
-        let Some(deletion) = self.queue.front() else {
+        let Some(index) = (self.queue.iter()).position(|deletion| now_ms >= deletion.retry_ms)
+        else {
             return self.start_sweep(context, state, sync, peers, replicas);
         };
+        self.queue.rotate_left(index);
+        let deletion = &self.queue[0];
         if !context.has_finished_jobs_before(deletion.first_safe_job_id) {
             return;
         }
@@ -200,10 +201,14 @@ impl Deleter {
             }
             Ok(progress) => deletion.step_bytes = Some(progress.step_bytes),
             Err(error) => {
-                self.retry_ms = context.now_ms() + RETRY_DELAY_MS;
+                deletion.retry_ms = context.now_ms() + RETRY_DELAY_MS;
                 context.send_signal(Signal::IoFailed(error));
             }
         }
+    }
+
+    pub fn finish_overwrite(&mut self, context: &mut Context, result: Result<()>) {
+        self.key_eraser.finish_overwrite(context, result);
     }
 
     fn start_sweep(
@@ -214,9 +219,10 @@ impl Deleter {
         peers: &PeerTable,
         replicas: &ReplicaSet,
     ) {
-        let epoch_logs = self.stored_epochs.iter().copied().map(LogId::Epoch);
+        let epochs = self.stored_epochs.iter().copied();
+        let live_epochs = epochs.filter(|&epoch| !state.current.tombstone.contains(epoch));
         self.sweeping_log = std::iter::once(LogId::Metadata)
-            .chain(epoch_logs)
+            .chain(live_epochs.map(LogId::Epoch))
             .find(|&log| {
                 !self.swept_logs.contains(&log)
                     && self.may_sweep(context, state, sync, peers, replicas, log)
@@ -261,11 +267,15 @@ impl Deleter {
     }
 
     fn queue_deletion(&mut self, context: &Context, directory: PathBuf, epoch: Option<Epoch>) {
+        if (self.queue.iter()).any(|deletion| deletion.directory == directory) {
+            return;
+        }
         self.queue.push_back(Deletion {
             directory,
             epoch,
             first_safe_job_id: context.next_job_id(),
             step_bytes: None,
+            retry_ms: 0,
         });
     }
 

@@ -2,16 +2,22 @@
 //!
 //! The close zeroes an epoch's `hash_key` in the metadata, but the log entry that created the epoch
 //! and the earlier checkpoints still contain it. So the node starts a new log segment, writes a
-//! checkpoint, and removes the earlier segments and the files of former replicas. It does the same
-//! after each start and each change of its replica, because it does not know those files' age.
-//! See `journal/epoch-key-erasure.md`.
+//! checkpoint, removes the earlier segments and the files of former replicas, and overwrites them
+//! ([`crate::erasing_disk`]). It does the same after each start and each change of its replica, because
+//! it does not know those files' age. See `journal/epoch-key-erasure.md`.
 
 use asterism_protocol::Epoch;
+use asterism_storage::Result;
 
+use crate::context::{Context, Signal};
 use crate::ids::{LogId, RaftGroupId, ReplicaId};
+use crate::job::Task;
 use crate::metadata::{Metadata, Tombstone};
 use crate::node_state::NodeState;
 use crate::replica::{ReplicaSet, SnapshotState};
+
+/// Removed files are overwritten at this interval too, which frees their space.
+const OVERWRITE_INTERVAL_MS: u64 = 5000;
 
 #[derive(Default)]
 pub(super) struct KeyEraser {
@@ -21,6 +27,12 @@ pub(super) struct KeyEraser {
     running: Option<Tombstone>,
     /// The closed epochs at the start of the last complete erasure.
     completed: Option<Tombstone>,
+    /// Like `running`, once that erasure has removed its files.
+    removed: Option<Tombstone>,
+    /// `removed` at the start of the overwrite in progress.
+    overwritten: Option<Tombstone>,
+    is_overwriting: bool,
+    next_overwrite_ms: u64,
 }
 
 impl KeyEraser {
@@ -36,6 +48,7 @@ impl KeyEraser {
         if self.replica != replica {
             *self = Self {
                 replica,
+                is_overwriting: self.is_overwriting,
                 ..Self::default()
             };
         }
@@ -54,7 +67,7 @@ impl KeyEraser {
                     && matches!(replica.snapshot, SnapshotState::Unneeded)
             }),
         };
-        if is_due && self.running.is_none() {
+        if is_due && self.running.is_none() && self.removed.is_none() {
             self.running = closed;
             if let Some(log) = replicas.get_log_mut(LogId::Metadata) {
                 log.start_erasure();
@@ -66,7 +79,24 @@ impl KeyEraser {
     pub fn poll_completion(&mut self, replicas: &mut ReplicaSet) {
         let log = replicas.get_log_mut(LogId::Metadata);
         if self.running.is_some() && log.is_none_or(|log| log.is_erasure_complete()) {
-            self.completed = self.running.take();
+            (self.removed, self.next_overwrite_ms) = (self.running.take(), 0);
+        }
+    }
+
+    pub fn poll_overwrite(&mut self, context: &mut Context) {
+        if !self.is_overwriting && context.now_ms() >= self.next_overwrite_ms {
+            self.next_overwrite_ms = context.now_ms() + OVERWRITE_INTERVAL_MS;
+            (self.is_overwriting, self.overwritten) = (true, self.removed.clone());
+            context.start_job(Task::EraseObsoleteFiles);
+        }
+    }
+
+    pub fn finish_overwrite(&mut self, context: &mut Context, result: Result<()>) {
+        self.is_overwriting = false;
+        match (result, self.overwritten.take()) {
+            (Ok(()), None) => {}
+            (Ok(()), closed) => (self.completed, self.removed) = (closed, None),
+            (Err(error), _) => context.send_signal(Signal::IoFailed(error)),
         }
     }
 }

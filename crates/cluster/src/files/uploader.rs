@@ -32,13 +32,16 @@ struct Transfer {
 impl Uploader {
     pub fn open_snapshot(
         context: &mut Context,
-        replicas: &ReplicaSet,
+        replicas: &mut ReplicaSet,
         caller: Caller,
         group: RaftGroupId,
     ) -> Result<(), Unavailable> {
-        let replica = (replicas.get(&group))
+        let replica = (replicas.get_mut(&group))
             .filter(|replica| replica.is_active() && replica.has_member(caller.node))
             .ok_or(Unavailable::NotReady)?;
+        if !replica.poll_snapshot() {
+            return Err(Unavailable::NotReady);
+        }
         let directory = replica.directory.clone();
         context.start_job(Task::OpenSnapshot(caller, group, replica.id, directory));
         Ok(())

@@ -48,13 +48,14 @@ impl DeletionStep {
 fn compute_step_bytes(disk: &dyn Disk, directory: &Path) -> std::io::Result<u64> {
     let mut size_bytes = 0;
     for path in Inventory::read_directory(disk, directory)?.files {
-        size_bytes += disk.open_file(&path)?.get_size()?;
+        let file = disk.open_file(&path);
+        size_bytes += file.and_then(|file| file.get_size()).unwrap_or(0);
     }
     Ok(MIN_STEP_BYTES.max(size_bytes / MAX_STEP_COUNT))
 }
 
 /// Frees up to `step_bytes` below `directory`, and returns whether it is gone. `marker` is
-/// durably created first, and kept.
+/// durably created first, and kept. A file that cannot be removed fails only the last step.
 fn delete_part(
     disk: &dyn Disk,
     directory: &Path,
@@ -68,17 +69,26 @@ fn delete_part(
             .or_else(|_| disk.create_file(marker))?;
         disk.sync_directory(directory)?;
     }
-    let mut remaining_bytes = step_bytes;
+    let (mut remaining_bytes, mut result) = (step_bytes, Ok(()));
     for path in paths {
-        let file = disk.open_file(&path)?;
-        let size_bytes = file.get_size()?;
-        if size_bytes > remaining_bytes {
-            file.set_size(size_bytes - remaining_bytes)?;
+        // The removal of a file needs no permission to open it.
+        let file = disk.open_file(&path).ok();
+        let size_bytes = (file.as_ref()).map_or(0, |file| file.get_size().unwrap_or(0));
+        let truncate_file =
+            |size_bytes| (file.as_ref()).is_some_and(|file| file.set_size(size_bytes).is_ok());
+        if size_bytes > remaining_bytes && truncate_file(size_bytes - remaining_bytes) {
             return Ok(false);
         }
-        disk.remove_file(&path)?;
-        remaining_bytes -= size_bytes;
+        match disk.remove_file(&path) {
+            Ok(()) => remaining_bytes = remaining_bytes.saturating_sub(size_bytes),
+            Err(error) => {
+                truncate_file(0);
+                let message = format!("cannot remove {}: {error}", path.display());
+                result = result.and(Err(std::io::Error::new(error.kind(), message)));
+            }
+        }
     }
+    result?;
     if marker.is_none() {
         inventory::remove_directory(disk, directory)?;
     }

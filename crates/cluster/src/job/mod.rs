@@ -21,6 +21,7 @@ pub(crate) use worker::{
 };
 
 use crate::checkpoint::Checkpoint;
+use crate::erasing_disk::{ErasingDisk, erase_obsolete_files};
 use crate::ids::{DiskId, LogId, RaftGroupId, ReplicaId};
 use crate::layout;
 use crate::log::{LogWrite, StoredEntry};
@@ -93,6 +94,7 @@ pub(crate) enum Task {
     RemoveDownload(u64, Box<DownloadFiles>),
     ListDirectories(Vec<PathBuf>),
     DeletePart(DeletionStep),
+    EraseObsoleteFiles,
     VerifyPart(ScrubStep),
     /// Repeats a read of these offsets.
     ProbeRead(RaftGroupId, ReplicaId, PathBuf, Range<u64>),
@@ -125,6 +127,7 @@ pub(crate) enum Outcome {
     DownloadRemoved(u64, Option<Box<DownloadFiles>>),
     DirectoriesListed(io::Result<Vec<PathBuf>>),
     PartDeleted(Result<DeletionProgress>),
+    ObsoleteFilesErased(Result<()>),
     /// Has the offset of the rest of the file, if any.
     PartVerified(ScrubStep, Result<Option<u64>>),
     CheckpointAwaited(ScrubStep, StorageError),
@@ -169,6 +172,7 @@ impl Job {
             Task::ResizeReserve { .. }
             | Task::CloseFiles(_)
             | Task::ListDirectories(_)
+            | Task::EraseObsoleteFiles
             | Task::DeletePart(_) => JobQueue::Deletion,
             Task::VerifyPart(_) | Task::ProbeRead(..) => JobQueue::Scrub,
         };
@@ -178,9 +182,10 @@ impl Job {
 
 /// Runs `job` on the disk with which its node was opened. This blocks.
 pub fn execute_job(job: Job, disk: &Arc<dyn Disk>) -> JobResult {
+    let disk: Arc<dyn Disk> = Arc::new(ErasingDisk(disk.clone()));
     JobResult {
         job_id: job.id,
-        outcome: execute_task(job.task, disk),
+        outcome: execute_task(job.task, &disk),
     }
 }
 
@@ -253,6 +258,10 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
             Outcome::DirectoriesListed(deletion::list_children(disk, &parents))
         }
         Task::DeletePart(step) => Outcome::PartDeleted(step.execute(disk)),
+        Task::EraseObsoleteFiles => Outcome::ObsoleteFilesErased(
+            erase_obsolete_files(disk)
+                .map_err(|error| StorageError::io(layout::OBSOLETE_DIRECTORY, error)),
+        ),
         Task::VerifyPart(step) => {
             let result = step.verify_part(disk);
             Outcome::PartVerified(step, result)

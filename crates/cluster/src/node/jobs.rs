@@ -78,6 +78,10 @@ impl Node {
                 let offer = opened.map(|opened| self.uploader.create_offer(context, owner, opened));
                 self.send_file_response(caller, owner, offer.map(Response::Transfer));
             }
+            // The file may be overwritten since its removal. The scrub finds real damage.
+            Outcome::ChunkRead(caller, FileOwner::Replica(RaftGroupId::Metadata, _), Err(_)) => {
+                context.send_response(caller, Response::Failed(Unavailable::UnknownTransfer));
+            }
             Outcome::ChunkRead(caller, owner, chunk) => {
                 self.send_file_response(caller, owner, chunk.map(Response::Chunk));
             }
@@ -105,6 +109,7 @@ impl Node {
                 );
             }
             Outcome::PartDeleted(result) => self.deleter.finish_step(context, result),
+            Outcome::ObsoleteFilesErased(result) => self.deleter.finish_overwrite(context, result),
             Outcome::PartVerified(step, result) => {
                 if let (ScrubTarget::File(FileOwner::Result(id)), Ok(None)) = (step.target, &result)
                     && self.results.unreadable_results().contains(&id)

@@ -16,6 +16,7 @@ use crate::boot::{NodeError, NodeOptions, StoredNode};
 use crate::context::{Context, Signal};
 use crate::control::{ConfirmedClock, Controller, HealthTracker, RandomnessObserver};
 use crate::disk_monitor::DiskMonitor;
+use crate::erasing_disk::ErasingDisk;
 use crate::event::{Action, Event};
 use crate::files::{Deleter, Downloader, ReadProber, ResultStore, Scrubber, Uploader};
 use crate::ingest::{Intake, IntakeRouter};
@@ -111,7 +112,8 @@ impl Node {
     pub fn open(options: NodeOptions) -> Result<Self, NodeError> {
         let rng = StdRng::from_seed(options.seed);
         let mut context = Context::new(options.node_id, options.config, options.tuning, rng);
-        let stored = StoredNode::read_directory(&*options.disk, &mut context, options.sleep)?;
+        let disk = ErasingDisk(options.disk);
+        let stored = StoredNode::read_directory(&disk, &mut context, options.sleep)?;
         let state = stored.state;
         let mut peers = PeerTable::new(context.node_id, state.cluster_version);
         peers.publish_addresses(&mut context, &state.addresses);

@@ -36,6 +36,10 @@ pub(super) struct ApplyQueue {
     /// does not wake the worker by itself.
     apply_trigger_index: u64,
     needs_maintenance: bool,
+    /// The metadata before this index may have the key of an epoch that is closed now.
+    last_close_index: u64,
+    /// The next job writes a checkpoint, unless the last one has at least this index.
+    min_checkpoint_index: u64,
     /// The state after the entry at `dispatched_index`.
     dispatched_state: GroupState,
     /// The later committed states, by index.
@@ -61,6 +65,8 @@ impl ApplyQueue {
             applied_index: index,
             apply_trigger_index: index,
             needs_maintenance: false,
+            last_close_index: 0,
+            min_checkpoint_index: 0,
             dispatched_state: checkpoint.state.clone(),
             state_changes: VecDeque::new(),
         }
@@ -151,7 +157,9 @@ impl Replica {
         let blocks_erasure = self.checkpoint.index < self.apply_queue.applied_index
             && (store.get_entry(self.checkpoint.index + 1))
                 .is_some_and(|entry| entry.position() < log.erasure_position());
-        let checkpoint = (blocks_erasure || has_disk_space && self.is_checkpoint_due(context, log))
+        let is_required =
+            blocks_erasure || self.checkpoint.index < self.apply_queue.min_checkpoint_index;
+        let checkpoint = (is_required || has_disk_space && self.is_checkpoint_due(context, log))
             .then(|| self.plan_checkpoint());
         let apply_queue = &mut self.apply_queue;
         let first_index = apply_queue.dispatched_index + 1;
@@ -261,8 +269,20 @@ impl Replica {
             context.now_ms(),
         );
         self.progress = output.progress;
+        if let (Some(previous), Some(next)) = (&self.metadata, &output.metadata)
+            && previous.get_tombstone() != next.get_tombstone()
+        {
+            self.apply_queue.last_close_index = self.apply_queue.applied_index;
+        }
         self.metadata = output.metadata;
         Ok(output.result)
+    }
+
+    /// Returns whether the checkpoint has no key of a closed epoch, and otherwise requests such a
+    /// checkpoint. The confirmation of a deletion does not wait for a node that joins later.
+    pub fn poll_snapshot(&mut self) -> bool {
+        self.apply_queue.min_checkpoint_index = self.apply_queue.last_close_index;
+        self.checkpoint.index >= self.apply_queue.last_close_index
     }
 
     /// Returns whether the state machine has applied every entry of this leader's log.

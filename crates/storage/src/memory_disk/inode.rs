@@ -14,6 +14,7 @@ pub(super) struct Inode {
     content: Vec<u8>,
     synced_size: usize,
     pub(super) is_unreadable: bool,
+    pub(super) is_unremovable: bool,
     /// The durable content of each modified sector, by offset. It ends at `synced_size`.
     synced_sectors: BTreeMap<usize, Vec<u8>>,
     /// Modified sectors that a failed fsync marked clean. No fsync writes them until they change.

@@ -100,6 +100,13 @@ impl MemoryDisk {
         Ok(())
     }
 
+    /// Sets whether every removal of a file fails.
+    pub fn set_removal_failure(&self, path: &Path, is_failing: bool) -> io::Result<()> {
+        let state = self.state.lock();
+        state.namespace.get_file(path)?.lock().is_unremovable = is_failing;
+        Ok(())
+    }
+
     /// Inverts a random bit of a random non-empty file at or below `path`, and returns that file.
     pub fn flip_random_bit(&self, path: &Path) -> Option<PathBuf> {
         let state = &mut *self.state.lock();
@@ -243,6 +250,9 @@ impl Disk for MemoryDisk {
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         let namespace = &mut self.begin_modification()?.namespace;
         namespace.check_not_directory(path)?;
+        if (namespace.get_file(path)).is_ok_and(|inode| inode.lock().is_unremovable) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         if namespace.get_entry(path).is_some() {
             namespace.apply_unsynced([(path.into(), None)].into());
         }
