@@ -56,13 +56,16 @@ fn node_that_joins_after_the_close_never_gets_the_key() {
     while simulation.model.closed_epochs.is_empty() {
         limit_space(&mut simulation);
     }
+    // With one more node, the metadata group would depend on a zone.
     let id = NodeId(5);
-    let command = AdminCommand::AddNode(create_member(id, true));
-    assert_eq!(simulation.send_command(NodeId(1), command), Some(Ok(())));
-    let host = Host::new(true, &mut simulation.rng);
-    let disk = host.disk.clone();
-    simulation.hosts.insert(id, host);
-    simulation.start_node(id);
+    for id in [id, NodeId(6)] {
+        let command = AdminCommand::AddNode(create_member(id, true));
+        assert_eq!(simulation.send_command(NodeId(1), command), Some(Ok(())));
+        let host = Host::new(true, &mut simulation.rng);
+        simulation.hosts.insert(id, host);
+        simulation.start_node(id);
+    }
+    let disk = simulation.hosts[&id].disk.clone();
     for _ in 0..250 {
         limit_space(&mut simulation);
         let paths = simulation.model.epoch_keys.find_files(&disk, Epoch(0));

@@ -9,9 +9,8 @@ use crate::{Profile, Scenario, start_simulation};
 
 const FAULTY_NODE: NodeId = NodeId(3);
 
-/// Returns a cluster at the start of an epoch, whose log grows faster than a snapshot transfers.
-fn start_loaded_cluster(profile: Profile) -> Simulation {
-    let scenario = Scenario {
+fn create_scaled_scenario(profile: Profile) -> Scenario {
+    Scenario {
         profile,
         tuning: Tuning {
             segment_bytes: 16 << 10,
@@ -23,8 +22,15 @@ fn start_loaded_cluster(profile: Profile) -> Simulation {
             ..Tuning::default()
         },
         ..create_scenario(170, 1)
-    };
-    let mut simulation = start_simulation(scenario);
+    }
+}
+
+/// Returns a cluster at the start of an epoch, whose log grows faster than a snapshot transfers.
+fn start_loaded_cluster(profile: Profile) -> Simulation {
+    add_load(start_simulation(create_scaled_scenario(profile)))
+}
+
+fn add_load(mut simulation: Simulation) -> Simulation {
     (0..7).for_each(|_| simulation.send_new_reports());
     simulation.run_for(20_000);
     simulation
@@ -39,8 +45,7 @@ fn count_acknowledgements(simulation: &mut Simulation, duration_ms: u64) -> usiz
         .count()
 }
 
-fn rebuild_over_slow_link(bytes_per_ms: u64) {
-    let mut simulation = start_loaded_cluster(Profile::Overlapping);
+fn rebuild_over_slow_link(mut simulation: Simulation, bytes_per_ms: u64) {
     (0..8).for_each(|_| simulation.send_new_reports());
     simulation
         .network
@@ -57,14 +62,18 @@ fn rebuild_over_slow_link(bytes_per_ms: u64) {
 
 #[test]
 fn rebuild_converges_over_a_link_that_is_slower_than_the_log() {
-    rebuild_over_slow_link(60);
+    rebuild_over_slow_link(start_loaded_cluster(Profile::Overlapping), 60);
 }
 
 /// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production.
 #[test]
 #[should_panic(expected = "expected that the replicas are rebuilt")]
 fn known_issue_follower_below_the_floor_of_the_throttle_never_catches_up_under_load() {
-    rebuild_over_slow_link(12);
+    // Readers would add their deadline of 30 s, which a leader on that link misses.
+    let mut simulation = Simulation::new(create_scaled_scenario(Profile::Overlapping));
+    simulation.restart_nodes();
+    simulation.start_clients();
+    rebuild_over_slow_link(add_load(simulation), 20);
 }
 
 #[test]
