@@ -30,8 +30,7 @@ of the node, and each start and close of an epoch. The choice was made by reason
 
 Result files and `node-state` have no key. The keys of the Oblivious HTTP gateway and the signing keys belong to no epoch.
 
-A node that joins the metadata group just after a close can download a snapshot from before it. It erases that one too, but
-may already have confirmed the deletion.
+Freed blocks and a node that joins just after a close were [covered later](key-in-freed-blocks.md).
 
 ## Check
 
