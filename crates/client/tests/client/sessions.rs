@@ -284,3 +284,24 @@ async fn scheduler_that_starts_a_process_for_each_pass_delivers() {
         sleep(DAY).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the single value was dropped")]
+async fn known_issue_single_value_after_the_last_session_is_dropped() {
+    let (relays, store) = (MockRelays::new(), MemoryStore::default());
+    relays.mock.lock().mode = Mode::SingleValue;
+    let mut config = create_relay_config();
+    config.metrics = crate::mock::create_config_with_mode(Mode::SingleValue).metrics;
+    let client = relays.open_client(config.clone(), &store);
+    client.record("m1", &VALUES).unwrap();
+    run_session(&client, 60 * SECOND).await;
+    assert_eq!(relays.mock.lock().reports.len(), 1);
+    // The application exits a minute later, and next runs in the following epoch.
+    client.record("m0", &VALUES).unwrap();
+    run_session(&client, 60 * SECOND).await;
+    drop(client);
+    sleep(7 * DAY).await;
+    run_session(&relays.open_client(config, &store), 60 * SECOND).await;
+    let report_count = relays.mock.lock().reports.len();
+    assert_eq!(report_count, 2, "the single value was dropped");
+}

@@ -1,0 +1,12 @@
+# A single value after an epoch's last session is dropped
+
+**Found by** a review of the journal, the tests and the documents' limits.
+
+**Symptom.** A metric with one value per epoch loses a value that is recorded after the epoch's last session, such as at the exit of a weekly run. `flush` delivers it, and the application gets the drop `Expired` otherwise.
+
+**Cause.** The value needs its epoch's randomness key, which is destroyed before the next run, and it must not count in a later epoch.
+
+**Not fixed.** A library gets no time to run after a recording at exit, so no schedule of sessions can deliver that value. For values in the middle of a run, [several schedules](session-budget.md) within the limit of 8 sessions were modelled,
+and none reached release 0.2, which had up to 167. Evaluating at each recording would tell the randomness service when the client measures, and would not cover the exit either.
+
+**Test.** `known_issue_single_value_after_the_last_session_is_dropped` is expected to fail.
