@@ -34,6 +34,13 @@ impl Metadata {
         })
     }
 
+    /// Returns whether any incident has `code`, whether or not it is acknowledged.
+    pub(super) fn has_incident_code(&self, code: CauseCode) -> bool {
+        self.incidents
+            .iter()
+            .any(|incident| incident.cause.has_code(code))
+    }
+
     pub(super) fn iterate_open_incidents(&self) -> impl Iterator<Item = &Cause> {
         let incidents = self.incidents.iter();
         incidents

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_cluster_api::{EpochState, NodeId};
+use asterism_cluster_api::{CauseCode, EpochState, NodeId};
 use asterism_protocol::{Epoch, Metric};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -152,10 +152,7 @@ impl Metadata {
 
     /// Returns whether the removal of lost nodes has left fewer copies than `node remove` permits.
     pub(super) fn lacks_storage_nodes(&self) -> bool {
-        let has_removed_nodes = self.members.len() + 1 < usize::from(self.next_node_id.0);
-        let is_recovered = Generation::from_counter(self.version) > Generation::default();
-        (self.settings.replication_factor.is_some() || is_recovered)
-            && has_removed_nodes
+        self.has_incident_code(CauseCode::RemovedNodeNotErased)
             && self.count_started_storage_nodes() < self.get_required_node_count()
     }
 

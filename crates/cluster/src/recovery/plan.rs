@@ -10,7 +10,7 @@ use asterism_shard::{ShardAudit, ShardId};
 
 use super::{Generation, NodeSurvey, Promotion, ReplicaSurvey};
 use crate::ids::RaftGroupId;
-use crate::metadata::{EpochRecord, Metadata, RecoveryChanges};
+use crate::metadata::{EpochRecord, Metadata, RecoveryChanges, ResultId};
 
 /// What the operator asked for.
 #[derive(Clone, Default)]
@@ -126,19 +126,35 @@ impl Surveys {
             .or_else(|| self.plan_metric_audit(metadata));
         let mut lost_members = scope.lost_nodes.iter().copied();
         let lost_member = lost_members.find(|node| metadata.members.contains_key(node));
-        if step.is_some() {
-            self.check_members(scope, metadata.members.keys())?;
+        if let Some(node) = lost_member {
+            // `node remove` would wait forever for a copy of a lost result file.
+            let mut epochs = metadata.epochs.keys();
+            if step.is_none()
+                && epochs.all(|&epoch| self.list_lost_results(metadata, epoch).is_empty())
+            {
+                return Err(RecoveryError::NothingLost(node));
+            }
         }
-        match (step, lost_member) {
-            (None, None) => Ok(Step::Finish),
-            (None, Some(node)) => Err(RecoveryError::NothingLost(node)),
-            (Some(step), None) => Ok(step),
-            // The removal makes every node ignore them, so no audit can become outdated.
-            (Some(_), Some(_)) => Ok(Step::Commit(RecoveryChanges {
+        // The removal makes every node ignore them, so no audit can become outdated.
+        let removal = lost_member.map(|_| {
+            Step::Commit(RecoveryChanges {
                 lost_nodes: scope.lost_nodes.clone(),
                 ..RecoveryChanges::default()
-            })),
-        }
+            })
+        });
+        let Some(step) = removal.or(step) else {
+            return Ok(Step::Finish);
+        };
+        self.check_members(scope, metadata.members.keys())?;
+        Ok(step)
+    }
+
+    /// Lists the committed result files of `epoch` that no surveyed node has.
+    fn list_lost_results(&self, metadata: &Metadata, epoch: Epoch) -> Vec<ResultId> {
+        (metadata.epochs[&epoch].iterate_shards())
+            .filter_map(|(shard, _)| metadata.get_result(RaftGroupId::Shard(epoch, shard)))
+            .filter(|result| self.0.values().all(|node| !node.results.contains(result)))
+            .collect()
     }
 
     fn plan_forced_close(
@@ -169,11 +185,7 @@ impl Surveys {
                 None => return Err(RecoveryError::EpochClosing(epoch)),
             },
             EpochState::Closed => {
-                let shards = record.iterate_shards();
-                let lost_results: Vec<_> = shards
-                    .filter_map(|(shard, _)| metadata.get_result(RaftGroupId::Shard(epoch, shard)))
-                    .filter(|result| self.0.values().all(|node| !node.results.contains(result)))
-                    .collect();
+                let lost_results = self.list_lost_results(metadata, epoch);
                 if lost_results.is_empty() || scope.has_acted {
                     return Ok(Step::Finish);
                 }

@@ -370,6 +370,33 @@ fn result_file_without_a_copy_is_given_up_only_by_a_forced_close() {
 }
 
 #[test]
+fn node_with_the_last_copy_of_a_result_file_can_be_declared_lost() {
+    let mut simulation = start_cluster(5, 3, 15);
+    simulation.run_for(20_000);
+    simulation.inject_crash(VICTIMS[1], 100);
+    simulation.hosts.remove(&VICTIMS[1]);
+    let lost_nodes = vec![VICTIMS[1]];
+    simulation.run_for(3000);
+    simulation.expect_rejection(AdminCommand::Recover { lost_nodes }, "node remove 3");
+    for id in [SURVIVOR, VICTIMS[0]] {
+        simulation.inject_crash(id, 100);
+        let disk = &simulation.hosts[&id].disk;
+        disk.remove_file(&disk.list_files(Path::new("results/0")).unwrap()[0])
+            .unwrap();
+    }
+    simulation.run_outage();
+    simulation.expect_rejection(AdminCommand::ForceClose(EPOCH), "recover --lost-node 3");
+    simulation.run_recovery(SURVIVOR, &[VICTIMS[1]]);
+    let outcome = simulation.send_command(SURVIVOR, AdminCommand::ForceClose(EPOCH));
+    assert_eq!(outcome, Some(Ok(())));
+    assert!(simulation.is_incomplete(EPOCH));
+    simulation.run_for(5000);
+    let health = simulation.fetch_status().unwrap().health;
+    assert_eq!(health.find_cause(CauseCode::ResultsUnavailable), None);
+    assert!(health.find_cause(CauseCode::RedundancyReduced).is_some());
+}
+
+#[test]
 fn original_disks_that_return_after_the_recovery_are_rebuilt() {
     let mut simulation = start_cluster(1, 3, 80);
     simulation.inject_crash(SURVIVOR, 2000);
