@@ -3,7 +3,7 @@
 use asterism_envelope::{BatchQuery, DeliveryResult, EpochConfiguration};
 use asterism_protocol::{Epoch, Metric, Slot};
 
-use crate::{ClusterView, EpochState, EpochView};
+use crate::{ClusterView, EpochState, EpochView, TimeReading};
 
 /// Why the view does not permit a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,6 +14,9 @@ pub enum Refusal {
     /// The sender discards its reports, so only committed metadata may cause this.
     #[error("epoch {0} is closed")]
     EpochClosed(Epoch),
+    /// Only clocks say so, and they may be wrong.
+    #[error("the grace period of epoch {0} has ended, but its close is not committed yet")]
+    ClosePending(Epoch),
     /// The epoch is after the current one.
     #[error("epoch {0} has not started")]
     EpochNotStarted(Epoch),
@@ -28,7 +31,7 @@ pub enum Refusal {
     StaleMetrics {
         /// The revision of the view.
         actual: u32,
-        /// The revision of the batch.
+        /// The revision of the batch, or of the committed metadata.
         expected: u32,
     },
     /// A recovery has created the epoch anew.
@@ -70,12 +73,29 @@ impl ClusterView {
         match (view.is_draining, view.is_stopped || may_be_closed) {
             (true, _) => Err(Refusal::EpochClosed(epoch)),
             (false, true) => Err(Refusal::EpochStopped(epoch)),
+            (false, false) if epoch < self.min_direct_epoch => Err(Refusal::ClosePending(epoch)),
             (false, false) => Ok(()),
         }
     }
 
-    /// Returns the epoch of a relay's batch, if this view can open and validate all of it.
-    pub fn check_batch(&self, query: &BatchQuery) -> Result<&EpochView, Refusal> {
+    /// Checks that this view has the metrics and the recoveries of the revision `expected`.
+    pub fn check_revision(&self, expected: u32) -> Result<(), Refusal> {
+        match self.revision {
+            _ if !self.is_ready => Err(Refusal::NotReady),
+            actual if actual < expected => Err(Refusal::StaleMetrics { actual, expected }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the epoch of a relay's batch, if this view can open and validate all of it. A stale view
+    /// gives no final verdict. The batch may have metrics that its relay has not seen, so
+    /// `current_revision` must have been fetched after its arrival.
+    pub fn check_batch(
+        &self,
+        query: &BatchQuery,
+        current_revision: u32,
+    ) -> Result<&EpochView, Refusal> {
+        self.check_revision(query.revision.max(current_revision))?;
         let view = self.check_epoch(query.epoch)?;
         if view.is_stopped {
             return Err(Refusal::EpochStopped(query.epoch));
@@ -83,21 +103,14 @@ impl ClusterView {
         if (query.key).is_some_and(|key| key != view.derive_envelope_secret().to_public_key()) {
             return Err(Refusal::UnknownKey(query.epoch));
         }
-        if self.revision < query.revision {
-            return Err(Refusal::StaleMetrics {
-                actual: self.revision,
-                expected: query.revision,
-            });
-        }
         Ok(view)
     }
 
-    /// Returns what clients of a mixing relay need at the time `unix_ms`, or from the next epoch's
-    /// start if that is the `requested_epoch`. A reseed may still replace the next epoch's key,
-    /// so its slot is always 0.
+    /// Returns what clients of a mixing relay need at `time`, or from the next epoch's start if that
+    /// is the `requested_epoch`. A reseed may still replace the next epoch's key, so its slot is always 0.
     pub fn build_configuration(
         &self,
-        unix_ms: u64,
+        time: TimeReading,
         requested_epoch: Option<Epoch>,
         max_slot: Option<Slot>,
     ) -> Result<EpochConfiguration, Refusal> {
@@ -114,8 +127,8 @@ impl ClusterView {
         let schedule = self.settings.schedule;
         let envelope_key = view.derive_envelope_secret().to_public_key();
         let randomness_key = self.public_keys.get(&epoch);
-        // One wrong clock must not announce a time outside of the majority's epoch.
-        let slot = schedule.slot_at(epoch, unix_ms.min(schedule.end_ms(epoch) - 1));
+        // Relays never return to an earlier slot, and clients drop reports on its evidence.
+        let slot = schedule.slot_at(epoch, time.confirmed_ms.min(schedule.end_ms(epoch) - 1));
         Ok(EpochConfiguration {
             schedule,
             epoch,

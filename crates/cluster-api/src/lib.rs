@@ -32,7 +32,7 @@ pub use status::{
 };
 pub use stop_risks::StopRisk;
 use tokio::sync::watch;
-pub use view::{ClusterView, EpochState, EpochView, derive_envelope_key_material};
+pub use view::{ClusterView, EpochState, EpochView, TimeReading, derive_envelope_key_material};
 pub use zones::find_zone_tolerant_count;
 
 /// A collector answers a request this long after it has the head. The rest of 2 s is for the timers'
@@ -83,6 +83,13 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Commits `command`, and returns once this node's view includes it. Commands are idempotent.
     async fn execute_command(&self, command: AdminCommand) -> Result<(), AdminError>;
+
+    /// Returns [`ClusterView::revision`] by a linearizable read, or `None` without a majority of the
+    /// metadata group. A view that has reached it has every metric that was registered before the call.
+    async fn fetch_revision(&self) -> Option<u32>;
+
+    /// Returns the time, or `None` if the node has stopped. It sends no request.
+    async fn fetch_time(&self) -> Option<TimeReading>;
 
     /// Returns the status that the metadata leader has collected, or without a leader what this
     /// node knows by itself. A node without metadata has only a verdict, which says why.

@@ -24,6 +24,9 @@ pub struct ClusterView {
     /// The current epoch by the clocks of a majority. Reports of a later epoch get 425. It goes back
     /// if those clocks are corrected.
     pub current_epoch: Epoch,
+    /// The grace periods of all earlier epochs have ended by [`TimeReading::confirmed_ms`]. Their close
+    /// may not be committed yet.
+    pub min_direct_epoch: Epoch,
     /// The append-only metric list. A metric's position is its index.
     pub metrics: Vec<Metric>,
     /// Grows with `metrics`, and with each recovery, which may shorten that list.
@@ -42,6 +45,15 @@ pub struct ClusterView {
     /// The randomness key of each epoch that has started and is not closed, once it is committed.
     /// It is the same on every node, and never changes. Keys after `current_epoch` are provisional.
     pub public_keys: BTreeMap<Epoch, PublicKeyBytes>,
+}
+
+/// The Unix time as one node knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeReading {
+    /// By the clocks of a majority, or by the node's own while it hears none.
+    pub wall_ms: u64,
+    /// At most `wall_ms`. It does not follow a step of the clocks until that has lasted.
+    pub confirmed_ms: u64,
 }
 
 /// The metadata of one epoch.

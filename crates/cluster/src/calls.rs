@@ -30,6 +30,7 @@ pub(crate) enum Continuation {
     MetadataSync {
         known_version: u64,
     },
+    Revision,
     ReadShard(Epoch, ShardId, Reply<Result<ShardResponse, ReadError>>),
     Status(Reply<Result<ClusterStatus, Health>>),
     Command(Reply<Result<(), AdminError>>),

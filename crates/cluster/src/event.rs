@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, ClusterStatus, ClusterView, Health, IntakeOutcome, NodeId,
-    ReadError, RelayReport,
+    ReadError, RelayReport, TimeReading,
 };
 use asterism_envelope::{RelayDirective, RelaySync};
 use asterism_protocol::{Epoch, KeysDocument};
@@ -55,6 +55,10 @@ pub enum Event {
     },
     /// See [`asterism_cluster_api::Cluster::execute_command`].
     ExecuteCommand(AdminCommand, Reply<Result<(), AdminError>>),
+    /// See [`asterism_cluster_api::Cluster::fetch_revision`].
+    FetchRevision(Reply<Option<u32>>),
+    /// See [`asterism_cluster_api::Cluster::fetch_time`].
+    FetchTime(Reply<TimeReading>),
     /// See [`asterism_cluster_api::Cluster::fetch_status`].
     FetchStatus(Reply<Result<ClusterStatus, Health>>),
     /// See [`asterism_cluster_api::Cluster::report_causes`].

@@ -55,6 +55,7 @@ mod recovery;
 mod replica;
 mod requests;
 mod reserve_file;
+mod revision_reader;
 mod rollback;
 mod runtime;
 mod state_file;

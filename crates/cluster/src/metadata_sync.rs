@@ -22,6 +22,7 @@ pub(crate) struct MetadataSync {
     is_fetching: bool,
     starting_since_ms: u64,
     current_epoch: Epoch,
+    min_direct_epoch: Epoch,
     is_ready: bool,
 }
 
@@ -33,6 +34,7 @@ impl MetadataSync {
             is_fetching: false,
             starting_since_ms: 0,
             current_epoch: Epoch(0),
+            min_direct_epoch: Epoch(0),
             is_ready: false,
         }
     }
@@ -44,6 +46,10 @@ impl MetadataSync {
 
     pub fn current_epoch(&self) -> Epoch {
         self.current_epoch
+    }
+
+    pub fn min_direct_epoch(&self) -> Epoch {
+        self.min_direct_epoch
     }
 
     pub fn is_ready(&self) -> bool {
@@ -128,6 +134,11 @@ impl MetadataSync {
         self.is_ready = false;
         self.starting_since_ms = context.now_ms();
         context.send_signal(Signal::ReadinessRevoked);
+    }
+
+    /// Returns whether the value has changed.
+    pub fn update_min_direct_epoch(&mut self, epoch: Epoch) -> bool {
+        std::mem::replace(&mut self.min_direct_epoch, epoch) != epoch
     }
 
     /// Returns whether either value has changed.

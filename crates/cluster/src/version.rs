@@ -52,6 +52,7 @@ impl Versioned for Request {
             | Self::OpenSnapshot(_)
             | Self::OpenResult(_)
             | Self::ReadChunk { .. } => FormatVersion::V1,
+            Self::ReadRevision => FormatVersion::V4,
             Self::ReadShard(_, _, ShardQuery::DeltaProgress) => FormatVersion::V3,
             Self::ReadShard(_, _, ShardQuery::MetricCounters { .. }) | Self::Recovery(_) => {
                 FormatVersion::V2
@@ -82,6 +83,7 @@ impl Versioned for Response {
                 Unavailable::ResultMissing | Unavailable::DiskError | Unavailable::UnknownTransfer,
             )
             | Self::Recovery(_) => FormatVersion::V2,
+            Self::Revision(_) => FormatVersion::V4,
         }
     }
 }

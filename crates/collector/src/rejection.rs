@@ -27,8 +27,11 @@ pub(crate) enum Rejection {
         actual_bytes: usize,
         expected_bytes: usize,
     },
-    #[error("no registered metric has metric_id {:016x}", u64::from_be_bytes(.0.0))]
-    UnknownMetric(MetricId),
+    /// Final only once `revision`, that of the view, is known to be current.
+    #[error("no registered metric has metric_id {metric_id}")]
+    UnknownMetric { metric_id: MetricId, revision: u32 },
+    #[error("no majority of the metadata group confirms that this collector's metrics are current")]
+    UnconfirmedRevision,
     #[error("no registered metric has metric_id {0} in this epoch: it was retired after epoch {1}")]
     RetiredMetric(MetricId, Epoch),
     #[error(transparent)]
@@ -106,16 +109,19 @@ impl Rejection {
             Self::Header(HeaderError::Truncated(_)) | Self::Length { .. } => {
                 (Status::Malformed, "length")
             }
-            Self::UnknownMetric(_) => (Status::UnknownMetric, "unknown_metric"),
+            Self::UnknownMetric { .. } => (Status::UnknownMetric, "unknown_metric"),
             Self::RetiredMetric(..) => (Status::UnknownMetric, "retired_metric"),
             Self::View(Refusal::EpochClosed(_)) => (Status::EpochClosed, "epoch_closed"),
             Self::View(Refusal::EpochNotStarted(_)) => {
                 (Status::EpochNotStarted, "epoch_not_started")
             }
+            Self::View(Refusal::ClosePending(_)) => (Status::Unavailable, "close_pending"),
             Self::View(Refusal::EpochNotCreated(_)) => (Status::Unavailable, "epoch_not_created"),
             Self::View(Refusal::NoRandomnessKey(_)) => (Status::Unavailable, "no_randomness_key"),
             Self::NoSigningKey => (Status::Unavailable, "no_signing_key"),
-            Self::View(Refusal::StaleMetrics { .. }) => (Status::Unavailable, "stale_metrics"),
+            Self::View(Refusal::StaleMetrics { .. }) | Self::UnconfirmedRevision => {
+                (Status::Unavailable, "stale_metrics")
+            }
             Self::PartialCommit => (Status::Unavailable, "partial_commit"),
             Self::MemoryExhausted | Self::Body(BodyError::MemoryExhausted) => {
                 (Status::Unavailable, "memory_exhausted")

@@ -17,7 +17,7 @@ pub(crate) use deletion::{DeletionProgress, DeletionStep};
 pub(crate) use files::{DownloadFiles, FileOwner, FileRange, OpenedFiles, ScrubStep, ScrubTarget};
 use raft::GetEntriesContext;
 pub(crate) use worker::{
-    Read, Worker, WorkerInput, WorkerOutput, WorkerSource, write_initial_metadata,
+    Read, ReadQuery, Worker, WorkerInput, WorkerOutput, WorkerSource, write_initial_metadata,
 };
 
 use crate::checkpoint::Checkpoint;

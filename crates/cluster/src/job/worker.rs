@@ -31,10 +31,16 @@ enum Machine {
     Shard(ShardIdentity, Box<Shard>),
 }
 
-/// A read of a shard, or with no query of the metadata.
 pub(crate) struct Read {
     pub caller: Caller,
-    pub query: Option<ShardQuery>,
+    pub query: ReadQuery,
+}
+
+pub(crate) enum ReadQuery {
+    Shard(ShardQuery),
+    /// The whole metadata, or the audit of a shard.
+    State,
+    Revision,
 }
 
 /// Where a job gets its worker.
@@ -262,14 +268,20 @@ impl Worker {
 
     fn execute_read(&mut self, read: &Read) -> Result<Option<Response>> {
         Ok(match (&mut self.machine, &read.query) {
-            (Machine::Shard(_, shard), Some(query)) => {
+            (Machine::Shard(_, shard), ReadQuery::Shard(query)) => {
                 Some(Response::Shard(shard.execute_query(query)?))
             }
-            (Machine::Metadata(metadata), None) => metadata.clone().map(Response::Metadata),
-            (Machine::Shard(_, shard), None) => Some(Response::Recovery(Box::new(
+            (Machine::Metadata(metadata), ReadQuery::State) => {
+                metadata.clone().map(Response::Metadata)
+            }
+            (Machine::Metadata(metadata), ReadQuery::Revision) => {
+                (metadata.as_ref()).map(|metadata| Response::Revision(metadata.get_revision()))
+            }
+            (Machine::Shard(_, shard), ReadQuery::State) => Some(Response::Recovery(Box::new(
                 RecoveryResponse::Audit(shard.create_audit()),
             ))),
-            (Machine::Metadata(_), Some(_)) => None,
+            (Machine::Metadata(_), ReadQuery::Shard(_))
+            | (Machine::Shard(..), ReadQuery::Revision) => None,
         })
     }
 

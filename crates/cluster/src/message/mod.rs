@@ -270,6 +270,8 @@ pub(crate) enum Request {
         max_bytes: u64,
     },
     Recovery(Box<RecoveryRequest>),
+    /// Like `ReadMetadata`, whose response grows with the metrics and the epochs.
+    ReadRevision,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -287,6 +289,7 @@ pub(crate) enum Response {
     /// After [`Unavailable::Timeout`] the request may still take effect; otherwise it cannot.
     Failed(Unavailable),
     Recovery(Box<RecoveryResponse>),
+    Revision(u32),
 }
 
 impl Response {

@@ -7,6 +7,7 @@ use super::{Node, borrow_download_targets, borrow_rollback_scope, borrow_routing
 use crate::calls::{Call, Continuation};
 use crate::files::Uploader;
 use crate::ids::RaftGroupId;
+use crate::job::ReadQuery;
 use crate::message::{Caller, Frame, FrameError, Message, Ping, Request, Response};
 use crate::metadata::Change;
 use crate::peers::{self, FrameHeader};
@@ -188,12 +189,15 @@ impl Node {
                     }
                     None => replicas
                         .wake_replica(group)?
-                        .start_read(caller, Some(query))?,
+                        .start_read(caller, ReadQuery::Shard(query))?,
                 }
             }
             Request::ReadMetadata => replicas
                 .wake_replica(RaftGroupId::Metadata)?
-                .start_read(caller, None)?,
+                .start_read(caller, ReadQuery::State)?,
+            Request::ReadRevision => replicas
+                .wake_replica(RaftGroupId::Metadata)?
+                .start_read(caller, ReadQuery::Revision)?,
             Request::ReadStatus => {
                 let status = self.create_inspector().compute_local_status();
                 return Ok(Some(Response::Status(Box::new(
@@ -312,6 +316,7 @@ impl Node {
                 self.sync
                     .finish_fetch(known_version, metadata_result.is_ok());
             }
+            Continuation::Revision => self.revisions.handle_response(&response),
             Continuation::ReadShard(epoch, shard, reply) => {
                 self.recovery
                     .observe_read(&self.state, epoch, shard, &response);

@@ -26,6 +26,7 @@ use crate::peers::PeerTable;
 use crate::recovery::Scope;
 use crate::replica::{Replica, ReplicaSet};
 use crate::requests::{self, RecoveryCoordinator};
+use crate::revision_reader::RevisionReader;
 use crate::rollback::RollbackDetector;
 use crate::state_file::StateFile;
 use crate::status::{HealthMonitor, Inspector, NodeGauges};
@@ -50,6 +51,7 @@ pub struct Node {
     read_prober: ReadProber,
     rollback: RollbackDetector,
     intakes: IntakeRouter,
+    revisions: RevisionReader,
     recovery: RecoveryCoordinator,
     clock: ConfirmedClock,
     randomness: RandomnessObserver,
@@ -137,6 +139,7 @@ impl Node {
             scrubber: Scrubber::default(),
             read_prober: ReadProber::default(),
             intakes: IntakeRouter::default(),
+            revisions: RevisionReader::default(),
             recovery: RecoveryCoordinator::default(),
             randomness: RandomnessObserver::default(),
             controller: Controller::default(),
@@ -202,6 +205,8 @@ impl Node {
                 }
                 None => requests::start_command(context, command, reply),
             },
+            Event::FetchRevision(reply) => self.revisions.queue_reply(reply),
+            Event::FetchTime(reply) => reply(self.create_inspector().read_time()),
             Event::FetchStatus(reply) => {
                 requests::start_status_read(context, &self.sync, &self.peers, reply)
             }
@@ -326,7 +331,9 @@ impl Node {
             inspector.compute_current_epoch(),
             inspector.compute_readiness(),
         );
-        let has_state_changed = self.sync.update_state(epoch, is_ready);
+        let min_direct_epoch = inspector.compute_min_direct_epoch();
+        let has_state_changed = self.sync.update_state(epoch, is_ready)
+            | self.sync.update_min_direct_epoch(min_direct_epoch);
         let mut monitor = self.health_monitor.clone();
         let has_health_changed = monitor.update_health(&self.create_inspector());
         self.health_monitor = monitor;
@@ -373,6 +380,7 @@ impl Node {
     fn poll_components(&mut self) {
         let mut remote_messages = Vec::new();
         loop {
+            self.revisions.poll_read(&mut self.context, &self.sync);
             self.route_calls();
             if self
                 .replicas

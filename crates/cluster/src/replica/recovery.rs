@@ -11,7 +11,7 @@ use asterism_shard::{ShardAudit, ShardId};
 
 use super::{Replica, SnapshotState};
 use crate::checkpoint::{Checkpoint, GroupState, Phase};
-use crate::job::WorkerInput;
+use crate::job::{ReadQuery, WorkerInput};
 use crate::log::EntryKind;
 use crate::message::Caller;
 use crate::metadata::Metadata;
@@ -83,7 +83,7 @@ impl Replica {
         if self.consensus.state.phase != Phase::Frozen && !lost_shards.iter().all(is_applied) {
             return Err(Unavailable::Overloaded);
         }
-        self.start_read(caller, None)
+        self.start_read(caller, ReadQuery::State)
     }
 
     /// Withdraws the replica, and returns the state after its whole log once that is applied.

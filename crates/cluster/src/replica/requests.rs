@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::Replica;
 use crate::checkpoint::Phase;
 use crate::context::Context;
-use crate::job::Read;
+use crate::job::{Read, ReadQuery};
 use crate::log::EntryKind;
 use crate::message::{Caller, Response};
 use crate::metadata::Change;
@@ -86,11 +86,7 @@ impl Replica {
     }
 
     /// Starts a read. All but the key feed, which may lag, go through the leader's read index.
-    pub fn start_read(
-        &mut self,
-        caller: Caller,
-        query: Option<ShardQuery>,
-    ) -> Result<(), Unavailable> {
+    pub fn start_read(&mut self, caller: Caller, query: ReadQuery) -> Result<(), Unavailable> {
         let is_leader =
             self.consensus.is_established_leader() && self.consensus.raft.has_committed_in_term();
         let requests = &mut self.requests;
@@ -99,7 +95,8 @@ impl Replica {
         {
             return Err(Unavailable::Overloaded);
         }
-        if self.consensus.is_active && matches!(query, Some(ShardQuery::KeyFeed { .. })) {
+        if self.consensus.is_active && matches!(query, ReadQuery::Shard(ShardQuery::KeyFeed { .. }))
+        {
             requests
                 .confirmed_reads
                 .push_front((0, Read { caller, query }));

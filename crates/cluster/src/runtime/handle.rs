@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, Health,
-    IntakeOutcome, ReadError, RelayDirective, RelayReport, RelaySync, ScarceResource, Unavailable,
+    IntakeOutcome, ReadError, RelayDirective, RelayReport, RelaySync, ScarceResource, TimeReading,
+    Unavailable,
 };
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -121,6 +122,14 @@ impl Cluster for ClusterHandle {
     async fn execute_command(&self, command: AdminCommand) -> Result<(), AdminError> {
         let result = self.call_node(move |reply| Event::ExecuteCommand(command, reply));
         result.await.unwrap_or(Err(Unavailable::Timeout.into()))
+    }
+
+    async fn fetch_revision(&self) -> Option<u32> {
+        self.call_node(Event::FetchRevision).await?
+    }
+
+    async fn fetch_time(&self) -> Option<TimeReading> {
+        self.call_node(Event::FetchTime).await
     }
 
     async fn fetch_status(&self) -> Result<ClusterStatus, Health> {

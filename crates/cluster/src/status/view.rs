@@ -1,6 +1,6 @@
 //! What the HTTP services see of the cluster: readiness, the current epoch and the metadata.
 
-use asterism_cluster_api::{ClusterSettings, ClusterView, EpochState, EpochView};
+use asterism_cluster_api::{ClusterSettings, ClusterView, EpochState, EpochView, TimeReading};
 use asterism_envelope::{RelayDirective, RelaySync};
 use asterism_protocol::Epoch;
 
@@ -59,6 +59,7 @@ impl Inspector<'_> {
             health: self.node_health,
             settings: metadata.map_or(unknown_settings, |metadata| metadata.settings.clone()),
             current_epoch: self.sync.current_epoch(),
+            min_direct_epoch: self.sync.min_direct_epoch(),
             metrics: metadata.map_or(Vec::new(), |metadata| metadata.metrics.clone()),
             retired_metrics: metadata.map_or_else(Default::default, |metadata| {
                 metadata.retired_metrics.clone()
@@ -77,6 +78,24 @@ impl Inspector<'_> {
         let metadata = self.sync.metadata()?;
         (self.sync.is_ready() && metadata.supports_v3())
             .then(|| metadata.create_relay_directive(sync, self.health.relays(), self.now_ms()))
+    }
+
+    pub fn read_time(&self) -> TimeReading {
+        let time = (self.sync.metadata()).and_then(|metadata| self.compute_cluster_time(metadata));
+        let wall_ms = time.map_or(self.context.now.unix_ms, |time| time.wall_ms);
+        TimeReading {
+            wall_ms,
+            // Only the members of the metadata group get the others' confirmed times.
+            confirmed_ms: wall_ms.min(self.clock.get_confirmed_ms()),
+        }
+    }
+
+    pub fn compute_min_direct_epoch(&self) -> Epoch {
+        self.sync.metadata().map_or(Epoch(0), |metadata| {
+            let schedule = &metadata.settings.schedule;
+            let grace_period_ms = schedule.grace_period_s.saturating_mul(1000);
+            schedule.epoch_at((self.read_time().confirmed_ms).saturating_sub(grace_period_ms))
+        })
     }
 
     pub fn compute_current_epoch(&self) -> Epoch {

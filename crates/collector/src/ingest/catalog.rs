@@ -162,10 +162,14 @@ impl Catalog {
         source: ReportSource,
     ) -> Result<ValidReport<'a>, Rejection> {
         let header = Header::parse(bytes)?;
-        let (metric_index, last_epoch) = *self
-            .metric_indexes
-            .get(&header.metric_id)
-            .ok_or(Rejection::UnknownMetric(header.metric_id))?;
+        let (metric_index, last_epoch) =
+            *self
+                .metric_indexes
+                .get(&header.metric_id)
+                .ok_or(Rejection::UnknownMetric {
+                    metric_id: header.metric_id,
+                    revision: self.view.revision,
+                })?;
         let metric = &self.view.metrics[metric_index as usize];
         if bytes.len() != metric.report_size_bytes() {
             return Err(Rejection::Length {
@@ -194,8 +198,9 @@ impl Catalog {
     pub fn get_envelope_opener(
         &self,
         query: &BatchQuery,
+        current_revision: u32,
     ) -> Result<Arc<EnvelopeOpener>, Rejection> {
-        self.view.check_batch(query)?;
+        self.view.check_batch(query, current_revision)?;
         Ok(self.open_epochs[&query.epoch].envelope_opener.clone())
     }
 

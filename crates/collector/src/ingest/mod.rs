@@ -12,9 +12,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use asterism_cluster_api::Refusal;
 use asterism_protocol::{Epoch, ReportStatus, parse_batch};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Collector;
 use crate::ingest::admission::{AdmittedBody, MIN_REFUSAL_DELAY};
@@ -96,7 +97,13 @@ impl Collector {
         pending: Result<PendingOutcome, Rejection>,
         report_count: usize,
     ) -> Result<(), Rejection> {
-        let result = async { pending?.wait_for_commit().await }.await;
+        let result = async {
+            if let Err(Rejection::UnknownMetric { revision, .. }) = pending {
+                Box::pin(self.confirm_revision(revision)).await?;
+            }
+            pending?.wait_for_commit().await
+        };
+        let result = result.await;
         if let Err(Rejection::ShareExceeded(..) | Rejection::EpochShareExceeded(_)) = result {
             Box::pin(sleep(MIN_REFUSAL_DELAY)).await;
         }
@@ -106,12 +113,29 @@ impl Collector {
         })
     }
 
-    /// Returns the status of each report in `body`, or the cause if every status would be 503.
+    /// Returns the revision of the committed metadata, within a part of the timeout of `source`.
+    pub async fn fetch_revision(&self, source: ReportSource) -> Result<u32, Rejection> {
+        let revision = self.context.cluster.fetch_revision();
+        let revision = timeout(source.get_timeout() / 4, revision).await;
+        (revision.ok().flatten()).ok_or(Rejection::UnconfirmedRevision)
+    }
+
+    /// Checks that a view with the revision `actual` has every registered metric.
+    async fn confirm_revision(&self, actual: u32) -> Result<(), Rejection> {
+        match self.fetch_revision(ReportSource::Direct).await? {
+            expected if actual < expected => Err(Refusal::StaleMetrics { actual, expected }.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the status of each report in `body`, or the cause if every status would be 503. It
+    /// validates them against a view of at least `min_revision`.
     pub async fn ingest_batch(
         &self,
         body: AdmittedBody,
         opening: Opening,
         source: ReportSource,
+        min_revision: u32,
     ) -> Result<Vec<ReportStatus>, Rejection> {
         let (deadline, timeout) = (body.deadline, source.get_timeout());
         let key_deadline = (Instant::now() + PENDING_KEY_TIMEOUT).min(deadline - timeout / 2);
@@ -132,6 +156,7 @@ impl Collector {
             sleep(PENDING_KEY_POLL_INTERVAL).await;
         };
         let catalog = Arc::clone(&self.catalog.get_snapshot());
+        catalog.view().check_revision(min_revision)?;
         let PendingBatch {
             mut statuses,
             parts,
@@ -174,6 +199,7 @@ impl Collector {
         let mut statuses = vec![ReportStatus::Unavailable; frames.len()];
         let mut reports_by_epoch = BTreeMap::<Epoch, (Vec<ValidReport<'_>>, Vec<u32>)>::new();
         let (mut counts_by_reason, mut refused_part) = (BTreeMap::new(), None);
+        let mut unknown_part = None;
         let excess_flows = match source {
             ReportSource::Direct => self.context.find_excess_flows(),
             ReportSource::Envelope => ExcessFlows::default(),
@@ -196,6 +222,13 @@ impl Collector {
                     let (_, indexes) = refused_part.get_or_insert((Err(rejection), Vec::new()));
                     indexes.push(index as u32);
                 }
+                // The revision was confirmed before the envelopes were opened.
+                Err(rejection @ Rejection::UnknownMetric { .. })
+                    if source == ReportSource::Direct =>
+                {
+                    let (_, indexes) = unknown_part.get_or_insert((Err(rejection), Vec::new()));
+                    indexes.push(index as u32);
+                }
                 Err(rejection) => {
                     statuses[index] = rejection.status();
                     *counts_by_reason.entry(rejection.reason()).or_default() += 1;
@@ -208,7 +241,8 @@ impl Collector {
                 .count_rejected_reports(reason, report_count);
         }
 
-        let (mut opener, mut parts) = (ReportOpener::default(), Vec::from_iter(refused_part));
+        let mut opener = ReportOpener::default();
+        let mut parts = Vec::from_iter(unknown_part.into_iter().chain(refused_part));
         let mut time_slice_bytes = 0;
         for (reports, indexes) in reports_by_epoch.values() {
             let epoch = reports[0].epoch;

@@ -4,7 +4,6 @@
 //! it, whether it is padding or which metric it holds.
 
 use std::path::Path;
-use std::time::SystemTime;
 
 use asterism_cluster_api::Refusal;
 use asterism_envelope::{
@@ -123,16 +122,17 @@ impl Collector {
         let Ok(Ok(signing_keys)) = self.context.runtime.spawn_blocking(load_keys).await else {
             return Err(Rejection::NoSigningKey);
         };
-        let unix_ms = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .map_or(0, |duration| duration.as_millis() as u64);
+        let time = self.context.cluster.fetch_time().await;
+        let time = time.ok_or(Refusal::NotReady)?;
         let configuration = self
             .catalog
             .get_snapshot()
             .view()
-            .build_configuration(unix_ms, epoch, max_slot)?;
+            .build_configuration(time, epoch, max_slot)?;
         let mut response = build_response(OCTET_STREAM, configuration.sign(&signing_keys));
-        response.headers_mut().insert(TIME_HEADER, unix_ms.into());
+        response
+            .headers_mut()
+            .insert(TIME_HEADER, time.wall_ms.into());
         Ok(response)
     }
 
@@ -165,8 +165,13 @@ impl Collector {
         body: impl Body<Data = Bytes>,
         sender: Sender,
     ) -> Result<(), Rejection> {
-        let opener = check_relay(sender)
-            .and_then(|()| self.catalog.get_snapshot().get_envelope_opener(&query));
+        let opener = async {
+            check_relay(sender)?;
+            let revision = self.fetch_revision(ReportSource::Envelope).await?;
+            let catalog = self.catalog.get_snapshot();
+            Ok((catalog.get_envelope_opener(&query, revision)?, revision))
+        };
+        let opener = opener.await;
         // A refusal that depended on the envelopes would tell the relay their metrics.
         let precondition = (opener.as_ref().map_err(|&rejection| rejection))
             .and_then(|_| self.context.find_excess_flows().check_epoch(query.epoch));
@@ -179,10 +184,16 @@ impl Collector {
                 precondition,
             )
             .await?;
-        let reports = self.open_envelopes(&*opener?, body).await?;
+        let (opener, revision) = opener?;
+        let reports = self.open_envelopes(&opener, body).await?;
         // The relay has confirmed these reports long ago, so no client sees the response time.
         let statuses = self
-            .ingest_batch(reports, Opening::AtCollector, ReportSource::Envelope)
+            .ingest_batch(
+                reports,
+                Opening::AtCollector,
+                ReportSource::Envelope,
+                revision,
+            )
             .await?;
         for status in statuses {
             match status {

@@ -279,7 +279,7 @@ impl Collector {
     ) -> Result<Response, Rejection> {
         let body = self.admit_body(body, MAX_BATCH_SIZE_BYTES, sender).await?;
         let statuses = self
-            .ingest_batch(body, sender.get_opening(), ReportSource::Direct)
+            .ingest_batch(body, sender.get_opening(), ReportSource::Direct, 0)
             .await?;
         let mut response = build_response(OCTET_STREAM, encode_statuses(&statuses));
         if statuses.contains(&ReportStatus::Unavailable) {

@@ -9,7 +9,7 @@ use asterism_envelope::{
     RELAY_SYNC_PATH, RelayDirective, RelaySync, SigningKey, TIME_HEADER, UploadLayout,
     VERDICT_HEADER,
 };
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reqwest::{RequestBuilder, Response};
@@ -122,6 +122,23 @@ async fn configuration_verifies_under_each_signing_key_and_no_other() {
 }
 
 #[tokio::test]
+async fn slot_follows_the_confirmed_time_and_not_the_collectors_clock() {
+    assert_eq!(MixingFixture::start().await.configuration.slot, Slot(84));
+}
+
+#[tokio::test]
+async fn epoch_past_its_grace_period_takes_only_envelopes_until_its_close_is_committed() {
+    let mixing = MixingFixture::start().await;
+    let fixture = &mixing.fixture;
+    fixture.update_view(|view| view.min_direct_epoch = EPOCH);
+    let reports = [GRACE_EPOCH, EPOCH].map(|epoch| create_report(epoch, 0));
+    wait_until(async || fixture.post_batch(&reports).await == [503, 204]).await;
+    let envelopes = mixing.seal_reports(GRACE_EPOCH, &reports[..1]);
+    let response = mixing.post_envelopes(GRACE_EPOCH, REVISION, &envelopes);
+    assert_eq!(get_verdict(&response.await), (204, Some("committed")));
+}
+
+#[tokio::test]
 async fn invalid_envelopes_neither_delay_a_batch_nor_change_its_response() {
     let mixing = MixingFixture::start().await;
     let mut reports = create_reports(150);
@@ -192,6 +209,30 @@ async fn collector_with_stale_metrics_gives_no_verdict() {
     fixture.update_view(|view| (view.metrics, view.revision) = (METRICS.to_vec(), REVISION + 1));
     wait_until(async || post_envelopes().await.status() == 204).await;
     assert_eq!(fixture.count_accepted_reports(), 1);
+}
+
+#[tokio::test]
+async fn stale_collector_gives_no_verdict_to_a_relay_that_is_stale_too() {
+    let mixing = MixingFixture::start().await;
+    let report = Measurement::new(2, EPOCH, ["a", "b", "c"]).seal_report(0, 0);
+    for revision_lag in [None, Some(1)] {
+        *mixing.fixture.cluster.revision_lag.write() = revision_lag;
+        // The answer does not depend on the envelopes.
+        for reports in [vec![report.clone()], create_reports(1), Vec::new()] {
+            let envelopes = mixing.seal_reports(EPOCH, &reports);
+            let response = mixing.post_envelopes(EPOCH, REVISION, &envelopes).await;
+            assert_eq!(get_verdict(&response), (503, None));
+        }
+    }
+}
+
+#[tokio::test]
+async fn collector_that_lacks_a_recovery_calls_no_epoch_closed() {
+    let mixing = MixingFixture::start().await;
+    let (epoch, recovered_revision) = (Epoch(EPOCH.0 - 3), REVISION + (1 << 16));
+    let envelopes = mixing.seal_reports(epoch, &[]);
+    let response = mixing.post_envelopes(epoch, recovered_revision, &envelopes);
+    assert_eq!(get_verdict(&response.await), (503, None));
 }
 
 #[tokio::test]

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, Cluster, ClusterSettings, ClusterStatus, ClusterView,
-    EpochState, EpochView, Health, IntakeOutcome, NodeId, ReadError, ScarceResource, Unavailable,
+    EpochState, EpochView, Health, IntakeOutcome, NodeId, ReadError, ScarceResource, TimeReading,
+    Unavailable,
 };
 use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Metric};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -35,6 +36,8 @@ pub struct MockCluster<S> {
     pub scarce_resource: RwLock<Option<ScarceResource>>,
     /// An intake with a shorter timeout fails, as in a cluster whose commits take this long.
     pub min_commit_timeout: RwLock<Duration>,
+    /// By how much the committed revision exceeds that of `view`. `None` if no majority answers.
+    pub revision_lag: RwLock<Option<u32>>,
     /// Every cause that was ever reported.
     pub causes: RwLock<Vec<Cause>>,
     pub randomness_documents: RwLock<Vec<Option<KeysDocument>>>,
@@ -73,6 +76,7 @@ impl<S> MockCluster<S> {
                 drain_timeout_s: None,
             },
             current_epoch: EPOCH,
+            min_direct_epoch: Epoch(0),
             metrics,
             epochs: BTreeMap::from_iter((EPOCH.0 - 3..).map(Epoch).zip(views)),
             next_epoch: Epoch(EPOCH.0 + 2),
@@ -85,6 +89,7 @@ impl<S> MockCluster<S> {
             backpressure: RwLock::new(None),
             scarce_resource: RwLock::new(None),
             min_commit_timeout: RwLock::default(),
+            revision_lag: RwLock::new(Some(0)),
             causes: RwLock::default(),
             randomness_documents: RwLock::default(),
         })
@@ -135,6 +140,18 @@ impl<S: Shards> Cluster for MockCluster<S> {
 
     async fn execute_command(&self, _: AdminCommand) -> Result<(), AdminError> {
         panic!("a collector must not execute commands")
+    }
+
+    async fn fetch_revision(&self) -> Option<u32> {
+        Some(self.get_view().revision + (*self.revision_lag.read())?)
+    }
+
+    async fn fetch_time(&self) -> Option<TimeReading> {
+        let start_ms = self.get_view().settings.schedule.start_ms(EPOCH);
+        Some(TimeReading {
+            wall_ms: start_ms + 750,
+            confirmed_ms: start_ms + 500,
+        })
     }
 
     async fn fetch_status(&self) -> Result<ClusterStatus, Health> {

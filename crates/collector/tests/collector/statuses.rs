@@ -97,6 +97,18 @@ async fn each_invalid_report_gets_its_status_cause_and_counter() {
 }
 
 #[tokio::test]
+async fn unknown_metric_is_final_only_if_the_view_is_current() {
+    let fixture = Fixture::start();
+    let report = Measurement::new(2, EPOCH, ["a", "b", "c"]).seal_report(0, 0);
+    for (revision_lag, expected) in [(None, 503), (Some(1), 503), (Some(0), 422)] {
+        *fixture.cluster.revision_lag.write() = revision_lag;
+        assert_eq!(fixture.post_report(report.clone()).await, expected);
+        let batch = [report.clone(), create_report(EPOCH, 0)];
+        assert_eq!(fixture.post_batch(&batch).await, [expected, 204]);
+    }
+}
+
+#[tokio::test]
 async fn outcome_of_an_intake_applies_to_its_epoch_only() {
     let fixture = Fixture::start();
     let reports = [EPOCH, GRACE_EPOCH, EPOCH].map(|epoch| create_report(epoch, 0));

@@ -16,6 +16,7 @@ mod receipts;
 mod recovery;
 mod reveal_retry;
 mod rollbacks;
+mod stale_views;
 
 use asterism_cluster_api::{ClusterStatus, EpochStatus};
 use asterism_protocol::EpochSchedule;

@@ -1,7 +1,7 @@
 //! A collector's answers to a relay. The node's view makes every decision.
 
 use asterism_cluster::Event;
-use asterism_cluster_api::{IntakeOutcome, NodeId};
+use asterism_cluster_api::{IntakeOutcome, NodeId, TimeReading};
 use asterism_envelope::{BatchQuery, DeliveryResult, RelayDirective, RelaySync, SigningKey};
 use asterism_protocol::{Epoch, PublicKeyBytes, Slot};
 use bytes::Bytes;
@@ -24,15 +24,32 @@ impl Simulation {
         self.schedule_input(self.get_collector(node).id, 0, event);
     }
 
-    /// Returns the collector's time and the signed document.
+    /// Responds with the collector's time and the signed document.
     pub(super) fn serve_configuration(
         &mut self,
         node: NodeId,
+        query: (Option<Epoch>, Option<Slot>),
+        respond: Responder<(u64, Bytes)>,
+    ) {
+        let reply = self.create_reply(move |simulation: &mut Self, time: TimeReading| {
+            let document = simulation.sign_configuration(node, time, query);
+            respond(
+                simulation,
+                document.map(|document| (time.wall_ms, document)),
+            );
+        });
+        let event = Event::FetchTime(Box::new(reply));
+        self.schedule_input(self.get_collector(node).id, 0, event);
+    }
+
+    fn sign_configuration(
+        &mut self,
+        node: NodeId,
+        time: TimeReading,
         (epoch, max_slot): (Option<Epoch>, Option<Slot>),
-    ) -> Option<(u64, Bytes)> {
+    ) -> Option<Bytes> {
         let view = self.get_collector(node).view.clone();
-        let unix_ms = (self.now_ms).saturating_add_signed(self.hosts[&node].clock_offset_ms);
-        let mut configuration = view.build_configuration(unix_ms, epoch, max_slot).ok()?;
+        let mut configuration = view.build_configuration(time, epoch, max_slot).ok()?;
         let ledger = &mut self.relays.ledger;
         let key = ledger.get_randomness_key(configuration.randomness_key);
         configuration.randomness_key = PublicKeyBytes(*key.public_key().as_bytes());
@@ -40,7 +57,7 @@ impl Simulation {
         (ledger.envelope_secrets)
             .entry((configuration.epoch, configuration.envelope_key.0))
             .or_insert_with(|| epoch_view.derive_envelope_secret());
-        Some((unix_ms, configuration.sign(&[create_signing_key()]).into()))
+        Some(configuration.sign(&[create_signing_key()]).into())
     }
 
     pub(super) fn serve_envelopes(
@@ -50,9 +67,25 @@ impl Simulation {
         batch: &[u8],
         respond: Responder<DeliveryResult>,
     ) {
+        let (process, batch) = (self.get_collector(node).id, batch.to_vec());
+        let reply = self.create_reply(move |simulation: &mut Self, revision| match revision {
+            Some(revision) => simulation.commit_envelopes(node, query, revision, &batch, respond),
+            None => respond(simulation, None),
+        });
+        self.schedule_input(process, 0, Event::FetchRevision(Box::new(reply)));
+    }
+
+    fn commit_envelopes(
+        &mut self,
+        node: NodeId,
+        query: BatchQuery,
+        current_revision: u32,
+        batch: &[u8],
+        respond: Responder<DeliveryResult>,
+    ) {
         let process = self.get_collector(node);
         let (process, view) = (process.id, process.view.clone());
-        let epoch_view = match view.check_batch(&query) {
+        let epoch_view = match view.check_batch(&query, current_revision) {
             Ok(_) if self.relays.unavailable_epoch == Some(query.epoch) => {
                 return respond(self, None);
             }

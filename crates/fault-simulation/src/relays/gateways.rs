@@ -119,10 +119,7 @@ impl Simulation {
             self.send_request(
                 (Address::Relay(id), Address::Node(node)),
                 POLL_TIMEOUT_MS,
-                move |simulation, respond| {
-                    let response = simulation.serve_configuration(node, query);
-                    respond(simulation, response);
-                },
+                move |simulation, respond| simulation.serve_configuration(node, query, respond),
                 move |simulation, response| {
                     if let Some((unix_ms, document)) = response {
                         simulation.offer_document(id, unix_ms, document);

@@ -45,6 +45,7 @@ impl MemoryCluster {
             reserved_epochs: Default::default(),
             node_id: NodeId(1),
             is_ready: true,
+            min_direct_epoch: Epoch(0),
             revision: metrics.len() as u32,
             health: Default::default(),
             settings: ClusterSettings {
@@ -221,6 +222,14 @@ impl Cluster for MemoryCluster {
             self.update_view(|view| view.epochs.retain(|&epoch, _| epoch > last_epoch));
         }
         Ok(())
+    }
+
+    async fn fetch_revision(&self) -> Option<u32> {
+        panic!("the operator listener must not fetch the revision")
+    }
+
+    async fn fetch_time(&self) -> Option<asterism_cluster_api::TimeReading> {
+        panic!("the operator listener must not fetch the time")
     }
 
     async fn fetch_status(&self) -> Result<ClusterStatus, Health> {

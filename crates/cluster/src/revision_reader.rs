@@ -1,0 +1,60 @@
+//! Linearizable reads of the metrics' revision, which show a collector whether its view is current.
+//!
+//! A caller is answered only by a read that started after its call. Concurrent callers share one.
+
+use crate::calls::Continuation;
+use crate::context::Context;
+use crate::event::Reply;
+use crate::message::{Request, Response};
+use crate::metadata_sync::MetadataSync;
+use crate::time::Interval;
+use crate::tuning::TICK_INTERVAL_MS;
+use crate::version::Versioned;
+
+#[derive(Default)]
+pub(crate) struct RevisionReader {
+    /// The callers of the next read.
+    queued_replies: Vec<Reply<Option<u32>>>,
+    /// The callers of the read in progress.
+    active_replies: Vec<Reply<Option<u32>>>,
+    interval: Interval,
+}
+
+impl RevisionReader {
+    pub fn queue_reply(&mut self, reply: Reply<Option<u32>>) {
+        self.queued_replies.push(reply);
+    }
+
+    /// Starts at most one read per tick, so that no sender can overload the metadata leader.
+    pub fn poll_read(&mut self, context: &mut Context, sync: &MetadataSync) {
+        if self.queued_replies.is_empty()
+            || !self.active_replies.is_empty()
+            || !self.interval.poll_due(context.now_ms(), TICK_INTERVAL_MS)
+        {
+            return;
+        }
+        self.active_replies = std::mem::take(&mut self.queued_replies);
+        let request = match sync.metadata().map(|metadata| metadata.cluster_version) {
+            Some(version) if Request::ReadRevision.is_supported_by(version) => {
+                Request::ReadRevision
+            }
+            Some(_) => Request::ReadMetadata,
+            None => return self.finish_read(None),
+        };
+        context.call_with_retries(request, Continuation::Revision);
+    }
+
+    pub fn handle_response(&mut self, response: &Response) {
+        self.finish_read(match response {
+            Response::Revision(revision) => Some(*revision),
+            Response::Metadata(metadata) => Some(metadata.get_revision()),
+            _ => None,
+        });
+    }
+
+    fn finish_read(&mut self, revision: Option<u32>) {
+        for reply in self.active_replies.drain(..) {
+            reply(revision);
+        }
+    }
+}
