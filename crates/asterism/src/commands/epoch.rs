@@ -135,7 +135,9 @@ async fn expire_results(client: &OperatorClient, request: ExpireRequest) -> Resu
             result => return result,
         }
     }
-    bail!("an archive may lack the results; --allow-unarchived deletes them anyway:{refusals}")
+    bail!(
+        "an archive may lack the results; to delete them anyway, add --allow-unarchived:{refusals}"
+    )
 }
 
 pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {
