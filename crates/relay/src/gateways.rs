@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use asterism_http::upstream::HttpVersion;
+use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response};
 
 use crate::failures::{Failure, FailureTable, Failures, check_status};
+use crate::stalls::StallBackoffs;
 use crate::upstream::{Upstream, watch_token_file};
 use crate::{RelayConfig, RelayError};
 
@@ -18,6 +20,7 @@ pub(crate) struct Gateways {
     pub upstream: Upstream,
     /// The results of the last polls.
     pub health: FailureTable,
+    backoffs: Mutex<StallBackoffs>,
     request_count: AtomicUsize,
 }
 
@@ -34,6 +37,7 @@ impl Gateways {
         Ok(Self {
             health: FailureTable::new("collector", upstream.base_urls()),
             upstream,
+            backoffs: Mutex::default(),
             request_count: AtomicUsize::new(0),
         })
     }
@@ -94,7 +98,7 @@ impl Gateways {
             };
             let error = tokio::select! {
                 biased;
-                result = complete_request(request).send() => match result {
+                result = self.send_request(url, complete_request(request)) => match result {
                     Err(error) if !error.is_timeout() => Some(error),
                     result => return result,
                 },
@@ -111,7 +115,17 @@ impl Gateways {
         }
     }
 
-    /// Removes a collector from `urls`: a healthy one, unless the relay has none.
+    async fn send_request(&self, url: &str, request: RequestBuilder) -> reqwest::Result<Response> {
+        let sent_time = Instant::now();
+        let result = request.send().await;
+        if !(result.as_ref()).is_ok_and(|response| !response.status().is_server_error()) {
+            (self.backoffs.lock()).record_failure(url, sent_time, Instant::now());
+        }
+        result
+    }
+
+    /// Removes a collector from `urls`: a healthy one, unless the relay has none, and if possible one
+    /// at which no request has stalled.
     fn take_candidate<'a>(
         &self,
         urls: &mut Vec<&'a String>,
@@ -120,8 +134,11 @@ impl Gateways {
         let failures = self.health.failures.borrow();
         let is_healthy = |url: &String| !failures.contains_key(url);
         let is_any_healthy = self.upstream.base_urls().iter().any(is_healthy);
-        let mut indexes =
-            (0..urls.len()).filter(|&index| !is_any_healthy || is_healthy(urls[index]));
+        let indexes = (0..urls.len()).filter(|&index| !is_any_healthy || is_healthy(urls[index]));
+        let (backoffs, now) = (self.backoffs.lock(), Instant::now());
+        let is_avoided = |index: usize| backoffs.is_avoided(urls[index], now);
+        let are_all_avoided = indexes.clone().all(is_avoided);
+        let mut indexes = indexes.filter(|&index| are_all_avoided || !is_avoided(index));
         let index = indexes.nth(request_number.checked_rem(indexes.clone().count())?)?;
         Some(urls.remove(index))
     }

@@ -15,6 +15,7 @@ mod mixing;
 mod oblivious;
 mod quota;
 mod routes;
+mod stalls;
 mod upstream;
 
 use std::convert::Infallible;

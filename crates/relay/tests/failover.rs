@@ -26,6 +26,8 @@ enum State {
     Serving,
     /// Answers every request with 503, like a node that was removed from its cluster.
     Removed,
+    /// Passes its health checks, but fails each other request after a delay.
+    Stalled,
     /// Answers nothing.
     Hung,
 }
@@ -88,7 +90,11 @@ impl MockGateway {
             .await
             .unwrap();
         let mut response = build_response(RESPONSE_MEDIA_TYPE, text);
-        if state == State::Removed {
+        let is_stalled = state == State::Stalled && is_forwarded;
+        if is_stalled {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        if state == State::Removed || is_stalled {
             *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
         }
         response
@@ -271,4 +277,20 @@ async fn relay_replaces_an_http2_connection_that_is_silent() {
     wait_until(async || relay.get_health().await == 503).await;
     wait_until(async || relay.get_health().await == 200).await;
     assert_eq!(relay.post_request().await, "only HTTP/2.0");
+}
+
+#[tokio::test]
+async fn relay_avoids_a_healthy_collector_whose_requests_stall_unless_it_is_the_last() {
+    let [first, second] = ["first", "second"].map(MockGateway::start);
+    let relay = TestRelay::start(&[&first.url, &second.url], None).await;
+    first.state.send_replace(State::Stalled);
+    let request = relay.client.post(relay.relay.url()).body("ciphertext");
+    let response = request.header("content-type", REQUEST_MEDIA_TYPE).send();
+    assert_eq!(response.await.unwrap().status(), 503);
+    assert_eq!(relay.post_requests(4).await, ["second HTTP/1.1"; 4]);
+
+    first.state.send_replace(State::Serving);
+    second.state.send_replace(State::Removed);
+    relay.wait_for_healthy_count(1).await;
+    assert_eq!(relay.post_requests(2).await, ["first HTTP/1.1"; 2]);
 }
