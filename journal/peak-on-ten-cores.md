@@ -50,5 +50,5 @@ The collectors acknowledged exactly 108 million reports, so the duplicates arose
 **The second run.** The replicas were the bottleneck: both used their whole core in two periods of about 30 s. After the normal delay, 810 reports were still in the spools.
 The relays were restarted with their clocks 18 hours ahead, and then delivered them.
 
-Those are the uploads of about 33 sessions, and the relays had closed exactly 33 idle connections. The likely cause is in the simulator, and **is not fixed**: a session keeps its connection to the relay while it
+Those are the uploads of about 33 sessions, and the relays had closed exactly 33 idle connections. The likely cause is in the simulator, and [was fixed later](simulator-repeats.md): a session keeps its connection to the relay while it
 waits for the replicas, and does not notice that the relay has closed it. Its upload then has an unknown outcome, and the retry is a repeat.

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use asterism_client_core::parse_retry_after;
 use asterism_deployment::{ClusterFile, ListenerKind};
 use bytes::Buf;
+use futures::FutureExt;
 use rand::seq::SliceRandom;
 use reqwest::Url;
 use rustls::client::Resumption;
@@ -160,6 +161,11 @@ impl Connection {
             content,
         )
         .await
+    }
+
+    /// Returns whether the server has closed this idle connection. It does not wait.
+    pub(crate) fn is_closed(&mut self) -> bool {
+        self.stream.read_u8().now_or_never().is_some()
     }
 
     /// Sends TLS's `close_notify` and closes the socket.

@@ -28,7 +28,7 @@ use crate::{Connection, Endpoint, SimulationOptions};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A longer backoff closes the connections, because [`Connection`] does not notice a server's close.
+/// A longer backoff closes the connections, because its session gives up its permit.
 const MAX_IDLE_MS: u64 = 5000;
 /// Bounds the sockets when the servers are slower than the rate. Later sessions start late.
 const MAX_CONCURRENT_SESSION_COUNT: usize = 6000;
@@ -236,7 +236,9 @@ impl<'a> ServiceClient<'a> {
     ) -> impl Future<Output = Result<(HttpResponse, Option<Connection>)>> + use<'a, 'b> {
         let (service, traffic, source_address) = (self.service, self.traffic, self.source_address);
         let endpoint = &service.endpoints[index];
-        let idle_connection = self.idle_connections[index].take();
+        // A request on a closed connection has an unknown outcome, which makes an upload a repeat.
+        let idle_connection = (self.idle_connections[index].take())
+            .and_then(|mut connection| (!connection.is_closed()).then_some(connection));
         let exchange = async move {
             let mut connection = match idle_connection {
                 Some(connection) => connection,
@@ -298,4 +300,52 @@ impl<'a> ServiceClient<'a> {
 
 fn is_permanent(error: &anyhow::Error) -> bool {
     get_response_status(error).is_some_and(|status| !is_retryable(status.as_u16()))
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_protocol::Epoch;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn upload_after_the_relay_has_closed_the_idle_connection_is_no_repeat() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let cluster = ClusterFile {
+            relay_urls: vec![format!("http://{}", listener.local_addr().unwrap())],
+            ..ClusterFile::default()
+        };
+        let schedule = EpochSchedule {
+            origin_s: 0,
+            length_s: 60,
+            grace_period_s: 10,
+        };
+        let options = SimulationOptions::default();
+        let service = Service::new(&cluster, ListenerKind::Relay, schedule, &options).unwrap();
+        let traffic = RefCell::default();
+        let mut client = ServiceClient::new(&service, [127, 0, 0, 1].into(), &traffic);
+        let mut repeat_flags = Vec::new();
+        for _ in 0..2 {
+            let serve_request = async {
+                let (mut socket, _) = listener.accept().await.unwrap();
+                assert_ne!(socket.read(&mut [0; 1024]).await.unwrap(), 0);
+                let response = b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
+                socket.write_all(response).await.unwrap();
+                socket
+            };
+            let policy = RetryPolicy::Upload(UploadAttempts::new(Epoch(0)));
+            let request = client.send_request(policy, |is_repeat| {
+                repeat_flags.push(is_repeat);
+                Ok((Request("/", None), |_| Ok(())))
+            });
+            let (socket, result) = tokio::join!(serve_request, request);
+            result.unwrap();
+            drop(socket);
+            // The runtime polls the sockets while it sleeps.
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        assert_eq!(repeat_flags, [false, false]);
+    }
 }
