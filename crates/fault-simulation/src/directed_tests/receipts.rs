@@ -173,6 +173,54 @@ fn snapshot_beside_an_empty_disk_is_a_loss_but_a_boot_is_not() {
 }
 
 #[test]
+fn boot_beside_the_empty_disk_of_the_only_neighbor_needs_a_collector_as_witness() {
+    // The collectors remember the version of the disk, forget it, or know only an earlier one.
+    let faults: [fn(&mut Simulation); 3] = [
+        |_| {},
+        |simulation| simulation.stop_nodes(12_000),
+        |simulation| {
+            simulation.block_relay_links(RELAYS[1], 12_000, |other| {
+                [f64::from(matches!(other, Address::Node(_))); 2]
+            })
+        },
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let is_snapshot = index > 0;
+        let relays = RelayScenario {
+            relay_count: 2,
+            data_loss: is_snapshot.then_some(DataLoss::RelayDisks),
+            ..FLEET
+        };
+        let mut simulation = start_fleet(50, 10, relays);
+        simulation.run_for(2000);
+        inject_fault(&mut simulation);
+        simulation.run_for(6000);
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        assert!(simulation.run_sessions(30, 50) > 20);
+        if is_snapshot {
+            let host = simulation.get_relay_host(RELAYS[1]);
+            (host.disk, host.has_lost_data) = (snapshot, true);
+        }
+        simulation.cut_relay_power(RELAYS[1], 100);
+        simulation.erase_relay_disk(RELAYS[0], 100);
+        let expected = Vec::from_iter(is_snapshot.then_some(EPOCH));
+        assert_eq!(simulation.finish_relay_run(), expected, "fault {index}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch() {
+    let mut simulation = start_loaded_fleet(None);
+    simulation.cut_relay_power(RELAYS[1], 100);
+    simulation.replace_relay(RELAYS[0], true);
+    simulation.wait_for_first_close();
+    assert_eq!(simulation.count_waiting_reports(), 0);
+    let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
+    assert!(!is_marked, "a complete epoch is marked");
+}
+
+#[test]
 fn damage_in_the_last_commit_of_a_journal_is_a_loss_only_in_both_copies() {
     for damaged_count in [1, 2] {
         let data_loss = Some(DataLoss::RelayDisks);

@@ -72,7 +72,9 @@ impl Checkpoint {
         match result {
             Ok(record) => {
                 context.disk.record_success(self.started_ms);
-                context.saved_disk_version = record.disk.version;
+                if context.unwitnessed_version != Some(record.disk.version) {
+                    context.saved_disk_version = record.disk.version;
+                }
                 (self.saved_number, self.saved_record) = (self.started_number, *record)
             }
             Err(error) => context.disk.record_error(&error, context.now_ms()),

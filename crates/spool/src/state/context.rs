@@ -21,8 +21,10 @@ use crate::message::{FileStatus, Operation, Request, encode_message};
 use crate::window::Window;
 use crate::{Action, Job, Now, Refusal, SpoolSettings};
 
-/// A file that no peer has replaced counts as damaged after this many takeover delays of `EIO`.
+/// A file that no peer has replaced counts as a lost disk after this many takeover delays of `EIO`.
 const UNREADABLE_TIMEOUT_FACTOR: i64 = 20;
+/// The same for a file that fails a checksum, which a later read is unlikely to change.
+const DAMAGED_TIMEOUT_FACTOR: i64 = 3;
 
 pub(super) struct Context {
     pub settings: SpoolSettings,
@@ -31,6 +33,8 @@ pub(super) struct Context {
     pub record: Record,
     /// The highest version of the disk that this process has made durable.
     pub saved_disk_version: u64,
+    /// The version of a disk that may be old, until a witness confirms it. It is not published.
+    pub unwitnessed_version: Option<u64>,
     pub files: Files,
     pub peers: Peers,
     pub sources: Sources,
@@ -72,6 +76,7 @@ impl Context {
             now,
             record,
             saved_disk_version: 0,
+            unwitnessed_version: None,
             files: Files::default(),
             receipts: Receipts::default(),
             sources: Sources::default(),
@@ -233,25 +238,37 @@ impl Context {
     }
 
     pub fn handle_read_error(&mut self, id: FileId, error: &ReadError) {
-        match error {
-            ReadError::Io(error) => self.disk.record_error(error, self.now_ms()),
+        let (now_ms, delay_ms) = (self.now_ms(), self.settings.get_takeover_delay_ms());
+        if let ReadError::Io(error) = error {
+            return self.disk.record_error(error, now_ms);
+        }
+        let Some(since_ms) = self.files.mark_unreadable(id, now_ms, now_ms + delay_ms) else {
+            return;
+        };
+        let timeout_factor = match error {
             ReadError::Unreadable(error) => {
-                let (now_ms, delay_ms) = (self.now_ms(), self.settings.get_takeover_delay_ms());
-                if let Some(since_ms) = self.files.mark_unreadable(id, now_ms, now_ms + delay_ms) {
-                    self.disk.record_error(error, now_ms);
-                    if now_ms - since_ms >= UNREADABLE_TIMEOUT_FACTOR * delay_ms {
-                        self.handle_read_error(id, &ReadError::Damaged);
-                    }
-                }
+                self.disk.record_error(error, now_ms);
+                UNREADABLE_TIMEOUT_FACTOR
             }
-            _ if self.files.mark_damaged(id) => self.replace_disk_id(),
-            _ => {}
+            _ => DAMAGED_TIMEOUT_FACTOR,
+        };
+        if now_ms - since_ms >= timeout_factor * delay_ms {
+            tracing::error!(file = %id, %error, "no peer has replaced a damaged spool file");
+            self.files[id].state = FileState::Damaged;
+            self.replace_disk_id();
         }
     }
 
-    /// Compares the disk with the version that a peer or a collector has seen.
-    pub fn check_disk_version(&mut self, known_disk: Option<DiskVersion>) {
-        if known_disk.is_some_and(|disk| disk.is_after(self.record.disk)) {
+    /// Compares the disk with the version that a peer or a collector has seen. One that is at most
+    /// `max_lag` versions behind is a witness, because it would have seen a later version too.
+    pub fn check_disk_version(&mut self, known_disk: Option<DiskVersion>, max_lag: u64) {
+        let Some(disk) = known_disk.filter(|disk| disk.disk_id == self.record.disk.disk_id) else {
+            return;
+        };
+        self.unwitnessed_version.take_if(|&mut version| {
+            (version.saturating_sub(max_lag).max(1)..=version).contains(&disk.version)
+        });
+        if disk.is_after(self.record.disk) {
             tracing::error!(
                 "the spool is an old copy; the peers' copies replace the missing files"
             );
@@ -265,6 +282,7 @@ impl Context {
         (self.record.disk.disk_id, self.instance_id) = self.rng.random();
         (self.record.is_synchronized, self.record.membership) = (false, None);
         self.record.outage_ids.clear();
+        self.unwitnessed_version = None;
     }
 
     pub fn fork_rng(&mut self) -> StdRng {

@@ -40,7 +40,7 @@ pub(super) struct File {
     pub has_partial_step: bool,
     /// The number of the last save that has listed it in [`Progress::stored`].
     pub save_number: Option<u64>,
-    /// After `EIO`, it is not read again before this time.
+    /// After a failed read, it is not read again before this time.
     pub retry_ms: i64,
     pub window: Window,
     /// The time up to which due envelopes were drawn.
@@ -71,7 +71,7 @@ pub(super) enum FileState {
     /// A segment of an earlier process, whose blocks have not been read yet.
     Unverified,
     Complete,
-    /// Its reads have failed with `EIO` since this time. It counts as no copy until one succeeds.
+    /// Its reads have failed since this time. It counts as no copy until one succeeds.
     Unreadable {
         since_ms: i64,
     },
@@ -336,28 +336,14 @@ impl Files {
             FileState::Unverified | FileState::Complete => {
                 file.state = FileState::Unreadable { since_ms: now_ms };
                 file.ownership = Ownership::Backup;
+                tracing::error!(file = %id, "a spool file is damaged or unreadable; a peer's copy replaces it");
+                self.damaged_file_total += 1;
                 self.take_inputs(id);
                 Some(now_ms)
             }
             FileState::Unreadable { since_ms } => Some(since_ms),
             _ => None,
         }
-    }
-
-    /// Returns whether the damage is new.
-    pub fn mark_damaged(&mut self, id: FileId) -> bool {
-        let is_intact = |file: &&mut File| {
-            matches!(file.state, FileState::Unverified | FileState::Complete)
-                || file.is_unreadable()
-        };
-        let Some(file) = self.get_mut(id).filter(is_intact) else {
-            return false;
-        };
-        tracing::error!(file = %id, "a spool file is damaged; a peer's copy replaces it");
-        (file.state, file.ownership) = (FileState::Damaged, Ownership::Backup);
-        self.damaged_file_total += 1;
-        self.take_inputs(id);
-        true
     }
 
     /// Schedules the erasure of a file, without releasing anything.

@@ -51,6 +51,10 @@ impl ClusterLease {
         }
     }
 
+    pub fn get_duration_ms(&self) -> i64 {
+        self.renewed_ms - self.start_ms
+    }
+
     pub fn is_valid(&self, settings: &SpoolSettings, now_ms: i64) -> bool {
         now_ms - self.renewed_ms < settings.get_lease_duration_ms()
     }

@@ -39,6 +39,8 @@ use crate::window::Window;
 use crate::{Action, Event, Now, PeerError, SpoolSettings};
 
 const POLL_TIMEOUT_MS: i64 = 2000;
+/// A disk gets one version per second. A collector that knows only an earlier one had lost contact.
+const MAX_COLLECTOR_VERSION_LAG: u64 = 3;
 
 /// The state machine of one relay's spool. After [`Self::open`] it does no I/O.
 pub struct SpoolState {
@@ -157,6 +159,7 @@ impl SpoolState {
                 context.files.has_files(epoch) || context.receipts.stored_epochs.contains(&epoch)
             });
         context.receipts.expire_receipts(now_ms);
+        polls::check_witnesses(context);
         cleanup::discard_finished_files(context);
         self.update_windows();
         // A joining relay does not know yet which peers share its files.
@@ -239,8 +242,10 @@ impl SpoolState {
         );
         let sent_files = BTreeSet::from_iter(self.sender.iterate_sent_files());
         for (id, file) in context.files.iter_mut() {
-            // The successor has the segment, and must not wait for a write that hangs.
-            if file.state == FileState::Creating && context.disk.find_failure(now_ms).is_some() {
+            // The successor has the segment or the commit, and must not wait for a write that hangs.
+            if (file.state == FileState::Creating && context.disk.find_failure(now_ms).is_some())
+                || (file.count_pending() == 0 && is_disk_hung)
+            {
                 file.ownership = Ownership::Backup;
             }
             if file.count_pending() == 0 || sent_files.contains(&id) {
@@ -281,7 +286,7 @@ impl SpoolState {
             requested_ms,
             now_ms,
         ));
-        context.check_disk_version(directive.disk);
+        context.check_disk_version(directive.disk, MAX_COLLECTOR_VERSION_LAG);
         if (directive.disk).is_none_or(|disk| disk.disk_id == context.record.disk.disk_id) {
             context.record.apply_directive(directive);
         }

@@ -4,9 +4,12 @@ use asterism_envelope::{DiskVersion, RelayRole};
 
 use super::context::{Context, Purpose};
 use super::files::FileState;
+use super::lease::ClusterLease;
 use super::peers::{OWN_INDEX, Peer};
 use crate::data::{FileId, FilePrefix};
 use crate::message::{FileStatus, Operation, PeerStatus, PollResponse};
+
+const WITNESS_TIMEOUT_MS: i64 = 3000;
 
 pub(super) fn send_polls(context: &mut Context) {
     let now_ms = context.now_ms();
@@ -127,7 +130,7 @@ pub(super) fn handle_response(
     }
     let own_disk = response.sender_disk;
     peer.record_answer(response, sent_ms, now_ms);
-    context.check_disk_version(own_disk);
+    context.check_disk_version(own_disk, u64::MAX);
 }
 
 /// Returns whether the peers can rely on this relay's answers about its files.
@@ -144,5 +147,22 @@ pub(super) fn is_disk_checked(context: &Context) -> bool {
     let mut neighbors = context.peers.iterate_neighbors();
     context.record.is_synchronized
         || (context.record.membership.is_some()
-            && neighbors.all(|peer| peer.is_responsive.is_some()))
+            && neighbors.all(|peer| peer.is_responsive.is_some())
+            && !lacks_witness(context))
+}
+
+/// Returns whether the disk may be old, and the only neighbor has lost its record of that disk.
+pub(super) fn lacks_witness(context: &Context) -> bool {
+    context.unwitnessed_version.is_some()
+        && !context.record.is_synchronized
+        && matches!(*context.peers.neighbors(), [index] if context.peers[index].status.is_ready)
+}
+
+/// Counts such a disk as old once every running collector has had the time to answer.
+pub(super) fn check_witnesses(context: &mut Context) {
+    let has_waited = |lease: ClusterLease| lease.get_duration_ms() >= WITNESS_TIMEOUT_MS;
+    if lacks_witness(context) && context.lease.is_some_and(has_waited) {
+        tracing::error!("no peer or collector can show that the spool is not an old copy");
+        context.replace_disk_id();
+    }
 }

@@ -40,7 +40,7 @@ pub struct SpoolStatus {
     pub stored_envelope_total: u64,
     /// Envelopes that the cluster has committed.
     pub delivered_envelope_total: u64,
-    /// Files that failed a checksum.
+    /// Files that failed a checksum or could not be read.
     pub damaged_file_total: u64,
     /// The length of [`SpoolReport::lost_epochs`].
     pub lost_epoch_count: u64,
@@ -172,7 +172,9 @@ impl SpoolState {
             .filter(|peer| !has_replicated(peer) && !has_same_outage(&peer.name))
             .peekable();
         context.record.is_synchronized = context.record.is_synchronized
-            || (pending_peers.peek().is_none() && polls::is_ready(context));
+            || (pending_peers.peek().is_none()
+                && polls::is_ready(context)
+                && !polls::lacks_witness(context));
         self.summary.is_caught_up = pending_peers.all(|peer| peer.is_responsive == Some(false))
             && context.peers.iterate_neighbors().any(has_replicated)
             && !context.files.iter().any(|(_, file)| file.is_unreadable())

@@ -85,6 +85,7 @@ pub(super) fn load_context(
     if worst_tail == Tail::Torn || !is_same_origin {
         (record.is_synchronized, record.membership) = (false, None);
     }
+    context.unwitnessed_version = (!record.is_synchronized).then_some(record.disk.version);
     if has_lost_files {
         context.replace_disk_id();
     }

@@ -413,3 +413,38 @@ fn unanswered_copy_request_does_not_delay_delivery() {
     assert!(world.list_files(2).is_empty());
     assert_eq!((world.deliveries.len(), world.count_duplicates()), (80, 0));
 }
+
+#[test]
+fn damage_that_a_peer_repairs_beside_a_dead_relay_is_no_lost_disk() {
+    let mut world = World::start();
+    let disk_id = world.get_report(0).disk_id;
+    (0..100).for_each(|number| world.submit_upload(0, number, EPOCH, true));
+    world.run_for(3000);
+    world.kill_relay(2);
+    let (disk, path) = (&world.relays[0].disk, &world.list_files(0)[0]);
+    disk.flip_bit(path, 8 * 90_000).unwrap();
+    world.restart_relay(0);
+    world.run_for(4 * TAKEOVER_MS);
+    let report = world.get_report(0);
+    assert_eq!(world.get_status(0).damaged_file_total, 1);
+    assert_eq!((report.disk_id, report.is_synchronized), (disk_id, true));
+    world.kill_relay(1);
+    world.run_for(21 * DELAY_MS);
+    world.count_duplicates();
+}
+
+#[test]
+#[should_panic(expected = "upload 0 is incomplete")]
+fn known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
+    let mut world = World::start();
+    world.send_uploads(2, 1..2);
+    let snapshot = world.relays[1].disk.create_deep_copy();
+    snapshot.remount();
+    world.send_uploads(0, 0..1);
+    world.replace_disk(0, MemoryDisk::new(0));
+    world.replace_disk(1, snapshot);
+    world.run_for(2 * DELAY_MS);
+    if !world.has_double_loss {
+        world.count_duplicates();
+    }
+}

@@ -109,3 +109,18 @@ fn relay_without_its_spool_directory_refuses_uploads_until_it_can_write() {
     world.run_for(2000);
     world.send_uploads(0, 1..2);
 }
+
+#[test]
+fn disk_that_hangs_in_the_first_write_of_a_journal_keeps_no_peer_from_draining() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..1);
+    world.run_for(DELAY_MS + 1000);
+    world.relays[0].job_duration_ms = HANG_MS;
+    assert!(world.send_upload(0, 1).is_err());
+    assert_eq!(world.list_files(1).len(), 1);
+    world.run_for(DELAY_MS);
+    assert_eq!([1, 2].map(|index| world.list_files(index).len()), [0, 0]);
+    world.relays[0].job_duration_ms = 2;
+    world.run_for(HANG_MS);
+    assert_eq!((world.count_duplicates(), world.count_files()), (0, 0));
+}
