@@ -15,3 +15,6 @@ partly committed step ends or stalls.
 **Tests.** `peer_delivers_in_time_for_a_relay_whose_batches_all_fail` in `crates/spool/tests/spool/stalls.rs`, and `only_a_forwarding_report_counts_as_activity_of_a_peer` in `crates/cluster/src/metadata/relays/tests.rs`.
 
 **Cost.** After a stall, `status` can show a relay's backlog for up to a minute longer.
+
+A stall counts only while collectors answer the relay's reports. At first a partition left one too, so the relay gave its files to its successor for a minute after its return, and a second partition in that time caused duplicates
+(`relay_takes_its_files_back_as_soon_as_it_reaches_the_collectors_again`).

@@ -27,7 +27,7 @@ pub(super) enum Ownership {
 /// The period in which collectors have answered this relay's reports without a gap.
 #[derive(Clone, Copy)]
 pub(super) struct ClusterLease {
-    start_ms: i64,
+    pub start_ms: i64,
     /// When the last answered report was sent.
     pub renewed_ms: i64,
 }
@@ -49,10 +49,6 @@ impl ClusterLease {
                 renewed_ms: requested_ms,
             },
         }
-    }
-
-    pub fn get_duration_ms(&self) -> i64 {
-        self.renewed_ms - self.start_ms
     }
 
     pub fn is_valid(&self, settings: &SpoolSettings, now_ms: i64) -> bool {

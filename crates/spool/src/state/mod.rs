@@ -141,10 +141,11 @@ impl SpoolState {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
         let settings = &context.settings;
         self.next_tick_ms = now_ms + settings.get_tick_interval_ms();
-        let is_stalled = (self.sender).detect_stall(settings.get_takeover_delay_ms(), now_ms);
-        context.can_deliver = context
-            .lease
-            .is_some_and(|lease| lease.is_valid(settings, now_ms))
+        let lease = (context.lease).filter(|lease| lease.is_valid(settings, now_ms));
+        let is_stalled = lease.is_some_and(|lease| {
+            (self.sender).detect_stall(settings.get_takeover_delay_ms(), lease.start_ms, now_ms)
+        });
+        context.can_deliver = lease.is_some()
             && context.disk.find_failure(now_ms).is_none()
             // Reclaiming files between two retries would keep a peer from ever owning them.
             && !context.disk.has_error_since(now_ms - settings.get_takeover_delay_ms())

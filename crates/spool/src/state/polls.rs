@@ -160,7 +160,7 @@ pub(super) fn lacks_witness(context: &Context) -> bool {
 
 /// Counts such a disk as old once every running collector has had the time to answer.
 pub(super) fn check_witnesses(context: &mut Context) {
-    let has_waited = |lease: ClusterLease| lease.get_duration_ms() >= WITNESS_TIMEOUT_MS;
+    let has_waited = |lease: ClusterLease| lease.renewed_ms - lease.start_ms >= WITNESS_TIMEOUT_MS;
     if lacks_witness(context) && context.lease.is_some_and(has_waited) {
         tracing::error!("no peer or collector can show that the spool is not an old copy");
         context.replace_disk_id();

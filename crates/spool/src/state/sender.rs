@@ -90,14 +90,16 @@ impl Sender {
     }
 
     /// Returns whether a step has had no batch committed for `timeout_ms`, now or within the backoff.
-    pub fn detect_stall(&mut self, timeout_ms: i64, now_ms: i64) -> bool {
+    /// Only the time from `start_ms` counts, since when collectors have been reachable.
+    pub fn detect_stall(&mut self, timeout_ms: i64, start_ms: i64, now_ms: i64) -> bool {
         for (&epoch, step) in &self.steps {
-            if (step.as_ref()).is_some_and(|step| step.is_stalled(timeout_ms, now_ms)) {
+            if (step.as_ref()).is_some_and(|step| step.is_stalled(timeout_ms, start_ms, now_ms)) {
                 self.stall_times_ms.insert(epoch, now_ms);
             }
         }
-        (self.stall_times_ms)
-            .retain(|_, time_ms| now_ms - *time_ms < STALL_BACKOFF_FACTOR * timeout_ms);
+        (self.stall_times_ms).retain(|_, &mut time_ms| {
+            time_ms >= start_ms && now_ms - time_ms < STALL_BACKOFF_FACTOR * timeout_ms
+        });
         !self.stall_times_ms.is_empty()
     }
 
@@ -231,13 +233,13 @@ impl Step {
         }
     }
 
-    fn is_stalled(&self, timeout_ms: i64, now_ms: i64) -> bool {
+    fn is_stalled(&self, timeout_ms: i64, start_ms: i64, now_ms: i64) -> bool {
         let factor = if self.has_committed_batch {
             PARTIAL_STEP_TIMEOUT_FACTOR
         } else {
             1
         };
-        now_ms - self.progress_ms > factor * timeout_ms
+        now_ms - self.progress_ms.max(start_ms) > factor * timeout_ms
     }
 
     /// Sends the unsent batches if that is due, until `limit_bytes` are unanswered. Returns false if

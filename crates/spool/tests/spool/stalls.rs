@@ -124,3 +124,17 @@ fn disk_that_hangs_in_the_first_write_of_a_journal_keeps_no_peer_from_draining()
     world.run_for(HANG_MS);
     assert_eq!((world.count_duplicates(), world.count_files()), (0, 0));
 }
+
+#[test]
+fn relay_takes_its_files_back_as_soon_as_it_reaches_the_collectors_again() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..100);
+    world.run_for(DELAY_MS / 4);
+    // Its batch times out only after the lease has ended.
+    world.relays[0].uplink_bytes_per_s = Some(0);
+    world.relays[0].reaches_cluster = false;
+    world.run_for(16_000);
+    world.relays[0].uplink_bytes_per_s = None;
+    world.relays[0].reaches_cluster = true;
+    world.wait_until(2000, |world| world.get_status(0).can_deliver);
+}
