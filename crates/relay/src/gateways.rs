@@ -20,7 +20,9 @@ pub(crate) struct Gateways {
     pub upstream: Upstream,
     /// The results of the last polls.
     pub health: FailureTable,
-    backoffs: Mutex<StallBackoffs>,
+    backoffs: Mutex<StallBackoffs<String>>,
+    /// Time 0 of `backoffs`.
+    start_time: Instant,
     request_count: AtomicUsize,
 }
 
@@ -38,6 +40,7 @@ impl Gateways {
             health: FailureTable::new("collector", upstream.base_urls()),
             upstream,
             backoffs: Mutex::default(),
+            start_time: Instant::now(),
             request_count: AtomicUsize::new(0),
         })
     }
@@ -96,9 +99,17 @@ impl Gateways {
                 failures.contains_key(url)
                     && (untried_urls.iter()).any(|&other| !failures.contains_key(other))
             };
+            let send_request = async {
+                let sent_ms = self.read_time_ms();
+                let result = complete_request(request).send().await;
+                if !(result.as_ref()).is_ok_and(|response| !response.status().is_server_error()) {
+                    (self.backoffs.lock()).record_failure(url, sent_ms, self.read_time_ms());
+                }
+                result
+            };
             let error = tokio::select! {
                 biased;
-                result = self.send_request(url, complete_request(request)) => match result {
+                result = send_request => match result {
                     Err(error) if !error.is_timeout() => Some(error),
                     result => return result,
                 },
@@ -115,13 +126,8 @@ impl Gateways {
         }
     }
 
-    async fn send_request(&self, url: &str, request: RequestBuilder) -> reqwest::Result<Response> {
-        let sent_time = Instant::now();
-        let result = request.send().await;
-        if !(result.as_ref()).is_ok_and(|response| !response.status().is_server_error()) {
-            (self.backoffs.lock()).record_failure(url, sent_time, Instant::now());
-        }
-        result
+    fn read_time_ms(&self) -> u64 {
+        self.start_time.elapsed().as_millis() as u64
     }
 
     /// Removes a collector from `urls`: a healthy one, unless the relay has none, and if possible one
@@ -134,12 +140,11 @@ impl Gateways {
         let failures = self.health.failures.borrow();
         let is_healthy = |url: &String| !failures.contains_key(url);
         let is_any_healthy = self.upstream.base_urls().iter().any(is_healthy);
-        let indexes = (0..urls.len()).filter(|&index| !is_any_healthy || is_healthy(urls[index]));
-        let (backoffs, now) = (self.backoffs.lock(), Instant::now());
-        let is_avoided = |index: usize| backoffs.is_avoided(urls[index], now);
-        let are_all_avoided = indexes.clone().all(is_avoided);
-        let mut indexes = indexes.filter(|&index| are_all_avoided || !is_avoided(index));
-        let index = indexes.nth(request_number.checked_rem(indexes.clone().count())?)?;
-        Some(urls.remove(index))
+        let mut candidates = urls.clone();
+        candidates.retain(|url| !is_any_healthy || is_healthy(url));
+        (self.backoffs.lock()).filter_collectors(&mut candidates, self.read_time_ms());
+        let url = candidates[request_number.checked_rem(candidates.len())?];
+        urls.retain(|&other| other != url);
+        Some(url)
     }
 }

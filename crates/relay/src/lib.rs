@@ -43,6 +43,7 @@ use crate::metrics::{StateMetrics, handle_metrics_request};
 use crate::mixing::Mixing;
 pub use crate::mixing::configuration::{ConfigurationCache, ConfigurationFault};
 use crate::routes::Relay;
+pub use crate::stalls::StallBackoffs;
 
 /// Binds the listeners and serves on threads of its own until `shutdown` is cancelled. Only a
 /// mixing relay uses `data_directory`.

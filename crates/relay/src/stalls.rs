@@ -1,40 +1,47 @@
 //! The collectors to avoid because a request stalled there, although their health checks may pass.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
 
 /// An earlier failure is a refusal, which delays nothing.
-const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
-const MIN_BACKOFF: Duration = Duration::from_secs(30);
-const MAX_BACKOFF: Duration = Duration::from_secs(480);
+const MIN_STALL_DURATION_MS: u64 = 1000;
+const MIN_BACKOFF_MS: u64 = 30_000;
+const MAX_BACKOFF_MS: u64 = 480_000;
 
-/// By URL, the start and the duration of the last backoff.
-#[derive(Default)]
-pub(crate) struct StallBackoffs(BTreeMap<String, (Instant, Duration)>);
+/// The monotonic start time and the duration of each collector's last backoff.
+pub struct StallBackoffs<Id>(BTreeMap<Id, (u64, u64)>);
 
-impl StallBackoffs {
-    pub fn is_avoided(&self, url: &str, now: Instant) -> bool {
-        (self.0.get(url)).is_some_and(|&(start_time, backoff)| now < start_time + backoff)
+impl<Id> Default for StallBackoffs<Id> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Id: Clone + Ord> StallBackoffs<Id> {
+    /// Removes the collectors that are in a backoff from `ids`, unless all are.
+    pub fn filter_collectors<T: Borrow<Id>>(&self, ids: &mut Vec<T>, now_ms: u64) {
+        let is_usable = |id: &T| {
+            (self.0.get(id.borrow()))
+                .is_none_or(|&(start_ms, backoff_ms)| now_ms >= start_ms + backoff_ms)
+        };
+        if ids.iter().any(is_usable) {
+            ids.retain(is_usable);
+        }
     }
 
     /// Records a failed request. The backoff doubles if the collector stalls again soon after one.
-    pub fn record_failure(&mut self, url: &str, sent_time: Instant, now: Instant) {
-        if now - sent_time < MIN_STALL_DURATION {
+    pub fn record_failure(&mut self, id: &Id, sent_ms: u64, now_ms: u64) {
+        if now_ms - sent_ms < MIN_STALL_DURATION_MS {
             return;
         }
-        let backoff = match self.0.get(url) {
-            Some(&(start_time, backoff)) if sent_time < start_time + backoff => return,
-            Some(&(start_time, backoff)) if sent_time < start_time + 2 * backoff => {
-                MAX_BACKOFF.min(2 * backoff)
+        let backoff_ms = match self.0.get(id) {
+            Some(&(start_ms, backoff_ms)) if sent_ms < start_ms + backoff_ms => return,
+            Some(&(start_ms, backoff_ms)) if sent_ms < start_ms + 2 * backoff_ms => {
+                MAX_BACKOFF_MS.min(2 * backoff_ms)
             }
-            _ => MIN_BACKOFF,
+            _ => MIN_BACKOFF_MS,
         };
-        tracing::warn!(
-            url,
-            ?backoff,
-            "avoiding a collector at which a request stalled"
-        );
-        self.0.insert(url.to_owned(), (now, backoff));
+        self.0.insert(id.clone(), (now_ms, backoff_ms));
     }
 }
 
@@ -44,17 +51,18 @@ mod tests {
 
     #[test]
     fn backoff_doubles_only_for_a_stall_soon_after_the_previous_backoff() {
-        let (mut backoffs, start_time) = (StallBackoffs::default(), Instant::now());
-        let to_time = |time_s| start_time + Duration::from_secs(time_s);
+        let mut backoffs = StallBackoffs::<u8>::default();
+        // Collector 1 only refuses.
+        backoffs.record_failure(&1, 0, 999);
         // When a request is sent, when it fails, and until when the collector is then avoided.
         for (sent_s, failed_s, end_s) in [(0, 15, 45), (5, 20, 45), (50, 65, 125), (200, 215, 245)]
         {
-            backoffs.record_failure("a", to_time(sent_s), to_time(failed_s));
-            let results =
-                [end_s - 1, end_s].map(|time_s| backoffs.is_avoided("a", to_time(time_s)));
-            assert_eq!(results, [true, false], "sent_s={sent_s}");
+            backoffs.record_failure(&0, 1000 * sent_s, 1000 * failed_s);
+            for (time_s, expected) in [(failed_s, &[1][..]), (end_s - 1, &[1]), (end_s, &[0, 1])] {
+                let mut ids = vec![0, 1];
+                backoffs.filter_collectors(&mut ids, 1000 * time_s);
+                assert_eq!(ids, expected, "sent_s={sent_s}, time_s={time_s}");
+            }
         }
-        backoffs.record_failure("b", start_time, start_time);
-        assert!(!backoffs.is_avoided("b", start_time));
     }
 }

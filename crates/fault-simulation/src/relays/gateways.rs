@@ -6,9 +6,10 @@ use asterism_cluster_api::NodeId;
 use asterism_envelope::{
     BatchQuery, DeliveryResult, EpochConfiguration, RelayDirective, RelayReport, RelaySync,
 };
+use asterism_relay::StallBackoffs;
 use asterism_spool::Event;
 use bytes::Bytes;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 
 use super::{Address, RelayId};
 use crate::simulation::Simulation;
@@ -21,6 +22,7 @@ const DELIVERY_TIMEOUT_MS: u64 = 15_000;
 pub(super) struct Gateways {
     /// The collectors that answered their last poll.
     healthy_nodes: BTreeSet<NodeId>,
+    backoffs: StallBackoffs<NodeId>,
     /// The collector of each batch in flight.
     deliveries: BTreeMap<u64, NodeId>,
     /// `version` and `is_synchronized` of the latest directive.
@@ -78,11 +80,14 @@ impl Simulation {
         query: BatchQuery,
         batch: Bytes,
     ) {
-        let healthy_nodes = self.get_relay(relay).0.gateways.healthy_nodes.clone();
-        let nodes = self.hosts.keys().copied();
-        let node = (healthy_nodes.into_iter().choose(&mut self.rng))
-            .or(nodes.choose(&mut self.rng))
-            .expect("there is a node");
+        let (sent_ms, all_nodes) = (self.now_ms, Vec::from_iter(self.hosts.keys().copied()));
+        let gateways = &self.get_relay(relay).0.gateways;
+        let mut nodes = match gateways.healthy_nodes.is_empty() {
+            true => all_nodes,
+            false => Vec::from_iter(gateways.healthy_nodes.iter().copied()),
+        };
+        gateways.backoffs.filter_collectors(&mut nodes, sent_ms);
+        let node = *nodes.choose(&mut self.rng).expect("there is a node");
         (self.get_relay(relay).0.gateways.deliveries).insert(id, node);
         self.send_request(
             (Address::Relay(relay), Address::Node(node)),
@@ -91,7 +96,14 @@ impl Simulation {
                 let _span = tracing::debug_span!("batch", %relay, %node).entered();
                 simulation.serve_envelopes(node, query, &batch, respond)
             },
-            move |simulation, result| simulation.finish_delivery(relay, id, result),
+            move |simulation, result| {
+                let now_ms = simulation.now_ms;
+                let gateways = &mut simulation.get_relay(relay).0.gateways;
+                if result.is_none() && gateways.deliveries.contains_key(&id) {
+                    gateways.backoffs.record_failure(&node, sent_ms, now_ms);
+                }
+                simulation.finish_delivery(relay, id, result)
+            },
         );
     }
 
