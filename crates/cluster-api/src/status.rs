@@ -92,6 +92,9 @@ pub struct NodeStatus {
     /// down, or an earlier release is involved.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub is_stop_announced: Option<bool>,
+    /// True from `node add` until the node has joined.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub has_never_started: bool,
 }
 
 /// The health of one epoch.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use asterism_envelope::VerificationKey;
+use asterism_protocol::EpochSchedule;
 use reqwest::header::{AUTHORIZATION, HeaderValue};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,9 @@ pub struct ClusterFile {
     /// The equivalent for `randomness_urls`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_randomness_urls: Vec<String>,
+    /// The cluster's schedule. A file of release 0.3.0 or earlier lacks it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epochs: Option<EpochSchedule>,
     /// The key with which clients verify the configuration that a relay passes on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verification_key: Option<VerificationKey>,

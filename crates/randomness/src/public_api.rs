@@ -18,11 +18,12 @@ use asterism_protocol::Epoch;
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, HeaderValue, WWW_AUTHENTICATE};
 
+use crate::RandomnessConfig;
+use crate::admin::WatchedSecret;
 use crate::evaluator::{Evaluation, EvaluationError, Evaluator};
 use crate::metrics::RequestMetrics;
 use crate::replica::KeyError;
 use crate::server::SharedReplica;
-use crate::{RandomnessConfig, derive_forwarding_token};
 
 const RETRY_AFTER_S: u64 = 1;
 
@@ -30,7 +31,7 @@ pub(crate) struct PublicApi {
     replica: Arc<SharedReplica>,
     rate_limiter: RateLimiter,
     address_resolver: AddressResolver,
-    forwarding_token: BearerToken,
+    secret: WatchedSecret,
     pub evaluator: Evaluator,
     start_time: Instant,
     metrics: RequestMetrics,
@@ -40,15 +41,14 @@ impl PublicApi {
     pub fn new(
         replica: Arc<SharedReplica>,
         config: &RandomnessConfig,
+        secret: WatchedSecret,
         metrics: RequestMetrics,
     ) -> crate::Result<Self> {
         let limit = &config.rate_limit;
         Ok(Self {
             rate_limiter: RateLimiter::new(limit.evaluations_per_s, limit.burst_evaluations),
             address_resolver: limit.to_address_resolver()?,
-            forwarding_token: BearerToken::new(
-                derive_forwarding_token(&config.secret_path)?.as_bytes(),
-            ),
+            secret,
             evaluator: Evaluator::start(&replica),
             replica,
             start_time: Instant::now(),
@@ -109,7 +109,9 @@ impl PublicApi {
     fn authenticate_relay(&self, request: &Request) -> Result<(), Problem> {
         let header = request.headers().get(AUTHORIZATION);
         let token = header.and_then(|value| BearerToken::parse(value.as_bytes()));
-        if token.as_ref() == Some(&self.forwarding_token) {
+        let expected = (self.secret.borrow().as_ref())
+            .map(|secret| BearerToken::new(secret.derive_forwarding_token().as_bytes()));
+        if expected.is_some() && token == expected {
             return Ok(());
         }
         let detail = "expected Authorization: Bearer <token> with this service's forwarding token";

@@ -79,6 +79,7 @@ impl Server {
         let public_api = Arc::new(PublicApi::new(
             replica.clone(),
             &config,
+            peers.get_secret(),
             RequestMetrics::new(metrics),
         )?);
         let api = public_api.clone();

@@ -28,7 +28,6 @@ mod submit;
 mod tokens;
 mod trend;
 mod up;
-mod zones;
 
 use std::io::Write;
 use std::path::PathBuf;

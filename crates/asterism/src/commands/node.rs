@@ -12,7 +12,6 @@ use reqwest::Method;
 
 use super::DirectoryArgument;
 use super::check_stop::check_stop;
-use super::zones::check_zone_tolerance;
 use crate::operator_client::OperatorClient;
 use crate::setup::{
     Endpoint, Host, NodePlan, NodeRole, NodeTemplate, PortAllocator, layout, publish_gateways,
@@ -119,14 +118,6 @@ async fn add_node(arguments: AddArguments) -> Result<()> {
     let client = OperatorClient::load(directory)?;
     let status = client.get_status().await?;
     let members: Vec<_> = status.nodes.into_iter().map(|node| node.member).collect();
-    ensure!(
-        arguments.zone.is_some()
-            || arguments.role == NodeRole::Collector
-            || members
-                .iter()
-                .any(|member| member.is_storage && member.zone.is_empty()),
-        "--zone is required, because the other storage nodes have zones"
-    );
     let plan = NodePlan {
         id: status.next_node_id,
         role: arguments.role,
@@ -197,7 +188,6 @@ fn allocate_endpoint(
 async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> {
     let client = OperatorClient::load(directory)?;
     let status = client.get_status().await?;
-    check_zone_tolerance(&status, Some(id), status.settings.replication_factor)?;
     let plan = find_member(&status, id).and_then(NodePlan::from_member);
     client
         .send_request(Method::DELETE, &format!("/v1/nodes/{id}"), |request| {

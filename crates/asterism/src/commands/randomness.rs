@@ -1,8 +1,9 @@
 //! `randomness`: the commands of the randomness service's operator.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use asterism_deployment::ClusterFile;
 use asterism_protocol::Epoch;
 use asterism_randomness::{AdminClient, RateLimitConfig, Seeding};
 use clap::{Args, Subcommand, value_parser};
@@ -11,6 +12,7 @@ use super::DirectoryArgument;
 use super::relay::{AddArguments, FileArguments, UrlArguments};
 use crate::config::Config;
 use crate::files::populate_directory;
+use crate::operator_client::OperatorClient;
 use crate::setup::{
     Host, Party, PortAllocator, RandomnessService, ScheduleOptions, add_replica,
     create_randomness_service, layout, remove_replica,
@@ -54,7 +56,7 @@ pub enum Arguments {
         /// The first epoch of the new seed [default: the next epoch]
         #[arg(long, value_name = "EPOCH")]
         first_epoch: Option<u32>,
-        /// Reseed although a replica is unreachable. That replica must be stopped.
+        /// Reseed although one replica is unreachable. That replica must be stopped.
         #[arg(long)]
         force: bool,
     },
@@ -100,7 +102,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Init(arguments) => create_service(&arguments),
         Arguments::Import(FileArguments { target, path }) => {
-            RandomnessService::load(&path)?.import(&target.directory)
+            import_service(&RandomnessService::load(&path)?, &target.directory).await
         }
         Arguments::SetPublicUrls(UrlArguments { service, urls }) => {
             let directory = &service.directory;
@@ -137,6 +139,20 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             print_line(format_args!("The new seed applies from epoch {epoch}."))
         }
     }
+}
+
+async fn import_service(service: &RandomnessService, directory: &Path) -> Result<()> {
+    let schedule = match ClusterFile::load(directory)?.epochs {
+        Some(schedule) => schedule,
+        None => {
+            let status = OperatorClient::load(directory)?.get_status().await;
+            let status =
+                status.context("cluster.json has no epochs, so a node must tell the schedule")?;
+            status.settings.schedule
+        }
+    };
+    service.check_schedule(&schedule)?;
+    service.import(directory)
 }
 
 fn create_service(arguments: &InitArguments) -> Result<()> {

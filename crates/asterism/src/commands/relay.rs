@@ -13,8 +13,8 @@ use super::DirectoryArgument;
 use crate::files::{populate_directory, write_json_file};
 use crate::operator_client::OperatorClient;
 use crate::setup::{
-    Gateways, Host, Party, PortAllocator, RelayService, allocate_added_endpoint,
-    disable_forwarding, enable_forwarding, initialize_forwarding, layout, print_copy_instruction,
+    Gateways, Host, PortAllocator, RelayService, allocate_added_endpoint, disable_forwarding,
+    enable_forwarding, initialize_forwarding, layout, print_copy_instruction,
 };
 use crate::terminal::print_line;
 
@@ -133,8 +133,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Arguments::SetPublicUrls(UrlArguments { service, urls }) => {
             let directory = &service.directory;
             let mut service = RelayService::load_own(directory)?;
-            Party::Relay.certify_urls(directory, &urls)?;
-            service.public_urls = urls;
+            service.set_public_urls(directory, urls)?;
             service.publish(directory)
         }
         Arguments::Add(AddArguments { service, host }) => {

@@ -6,7 +6,6 @@ use clap::{ArgGroup, Args};
 use reqwest::Method;
 
 use super::DirectoryArgument;
-use super::zones::check_zone_tolerance;
 use crate::operator_client::OperatorClient;
 use crate::terminal::print_line;
 
@@ -29,7 +28,6 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = OperatorClient::load(&arguments.cluster.directory)?;
     if let Some(replication_factor) = arguments.replication_factor {
-        check_zone_tolerance(&client.get_status().await?, None, Some(replication_factor))?;
         let request = ReplicationFactorRequest { replication_factor };
         client
             .send_json(Method::PUT, "/v1/settings/replication-factor", &request)

@@ -12,6 +12,7 @@ use asterism_http::upstream::build_url;
 use asterism_http::{ListenerConfig, TlsFiles};
 
 use super::layout;
+use crate::config::Config;
 
 /// The number of ports, from the base port, that a cluster may use on one host.
 pub const PORT_COUNT: u16 = 100;
@@ -152,6 +153,30 @@ impl Endpoint {
             tls: self.has_tls.then_some(tls),
             ..ListenerConfig::new(self.format_listen_address())
         }
+    }
+
+    /// Moves `listener`, which is copied from another server, to this endpoint. Its settings stay.
+    pub fn adapt_listener(&self, listener: &mut ListenerConfig) {
+        let ListenerConfig { address, tls, .. } = self.to_listener_config();
+        let copied_tls = listener.tls.take().filter(|_| self.has_tls);
+        if let Some(files) = copied_tls.as_ref().filter(|_| copied_tls != tls) {
+            eprintln!(
+                "The listener {address} uses {} and {}, like the others. Provide them for {} before its start.",
+                files.certificate_path.display(),
+                files.private_key_path.display(),
+                self.host
+            );
+        }
+        (listener.address, listener.tls) = (address, copied_tls.or(tls));
+    }
+
+    /// Returns a copy of another server's `settings`. Servers on one machine need their own data.
+    pub fn copy_settings(&self, settings: &Config) -> Config {
+        let mut config = settings.clone();
+        if self.is_loopback() {
+            config.data_directory = Config::default().data_directory;
+        }
+        config
     }
 }
 

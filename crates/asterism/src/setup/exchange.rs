@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use asterism_http::upstream::build_url;
+use asterism_http::upstream::{UpstreamError, build_url};
+use asterism_protocol::is_confidential_hop;
 use serde::de::DeserializeOwned;
 use x509_parser::pem::Pem;
 
@@ -43,6 +44,18 @@ pub fn check_servers<'a>(
 pub fn check_urls<'a>(urls: impl IntoIterator<Item = &'a String>) -> Result<()> {
     for url in urls {
         build_url(url, "/")?;
+    }
+    Ok(())
+}
+
+/// Checks URLs that carry uploads or a token, which relays and clients use only with TLS or on loopback.
+pub fn check_confidential_urls<'a>(urls: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    for url in urls {
+        let parsed = build_url(url, "/")?;
+        ensure!(
+            is_confidential_hop(parsed.scheme(), parsed.host_str()),
+            UpstreamError::PlainHttp(url.clone())
+        );
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use asterism_deployment::ClusterFile;
 use serde::{Deserialize, Serialize};
 
 use super::config_file::set_config_value;
-use super::exchange::{check_servers, load_exchanged_file};
+use super::exchange::{check_confidential_urls, check_servers, load_exchanged_file};
 use super::layout;
 use super::signing_keys::ensure_signing_key;
 use super::tokens::{TokenList, TokenRole};
@@ -31,7 +31,8 @@ impl Gateways {
                 is_valid_token(&gateways.token),
                 "token is invalid, expected a line of relay.tokens"
             );
-            check_servers(&gateways.urls, gateways.ca_certificate.as_deref())
+            check_servers(&gateways.urls, gateways.ca_certificate.as_deref())?;
+            check_confidential_urls(&gateways.urls)
         })
     }
 

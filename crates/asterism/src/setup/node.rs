@@ -106,8 +106,25 @@ impl NodePlan {
 /// The settings and files that all nodes of a cluster share.
 pub struct NodeTemplate {
     config: Config,
-    files: Vec<(&'static str, String)>,
+    files: Vec<(PathBuf, String)>,
     authority: Authority,
+}
+
+/// Iterates over the names of the files that an added node with `config` needs.
+fn list_shared_files(config: &Config) -> impl Iterator<Item = &Path> {
+    let operator_paths = config.operator.iter().flat_map(|operator| {
+        let s3 = (operator.archive.as_ref()).and_then(|archive| archive.s3.as_ref());
+        let credentials_path = s3.map(|s3| s3.credentials_path.as_path());
+        credentials_path
+            .into_iter()
+            .chain([&*operator.limited_tokens_path])
+    });
+    // A path with a directory is the operator's to provide.
+    let operator_names = operator_paths.filter(|path| path.parent() == Some(Path::new("")));
+    SHARED_FILES
+        .into_iter()
+        .map(Path::new)
+        .chain(operator_names)
 }
 
 impl NodeTemplate {
@@ -163,7 +180,7 @@ impl NodeTemplate {
         files.extend(randomness_ca.map(|pem| (layout::RANDOMNESS_CA_FILE, pem.clone())));
         Ok(Self {
             config,
-            files,
+            files: Vec::from_iter(files.into_iter().map(|(name, text)| (name.into(), text))),
             authority,
         })
     }
@@ -174,11 +191,10 @@ impl NodeTemplate {
         for node_directory in layout::list_node_directories(directory)? {
             let config: Config = read_toml(&node_directory.join(layout::CONFIG_FILE))?;
             if config.collector.is_some() {
-                let names = SHARED_FILES
-                    .into_iter()
-                    .filter(|name| node_directory.join(name).exists());
+                let names =
+                    list_shared_files(&config).filter(|name| node_directory.join(name).exists());
                 let files = names
-                    .map(|name| Ok((name, read_file(&node_directory.join(name))?)))
+                    .map(|name| Ok((name.to_owned(), read_file(&node_directory.join(name))?)))
                     .collect::<Result<_>>()?;
                 return Ok(Self {
                     config,
@@ -220,8 +236,7 @@ impl NodeTemplate {
     }
 
     fn build_config(&self, plan: &NodePlan, members: &[Member]) -> Config {
-        let mut config = self.config.clone();
-        config.data_directory = Config::default().data_directory;
+        let mut config = plan.endpoint.copy_settings(&self.config);
         config.node = Some(NodeConfig {
             id: plan.id,
             listen_address: plan
@@ -240,13 +255,11 @@ impl NodeTemplate {
             .collect();
         config.collector.take_if(|_| plan.role == NodeRole::Storage);
         if let Some(collector) = &mut config.collector {
-            collector.listener = plan.endpoint.to_listener_config();
+            plan.endpoint.adapt_listener(&mut collector.listener);
         }
         if let Some(operator) = &mut config.operator {
-            operator.listener = plan
-                .endpoint
-                .with_port_offset(OPERATOR_PORT_OFFSET)
-                .to_listener_config();
+            let endpoint = plan.endpoint.with_port_offset(OPERATOR_PORT_OFFSET);
+            endpoint.adapt_listener(&mut operator.listener);
         }
         config
     }

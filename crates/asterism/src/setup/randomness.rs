@@ -66,6 +66,19 @@ impl RandomnessService {
         Ok(())
     }
 
+    /// Fails unless the service numbers its epochs as a cluster with `schedule` does.
+    pub fn check_schedule(&self, schedule: &EpochSchedule) -> Result<()> {
+        let (origin_s, length_s) = (schedule.origin_s, schedule.length_s);
+        ensure!(
+            (self.epochs.origin_s, self.epochs.length_s) == (origin_s, length_s),
+            "epochs.origin_s and epochs.length_s of the service are {} and {}, expected the cluster's; \
+             its operator must pass --epoch-origin {origin_s} --epoch-length {length_s}s to `asterism randomness init`",
+            self.epochs.origin_s,
+            self.epochs.length_s
+        );
+        Ok(())
+    }
+
     /// Records the replicas and their CAs in the cluster of `directory`.
     pub fn import(&self, directory: &Path) -> Result<()> {
         let mut file = ClusterFile::load(directory)?;
@@ -105,7 +118,10 @@ impl RandomnessService {
 
     /// Returns a cluster file with this service and no nodes.
     pub fn into_cluster_file(self) -> ClusterFile {
-        let mut file = ClusterFile::default();
+        let mut file = ClusterFile {
+            epochs: Some(self.epochs),
+            ..ClusterFile::default()
+        };
         self.add_urls(&mut file);
         file
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::authority::Authority;
 use super::config_file::{retire_config, set_config_value};
 use super::endpoint::check_reachability;
-use super::exchange::{check_servers, check_urls, load_exchanged_file};
+use super::exchange::{check_confidential_urls, check_servers, load_exchanged_file};
 use super::tokens::generate_token;
 use super::{Endpoint, Gateways, Party, layout, save_cluster_file};
 use crate::config::Config;
@@ -138,8 +138,8 @@ impl RelayService {
                 .relays
                 .iter()
                 .flat_map(|relay| [&relay.url, &relay.peer_url]);
-            check_servers(urls, service.ca_certificate.as_deref())?;
-            check_urls(&service.public_urls)
+            check_servers(urls.clone(), service.ca_certificate.as_deref())?;
+            check_confidential_urls(urls.chain(&service.public_urls))
         })
     }
 
@@ -147,6 +147,14 @@ impl RelayService {
     pub fn load_own(directory: &Path) -> Result<Self> {
         Self::load(&directory.join(layout::RELAY_SERVICE_FILE))
             .context("expected the directory that `asterism relay init` has written")
+    }
+
+    /// Replaces the URLs that clients ship with, and adds their names to the certificates.
+    pub fn set_public_urls(&mut self, directory: &Path, urls: Vec<String>) -> Result<()> {
+        check_confidential_urls(&urls)?;
+        Party::Relay.certify_urls(directory, &urls)?;
+        self.public_urls = urls;
+        Ok(())
     }
 
     /// Writes `relays.json`, and tells the cluster if it is in the same `directory`.
@@ -265,15 +273,14 @@ impl RelayService {
     ) -> Result<()> {
         create_private_directory(relay_directory)?;
         Party::Relay.issue_identity(directory, relay_directory, endpoint, &self.public_urls)?;
-        let mut config = settings.clone();
-        config.data_directory = Config::default().data_directory;
+        let mut config = endpoint.copy_settings(settings);
         let relay = config.relay.as_mut();
         let relay = relay.context("config.toml of the first relay has no [relay] section")?;
         let metrics_endpoint = Endpoint {
             has_tls: false,
             ..endpoint.with_port_offset(METRICS_PORT_OFFSET)
         };
-        relay.listener = endpoint.to_listener_config();
+        endpoint.adapt_listener(&mut relay.listener);
         relay.metrics_listener = Some(metrics_endpoint.to_listener_config());
         let mixing = relay.mixing.get_or_insert_default();
         mixing.name = self.relays[index].format_name();

@@ -33,16 +33,17 @@ pub fn add_replica(directory: &Path, host: Option<&Host>) -> Result<usize> {
     let template_url = (list_admin_urls(&replicas, 0).next().cloned())
         .unwrap_or_else(|| get_admin_endpoint(&endpoints[0]).format_url());
     let admin_endpoint = get_admin_endpoint(&endpoint);
+    let mut listener = template.config.listener.clone();
+    endpoint.adapt_listener(&mut listener);
     let config = Config {
-        data_directory: Config::default().data_directory,
         randomness: Some(RandomnessConfig {
-            listener: endpoint.to_listener_config(),
+            listener,
             admin_listener: admin_endpoint.to_listener_config(),
             peer_urls: [&[template_url], &template.config.peer_urls[..]].concat(),
             secret_path: layout::REPLICA_SECRET_FILE.into(),
             ..template.config.clone()
         }),
-        ..template.settings.clone()
+        ..endpoint.copy_settings(&template.settings)
     };
     // `urls` is in the order of the numbers.
     let is_used = |number: &usize| layout::get_replica_directory(directory, *number).exists();

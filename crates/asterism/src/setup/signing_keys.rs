@@ -41,7 +41,8 @@ pub fn add_signing_key(directory: &Path, standby_path: Option<&Path>) -> Result<
             let keys = ClusterFile::load(directory)?.standby_verification_keys;
             ensure!(
                 keys.contains(&read_verification_key(path)?),
-                "the key in {} is not in standby_verification_keys of cluster.json",
+                "the key in {} is not in standby_verification_keys of cluster.json: it is in use, or \
+                 a later standby key has revoked it, or it belongs to another cluster",
                 path.display()
             );
             read_file(path)?
@@ -92,6 +93,15 @@ fn write_key_files(directory: &Path, text: &str) -> Result<()> {
         write_private_file(&path, text)?;
         file.verification_key = Some(read_verification_key(&path)?);
     }
-    (file.standby_verification_keys).retain(|&key| Some(key) != file.verification_key);
+    let keys = &mut file.standby_verification_keys;
+    if let Some(index) = keys
+        .iter()
+        .position(|&key| Some(key) == file.verification_key)
+    {
+        // A client that has seen this key refuses the standby keys before it.
+        for key in keys.drain(..=index).take(index) {
+            eprintln!("Removed the earlier standby key {key}, which clients now refuse.");
+        }
+    }
     save_cluster_file(directory, &file)
 }

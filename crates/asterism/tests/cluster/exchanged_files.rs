@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::TestDirectory;
+use crate::harness::{TestCluster, TestDirectory};
 
 #[tokio::test]
 async fn invalid_file_changes_nothing_and_a_byte_order_mark_is_accepted() {
@@ -61,6 +61,13 @@ async fn invalid_file_changes_nothing_and_a_byte_order_mark_is_accepted() {
                     .map(|&pointer| (pointer, json!(url), "expected http://HOST")),
             );
         }
+        if name == "randomness.json" {
+            let pointers = ["/epochs/origin_s", "/epochs/length_s"];
+            cases.extend(pointers.map(|pointer| (pointer, json!(60), "expected the cluster's")));
+        } else {
+            let create_case = |&pointer| (pointer, json!("http://a.invalid"), "plain HTTP");
+            cases.extend(url_pointers.iter().map(create_case));
+        }
         let expected_targets = read_targets();
         for (pointer, value, expected) in cases {
             let mut document: Value = serde_json::from_str(&text).unwrap();
@@ -73,4 +80,24 @@ async fn invalid_file_changes_nothing_and_a_byte_order_mark_is_accepted() {
         write_marked_file("cluster.json", &directory.read_file("cluster.json"));
         directory.run_command(&line).await;
     }
+    let line = "relay set-public-urls http://a.invalid,http://b.invalid";
+    directory.assert_failure(line, "plain HTTP").await;
+}
+
+#[tokio::test]
+async fn import_into_a_directory_of_an_earlier_release_asks_the_cluster_for_its_schedule() {
+    let cluster = TestCluster::start("--relays 0 --nodes 1").await;
+    let (directory, mut file) = (&cluster.directory, cluster.load_file());
+    file.epochs = None;
+    directory.write_file("cluster.json", &serde_json::to_string(&file).unwrap());
+    directory
+        .run_command("randomness init -d other --epoch-length 1d")
+        .await;
+    let line = "randomness import other/randomness.json";
+    directory
+        .assert_failure(line, "--epoch-length 604800s")
+        .await;
+    directory
+        .run_command("randomness import randomness.json")
+        .await;
 }

@@ -108,3 +108,54 @@ async fn cluster_survives_the_zone_that_gained_nodes() {
     Fleet::new(&cluster).await.report_once("a/b/c", 1).await;
     cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
 }
+
+#[tokio::test]
+async fn node_that_has_never_started_does_not_count_as_a_zone_in_the_admin_api() {
+    let mut cluster = TestCluster::start("--relays 0 --nodes 4 --zones a,b,c,c").await;
+    cluster
+        .wait_for_field("/v1/status", "/health/state", "healthy")
+        .await;
+    cluster.directory.run_command("node add --zone a").await;
+    let line = "node remove 1 --no-wait";
+    cluster.directory.assert_failure(line, "another zone").await;
+
+    let file = cluster.load_file();
+    let url = format!("{}/v1/settings/replication-factor", file.operator_urls[0]);
+    let request = cluster
+        .create_http_client()
+        .put(url)
+        .bearer_auth(&file.operator_token);
+    let request = request.json(&serde_json::json!({ "replication_factor": 5 }));
+    let response = request.send().await.unwrap().text().await.unwrap();
+    assert!(response.contains("another zone"), "{response}");
+
+    cluster.start_missing_processes().await;
+    cluster
+        .wait_for_field("/v1/status", "/health/state", "healthy")
+        .await;
+    cluster.directory.run_command(line).await;
+}
+
+#[tokio::test]
+async fn added_node_gets_the_limited_tokens_and_the_credentials_of_the_archive() {
+    let mut cluster = TestCluster::start("--relays 0 --nodes 1").await;
+    let directory = &cluster.directory;
+    let token = directory
+        .run_command("tokens issue analyst --closed-epochs")
+        .await;
+    let archive = "[operator.archive.s3]\nendpoint = \"http://127.0.0.1:1\"\nbucket = \"b\"\n\
+                   credentials_path = \"s3.toml\"\n";
+    let config = directory.read_file("node-1/config.toml");
+    directory.write_file("node-1/config.toml", &format!("{config}\n{archive}"));
+    directory.write_file("node-1/s3.toml", "# credentials");
+    directory.run_command("node add").await;
+    assert_eq!(directory.read_file("node-2/s3.toml"), "# credentials");
+
+    let config = directory.read_file("node-2/config.toml");
+    let (config, _) = config.split_once("[operator.archive").unwrap();
+    directory.write_file("node-2/config.toml", config);
+    cluster.start_missing_processes().await;
+    let url = format!("{}/v1/metrics", cluster.load_file().operator_urls[1]);
+    let get_status_code = async || cluster.get_status_code(&url, token.trim()).await;
+    wait_until_equal(&url, get_status_code, Some(200)).await;
+}

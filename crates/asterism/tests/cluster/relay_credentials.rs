@@ -211,6 +211,32 @@ async fn standby_key_replaces_the_signing_key_without_a_client_update() {
     cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
 }
 
+#[tokio::test]
+async fn standby_key_that_a_later_one_has_revoked_never_signs() {
+    let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1 --relays 2").await;
+    let directory = &cluster.directory;
+    for name in ["first", "second", "third"] {
+        directory
+            .run_command(&format!("signing-key create-standby {name}.toml"))
+            .await;
+    }
+    let release = ClientRelease::build(&cluster).await;
+    for name in ["second", "third"] {
+        let old_key = cluster.load_file().verification_key.unwrap();
+        directory
+            .run_command(&format!("signing-key rotate --standby {name}.toml"))
+            .await;
+        directory.run_command("signing-key retire --yes").await;
+        directory
+            .assert_failure("signing-key rotate --standby first.toml", "has revoked it")
+            .await;
+        wait_for_validity(&cluster, old_key, false).await;
+        release.report_once("a/b/c", 25).await;
+    }
+    assert_eq!(cluster.load_file().standby_verification_keys, []);
+    cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
+}
+
 async fn wait_for_validity(cluster: &TestCluster, key: VerificationKey, expected: bool) {
     for url in cluster.load_file().relay_urls {
         let is_valid = async || {

@@ -321,3 +321,33 @@ async fn relays_of_0_2_without_a_usable_name_keep_a_generated_one() {
     cluster.start_missing_processes().await;
     cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
 }
+
+#[tokio::test]
+async fn added_server_keeps_the_listener_settings_and_the_volume_of_the_others() {
+    let directory = TestDirectory::new();
+    let options =
+        "--hosts a.invalid --randomness-hosts r.invalid --relay-hosts m.invalid,n.invalid";
+    directory.initialize_cluster(options).await;
+    for (role, number) in [("randomness", 2), ("relay", 3)] {
+        let path = format!("{role}-1/config.toml");
+        let mut config: toml::Value = toml::from_str(&directory.read_file(&path)).unwrap();
+        config["data_directory"] = "/volume".into();
+        let listener = config[role]["listener"].as_table_mut().unwrap();
+        listener.insert("proxy_protocol".into(), true.into());
+        listener["tls"]["certificate_path"] = "fullchain.pem".into();
+        directory.write_file(&path, &toml::to_string(&config).unwrap());
+        directory
+            .run_command(&format!("{role} add --host x.invalid"))
+            .await;
+
+        let text = directory.read_file(&format!("{role}-{number}/config.toml"));
+        let added: toml::Value = toml::from_str(&text).unwrap();
+        assert_eq!(added["data_directory"], config["data_directory"]);
+        for key in ["proxy_protocol", "tls"] {
+            assert_eq!(
+                added[role]["listener"].get(key),
+                config[role]["listener"].get(key)
+            );
+        }
+    }
+}

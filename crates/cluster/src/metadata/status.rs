@@ -104,6 +104,7 @@ fn describe_node(
             .filter_map(|group| group.epoch())
             .count() as u32,
         is_stop_announced: report.health.is_stop_announced,
+        has_never_started: record.disk_id.is_none(),
     }
 }
 

@@ -1,7 +1,7 @@
 //! One route per [`AdminCommand`]. Each answers 204 once the command is committed.
 
 use asterism_cluster_api::{
-    Acknowledgement, AdminCommand, AdminError, Member, NodeCommand, NodeId,
+    Acknowledgement, AdminCommand, AdminError, Member, NodeCommand, NodeId, Unavailable,
 };
 use asterism_http::{Problem, StatusCode};
 use asterism_protocol::Epoch;
@@ -13,6 +13,7 @@ use crate::documents::{
     ConfirmTimeRequest, ExpireRequest, MetricList, ReplicationFactorRequest, ShardCountRequest,
 };
 use crate::error::QueryError;
+use crate::health::fetch_status;
 use crate::retention::ExpiryError;
 use crate::source::get_ready_view;
 
@@ -49,14 +50,14 @@ pub async fn add_node(
     State(services): ServiceState,
     JsonBody(member): JsonBody<Member>,
 ) -> AdminResponse {
-    execute_command(&services, AdminCommand::AddNode(member)).await
+    change_placement(&services, AdminCommand::AddNode(member)).await
 }
 
 pub async fn remove_node(
     State(services): ServiceState,
     Segments(id): Segments<u16>,
 ) -> AdminResponse {
-    execute_command(&services, AdminCommand::RemoveNode(NodeId(id))).await
+    change_placement(&services, AdminCommand::RemoveNode(NodeId(id))).await
 }
 
 pub async fn announce_stop(
@@ -124,7 +125,7 @@ pub async fn set_replication_factor(
     State(services): ServiceState,
     JsonBody(body): JsonBody<ReplicationFactorRequest>,
 ) -> AdminResponse {
-    execute_command(
+    change_placement(
         &services,
         AdminCommand::SetReplicationFactor(body.replication_factor),
     )
@@ -185,6 +186,15 @@ pub async fn expire_results(
         Err(ExpiryError::Command(error)) => Err(build_problem(error)),
         Err(error) => Err(Problem::new(StatusCode::CONFLICT, error.to_string())),
     }
+}
+
+/// Executes `command` unless one zone could stop the cluster afterwards.
+async fn change_placement(services: &Services, command: AdminCommand) -> AdminResponse {
+    let status = fetch_status(services.cluster.as_ref()).await;
+    let status = status.map_err(|_| build_problem(Unavailable::Timeout.into()))?;
+    (status.check_zone_tolerance(&command))
+        .map_err(|cause| build_problem(AdminError::Rejected(cause)))?;
+    execute_command(services, command).await
 }
 
 async fn execute_command(services: &Services, command: AdminCommand) -> AdminResponse {

@@ -195,6 +195,7 @@ async fn scrape_omits_old_epochs_in_their_grace_period() {
 async fn admin_routes_execute_their_command_only_with_an_admin_token() {
     use AdminCommand::*;
     let fixture = Fixture::start().await;
+    (fixture.cluster.has_status).store(true, std::sync::atomic::Ordering::SeqCst);
     let metric = Metric::new("added", 50, vec![Attribute::new("a", 30)]).unwrap();
     let metrics = json!({"metrics": [{"name": "added", "attributes": [{"name": "a"}]}]});
     let member = Member {

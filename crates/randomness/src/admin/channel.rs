@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use snow::{Builder, HandshakeState};
 use zeroize::Zeroizing;
 
-use super::{AdminRequest, AdminResponse, ReplicaSecret};
+use super::{AdminRequest, AdminResponse, ReplicaSecret, WatchedSecret};
 use crate::{RandomnessConfig, RandomnessError, Result, erase_stack};
 
 pub(super) const ADMIN_PATH: &str = "/v1/admin";
@@ -24,7 +24,7 @@ const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_ChaChaPoly_SHA256";
 type BoxError = Box<dyn Error + Send + Sync>;
 
 pub(super) struct Channel {
-    secret: ReplicaSecret,
+    pub secret: WatchedSecret,
     /// Makes the handshake fail between replicas that number their epochs differently.
     prologue: String,
     http_client: reqwest::Client,
@@ -35,7 +35,7 @@ impl Channel {
     pub fn new(config: &RandomnessConfig, urls: &[String], timeout: Duration) -> Result<Self> {
         let urls: Result<Vec<_>, _> = urls.iter().map(|url| build_url(url, ADMIN_PATH)).collect();
         Ok(Self {
-            secret: ReplicaSecret::load(&config.secret_path)?,
+            secret: ReplicaSecret::watch(&config.secret_path)?,
             prologue: format!(
                 "asterism-v1 admin {} {}",
                 config.epochs.origin_s, config.epochs.length_s
@@ -66,7 +66,7 @@ impl Channel {
 
     /// Returns the request in `message`, and the handshake that encrypts its response.
     pub fn accept_request(&self, message: &[u8]) -> Result<(AdminRequest, Handshake), BoxError> {
-        let mut handshake = Handshake(self.create_builder()?.build_responder()?);
+        let mut handshake = self.create_handshake(false)?;
         Ok((handshake.decrypt_message(message)?, handshake))
     }
 
@@ -75,7 +75,7 @@ impl Channel {
         url: &str,
         request: &AdminRequest,
     ) -> Result<AdminResponse, BoxError> {
-        let mut handshake = Handshake(self.create_builder()?.build_initiator()?);
+        let mut handshake = self.create_handshake(true)?;
         let message = handshake.encrypt_message(request)?;
         let url = build_url(url, ADMIN_PATH)?;
         let response = self.http_client.post(url).body(message).send().await?;
@@ -88,10 +88,16 @@ impl Channel {
         handshake.decrypt_message(&read_body(body, MAX_MESSAGE_BYTES).await?)
     }
 
-    fn create_builder(&self) -> Result<Builder<'_>, snow::Error> {
-        Builder::new(NOISE_PROTOCOL.parse()?)
-            .psk(0, &self.secret.0)?
-            .prologue(self.prologue.as_bytes())
+    fn create_handshake(&self, is_initiator: bool) -> Result<Handshake, BoxError> {
+        let secret = self.secret.borrow();
+        let secret = (secret.as_ref()).ok_or("the file at secret_path is unreadable or invalid")?;
+        let builder = Builder::new(NOISE_PROTOCOL.parse()?)
+            .psk(0, &secret.0)?
+            .prologue(self.prologue.as_bytes())?;
+        Ok(Handshake(match is_initiator {
+            true => builder.build_initiator()?,
+            false => builder.build_responder()?,
+        }))
     }
 }
 
@@ -127,14 +133,14 @@ mod tests {
     fn create_channel() -> Channel {
         let http_client = build_client(&[], None, Duration::ZERO).unwrap();
         Channel {
-            secret: ReplicaSecret::generate(),
+            secret: tokio::sync::watch::channel(Some(ReplicaSecret::generate())).1,
             prologue: String::new(),
             http_client,
         }
     }
 
     fn start_handshake(channel: &Channel) -> (Handshake, Vec<u8>) {
-        let mut handshake = Handshake(channel.create_builder().unwrap().build_initiator().unwrap());
+        let mut handshake = channel.create_handshake(true).unwrap();
         let message = handshake.encrypt_message(&AdminRequest::GetStatus).unwrap();
         (handshake, message)
     }

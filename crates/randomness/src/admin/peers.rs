@@ -7,7 +7,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::channel::Channel;
-use super::{AdminRequest, AdminResponse};
+use super::{AdminRequest, AdminResponse, WatchedSecret};
 use crate::replica::PeerUpdate;
 use crate::server::SharedReplica;
 use crate::{RandomnessConfig, Result};
@@ -44,6 +44,10 @@ impl Peers {
             replica,
             peers: peers.collect(),
         })
+    }
+
+    pub fn get_secret(&self) -> WatchedSecret {
+        self.channel.secret.clone()
     }
 
     pub fn count_reachable(&self) -> usize {

@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
+use asterism_credentials::watch_files;
 use asterism_storage::{Disk, StorageError};
 use sha2::{Digest, Sha512};
+use tokio::sync::watch;
 use zeroize::Zeroizing;
 
 use crate::replica::{SecretBytes, generate_secret_bytes};
@@ -12,11 +14,11 @@ use crate::setup::open_disk;
 /// Returns the bearer token with which a relay sends merged requests to the service whose
 /// `replica.key` is at `secret_path`. Its holder has no quota, so the cluster must never have it.
 pub fn derive_forwarding_token(secret_path: &Path) -> crate::Result<Zeroizing<String>> {
-    let secret = ReplicaSecret::load(secret_path)?;
-    let hasher = Sha512::new_with_prefix("asterism forwarding token");
-    let digest = hasher.chain_update(secret.0.as_slice()).finalize();
-    Ok(Zeroizing::new(hex::encode(&digest[..32])))
+    Ok(ReplicaSecret::load(secret_path)?.derive_forwarding_token())
 }
+
+/// The current content of `replica.key`, or `None` while the file is unreadable or invalid.
+pub(crate) type WatchedSecret = watch::Receiver<Option<ReplicaSecret>>;
 
 /// The secret that all replicas and their operator share. The cluster never has it.
 pub(crate) struct ReplicaSecret(pub(super) SecretBytes);
@@ -24,6 +26,18 @@ pub(crate) struct ReplicaSecret(pub(super) SecretBytes);
 impl ReplicaSecret {
     pub fn generate() -> Self {
         Self(generate_secret_bytes())
+    }
+
+    /// Reloads `path` in the background, so that replacing the file revokes the earlier secret.
+    pub fn watch(path: &Path) -> Result<WatchedSecret, StorageError> {
+        let path = path.to_owned();
+        watch_files(move || Self::load(&path).map(Some))
+    }
+
+    pub fn derive_forwarding_token(&self) -> Zeroizing<String> {
+        let hasher = Sha512::new_with_prefix("asterism forwarding token");
+        let digest = hasher.chain_update(self.0.as_slice()).finalize();
+        Zeroizing::new(hex::encode(&digest[..32]))
     }
 
     pub fn save(&self, path: &Path) -> Result<(), StorageError> {
@@ -41,7 +55,7 @@ impl ReplicaSecret {
             .map_err(convert_error)
     }
 
-    pub(super) fn load(path: &Path) -> Result<Self, StorageError> {
+    fn load(path: &Path) -> Result<Self, StorageError> {
         let text =
             Zeroizing::new(std::fs::read(path).map_err(|error| StorageError::io(path, error))?);
         let mut bytes = SecretBytes::default();

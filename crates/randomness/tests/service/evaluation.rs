@@ -1,10 +1,12 @@
 //! Requests without a proof, merged requests, and the start of an epoch.
 
+use std::time::Duration;
+
 use asterism_oprf::{
     BlindedBatch, PublicKey, format_evaluation_path, format_merged_evaluation_path,
 };
 use asterism_protocol::Epoch;
-use asterism_randomness::derive_forwarding_token;
+use asterism_randomness::{AdminClient, derive_forwarding_token};
 use futures::future::join_all;
 
 use crate::harness::{TestReplica, create_http_client, create_replicas};
@@ -108,5 +110,46 @@ async fn request_just_before_its_epoch_is_evaluated() {
         replica.set_clock(replica.config.epochs.start_ms(Epoch(101)) - lead_ms);
         replica.start_server();
         assert_eq!(request.send().await.unwrap().status(), expected_status);
+    }
+}
+
+#[tokio::test]
+async fn replacing_the_secret_revokes_the_token_and_the_admin_access_without_a_restart() {
+    let [mut replica] = create_replicas();
+    replica.start_server();
+    let path = &replica.config.secret_path;
+    let old_token = derive_forwarding_token(path).unwrap();
+    let mut old_config = replica.config.clone();
+    old_config.secret_path = path.with_extension("old");
+    let body = BlindedBatch::new(["a"], &mut rand::rng())
+        .unwrap()
+        .request()
+        .to_vec();
+    let wait_for_status = async |token: &str, expected: u16| {
+        let url = replica.build_url("/v1/epochs/100/evaluate-merged");
+        let build_request = || {
+            create_http_client()
+                .post(&url)
+                .bearer_auth(token)
+                .body(body.clone())
+        };
+        let poll = async {
+            while build_request().send().await.unwrap().status() != expected {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), poll)
+            .await
+            .unwrap();
+    };
+    wait_for_status(&old_token, 200).await;
+    std::fs::rename(path, &old_config.secret_path).unwrap();
+    wait_for_status(&old_token, 401).await;
+    std::fs::write(path, "ab".repeat(32)).unwrap();
+    wait_for_status(&derive_forwarding_token(path).unwrap(), 200).await;
+    wait_for_status(&old_token, 401).await;
+    for (config, expected) in [(&old_config, false), (&replica.config, true)] {
+        let statuses = AdminClient::new(config).unwrap().get_statuses().await;
+        assert_eq!(statuses[0].1.is_ok(), expected);
     }
 }
