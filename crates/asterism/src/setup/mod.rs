@@ -30,4 +30,4 @@ pub use party::{Party, print_copy_instruction};
 pub use randomness::{RandomnessService, create_randomness_service};
 pub use relay::RelayService;
 pub use replicas::{add_replica, remove_replica};
-pub use submit_store::{create_submit_store, open_submit_store};
+pub use submit_store::{create_submit_store, has_store_or_marker, open_submit_store};

@@ -10,7 +10,13 @@ use crate::files::write_private_file;
 
 const MARKER_TEXT: &str = "While this file exists, a missing submit/ counts as lost.\n";
 
-/// Creates the store and its marker in the `directory` of a new cluster.
+/// Returns false for a `directory` of an earlier release that is unused or was restored.
+pub fn has_store_or_marker(directory: &Path) -> Result<bool> {
+    Ok(directory.join(layout::SUBMIT_MARKER_FILE).try_exists()?
+        || directory.join(layout::SUBMIT_DIRECTORY).try_exists()?)
+}
+
+/// Creates the store and its marker, if no client of `directory` has reported in this epoch.
 pub fn create_submit_store(directory: &Path) -> Result<()> {
     FileStore::open(directory.join(layout::SUBMIT_DIRECTORY))?;
     open_submit_store(directory).map(drop)
@@ -22,7 +28,7 @@ pub fn open_submit_store(directory: &Path) -> Result<FileStore> {
     let marker_path = directory.join(layout::SUBMIT_MARKER_FILE);
     let has_existed = marker_path.try_exists()?;
     ensure!(
-        has_existed || store_path.try_exists()?,
+        has_store_or_marker(directory)?,
         "an earlier release created this directory, so it does not show whether `submit` has run \
          in it; if it was restored from a backup in this epoch, create the empty file {}, \
          otherwise the empty directory {}",

@@ -120,8 +120,17 @@ async fn submit_asks_whether_a_directory_of_an_earlier_release_is_a_backup() {
     let directory = &cluster.directory;
     write_rows(directory, 25);
     let command = "submit --metric extensions rows.csv";
-    std::fs::remove_file(directory.get_path("submit.marker")).unwrap();
-    std::fs::remove_dir_all(directory.get_path("submit")).unwrap();
+    let remove_store = || {
+        std::fs::remove_file(directory.get_path("submit.marker")).unwrap();
+        std::fs::remove_dir_all(directory.get_path("submit")).unwrap();
+    };
+    // Without any report in the epoch, no client can have a share.
+    remove_store();
+    directory.run_command(command).await;
+    cluster
+        .wait_for_field("/v1/epochs/0", "/reports/accepted", 25)
+        .await;
+    remove_store();
     directory
         .assert_failure(command, "restored from a backup")
         .await;

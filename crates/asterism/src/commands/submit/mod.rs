@@ -12,6 +12,7 @@ use anyhow::{Result, anyhow};
 use asterism_client::{BulkSubmitter, ClientConfig, ClientError, UnconfirmedAction};
 use asterism_deployment::ClusterFile;
 use asterism_protocol::Metric;
+use asterism_query::documents::EpochDocument;
 use clap::{Args, ValueEnum};
 
 use self::rows::Rows;
@@ -19,7 +20,7 @@ use self::transport::ClusterTransport;
 use super::DirectoryArgument;
 use crate::input::parse_delimiter;
 use crate::operator_client::OperatorClient;
-use crate::setup::open_submit_store;
+use crate::setup::{create_submit_store, has_store_or_marker, open_submit_store};
 use crate::terminal::{create_progress_bar, format_list, print_line};
 
 /// Bounds the sealed reports that are in memory at once.
@@ -170,7 +171,15 @@ async fn create_submitter(
     client: &OperatorClient,
     metric: &Metric,
 ) -> Result<BulkSubmitter> {
-    let settings = client.get_status().await?.settings;
+    let status = client.get_status().await?;
+    if !has_store_or_marker(directory)? {
+        let path = format!("/v1/epochs/{}", status.current_epoch);
+        let epoch: EpochDocument = client.get_json(&path, &[]).await?;
+        if epoch.reports.accepted == 0 {
+            create_submit_store(directory)?;
+        }
+    }
+    let settings = status.settings;
     let file = ClusterFile::load(directory)?;
     let transport = ClusterTransport::new(&file)?;
     let mut config = ClientConfig::new(
