@@ -14,7 +14,7 @@ The figures are the share of reports revealed at the last depth, for 10,000 of 4
 | Truth, from the plaintext model | 95.5% | 64.3% | 47.7% |
 | Apply the threshold to the sample | 70.4% | 0.0% | 34.7% |
 | Scale the sample's counts by 4,000 (by construction) | 100% | 100% | 100% |
-| Empirical Bayes over tail models, mean of 10 samples | 95.4% | 68.5% | 46.0% |
+| Empirical Bayes over tail models, mean of 10 samples | 95.4% | 68.5% | 47.7% |
 
 An assumption-free estimator cannot do this: a sample of that size looks almost the same whether its singletons have 10
 or 100 clients in the fleet. So the tail must be assumed, and the output must show how much the assumption matters.
@@ -29,10 +29,7 @@ attribute sets costs one sort per set. With the whole fleet as the sample, the r
 ## What is still wrong
 
 The ranges are too narrow when the model family is wrong and the sample is large. They held the truth in 60 of 60
-trials for `girasol`, 55 of 60 for `deep` and 39 of 60 for `singletons`. In the worst cell (100,000 of 40 million,
-`singletons`) none did, though the largest error was 0.8 points. The probable cause there: a value that never repeats
-has one report and a rare value has several, but the estimator gives every prefix with one sampled client the same
-chance. The output therefore says "likely range" and states no confidence level.
+trials for `girasol` and for [`singletons`](plan-range.md), and 55 of 60 for `deep`. The output therefore says "likely range" and states no confidence level.
 
 ## Accuracy
 
@@ -41,11 +38,11 @@ of 10 disjoint samples, in percentage points, and in parentheses the number of r
 
 | Workload | Fleet | True share | Sample of 1,000 | 10,000 | 100,000 |
 |---|---|---|---|---|---|
-| `girasol` | 1 M | 89.5% | 1.3 (10) | 0.4 (10) | 0.2 (10) |
-| `girasol` | 40 M | 95.5% | 2.6 (10) | 0.9 (10) | 0.1 (10) |
+| `girasol` | 1 M | 89.5% | 1.4 (10) | 0.4 (10) | 0.2 (10) |
+| `girasol` | 40 M | 95.5% | 2.6 (10) | 0.8 (10) | 0.1 (10) |
 | `deep` | 1 M | 20.6% | 8.7 (10) | 0.7 (10) | 0.3 (10) |
-| `deep` | 40 M | 64.3% | 12.9 (10) | 7.5 (8) | 0.9 (7) |
-| `singletons` | 1 M | 44.5% | 4.4 (8) | 1.0 (10) | 0.1 (10) |
-| `singletons` | 40 M | 47.7% | 6.0 (9) | 2.1 (2) | 0.8 (0) |
+| `deep` | 40 M | 64.3% | 12.9 (10) | 7.5 (8) | 1.0 (7) |
+| `singletons` | 1 M | 44.5% | 2.8 (10) | 0.6 (10) | 0.1 (10) |
+| `singletons` | 40 M | 47.7% | 3.5 (10) | 0.5 (10) | 0.2 (10) |
 
-`cargo run --release -p asterism-simulator --example plan_accuracy` reproduces it.
+`cargo run --release -p asterism-simulator --example plan_accuracy` reproduces it. The rows for 40 M were computed against the rounded true shares of an earlier run.

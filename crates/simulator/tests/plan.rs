@@ -55,6 +55,31 @@ fn identifiers_stay_sealed() {
 }
 
 #[test]
+fn range_holds_the_share_if_half_of_the_reports_have_values_that_never_repeat() {
+    const FLEET_SIZE: u64 = 40_000_000;
+    let fleet = ReferenceFleet::new(WorkloadKind::Girasol, FLEET_SIZE, 1);
+    let estimate_last_depth = |sample: &Sample| {
+        Planner::new(sample, FLEET_SIZE, 50)
+            .unwrap()
+            .estimate_order(&[0, 1, 2])[2]
+    };
+    for first_client in [0, 10_000, 20_000] {
+        let mut sample = fleet.create_sample(first_client..first_client + 10_000);
+        // The added reports stay sealed, and change no other value.
+        let expected = estimate_last_depth(&sample).revealed_share / 2.0;
+        for index in 0..sample.report_count() as u64 {
+            let values = [(); 3].map(|()| format!("unique {index}"));
+            sample.add_report(first_client + index % 10_000, values.iter());
+        }
+        let estimate = estimate_last_depth(&sample);
+        assert!(
+            (estimate.low..=estimate.high).contains(&expected),
+            "{estimate:?}, expected {expected}"
+        );
+    }
+}
+
+#[test]
 fn extreme_parameters_give_a_share() {
     let sample = create_sample([(0, 0)].into_iter());
     for (fleet_size, threshold) in [(1, 2), (u64::MAX, 2), (3, 300)] {

@@ -12,7 +12,7 @@
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::sample::Spectrum;
+use super::sample::{FrequencyClass, Spectrum};
 
 /// The log-rate grid starts this far below the threshold's rate.
 const GRID_SPAN_BELOW_THRESHOLD: f64 = 20.0;
@@ -55,7 +55,10 @@ struct TailModel {
 struct Prediction {
     /// The distribution of a prefix over the fitted frequency classes.
     class_log_probabilities: Vec<f64>,
+    /// For a value that can repeat.
     sealed_probabilities: Vec<f64>,
+    /// The fraction of the prefixes with one sampled client that never repeat.
+    unique_fraction: f64,
 }
 
 /// Poisson probabilities, indexed by the number of other sampled clients and then by grid point.
@@ -82,10 +85,11 @@ impl Estimator {
     }
 
     pub fn estimate_share(&self, spectrum: &Spectrum) -> Estimate {
+        let reports_per_client = compute_reports_per_client(spectrum);
         let mut candidates: Vec<_> = self
             .predictions
             .iter()
-            .map(|prediction| prediction.evaluate_spectrum(spectrum))
+            .map(|prediction| prediction.evaluate_spectrum(spectrum, reports_per_client))
             .collect();
         candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
         let (shares, log_likelihoods): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
@@ -115,7 +119,7 @@ impl Estimator {
 
 impl Prediction {
     /// Returns the revealed share under this model, and the model's log-likelihood.
-    fn evaluate_spectrum(&self, spectrum: &Spectrum) -> (f64, f64) {
+    fn evaluate_spectrum(&self, spectrum: &Spectrum, reports_per_client: f64) -> (f64, f64) {
         let (mut report_count, mut sealed_count, mut log_likelihood) = (0.0, 0.0, 0.0);
         for (client_count, class) in spectrum {
             let look_up = |table: &[f64]| table.get(client_count - 1).copied().unwrap_or(0.0);
@@ -123,8 +127,33 @@ impl Prediction {
             sealed_count += class.report_count as f64 * look_up(&self.sealed_probabilities);
             log_likelihood += class.prefix_count as f64 * look_up(&self.class_log_probabilities);
         }
+        if let Some(class) = spectrum.get(&1) {
+            let unique_count = self.count_unique_reports(class, reports_per_client);
+            sealed_count += unique_count * (1.0 - self.sealed_probabilities[0]);
+        }
         (1.0 - sealed_count / report_count, log_likelihood)
     }
+
+    /// Returns how many reports of the prefixes with one sampled client have values that never repeat.
+    /// A client may send such a value once, like a timestamp, while it sends the others several times.
+    fn count_unique_reports(&self, class: &FrequencyClass, reports_per_client: f64) -> f64 {
+        let (prefix_count, report_count) = (class.prefix_count as f64, class.report_count as f64);
+        let other_count = (1.0 - self.unique_fraction) * prefix_count * reports_per_client;
+        (report_count - other_count).clamp(
+            self.unique_fraction * prefix_count,
+            self.unique_fraction * report_count,
+        )
+    }
+}
+
+/// Returns how often a client sends a rare value that other clients have too, or 1 without such values.
+fn compute_reports_per_client(spectrum: &Spectrum) -> f64 {
+    let (mut report_count, mut client_count) = (0, 0);
+    for (&size, class) in spectrum.range(2..=MIN_FITTED_CLASS_COUNT) {
+        report_count += class.report_count;
+        client_count += size as u64 * class.prefix_count;
+    }
+    report_count.max(1) as f64 / client_count.max(1) as f64
 }
 
 impl Kernel {
@@ -178,8 +207,9 @@ impl Kernel {
                 .collect()
         };
         let mut observed = integrate_rows(&self.observed);
-        let mut sealed = integrate_rows(&self.observed_and_sealed);
-        sealed[0] += model.unique_weight * observed[0];
+        let sealed = integrate_rows(&self.observed_and_sealed);
+        let sealed = sealed.iter().zip(&observed);
+        let sealed_probabilities = sealed.map(|(sealed, observed)| sealed / observed).collect();
         observed[0] *= 1.0 + model.unique_weight;
         // A prefix with n sampled clients is observed from each of them.
         let prefix_weights: Vec<_> = observed[..self.fitted_class_count]
@@ -193,11 +223,8 @@ impl Kernel {
                 .iter()
                 .map(|weight| (weight / total_weight).ln())
                 .collect(),
-            sealed_probabilities: sealed
-                .iter()
-                .zip(&observed)
-                .map(|(sealed, observed)| sealed / observed)
-                .collect(),
+            sealed_probabilities,
+            unique_fraction: model.unique_weight / (1.0 + model.unique_weight),
         }
     }
 }
