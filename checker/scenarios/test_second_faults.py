@@ -93,10 +93,17 @@ def test_witness_returns_after_the_operator_has_ended_the_wait(create_scenario):
     scenario, values = create_scenario(), generate_values()
     cluster = scenario.cluster
     restore_without_witness(scenario, replace_directory, values)
-    wait_until(lambda: "witness_missing" in list_cause_codes(cluster), "node 2 waits for its witness")
+    command = [cluster.binary, "status", f"--directory={cluster.directory}"]
+    wait_until(
+        lambda: b"accept-disk" in subprocess.run(command, capture_output=True).stderr,
+        "the status says that node 2 waits for its witness",
+    )
     cluster.run_command("node", "accept-disk", "2", "--yes")
     deliver_cohort(scenario, values, 5)
-    wait_until(lambda: is_incomplete(cluster, 0), "the epoch is marked without the witness")
+    wait_until(
+        lambda: cluster.wait_for_status()["epochs"][0]["is_incomplete"],
+        "the epoch is marked without the witness",
+    )
     cluster.start_nodes(1)
     wait_until(lambda: "old_disk_voted" in list_cause_codes(cluster), "the rollback is an incident")
     cluster.wait_until_replicated()
