@@ -116,6 +116,9 @@ pub struct RelayDirective {
     pub role: RelayRole,
     /// The committed value of [`SpoolReport::is_synchronized`].
     pub is_synchronized: bool,
+    /// Whether it has lost a disk with envelopes whose other copies its peers have yet to restore.
+    #[serde(default)]
+    pub has_unrestored_epochs: bool,
     /// The committed value of [`SpoolReport::outage_ids`]. The relay need not synchronize with a
     /// peer for which it has the same ID.
     pub outage_ids: BTreeMap<String, u32>,

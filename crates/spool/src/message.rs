@@ -56,6 +56,7 @@ pub(crate) struct PeerStatus {
     /// Whether the cluster has committed its disk, and it has read the files of earlier processes.
     pub is_ready: bool,
     pub is_leaving: bool,
+    /// Whether collectors and its disk work, and it keeps to its schedule.
     pub can_deliver: bool,
     pub has_space: bool,
     pub is_disk_slow: bool,

@@ -636,6 +636,8 @@ fn empty_disk_does_not_drain_for_a_peer_that_is_down() {
     let mut simulation = start_loaded_fleet(None);
     simulation.kill_relay(RELAYS[0], 2 * MINUTE_MS);
     simulation.erase_relay_disk(RELAYS[1], 100);
+    simulation.run_for(20_000);
+    assert!(!simulation.is_relay_healthy(RELAYS[1]) && simulation.is_relay_healthy(RELAYS[2]));
     simulation.finish_run();
 }
 

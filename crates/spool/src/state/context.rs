@@ -35,6 +35,8 @@ pub(super) struct Context {
     pub saved_disk_version: u64,
     /// The version of a disk that may be old, until a witness confirms it. It is not published.
     pub unwitnessed_version: Option<u64>,
+    /// From the latest directive, and true until the first.
+    pub has_unrestored_epochs: bool,
     pub files: Files,
     pub peers: Peers,
     pub sources: Sources,
@@ -77,6 +79,7 @@ impl Context {
             record,
             saved_disk_version: 0,
             unwitnessed_version: None,
+            has_unrestored_epochs: true,
             files: Files::default(),
             receipts: Receipts::default(),
             sources: Sources::default(),

@@ -217,7 +217,7 @@ impl<'a> Arbiter<'a> {
         let can_deliver = self.peers[peer_index].status.can_deliver;
         (can_deliver, held_count, get_preference(peer_index))
             > (
-                self.can_deliver,
+                self.peers[OWN_INDEX].status.can_deliver,
                 file.envelope_count,
                 get_preference(OWN_INDEX),
             )

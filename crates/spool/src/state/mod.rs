@@ -11,6 +11,7 @@ mod epochs;
 mod files;
 mod intake;
 mod journal;
+mod lag;
 mod lease;
 mod mixer;
 mod peers;
@@ -32,6 +33,7 @@ use self::context::{Call, Context, Purpose};
 use self::epochs::Deadlines;
 use self::files::FileState;
 use self::lease::{Arbiter, ClusterLease, Ownership};
+use self::peers::OWN_INDEX;
 pub use self::report::SpoolStatus;
 use crate::data::Output;
 use crate::message::{Operation, Request, decode_message, encode_message};
@@ -53,6 +55,7 @@ pub struct SpoolState {
     checkpoint: checkpoint::Checkpoint,
     summary: report::Summary,
     clock: clock::SlewedClock,
+    lag: lag::LagMonitor,
     next_tick_ms: i64,
     next_repair_ms: i64,
 }
@@ -77,6 +80,7 @@ impl SpoolState {
             cleanup: Default::default(),
             summary: Default::default(),
             clock: clock::SlewedClock::new(now),
+            lag: Default::default(),
             next_tick_ms: now.monotonic_ms as i64,
             next_repair_ms: 0,
         })
@@ -150,6 +154,10 @@ impl SpoolState {
             // Reclaiming files between two retries would keep a peer from ever owning them.
             && !context.disk.has_error_since(now_ms - settings.get_takeover_delay_ms())
             && !is_stalled;
+        let measure_lag_ms = || sender::measure_lag_ms(context);
+        let is_lagging =
+            (self.lag).detect_lag(measure_lag_ms, settings.get_takeover_delay_ms(), now_ms);
+        context.peers[OWN_INDEX].status.can_deliver = context.can_deliver && !is_lagging;
         context.is_forwarding = context.create_arbiter().is_forwarding();
         context
             .sources
@@ -289,7 +297,14 @@ impl SpoolState {
         ));
         context.check_disk_version(directive.disk, MAX_COLLECTOR_VERSION_LAG);
         if (directive.disk).is_none_or(|disk| disk.disk_id == context.record.disk.disk_id) {
+            let (version, has_unrestored_epochs) =
+                (directive.version, directive.has_unrestored_epochs);
             context.record.apply_directive(directive);
+            if (context.record.membership.as_ref())
+                .is_some_and(|membership| membership.version == version)
+            {
+                context.has_unrestored_epochs = has_unrestored_epochs;
+            }
         }
         if let Some(membership) = &context.record.membership {
             context.peers.apply_membership(membership, now_ms);

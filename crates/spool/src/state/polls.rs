@@ -59,7 +59,7 @@ pub(super) fn answer_poll(
             },
             is_ready,
             is_leaving: peers[OWN_INDEX].status.is_leaving,
-            can_deliver: context.can_deliver,
+            can_deliver: peers[OWN_INDEX].status.can_deliver,
             has_space: !context.is_full() && context.disk.find_failure(context.now_ms()).is_none(),
             is_disk_slow: context.disk.is_slow(),
             reaches_all_peers: peers.iterate_neighbors().all(Peer::is_reachable),

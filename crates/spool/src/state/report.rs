@@ -30,7 +30,7 @@ pub struct SpoolStatus {
     pub single_copy_count: u64,
     /// Peers that answered their last poll.
     pub reachable_peer_count: u64,
-    /// Whether a collector is reachable, and commits what this relay sends.
+    /// Whether a collector is reachable, and commits what this relay sends as fast as it is due.
     pub can_deliver: bool,
     /// Whether envelopes wait because fewer than `min_source_count` sources have uploaded.
     pub is_below_min_sources: bool,
@@ -76,8 +76,8 @@ impl SpoolState {
         self.context.check_capacity(now)
     }
 
-    /// Returns whether the peers have restored any copies that this relay lost before its start. A
-    /// peer that is down may hold the only copies, so it counts once it answers.
+    /// Returns whether the peers have restored any copies that this relay lost. After a loss, a peer
+    /// that is down may hold the only copies. Otherwise such a peer counts only once it answers.
     pub fn is_caught_up(&self) -> bool {
         self.summary.is_caught_up
     }
@@ -147,7 +147,7 @@ impl SpoolState {
             copied_envelope_count: self.count_envelopes(|file| !is_own_file(file)),
             single_copy_count: single_copies.count() as u64,
             reachable_peer_count: reachable_peers.count() as u64,
-            can_deliver: context.can_deliver,
+            can_deliver: context.peers[OWN_INDEX].status.can_deliver,
             is_below_min_sources: self.summary.is_below_min_sources,
             is_disk_slow: context.disk.is_persistently_slow(),
             stored_envelope_total: self.intake.requests.stored_envelope_total,
@@ -176,6 +176,7 @@ impl SpoolState {
                 && polls::is_ready(context)
                 && !polls::lacks_witness(context));
         self.summary.is_caught_up = pending_peers.all(|peer| peer.is_responsive == Some(false))
+            && (context.record.is_synchronized || !context.has_unrestored_epochs)
             && context.peers.iterate_neighbors().any(has_replicated)
             && !context.files.iter().any(|(_, file)| file.is_unreadable())
             && context.record.is_synchronized == self.checkpoint.saved_record.is_synchronized;

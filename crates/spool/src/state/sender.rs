@@ -15,6 +15,7 @@ use rand_distr::Binomial;
 use super::congestion::CongestionWindow;
 use super::context::{Context, Purpose};
 use super::files::{File, FileState};
+use super::lease::Ownership;
 use crate::Action;
 use crate::data::delivery::{SegmentRead, read_batches, split_off_envelopes};
 use crate::data::segment::SegmentReader;
@@ -180,7 +181,8 @@ impl Sender {
             self.stall_times_ms.remove(&epoch);
             step.mark_files(context, !step.is_committed());
             (self.window).record_commit(batch.envelopes.len(), now_ms - batch.sent_ms);
-            if !step.unsent_batches.is_empty() {
+            // Only the next tick ends a stall. Until then, sending would yield the step to a peer.
+            if !step.unsent_batches.is_empty() && context.can_deliver {
                 step.send_batches(context, epoch, self.window.limit_bytes());
             }
         } else {
@@ -336,6 +338,20 @@ fn draw_due_envelopes(
         })
     };
     ids.into_iter().filter_map(draw_range).collect()
+}
+
+/// Returns how far the deliveries are behind the departure times, or 0 while none is possible.
+pub(super) fn measure_lag_ms(context: &Context) -> i64 {
+    let segments = context.files.iter().filter(|(id, file)| {
+        context.can_deliver
+            && file.is_segment
+            && file.state != FileState::Damaged
+            && file.ownership == Ownership::Owner
+            && file.count_pending() > 0
+            && context.record.create_batch_query(id.epoch).is_some()
+    });
+    let lags_ms = segments.map(|(_, file)| context.now_ms() - get_drawn_ms(file));
+    lags_ms.fold(0, i64::max)
 }
 
 fn get_drawn_ms(file: &File) -> i64 {

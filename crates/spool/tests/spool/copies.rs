@@ -91,7 +91,7 @@ fn empty_relay_is_not_synchronized_until_a_peer_that_was_down_has_restored_its_c
     world.kill_relay(0);
     world.replace_disk(1, MemoryDisk::new(0));
     world.run_for(DELAY_MS);
-    assert!(world.get_state(1).is_caught_up() && !world.get_report(1).is_synchronized);
+    assert!(!world.get_state(1).is_caught_up() && !world.get_report(1).is_synchronized);
     world.relays[0].job_duration_ms = 1500;
     world.restart_relay(0);
     world.wait_until(DELAY_MS, |world| world.get_report(1).is_synchronized);

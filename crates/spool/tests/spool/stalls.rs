@@ -138,3 +138,18 @@ fn relay_takes_its_files_back_as_soon_as_it_reaches_the_collectors_again() {
     world.relays[0].reaches_cluster = true;
     world.wait_until(2000, |world| world.get_status(0).can_deliver);
 }
+
+#[test]
+fn peer_delivers_in_time_for_a_relay_whose_link_is_too_slow() {
+    let settings = SpoolSettings {
+        max_delay: std::time::Duration::from_secs(480),
+        ..create_settings()
+    };
+    let mut world = World::start_with(1, 3, settings);
+    world.relays[0].uplink_bytes_per_s = Some(3000);
+    for number in (0..3000).step_by(500) {
+        world.send_uploads(0, number..number + 500);
+    }
+    world.run_until(570_000);
+    assert!(world.count_duplicates() < 3000 * 8 / 100);
+}

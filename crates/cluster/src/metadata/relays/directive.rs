@@ -65,6 +65,8 @@ impl Metadata {
                 .map(|(&epoch, _)| epoch)
                 .collect(),
             is_synchronized: record.is_some_and(|record| record.is_synchronized),
+            has_unrestored_epochs: record
+                .is_some_and(|record| !record.unrestored_epochs.is_empty()),
             outage_ids: record.map_or_else(Default::default, |record| record.outage_ids.clone()),
             successors: iterate_successors(&ring, &report.name)
                 .map(str::to_owned)
