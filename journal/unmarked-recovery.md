@@ -11,10 +11,9 @@ An epoch that the survivor had missed by more than 8 epochs answered 404.
 until the cluster and that service agree on the current one. A missed epoch gets a closed, incomplete record. A relay that has stored epochs but no record proves that relays existed, which marks
 the epochs whose envelope keys may be lost.
 
-The same review of the path found two more mistakes. If only the metadata was lost, no audit ran, so a metric that only the shards knew could lose its index to the next registration.
-And a survivor whose removal had begun got no replicas.
+The same review of the path found two more mistakes. A survivor whose removal had begun got no replicas. And the deletion of an epoch that only the lost nodes knew was confirmed before their disks were erased.
 
 **Tests.** `epoch_that_the_slow_clock_of_the_survivor_hides_is_marked`, `missed_epochs_are_marked_and_get_their_results_from_a_backup`, `recovery_from_metadata_older_than_the_first_relay_marks_the_next_epoch`,
-`metric_that_only_the_shards_know_is_registered_again` and `survivor_that_was_being_removed_holds_replicas_again`.
+and `survivor_that_was_being_removed_holds_replicas_again`.
 
 **Cost.** New metadata of cluster version 4. An epoch that starts after the recovery, but before a collector hears the randomness service, is marked without a loss. Only the last 1,000 missed epochs get a record.

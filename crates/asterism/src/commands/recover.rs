@@ -57,12 +57,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     let causes = status.health.causes.iter();
     for cause in causes.filter(|cause| cause.has_code(CauseCode::EpochStopped)) {
-        for epoch in &cause.epochs {
-            print_line(format_args!(
-                "Epoch {epoch}: {}. {}",
-                cause.message, cause.remedy
-            ))?;
-        }
+        print_line(format_args!("{} {}", cause.message, cause.remedy))?;
     }
     Ok(())
 }

@@ -51,10 +51,12 @@ impl Metadata {
     /// Iterates over the removed nodes that may still have sealed data of `epoch`.
     pub(super) fn iterate_unerased_nodes(&self, epoch: Epoch) -> impl Iterator<Item = NodeId> {
         self.iterate_open_incidents()
-            .filter(move |cause| {
-                cause.has_code(CauseCode::RemovedNodeNotErased) && cause.epochs.contains(&epoch)
+            .filter(|cause| cause.has_code(CauseCode::RemovedNodeNotErased))
+            .flat_map(move |cause| {
+                cause.nodes.iter().copied().filter(move |&node| {
+                    cause.epochs.contains(&epoch) || self.may_lost_node_store(node, epoch)
+                })
             })
-            .flat_map(|cause| cause.nodes.iter().copied())
     }
 
     pub(super) fn record_incident(&mut self, cause: Cause) {

@@ -193,12 +193,17 @@ impl Metadata {
         epochs.collect()
     }
 
-    pub fn has_lost_history(&self) -> bool {
-        self.lost_history.is_some()
-    }
-
     pub fn is_lost_node(&self, node: NodeId) -> bool {
         (self.lost_history.as_ref()).is_some_and(|history| history.lost_nodes.contains(&node))
+    }
+
+    /// Returns whether the lost history may have stored `epoch`, or its key, on `node`.
+    pub(super) fn may_lost_node_store(&self, node: NodeId, epoch: Epoch) -> bool {
+        self.lost_history.as_ref().is_some_and(|history| {
+            history.lost_nodes.contains(&node)
+                && epoch >= history.first_open_epoch
+                && (history.last_epoch).is_none_or(|last| epoch.0 <= last.0.saturating_add(1))
+        })
     }
 
     /// Returns whether `epoch` would pass as complete, although the lost history may have served it.
@@ -219,11 +224,13 @@ impl Metadata {
         self.epochs.get(&epoch)?.lost_close.as_ref()
     }
 
-    /// Returns whether `result` is a file of a lost close, unless this history has computed it.
+    /// Returns whether `result` may replace a file of an incomplete epoch, if a lost close wrote it.
     pub fn may_restore_result(&self, result: &ResultId) -> bool {
         let shard = self.get_shard(result.epoch, result.shard);
         self.get_lost_close(result.epoch).is_some_and(|close| {
-            self.epochs[&result.epoch].state == EpochState::Closed
+            let record = &self.epochs[&result.epoch];
+            record.state == EpochState::Closed
+                && (record.has_lost_reports || record.is_incomplete)
                 && !close.restored_shards.contains(&result.shard)
                 && !self.is_result_replaced(result)
                 && shard.map_or(close.is_recreated, |own| own.digest != Some(result.digest))
@@ -307,7 +314,6 @@ impl Metadata {
         let shard = &mut record.shards[index];
         (shard.digest, shard.placement.version) = (Some(result.digest), version);
         close.restored_shards.insert(result.shard);
-        record.has_lost_reports = true;
         Ok(())
     }
 }

@@ -117,8 +117,15 @@ impl Metadata {
         if metadata.members.contains_key(&survivor) && !metadata.placement.contains(survivor) {
             metadata.placement.retiring.push(survivor);
         }
+        let newer = surveys
+            .values()
+            .filter(|node| node.stored_members.0 > self.version);
+        let added_metrics =
+            newer.filter_map(|node| node.stored_metrics.strip_prefix(&self.metrics[..]));
+        let added_metrics = added_metrics.max_by_key(|metrics| metrics.len());
         let changes = RecoveryChanges {
             lost_nodes: lost_nodes.clone(),
+            new_metrics: added_metrics.unwrap_or_default().to_vec(),
             ..RecoveryChanges::default()
         };
         metadata.apply_recovery(changes).expect(INVARIANT);
@@ -215,8 +222,11 @@ impl Metadata {
     }
 }
 
+/// A node that is leaving also has open epochs in its tombstone.
 fn is_deleted(surveys: &BTreeMap<NodeId, NodeSurvey>, epoch: Epoch) -> bool {
-    surveys.values().any(|node| node.tombstone.contains(epoch))
+    let next_epoch = Epoch(epoch.0.saturating_add(1));
+    (surveys.values())
+        .any(|node| node.tombstone.contains(epoch) && node.tombstone.has_started(next_epoch))
 }
 
 #[cfg(test)]

@@ -183,6 +183,12 @@ impl Node {
                 let group = RaftGroupId::Shard(epoch, shard);
                 let metadata = self.sync.metadata();
                 match metadata.and_then(|metadata| Some((metadata, metadata.get_result(group)?))) {
+                    // The caller may know that a restored file has replaced this one.
+                    Some((metadata, _))
+                        if metadata.has_lost_close(epoch) && !self.sync.is_current() =>
+                    {
+                        return Err(Unavailable::NotReady);
+                    }
                     Some((metadata, result)) => {
                         let query = metadata.restrict_query(&result, query);
                         self.results.start_query(context, caller, result, query)?

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use asterism_cluster_api::NodeId;
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Metric};
 use asterism_shard::{ShardAudit, ShardId};
 pub(crate) use plan::{Scope, Step, Surveys};
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,9 @@ pub(crate) struct NodeSurvey {
     pub results: BTreeSet<ResultId>,
     /// By shard, how many row numbers the node's collector may have cached.
     pub key_counts: BTreeMap<(Epoch, ShardId), u64>,
+    /// The metrics of the version in `stored_members`.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub stored_metrics: Vec<Metric>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,9 +87,6 @@ pub(crate) struct ReplicaSurvey {
     pub is_leader: bool,
     /// True if the close is committed, so the log has every acknowledged report.
     pub is_intake_closed: bool,
-    /// The number of metrics that a shard has defined, once the replica has caught up.
-    #[serde(default, with = "asterism_storage::since_v4")]
-    pub metric_count: Option<u32>,
 }
 
 /// Makes a surveyed replica the only voter of its group.

@@ -54,7 +54,7 @@ pub(crate) struct Surveys(pub BTreeMap<NodeId, NodeSurvey>);
 pub(crate) enum RecoveryError {
     #[error("node {0} is up, so it is not lost; stop it, or omit --lost-node {0}")]
     LostNodeIsUp(NodeId),
-    #[error("node {0} was never a member")]
+    #[error("node {0} was never a member, or only the lost nodes knew of it; omit --lost-node {0}")]
     UnknownNode(NodeId),
     #[error(
         "a node that is down may hold reports that the others lack; start it, or if it will never \
@@ -122,8 +122,7 @@ impl Surveys {
         // The latest epoch comes first, because it takes the new reports.
         let epochs: Vec<_> = metadata.iterate_live_epochs().collect();
         let mut steps = epochs.into_iter().rev();
-        let step = (steps.find_map(|(epoch, record)| self.plan_epoch_step(epoch, record)))
-            .or_else(|| self.plan_metric_audit(metadata));
+        let step = steps.find_map(|(epoch, record)| self.plan_epoch_step(epoch, record));
         let mut lost_members = scope.lost_nodes.iter().copied();
         let lost_member = lost_members.find(|node| metadata.members.contains_key(node));
         if let Some(node) = lost_member {
@@ -215,26 +214,6 @@ impl Surveys {
             }
         }
         (!survivors.is_empty()).then_some(Step::RecoverEpoch(epoch, survivors))
-    }
-
-    /// Shards that have kept their majority may have metrics that the recovered metadata lacks. The
-    /// next registration would give their indexes, and with them their rows, to other metrics.
-    fn plan_metric_audit(&self, metadata: &Metadata) -> Option<Step> {
-        let mut epochs = (metadata.iterate_live_epochs())
-            .filter(|(_, record)| metadata.has_lost_history() && !record.is_incomplete);
-        epochs.find_map(|(epoch, record)| {
-            let counts = (record.iterate_shards()).map(|(shard, _)| {
-                self.find_leader(RaftGroupId::Shard(epoch, shard))?
-                    .metric_count
-            });
-            let Some(counts) = counts.collect::<Option<Vec<_>>>() else {
-                return Some(Step::Wait);
-            };
-            (counts
-                .iter()
-                .any(|&count| count as usize > metadata.metrics.len()))
-            .then(|| Step::RecoverEpoch(epoch, BTreeMap::new()))
-        })
     }
 
     fn assess_group(&self, group: RaftGroupId) -> GroupCondition<'_> {

@@ -49,7 +49,6 @@ impl Replica {
             voters: self.consensus.state.voters.clone(),
             is_leader: self.is_leader(),
             is_intake_closed: self.consensus.state.phase != Phase::Open,
-            metric_count: self.is_caught_up().then_some(self.progress.metric_count),
         })
     }
 

@@ -79,6 +79,7 @@ impl Inspector<'_> {
             replicas: replicas.collect(),
             results: self.results.iterate_stored().collect(),
             key_counts: key_counts.clone(),
+            stored_metrics: state.metrics.clone(),
         }
     }
 

@@ -2,8 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use asterism_cluster::Event;
-use asterism_cluster_api::{AdminCommand, CauseCode, EpochState, NodeId, REQUEST_TIMEOUT, Refusal};
+use asterism_cluster_api::{AdminCommand, CauseCode, EpochState, NodeId, Refusal};
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::Disk;
 
@@ -94,6 +93,8 @@ fn missed_epochs_are_marked_and_get_their_results_from_a_backup() {
         assert!(simulation.is_incomplete(epoch), "epoch {epoch}");
         assert_ne!(&simulation.read_epoch_rows(epoch), expected);
     }
+    let status = simulation.fetch_status().unwrap();
+    assert_eq!(status.epochs[10].pending_deletions, VICTIMS);
     // The second start finds the files that the backup has replaced.
     for _ in 0..2 {
         simulation.restore_results(SURVIVOR, &backup);
@@ -103,6 +104,45 @@ fn missed_epochs_are_marked_and_get_their_results_from_a_backup() {
         assert_eq!(health.find_cause(CauseCode::ResultDiverged), None);
         assert!(health.find_cause(CauseCode::RedundancyReduced).is_some());
     }
+}
+
+#[test]
+fn holder_with_older_metadata_serves_no_replaced_result_file() {
+    let mut simulation = start_cluster(1, 3, 12);
+    for id in [SURVIVOR, COLLECTOR] {
+        simulation.inject_crash(id, 15_100);
+    }
+    simulation.run_for(14_000);
+    let process = simulation.select_ready_process().unwrap();
+    let expected = simulation.read_results(process, Epoch(0));
+    let backup = simulation.back_up_results(VICTIMS[0]);
+    for id in VICTIMS {
+        simulation.inject_empty_disk(id, 1000);
+    }
+    simulation.run_outage();
+    simulation.run_recovery(SURVIVOR, &[]);
+    simulation.run_for(15_000);
+    simulation.restore_results(VICTIMS[0], &backup);
+    let is_restored = |simulation: &Simulation, id| {
+        let process = simulation.hosts[&id].process.as_ref();
+        let view = process.and_then(|process| process.view.epochs.get(&Epoch(0)));
+        view.is_some_and(|view| view.restored_shard_count > Some(0))
+    };
+    let deadline_ms = simulation.now_ms + 30_000;
+    while !simulation
+        .hosts
+        .keys()
+        .any(|&id| is_restored(&simulation, id))
+    {
+        assert!(simulation.now_ms < deadline_ms, "no file is restored");
+        simulation.run_for(1);
+    }
+    assert!(!is_restored(&simulation, VICTIMS[1]));
+    simulation.inject_pause(VICTIMS[1], 1000);
+    simulation.run_for(300);
+    assert!(is_restored(&simulation, COLLECTOR));
+    let process = simulation.hosts[&COLLECTOR].process.as_ref().unwrap().id;
+    assert!(simulation.read_results(process, Epoch(0)) == expected);
 }
 
 #[test]
@@ -180,34 +220,49 @@ fn known_issue_lost_majority_that_hears_no_recovered_node_refuses_reports() {
     assert!(result.is_err(), "a removed node takes reports");
 }
 
-#[test]
-fn metric_that_only_the_shards_know_is_registered_again() {
-    let mut simulation = start_cluster(4, 3, 600);
-    simulation.stop_faults();
+/// Registers a metric while the survivor is down, and damages the other metadata logs at `loss_ms`.
+/// Returns the metric after the recovery.
+fn lose_metadata_logs(simulation: &mut Simulation, loss_ms: u64) -> Metric {
     for id in [SURVIVOR, COLLECTOR] {
-        simulation.inject_crash(id, 10_100);
+        simulation.inject_crash(id, loss_ms + 1000 - simulation.now_ms);
     }
     simulation.run_for(5000);
     let attributes = simulation.workload.metrics[0].attributes().to_vec();
     let metric = Metric::new("lost", 50, attributes).unwrap();
     let command = AdminCommand::ApplyMetrics(vec![metric.clone()]);
     assert_eq!(simulation.send_command(VICTIMS[0], command), Some(Ok(())));
-    let process = simulation.hosts[&VICTIMS[0]].process.as_ref().unwrap();
-    let (process, view) = (process.id, process.view.clone());
-    let event = Event::SubmitIntake {
-        epoch: Epoch(0),
-        timeout: REQUEST_TIMEOUT,
-        metric_count: view.metrics.len() as u32,
-        intake: simulation.build_intake(0..1, &view.epochs[&Epoch(0)].hash_key),
-        reply: Box::new(drop),
-    };
-    simulation.schedule_input(process, 0, event);
-    simulation.run_for(3000);
+    simulation.run_to(loss_ms);
     for id in VICTIMS {
         simulation.damage_logs(id, "metadata");
     }
+    simulation.model.closed_epochs.extend((0..100).map(Epoch));
     simulation.run_outage();
     simulation.run_recovery(SURVIVOR, &[]);
+    metric
+}
+
+#[test]
+fn epoch_and_metric_that_only_a_node_without_metadata_knows_are_kept() {
+    let mut simulation = start_cluster(4, 3, 30);
+    let loss_ms = simulation.scenario.schedule.close_ms(Epoch(1)) + 5000;
+    let metric = lose_metadata_logs(&mut simulation, loss_ms);
+    simulation.run_for(15_000);
     let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
     assert_eq!(view.metrics.last(), Some(&metric));
+    assert!(!simulation.read_epoch_rows(Epoch(1)).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the intact shards are discarded")]
+fn known_issue_intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
+    let mut simulation = start_cluster(4, 3, 60);
+    let start_ms = simulation.scenario.schedule.start_ms(Epoch(1));
+    simulation.schedule_event(start_ms + 3000 - simulation.now_ms, |simulation| {
+        simulation.stop_faults()
+    });
+    lose_metadata_logs(&mut simulation, start_ms + 25_000);
+    simulation.run_for(5000);
+    let process = simulation.select_ready_process().unwrap();
+    let (counters, _) = simulation.read_results(process, Epoch(1));
+    assert!(counters.accepted > 0, "the intact shards are discarded");
 }
