@@ -323,7 +323,7 @@ fn list_disputed_results(metadata: &Metadata, observations: &Observations) -> Ve
         .filter_map(|((epoch, shard), mut nodes)| {
             let record = metadata.get_shard(epoch, shard)?;
             let placement = &record.placement;
-            nodes.retain(|node| placement.replicas.contains(node));
+            nodes.retain(|&node| placement.contains(node));
             let (_, copy_count) = count_result_copies(observations, epoch, shard, placement);
             let is_disputed = record.digest.is_none()
                 && copy_count < nodes.len()

@@ -16,7 +16,7 @@ use super::upgrade::plan_upgrade;
 use super::{
     Change, ClusterTime, Digest, EpochRecord, Metadata, Observations, Placement, ShardRecord,
 };
-use crate::ids::RaftGroupId;
+use crate::ids::{DiskId, RaftGroupId};
 
 /// An epoch is created half its length before it starts, within these bounds.
 const CREATION_LEAD_MS: (u64, u64) = (3000, 3_600_000);
@@ -149,7 +149,7 @@ pub(super) fn create_epoch(
     rng: &mut StdRng,
 ) -> EpochRecord {
     let replica_count = metadata.get_replica_count(RaftGroupId::Shard(epoch, ShardId(0)));
-    let initial_disks: BTreeMap<_, _> = metadata
+    let mut initial_disks: BTreeMap<_, _> = metadata
         .iterate_storage_nodes()
         .filter_map(|record| Some((record.member.id, record.disk_id?)))
         .collect();
@@ -161,20 +161,28 @@ pub(super) fn create_epoch(
     let is_lost = |node: &NodeId| {
         observations.lost_nodes.contains(node) || avoids_down_nodes && is_down(node)
     };
-    let needs_lost_nodes =
-        initial_disks.keys().filter(|node| !is_lost(node)).count() < replica_count;
-    let mut planner = Planner::new(metadata, |node| needs_lost_nodes || !is_lost(&node));
+    // Lost nodes only fill up the replicas, so that each shard has all of the others.
+    let (lost_nodes, other_nodes): (Vec<_>, Vec<_>) =
+        initial_disks.keys().copied().partition(is_lost);
+    let missing_count = replica_count.saturating_sub(other_nodes.len());
+    let unused_nodes = lost_nodes.get(missing_count..).unwrap_or_default();
+    let mut planner = Planner::new(metadata, |node| !unused_nodes.contains(&node));
     let shards = planner
         .plan_epoch(replica_count)
         .into_iter()
-        .map(|replicas| ShardRecord {
-            initial_voters: replicas.clone(),
-            placement: Placement {
-                replicas,
-                retiring: Vec::new(),
-                version: metadata.version + 1,
-            },
-            digest: None,
+        .map(|replicas| {
+            let retiring = select_draining_voters(metadata, &replicas, is_down);
+            let initial_voters = Vec::from_iter(replicas.iter().chain(retiring.keys()).copied());
+            initial_disks.extend(&retiring);
+            ShardRecord {
+                initial_voters,
+                placement: Placement {
+                    replicas,
+                    retiring: retiring.into_keys().collect(),
+                    version: metadata.version + 1,
+                },
+                digest: None,
+            }
         });
     EpochRecord {
         state: EpochState::Open,
@@ -195,6 +203,24 @@ pub(super) fn create_epoch(
     }
 }
 
+/// Returns the draining nodes and their disks if `replicas` has a majority only with them. Their
+/// removal then waits for the new shard too.
+fn select_draining_voters(
+    metadata: &Metadata,
+    replicas: &[NodeId],
+    is_down: impl Fn(&NodeId) -> bool,
+) -> BTreeMap<NodeId, DiskId> {
+    let members = (metadata.members.iter())
+        .filter(|(node, record)| record.member.is_storage && record.is_draining && !is_down(node));
+    let mut disks =
+        BTreeMap::from_iter(members.filter_map(|(&node, record)| Some((node, record.disk_id?))));
+    let down_count = replicas.iter().filter(|node| is_down(node)).count();
+    if !(replicas.len()..replicas.len() + disks.len()).contains(&(2 * down_count)) {
+        disks.clear();
+    }
+    disks
+}
+
 fn plan_closes(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
     let epochs = metadata.iterate_live_epochs();
     let closing = epochs.filter(|(_, record)| record.state == EpochState::Closing);
@@ -211,17 +237,16 @@ fn plan_closes(metadata: &Metadata, observations: &Observations) -> Vec<Change> 
     closes.collect()
 }
 
-/// Returns the digest that most replicas of a shard have fsynced, and their number.
+/// Returns the digest that most replicas of a shard have fsynced, and their number. Retiring ones
+/// count, because they keep their files until the assigned ones have them.
 pub(super) fn count_result_copies(
     observations: &Observations,
     epoch: Epoch,
     shard: ShardId,
     placement: &Placement,
 ) -> (Option<Digest>, usize) {
-    let reports = placement
-        .replicas
-        .iter()
-        .filter_map(|&node| observations.get_report(node));
+    let nodes = placement.replicas.iter().chain(&placement.retiring);
+    let reports = nodes.filter_map(|&node| observations.get_report(node));
     let digests: Vec<_> = reports
         .flat_map(|report| &report.new_results)
         .filter(|result| (result.epoch, result.shard) == (epoch, shard))

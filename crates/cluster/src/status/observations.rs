@@ -202,12 +202,17 @@ impl Inspector<'_> {
             None => (node == self.node_id())
                 .then(|| (self.context.now.unix_ms, self.clock.get_confirmed_ms())),
         };
-        let voters = &metadata.placement.replicas;
+        let (voters, retiring) = (&metadata.placement.replicas, &metadata.placement.retiring);
+        let mut readings = Vec::from_iter(voters.iter().filter_map(read_clock));
+        // A retiring node keeps voting while the others have no majority.
+        if readings.len() <= voters.len() / 2 {
+            readings.extend(retiring.iter().filter_map(read_clock));
+        }
         let select_majority = |mut readings: Vec<u64>| {
             readings.sort_unstable();
             readings.into_iter().nth_back(voters.len() / 2)
         };
-        let (wall_readings, confirmed_readings) = voters.iter().filter_map(read_clock).unzip();
+        let (wall_readings, confirmed_readings) = readings.into_iter().unzip();
         let wall_ms = select_majority(wall_readings)?;
         Some(ClusterTime {
             wall_ms,

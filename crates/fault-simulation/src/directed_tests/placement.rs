@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use asterism_cluster_api::{ClusterStatus, GroupStatus, NodeId};
+use asterism_cluster_api::{AdminCommand, ClusterStatus, GroupStatus, NodeId};
 
 use super::{create_scenario, get_current_epoch};
 use crate::simulation::Simulation;
@@ -76,7 +76,7 @@ fn removed_node_keeps_no_key_of_an_open_epoch() {
         simulation.model.epoch_keys.find_files(disk, epoch).len()
     };
     assert_ne!(count_files(&simulation), 0);
-    simulation.execute_command(asterism_cluster_api::AdminCommand::RemoveNode(id), |_| {});
+    simulation.execute_command(AdminCommand::RemoveNode(id), |_| {});
     simulation.wait_for_status("the node is removed", 60_000, |status| {
         status.nodes.iter().all(|node| node.member.id != id)
     });
@@ -97,4 +97,30 @@ fn replication_factor_of_nine_closes_epochs_with_four_nodes_down() {
         simulation.model.closed_epochs.len() == 2
     });
     simulation.finish_run();
+}
+
+#[test]
+fn epochs_start_and_close_while_a_shrinking_group_waits_for_two_of_five_nodes() {
+    let node_removal = AdminCommand::RemoveNode(NodeId(1));
+    for command in [node_removal, AdminCommand::SetReplicationFactor(3)] {
+        let mut simulation = start_simulation(Scenario {
+            profile: Profile::Minority,
+            storage_node_count: 5,
+            shard_count: 5,
+            ..create_scenario(10, 1)
+        });
+        simulation.run_for(2000);
+        (4..=5).for_each(|id| simulation.inject_crash(NodeId(id), 35_000));
+        simulation.run_for(3000);
+        simulation.execute_command(command, |_| {});
+        // Without node 1, groups also shrink to 3 replicas, in order to survive a zone.
+        simulation.scenario.replication_factor = Some(3);
+        simulation.run_until("two epochs are closed", 30_000, |simulation| {
+            simulation.model.closed_epochs.len() == 2
+        });
+        simulation.wait_for_status("the groups have shrunk", 60_000, |status| {
+            status.nodes.iter().all(|node| !node.is_draining)
+                && are_all_replicated(status, |group| group.replicas.len() < 5)
+        });
+    }
 }
