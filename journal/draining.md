@@ -75,9 +75,7 @@ ring, and is listed as down until the operator repeats the removal. An epoch who
 
 ## The timeout
 
-A deadline would expire during an outage of the cluster itself. A timer in the leader's memory restarts with each election, so a flapping cluster would never
-delete. The leader therefore commits the elapsed time in steps of a thousandth of the timeout, and only while every shard has its majority. A full disk counts as
-available, because only the close frees it.
+Release 0.3.0 closed the epoch after 24 hours in which the cluster was available. [The timeout now only raises a cause](drain-timeout-keeps-waiting.md).
 
 The first default was one hour. That would cut off the delivery of a long outage's backlog, and is short for a second party's repair. A loss is permanent,
 whereas an operator who wants the deletion sooner gets an alert after 10 minutes and has `epoch force-close`. The default is one day.

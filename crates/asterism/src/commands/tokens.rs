@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use asterism_cluster_api::RelayReport;
+use asterism_cluster_api::{RelayReport, RelayStatus};
 use asterism_deployment::{ClusterFile, ListenerKind, escape_control_characters};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
@@ -126,13 +126,16 @@ impl TokenFiles {
         let status = OperatorClient::load(directory)?.get_status().await?;
         let fingerprint = RelayReport::compute_token_fingerprint(token.as_bytes());
         let mut expected_count = 1;
-        for report in status.relays.iter().map(|relay| &relay.report) {
+        for RelayStatus { report, spool, .. } in &status.relays {
             ensure!(
                 report.token_fingerprint == fingerprint,
                 "{} still presents an earlier token; wait until it has its new files",
                 escape_control_characters(&report.name)
             );
-            expected_count = expected_count.max(usize::from(report.relay_count));
+            // The status lists every member, but a relay of release 0.2 only once it has reported.
+            if spool.is_none() {
+                expected_count = expected_count.max(usize::from(report.relay_count));
+            }
         }
         ensure!(
             status.relays.len() >= expected_count,

@@ -63,6 +63,11 @@ impl Peers {
         })
     }
 
+    /// Returns the number of relays in the configuration, this one included.
+    pub fn count_relays(&self) -> u8 {
+        u8::try_from(self.upstream.base_urls().len() + 1).unwrap_or(u8::MAX)
+    }
+
     /// Returns the answer of the spool of the relay `name` to the concatenation of `message`.
     pub async fn call_peer(&self, name: &str, message: Vec<Bytes>) -> Option<Bytes> {
         let result = async {

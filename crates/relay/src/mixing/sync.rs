@@ -97,6 +97,7 @@ impl Mixing {
         let has_fault = update_condition(&mut times.fault, fault.is_some());
         let report = RelayReport {
             name: self.environment.peers.own_name.clone(),
+            relay_count: self.environment.peers.count_relays(),
             fault: (fault.filter(|_| has_fault)).map(|fault| format!("{fault:.MAX_TEXT_LENGTH$}")),
             has_single_copy: status.single_copy_count > 0,
             has_backlog: update_condition(&mut times.backlog, is_behind),

@@ -7,6 +7,7 @@ use std::path::Path;
 use asterism_envelope::{DiskVersion, EnvelopeKey, RelayEpochState, RelayRole};
 use asterism_protocol::{Epoch, EpochSchedule};
 use asterism_storage::{Disk, StorageError, read_atomic, write_atomic};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::FilePrefix;
@@ -19,6 +20,9 @@ const LIST_MARKER_NAME: &str = "spool-listed";
 const FORMAT_VERSION: u32 = 1;
 /// An empty file that is never changed, so that only a copy has other attributes.
 const ANCHOR_FILE_NAME: &str = "spool-anchor";
+/// Release 0.2 recorded in it how many envelopes of each epoch it had deleted undelivered.
+const LOSSES_FILE_NAME: &str = "losses";
+const LOSSES_FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -102,17 +106,22 @@ impl Record {
     /// Returns the record and the progress. A damaged file is like that of a new disk,
     /// because the cluster and the peers can replace its content.
     pub fn load(disk: &dyn Disk) -> Result<(Self, Progress), StorageError> {
-        let bytes = match read_atomic(disk, Path::new(FILE_NAME), FORMAT_VERSION) {
-            Err(error) if error.is_corrupt() => None,
-            Err(StorageError::Io { source, .. }) if is_media_error(&source) => None,
-            result => result?,
-        };
-        let content = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        let (record, mut progress): (Self, Progress) = content.unwrap_or_default();
+        let (record, mut progress): (Self, Progress) =
+            read_or_default(disk, FILE_NAME, FORMAT_VERSION)?;
         if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
             progress.stored.clear();
         }
         Ok((record, progress))
+    }
+
+    /// Adopts the losses that release 0.2 may not have reported before its upgrade.
+    pub fn import_losses(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
+        let (_total_count, counts): (u64, BTreeMap<Epoch, u64>) =
+            read_or_default(disk, LOSSES_FILE_NAME, LOSSES_FORMAT_VERSION)?;
+        for epoch in counts.into_keys() {
+            self.epochs.entry(epoch).or_default().loss_report_count = u8::MAX;
+        }
+        Ok(())
     }
 
     /// Returns whether a program such as `cp -a` or `tar` has created the file.
@@ -140,4 +149,19 @@ impl Record {
         disk.remove_file(Path::new(LIST_MARKER_NAME))?;
         ignore_missing_directory(disk.sync_directory(Path::new("")))
     }
+}
+
+/// Returns the default if the file is missing or damaged.
+fn read_or_default<T: Default + DeserializeOwned>(
+    disk: &dyn Disk,
+    name: &str,
+    version: u32,
+) -> Result<T, StorageError> {
+    let bytes = match read_atomic(disk, Path::new(name), version) {
+        Err(error) if error.is_corrupt() => None,
+        Err(StorageError::Io { source, .. }) if is_media_error(&source) => None,
+        result => result?,
+    };
+    let content = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+    Ok(content.unwrap_or_default())
 }

@@ -22,8 +22,11 @@ pub(super) fn load_context(
     seed: [u8; 32],
     now: Now,
 ) -> Result<Context, StorageError> {
-    let (record, mut progress) = Record::load(disk)?;
+    let (mut record, mut progress) = Record::load(disk)?;
     let is_new_disk = record == Record::default();
+    if is_new_disk {
+        record.import_losses(disk)?;
+    }
     let mut context = Context::new(settings, record, seed, now);
     let (now_ms, mut worst_tail) = (context.now_ms(), Tail::Intact);
     context.receipts = Receipts::load(disk, now);

@@ -186,6 +186,20 @@ fn envelopes_of_release_0_2_that_the_close_did_not_await_are_a_loss() {
     assert_eq!(world.get_report(0).lost_epochs, [].into());
 }
 
+#[test]
+fn loss_that_release_0_2_has_recorded_is_reported_after_the_upgrade() {
+    let (mut world, disk) = (World::start(), load_release_disk("0.2.0"));
+    let epoch = asterism_protocol::Epoch(7);
+    // The total, the number of epochs, and each epoch with its count.
+    asterism_storage::write_atomic(&disk, Path::new("losses"), 1, &[8, 1, 7, 8]).unwrap();
+    world.replace_disk(0, disk);
+    for (duration_ms, expected) in [(DELAY_MS, vec![epoch]), (10 * DELAY_MS, vec![])] {
+        world.run_for(duration_ms);
+        world.restart_relay(0);
+        assert_eq!(Vec::from_iter(world.get_report(0).lost_epochs), expected);
+    }
+}
+
 /// Fails to read the attributes of the anchor file.
 #[derive(Debug)]
 struct FailingStatusDisk<'a>(&'a MemoryDisk);

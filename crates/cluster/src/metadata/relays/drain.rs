@@ -32,16 +32,24 @@ pub(crate) fn plan_old_relay_counts(
 ) -> Vec<Change> {
     let mut reported_count = None;
     let mut drained_names = BTreeSet::new();
-    for relay in observations.iterate_relays() {
-        if relay.spool.is_none() && relay.last_seen_age_ms < MAX_REPORT_AGE_MS {
+    let mut fleet_size = 0;
+    let relays = observations.iterate_relays();
+    for relay in relays.filter(|relay| relay.last_seen_age_ms < MAX_REPORT_AGE_MS) {
+        fleet_size = fleet_size.max(relay.report.relay_count);
+        if relay.spool.is_none() {
             reported_count = reported_count.max(Some(relay.report.relay_count));
             drained_names.extend((!relay.report.has_backlog).then_some(&relay.report.name));
         }
     }
+    let old_relay_epochs = metadata.list_old_relay_epochs();
     let changes = metadata
         .iterate_live_epochs()
         .filter_map(|(epoch, record)| {
             let mut count = reported_count.unwrap_or(record.old_relay_count);
+            // A relay that is added names a larger fleet, so it does not count as an upgraded one.
+            if old_relay_epochs.contains(&epoch) {
+                count = count.max(fleet_size);
+            }
             let known_names = BTreeSet::from_iter(metadata.iterate_known_names(count));
             if record.drain.is_some() && known_names.union(&drained_names).count() >= count.into() {
                 count = 0;

@@ -565,6 +565,18 @@ fn close_does_not_wait_for_a_relay_of_release_0_2_that_was_removed_by_force() {
 }
 
 #[test]
+fn added_relay_does_not_count_as_an_upgraded_relay_of_release_0_2() {
+    let mut fixture = Fixture::new("");
+    fixture.run_old_relays_at(110, "abc");
+    fixture.get_relay('d').report.relay_count = 4;
+    fixture.run_at(140, "abd");
+    fixture.run_at(CLOSE_S, "abd");
+    assert_eq!(fixture.describe_epoch(), "draining");
+    fixture.run_at(CLOSE_S + 1, "abcd");
+    assert_eq!(fixture.describe_epoch(), "complete");
+}
+
+#[test]
 fn removed_relay_of_release_0_2_does_not_count_once_the_others_stop_counting_it() {
     let mut fixture = Fixture::new("");
     fixture.run_old_relays_at(110, "abc");
