@@ -2,7 +2,7 @@
 
 ## Problem
 
-`--epoch-length 60s` with the default grace period keeps 1,441 epochs open. Each poll and tick visited every replica,
+`--epoch-length 60s` with the default grace period kept 1,441 epochs open. Each poll and tick visited every replica,
 every group sent heartbeats, and every frame carried the position of every log.
 
 ## Options
@@ -32,9 +32,9 @@ Each row is one run.
 We blamed the job threads for the seconds of latency, but a limit of 64 instead of 256 changed nothing. A profile then showed that
 each batch sorted the memory accounts of all replicas.
 
-## Still open
+## With 1,411 epochs
 
 After a node failure with 1,411 epochs, the elections took 32 s, in which the current epoch's acknowledgements took seconds. Ticking busy old epochs
 only every 400 ms stretched that to 60 s or more and still left seconds of latency, so it was removed.
 
-An idle node with those 1,411 epochs used 3 GB of memory.
+An idle node with those 1,411 epochs used 3 GB of memory. So [`init` now allows 120](open-epoch-limit.md).

@@ -10,7 +10,7 @@ use super::Host;
 
 const MAX_PROCESS_COUNT: i64 = 1000;
 /// Each epoch keeps its Raft groups and files until its grace period ends.
-const MAX_GRACE_EPOCH_COUNT: u64 = 1440;
+const MAX_GRACE_EPOCH_COUNT: u64 = 120;
 
 #[derive(Parser)]
 pub struct ClusterOptions {
@@ -116,7 +116,7 @@ pub struct ScheduleOptions {
     /// Length of an epoch, such as 90s, 12h or 7d.
     #[arg(long = "epoch-length", value_name = "DURATION", default_value = "7d", value_parser = parse_seconds::<1>)]
     pub length_s: u64,
-    /// How long after its end an epoch accepts late reports, at most 1440 epochs [default: 24h]
+    /// How long after its end an epoch accepts late reports, at most 120 epochs [default: 24h, or that limit]
     #[arg(long = "grace-period", value_name = "DURATION", value_parser = parse_seconds::<0>)]
     pub grace_period_s: Option<u64>,
     /// Unix time in seconds at which epoch 0 starts. The default is a Monday, 00:00 UTC.

@@ -60,10 +60,7 @@ async fn failed_init_names_the_cause_and_changes_nothing() {
         ("--replication-factor 4", "expected one of [3, 5, 7, 9]"),
         ("--shard-count 0", "shard_count is 0"),
         ("--epoch-length 0s", "expected whole seconds from 1s"),
-        (
-            "--epoch-length 59s --grace-period 24h",
-            "at most 1440 times",
-        ),
+        ("--epoch-length 60s --grace-period 24h", "at most 120 times"),
         ("--epoch-origin 1800000000000", "--epoch-origin"),
         ("--base-port 65500", "--base-port is 65500"),
         ("--minimum-threshold 51", "minimum_threshold 51"),
@@ -138,8 +135,8 @@ async fn invalid_configuration_names_the_key() {
 }
 
 #[tokio::test]
-async fn default_grace_period_is_a_day_or_1440_epochs() {
-    for (length_s, expected_s) in [(60, 86_400), (59, 84_960)] {
+async fn default_grace_period_is_a_day_or_120_epochs() {
+    for (length_s, expected_s) in [(720, 86_400), (719, 86_280), (60, 7200)] {
         let directory = TestDirectory::new();
         directory
             .initialize_cluster(&format!("--epoch-length {length_s}s"))
