@@ -68,7 +68,7 @@ handshakes would fill it and evict the established connections.
 | The fewest entries seen | Used in 0.2, on the wrong guess that a list can only be lengthened. One request that skipped a proxy gave all clients the quota of that proxy until a restart. |
 
 A balancer that writes no header cannot be told from one client. With the PROXY protocol it names the client. If a configured header
-is missing, the limit applies per connection, which loses nothing: a header that no proxy writes can be forged anyway.
+is missing, [the connection's address has the limit](open-defaults.md).
 
 The randomness service's burst rose from 4,096 to 262,144 and its rate stayed at 10/s, so the guesses of one address per week rose by
 only 4%. A request may borrow tokens if it is of a larger size class than the last one admitted. Letting every request borrow

@@ -29,8 +29,10 @@ pub struct CollectorConfig {
     pub submitter_tokens_path: PathBuf,
     /// Token file of the relays that pass responses on to clients. It need not exist.
     pub relay_tokens_path: PathBuf,
-    /// Whether reports without a token of either file get 401.
-    pub require_sender_token: bool,
+    /// Whether reports without a token of either file get 401. Default: if the listener is not on
+    /// loopback, and a file has a token at the start.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub require_sender_token: Option<bool>,
     /// Limit on connection threads, and separately on batch threads. Default: the core count.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_threads: Option<usize>,
@@ -54,7 +56,7 @@ impl Default for CollectorConfig {
             signing_key_path: "signing-key.toml".into(),
             submitter_tokens_path: "submitter.tokens".into(),
             relay_tokens_path: "relay.tokens".into(),
-            require_sender_token: false,
+            require_sender_token: None,
             max_threads: None,
             max_connections: 16_384,
             flush_interval_ms: 8,

@@ -67,13 +67,13 @@ pub fn start_collector(
     if config.signing_key_path.exists() {
         load_signing_keys(&config.signing_key_path)?;
     }
-    let senders = Senders::load(&config)?;
     // `admission` leaves this quarter free of large bodies.
     let buffer_memory_bytes = (config.request_memory_mib << 20) / 4;
     let limits = ServerLimits::for_clients(config.max_connections, buffer_memory_bytes);
     let listener = Listener::bind(&config.listener)?
         .with_limits(limits)
         .with_http2();
+    let senders = Senders::load(&config, listener.local_address().ip())?;
     let limits = listener.limits();
     let registry = registry.sub_registry_with_prefix("collector");
     listener.register_metrics(registry);

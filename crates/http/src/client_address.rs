@@ -13,24 +13,17 @@ use hyper::header::{FORWARDED, HeaderName};
 /// Providers commonly delegate a /56 to one subscriber.
 const IPV6_PREFIX_BITS: u32 = 56;
 
-/// What a rate limit applies to. It must not be stored or logged.
+/// What a rate limit applies to: an IPv4 address or an IPv6 /56. It must not be stored or logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum ClientAddress {
-    /// An IPv4 address or an IPv6 /56.
-    Subscriber(IpAddr),
-    /// A connection whose request lacks the configured header entry. A client can forge an entry
-    /// that no proxy writes, so a limit for the whole proxy would stop only honest clients.
-    Connection(SocketAddr),
-}
+pub struct ClientAddress(pub IpAddr);
 
 impl ClientAddress {
     /// Logs one warning per process if a refused address is probably that of a proxy.
     pub(crate) fn check_refused_address(self) {
         static WARNING: Once = Once::new();
-        let is_private = match self {
-            Self::Subscriber(IpAddr::V4(address)) => address.is_private() || address.is_loopback(),
-            Self::Subscriber(IpAddr::V6(address)) => address.is_unique_local(),
-            Self::Connection(_) => false,
+        let is_private = match self.0 {
+            IpAddr::V4(address) => address.is_private() || address.is_loopback(),
+            IpAddr::V6(address) => address.is_unique_local(),
         };
         if is_private {
             WARNING.call_once(|| {
@@ -42,7 +35,7 @@ impl ClientAddress {
 
 impl From<IpAddr> for ClientAddress {
     fn from(address: IpAddr) -> Self {
-        Self::Subscriber(match address.to_canonical() {
+        Self(match address.to_canonical() {
             IpAddr::V6(address) => {
                 IpAddr::V6((address.to_bits() & !(u128::MAX >> IPV6_PREFIX_BITS)).into())
             }
@@ -107,9 +100,9 @@ impl AddressResolver {
         }
         static WARNING: Once = Once::new();
         WARNING.call_once(|| {
-            tracing::warn!(%header_name, entry_count, "a request has no address at rate_limit.proxy_entry_count in rate_limit.client_address_header; such requests are limited only per connection");
+            tracing::warn!(%header_name, entry_count, "a request has no address at rate_limit.proxy_entry_count in rate_limit.client_address_header; such requests share the quota of the address that they come from");
         });
-        ClientAddress::Connection(peer_address)
+        peer_address.ip().into()
     }
 }
 
@@ -160,10 +153,10 @@ mod tests {
     }
 
     #[test]
-    fn request_without_the_entry_spends_no_other_client_quota() {
+    fn request_without_the_entry_spends_the_quota_of_its_peer_address() {
         let resolver = create_resolver(2);
         for lines in [&[][..], &["192.0.2.1"], &["unknown, 203.0.113.1"]] {
-            let expected = ClientAddress::Connection(PEER.parse().unwrap());
+            let expected = parse_subscriber("10.0.0.1");
             assert_eq!(resolve_lines(&resolver, lines), expected);
             let address = resolve_lines(&resolver, &["192.0.2.1, 203.0.113.1"]);
             assert_eq!(address, parse_subscriber("192.0.2.1"));

@@ -93,7 +93,7 @@ mod tests {
 
     use super::*;
 
-    const ADDRESS: ClientAddress = ClientAddress::Subscriber(IpAddr::V4(Ipv4Addr::LOCALHOST));
+    const ADDRESS: ClientAddress = ClientAddress(IpAddr::V4(Ipv4Addr::LOCALHOST));
 
     #[test]
     fn bucket_refills_at_the_sustained_rate_up_to_the_burst() {

@@ -55,11 +55,7 @@ impl Quota {
     }
 
     /// Returns a keyed hash that is equal for all addresses of one network.
-    pub fn hash_network(&self, address: ClientAddress) -> u64 {
-        let address = match address {
-            ClientAddress::Subscriber(address) => address,
-            ClientAddress::Connection(proxy_address) => proxy_address.ip().to_canonical(),
-        };
+    pub fn hash_network(&self, ClientAddress(address): ClientAddress) -> u64 {
         let prefix = match address {
             IpAddr::V4(address) => u128::from(address.to_bits() >> (32 - IPV4_NETWORK_BITS)),
             IpAddr::V6(address) => address.to_bits() >> (128 - IPV6_NETWORK_BITS),

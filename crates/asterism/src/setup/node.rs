@@ -146,7 +146,7 @@ impl NodeTemplate {
                 signing_key_path: layout::SIGNING_KEY_FILE.into(),
                 submitter_tokens_path: layout::SUBMITTER_TOKENS_FILE.into(),
                 relay_tokens_path: layout::RELAY_TOKENS_FILE.into(),
-                require_sender_token: !is_loopback,
+                require_sender_token: Some(!is_loopback),
                 ..CollectorConfig::default()
             }),
             operator: Some(OperatorConfig {

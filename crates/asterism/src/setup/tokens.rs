@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
+use super::config_file::set_config_value;
 use super::layout;
 use crate::files::{read_file, write_private_file};
 
@@ -77,8 +78,10 @@ impl TokenList {
     }
 
     pub fn save(&self) -> Result<()> {
-        (self.files.iter())
-            .try_for_each(|(path, lines)| write_private_file(path, &(lines.join("\n") + "\n")))
+        self.files.iter().try_for_each(|(path, lines)| {
+            keep_collector_open(path)?;
+            write_private_file(path, &(lines.join("\n") + "\n"))
+        })
     }
 
     /// Returns the token that senders present.
@@ -114,6 +117,31 @@ impl TokenList {
             lines.push(token.to_owned());
         }
     }
+}
+
+/// The first sender token of a node of release 0.1 would change the default of
+/// `require_sender_token`, and its next start would refuse the installed clients.
+fn keep_collector_open(token_path: &Path) -> Result<()> {
+    let sender_paths = [layout::SUBMITTER_TOKENS_FILE, layout::RELAY_TOKENS_FILE]
+        .map(|name| token_path.with_file_name(name));
+    if !sender_paths.iter().any(|path| path == token_path)
+        || sender_paths.iter().any(|path| path.exists())
+    {
+        return Ok(());
+    }
+    let config_path = token_path.with_file_name(layout::CONFIG_FILE);
+    let config: toml::Table = read_file(&config_path)?.parse()?;
+    if let Some(collector) = config.get("collector")
+        && collector.get("require_sender_token").is_none()
+        && let Some(directory) = token_path.parent()
+    {
+        set_config_value(directory, "collector.require_sender_token", false.into())?;
+        eprintln!(
+            "Set collector.require_sender_token = false in {}, for direct clients. Copy it before the node's next restart.",
+            config_path.display()
+        );
+    }
+    Ok(())
 }
 
 /// Returns 256 random bits in hexadecimal.

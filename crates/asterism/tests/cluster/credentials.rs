@@ -116,6 +116,8 @@ async fn directory_without_sender_tokens_stays_open_and_can_get_a_token() {
         .directory
         .run_command("tokens rotate --role submitter")
         .await;
+    let config = cluster.directory.read_file("node-1/config.toml");
+    assert!(config.contains("require_sender_token = false"), "{config}");
     let sends_as_submitter = async || {
         let unopened_count = count_unopened_reports(&cluster).await;
         send_reports_with_commands(&cluster.directory).await;

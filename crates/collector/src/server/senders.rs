@@ -4,6 +4,8 @@
 //! sender is trusted to keep response times to itself. Anyone else could test whether a guessed
 //! value is revealed (`journal/response-timing.md`).
 
+use std::net::IpAddr;
+
 use asterism_credentials::{BearerToken, TokenFile};
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, HeaderValue};
@@ -38,10 +40,17 @@ pub(crate) struct Senders {
 }
 
 impl Senders {
-    pub fn load(config: &CollectorConfig) -> Result<Self, CollectorError> {
+    pub fn load(
+        config: &CollectorConfig,
+        listener_address: IpAddr,
+    ) -> Result<Self, CollectorError> {
         let relays = TokenFile::watch_optional(&config.relay_tokens_path)?;
         let submitters = TokenFile::watch_optional(&config.submitter_tokens_path)?;
-        if config.require_sender_token && relays.is_empty() && submitters.is_empty() {
+        // A cluster of release 0.1 has no tokens, and only direct clients.
+        let has_tokens = !relays.is_empty() || !submitters.is_empty();
+        let is_token_required = (config.require_sender_token)
+            .unwrap_or(has_tokens && !listener_address.to_canonical().is_loopback());
+        if is_token_required && !has_tokens {
             return Err(CollectorError::NoSenderToken {
                 relay_tokens_path: config.relay_tokens_path.clone(),
                 submitter_tokens_path: config.submitter_tokens_path.clone(),
@@ -49,7 +58,7 @@ impl Senders {
         }
         Ok(Self {
             token_files: [(Sender::Relay, relays), (Sender::Submitter, submitters)],
-            is_token_required: config.require_sender_token,
+            is_token_required,
         })
     }
 
@@ -75,5 +84,31 @@ impl Senders {
             return Err(Rejection::Unauthenticated);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn public_listener_with_tokens_requires_one_by_default() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("present"), "a".repeat(64)).unwrap();
+        for (address, file_name, require_sender_token, is_open) in [
+            ("0.0.0.0", "present", None, false),
+            ("0.0.0.0", "present", Some(false), true),
+            ("0.0.0.0", "absent", None, true),
+            ("::1", "present", None, true),
+        ] {
+            let config = CollectorConfig {
+                relay_tokens_path: directory.path().join(file_name),
+                require_sender_token,
+                ..CollectorConfig::default()
+            };
+            let senders = Senders::load(&config, address.parse().unwrap()).unwrap();
+            let result = senders.check_access(Sender::Anonymous);
+            assert_eq!(result.is_ok(), is_open, "{address} {file_name}");
+        }
     }
 }

@@ -111,7 +111,7 @@ async fn work_before_a_response_depends_on_revealed_keys_only_for_a_submitter() 
 #[tokio::test]
 async fn closed_collector_accepts_reports_only_with_a_token() {
     let config = CollectorConfig {
-        require_sender_token: true,
+        require_sender_token: Some(true),
         ..CollectorConfig::default()
     };
     let gateway = start_gateway(&[1], config).await;
