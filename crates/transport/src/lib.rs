@@ -4,6 +4,9 @@
 //! connection per peer and [`TrafficClass`], and sends only on those. After the handshake the
 //! dialer sends `u16(node ID)`, which its certificate must name, then `u32(size) || frame`
 //! repeatedly. Both ends send a keepalive when idle, so each notices a dead peer in seconds.
+//!
+//! A link that carries only small packets, or no bulk connection, delivers no frame at all. So
+//! heartbeats never hide it, and the nodes treat it like any broken link.
 
 mod inbound;
 mod keepalive;
@@ -19,7 +22,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 pub use tls::format_node_name;
 use tokio::net::TcpListener;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 /// The limit on one frame, and on the frames that wait for one connection.
@@ -100,8 +103,7 @@ pub struct Transport {
 struct Peer {
     address: String,
     links: BTreeMap<TrafficClass, outbound::Link>,
-    /// The end of the control connection also ends the others, which have a longer idle timeout.
-    control_failure: Arc<Notify>,
+    signals: Arc<outbound::LinkSignals>,
 }
 
 impl Transport {
@@ -146,7 +148,7 @@ impl Transport {
             peers.entry(id).or_insert_with(|| Peer {
                 address,
                 links: BTreeMap::new(),
-                control_failure: Arc::default(),
+                signals: Arc::default(),
             });
         }
     }
@@ -158,7 +160,7 @@ impl Transport {
         let Some(Peer {
             address,
             links,
-            control_failure,
+            signals,
         }) = peers.get_mut(&peer)
         else {
             return false;
@@ -170,7 +172,7 @@ impl Transport {
                 address.clone(),
                 self.identity.clone(),
                 self.events.clone(),
-                control_failure.clone(),
+                signals.clone(),
             )
         };
         links

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,19 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 /// Each piece of a frame has its own timeout, so a slow link is not mistaken for a dead one.
 const WRITE_CHUNK_BYTES: usize = 256 << 10;
+/// Empty frames that exceed a jumbo packet. Nothing behind them arrives if the link drops large packets.
+static MTU_PROBE: [u8; 10 << 10] = [0; _];
+/// A single failure may be that of a dial from before the link was repaired.
+const MAX_BULK_DIAL_FAILURE_COUNT: u32 = 2;
+
+/// How the connections to one peer share their failures.
+#[derive(Default)]
+pub(crate) struct LinkSignals {
+    /// Ends every connection. Only the control connection has a short idle timeout.
+    link_failure: Notify,
+    /// Makes the control connection send [`MTU_PROBE`].
+    probe_request: AtomicBool,
+}
 
 /// A frame with its share of the queue's capacity.
 type QueuedFrame = (Vec<Bytes>, OwnedSemaphorePermit);
@@ -35,31 +49,42 @@ impl Link {
         address: String,
         identity: tls::Identity,
         events: mpsc::Sender<TransportEvent>,
-        control_failure: Arc<Notify>,
+        signals: Arc<LinkSignals>,
     ) -> Self {
         let (queue, mut frames) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
-            let mut last_error_kind = None;
+            let (mut last_error_kind, mut dial_failure_count) = (None, 0u32);
             while let Some(first_frame) = frames.recv().await {
                 let error = match limit_duration(dial_peer(peer, class, &address, &identity)).await
                 {
                     Ok(stream) => {
-                        last_error_kind = None;
+                        (last_error_kind, dial_failure_count) = (None, 0);
                         let keepalive =
                             Keepalive::from_protocol(stream.get_ref().1.alpn_protocol());
                         let (reader, writer) = tokio::io::split(stream);
+                        let probe_request =
+                            (class == TrafficClass::Control).then_some(&signals.probe_request);
                         let Err(error) = tokio::select! {
-                            result = write_frames(writer, keepalive, first_frame, &mut frames) => result,
+                            result = write_frames(writer, keepalive, first_frame, &mut frames, probe_request) => result,
                             result = read_keepalives(reader, keepalive) => result,
-                            () = control_failure.notified() => Err(io::ErrorKind::ConnectionAborted.into()),
+                            () = signals.link_failure.notified() => Err(io::ErrorKind::ConnectionAborted.into()),
                         };
-                        if class == TrafficClass::Control {
-                            control_failure.notify_waiters();
+                        match class {
+                            TrafficClass::Control => signals.link_failure.notify_waiters(),
+                            _ => signals.probe_request.store(true, Ordering::Relaxed),
                         }
                         let _ = events.send(TransportEvent::Disconnected { peer }).await;
                         error
                     }
-                    Err(error) => error,
+                    Err(error) => {
+                        dial_failure_count = dial_failure_count.saturating_add(1);
+                        if class == TrafficClass::Bulk
+                            && dial_failure_count >= MAX_BULK_DIAL_FAILURE_COUNT
+                        {
+                            signals.link_failure.notify_waiters();
+                        }
+                        error
+                    }
                 };
                 if last_error_kind.replace(error.kind()) != Some(error.kind()) {
                     tracing::info!(peer, address, %error, "cannot reach a peer");
@@ -107,10 +132,16 @@ async fn write_frames(
     keepalive: Keepalive,
     first_frame: QueuedFrame,
     frames: &mut mpsc::UnboundedReceiver<QueuedFrame>,
+    probe_request: Option<&AtomicBool>,
 ) -> io::Result<std::convert::Infallible> {
     let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, writer);
-    let mut next = Some(first_frame);
+    let (mut next, mut is_first) = (Some(first_frame), true);
     loop {
+        let is_requested =
+            probe_request.is_some_and(|request| request.swap(false, Ordering::Relaxed));
+        if std::mem::take(&mut is_first) || is_requested {
+            limit_duration(writer.write_all(&MTU_PROBE)).await?;
+        }
         // An empty frame is the keepalive.
         let (frame, permit) = next.unzip();
         let frame = frame.unwrap_or_default();

@@ -8,7 +8,9 @@ use asterism_transport::{
 };
 use bytes::Bytes;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use tokio::sync::mpsc;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
 
 type Authority = CertifiedIssuer<'static, KeyPair>;
 
@@ -97,9 +99,6 @@ async fn frames_arrive_in_order_until_the_peer_stops() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn idle_bulk_connection_has_few_keepalives_and_ends_with_the_control_connection() {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::{TcpListener, TcpStream};
-
     let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
     let (sender, mut sender_events) =
         start_transport(create_options(directory.path(), 1, &authority, &authority)).await;
@@ -112,7 +111,7 @@ async fn idle_bulk_connection_has_few_keepalives_and_ends_with_the_control_conne
         sender.send_frame(2, class, vec!["frame".into()]);
         let (mut dialer, _) = proxy.accept().await.unwrap();
         let mut upstream = TcpStream::connect(receiver.local_address()).await.unwrap();
-        let keepalive_count = tokio::sync::watch::Sender::new(0);
+        let keepalive_count = watch::Sender::new(0);
         let counter = keepalive_count.clone();
         let task = tokio::spawn(async move {
             let (mut dialer_reader, mut dialer_writer) = dialer.split();
@@ -144,6 +143,95 @@ async fn idle_bulk_connection_has_few_keepalives_and_ends_with_the_control_conne
     control_task.abort();
     let end = tokio::time::timeout(Duration::from_secs(30), bulk_task).await;
     end.unwrap().unwrap();
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LinkFault {
+    None,
+    /// A large TLS record ends its connection, as the kernel does after its retransmissions.
+    LargePackets,
+    NewConnections,
+}
+
+/// Forwards whole TLS records from the dialer, until `fault` ends the connection.
+async fn forward_records(
+    mut dialer: TcpStream,
+    mut upstream: TcpStream,
+    fault: watch::Receiver<LinkFault>,
+) -> std::io::Result<()> {
+    let (mut dialer_reader, mut dialer_writer) = dialer.split();
+    let (mut upstream_reader, mut upstream_writer) = upstream.split();
+    let forward_requests = async {
+        loop {
+            let mut record = vec![0; 5];
+            dialer_reader.read_exact(&mut record).await?;
+            record.resize(
+                5 + usize::from(u16::from_be_bytes([record[3], record[4]])),
+                0,
+            );
+            dialer_reader.read_exact(&mut record[5..]).await?;
+            if record.len() > 9000 && *fault.borrow() == LinkFault::LargePackets {
+                return Ok(());
+            }
+            upstream_writer.write_all(&record).await?;
+        }
+    };
+    tokio::select! {
+        result = forward_requests => result,
+        result = tokio::io::copy(&mut upstream_reader, &mut dialer_writer) => result.map(drop),
+    }
+}
+
+/// Checks that control frames stop while `fault` blocks the bulk frames, and resume after it.
+async fn check_link_fails_as_a_whole(fault: LinkFault) {
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    // Without a receiver, the sender's events are dropped.
+    let (sender, _) =
+        start_transport(create_options(directory.path(), 1, &authority, &authority)).await;
+    let (receiver, mut events) =
+        start_transport(create_options(directory.path(), 2, &authority, &authority)).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    sender.set_peers([(2, proxy.local_addr().unwrap().to_string())].into());
+    let (fault_sender, current_fault) = watch::channel(LinkFault::None);
+    let address = receiver.local_address();
+    tokio::spawn(async move {
+        while let Ok((dialer, _)) = proxy.accept().await {
+            if *current_fault.borrow() != LinkFault::NewConnections {
+                let upstream = TcpStream::connect(address).await.unwrap();
+                tokio::spawn(forward_records(dialer, upstream, current_fault.clone()));
+            }
+        }
+    });
+    let mut wait_for_delivery = async |has_bulk_frames: bool, is_expected: bool| {
+        for _ in 0..30 {
+            for _ in 0..20 {
+                sender.send_frame(2, TrafficClass::Control, vec!["ping".into()]);
+                if has_bulk_frames {
+                    sender.send_frame(2, TrafficClass::Bulk, vec![vec![1; 20_000].into()]);
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            if (std::iter::from_fn(|| events.try_recv().ok()).count() > 0) == is_expected {
+                return;
+            }
+        }
+        panic!("the delivery of frames is not {is_expected}");
+    };
+    wait_for_delivery(false, true).await;
+    fault_sender.send_replace(fault);
+    wait_for_delivery(true, false).await;
+    fault_sender.send_replace(LinkFault::None);
+    wait_for_delivery(false, true).await;
+}
+
+#[tokio::test]
+async fn link_that_drops_large_packets_delivers_no_small_frame() {
+    check_link_fails_as_a_whole(LinkFault::LargePackets).await;
+}
+
+#[tokio::test]
+async fn link_without_a_bulk_connection_delivers_no_control_frame() {
+    check_link_fails_as_a_whole(LinkFault::NewConnections).await;
 }
 
 #[tokio::test]
