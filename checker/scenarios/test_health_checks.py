@@ -1,14 +1,19 @@
 """`/healthz` and `node check-stop`, as a load balancer and a runbook use them."""
 
+import ctypes
 import json
+import os
 import shutil
 import subprocess
+from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
 from asterism_check.polling import wait_until
 
 METHODS = ("GET", "HEAD", "OPTIONS", "POST")
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_ALL = 17, 0x4206, 0x4207, 0x40000000
 
 
 def read_health(cluster, url):
@@ -89,3 +94,47 @@ def test_lost_result_file_is_named_and_stops_no_collector(create_scenario):
     response = cluster.endpoints.query_operator(f"{cluster.list_urls('operator')[0]}/v1/epochs/{epoch}", 30)
     assert response.status == 503
     assert "no reachable node has an intact copy of the result file" in json.loads(response.body)["detail"]
+
+
+@contextmanager
+def stop_thread(process_id, name):
+    """Stops the oldest thread with `name`, as a deadlock would. Threads that it starts inherit its name."""
+    tasks = Path(f"/proc/{process_id}/task").iterdir()
+    thread_id = min(int(task.name) for task in tasks if read_thread_name(task) == name)
+    libc = ctypes.CDLL(None, use_errno=True)
+    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+        assert libc.ptrace(request, thread_id, None, None) == 0, os.strerror(ctypes.get_errno())
+    os.waitpid(thread_id, WAIT_ALL)
+    try:
+        yield
+    finally:
+        libc.ptrace(PTRACE_DETACH, thread_id, None, None)
+
+
+def read_thread_name(task):
+    try:
+        return (task / "comm").read_text().strip()
+    except OSError:  # The thread has ended.
+        return None
+
+
+@pytest.mark.short
+def test_health_fails_while_the_consensus_thread_hangs(create_scenario):
+    scenario = create_scenario("--relays 0")
+    scenario.start_servers()
+    cluster = scenario.cluster
+
+    def wait_for_health(node_id, status):
+        urls = [cluster.nodes[node_id].get_url(section) for section in ("collector", "operator")]
+        wait_until(
+            lambda: all(read_health(cluster, url) == {status} for url in urls), f"{urls} answer {status}", 60
+        )
+
+    wait_for_health(2, 200)
+    with stop_thread(cluster.nodes[2].process.pid, "node"):
+        wait_for_health(2, 503)
+        for section in ("collector", "operator"):
+            response = cluster.endpoints.send_request(f"{cluster.nodes[2].get_url(section)}/healthz")
+            assert b"consensus thread" in response.body
+        wait_for_health(1, 200)
+    wait_for_health(2, 200)

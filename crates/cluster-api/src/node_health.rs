@@ -38,6 +38,9 @@ pub enum NodeFault {
     /// Operations on this node's disk keep failing.
     #[error("the node's disk is failing")]
     DiskFailing,
+    /// The thread that replicates reports and answers reads hangs.
+    #[error("the node's consensus thread makes no progress")]
+    Unresponsive,
 }
 
 fn describe_group(epoch: Option<Epoch>) -> String {

@@ -1,5 +1,7 @@
 //! The event loop of the node's thread.
 
+mod watchdog;
+
 use std::iter::from_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,6 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
+use self::watchdog::Watchdog;
 use super::clock::SystemClock;
 use super::handle::{Backpressure, ClusterHandle, Input};
 use super::job_threads::JobThreads;
@@ -35,6 +38,7 @@ pub(super) struct Driver {
     inputs: mpsc::UnboundedReceiver<Input>,
     jobs: JobThreads,
     view: watch::Sender<Arc<ClusterView>>,
+    watchdog: Watchdog,
     backpressure: Arc<Backpressure>,
     gauges: SharedGauges,
     gauge_interval: Interval,
@@ -59,6 +63,7 @@ impl Driver {
             events,
             inputs,
             jobs: JobThreads::new(disk, input_sender),
+            watchdog: Watchdog::start(view.clone()).map_err(NodeError::Thread)?,
             view,
             backpressure,
             gauges,
@@ -96,6 +101,9 @@ impl Driver {
     }
 
     fn publish_measurements(&mut self, now_ms: u64) {
+        if self.watchdog.record_progress() {
+            self.view.send_replace(Arc::new(self.node.create_view()));
+        }
         self.backpressure.update_from(&self.node);
         if self.gauge_interval.poll_due(now_ms, GAUGE_INTERVAL_MS) {
             *self.gauges.lock() = self.node.collect_gauges();
