@@ -2,7 +2,7 @@
 //!
 //! It has no disk. A component that needs one starts a job, and the node routes the result back.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use asterism_cluster_api::{ClusterConfig, NodeId};
 use asterism_storage::{MemoryBudget, StorageError};
@@ -11,10 +11,10 @@ use rand::{RngExt, rngs::StdRng};
 use crate::calls::{Call, CallTable, Continuation};
 use crate::event::Action;
 use crate::ids::RaftGroupId;
-use crate::job::{Job, Task};
+use crate::job::{Job, JobQueue, Task};
 use crate::message::{Caller, Message, Request, Response};
 use crate::time::Timestamp;
-use crate::tuning::{HEARTBEAT_TICKS, Tuning};
+use crate::tuning::{HEARTBEAT_TICKS, TICK_INTERVAL_MS, Tuning};
 
 pub(crate) struct Context {
     pub node_id: NodeId,
@@ -32,7 +32,8 @@ pub(crate) struct Context {
     pub messages: Vec<(NodeId, Message)>,
     pub signals: VecDeque<Signal>,
     next_job_id: u64,
-    running_jobs: BTreeSet<u64>,
+    /// The queue of each job, and `tick_count` at its start.
+    running_jobs: BTreeMap<u64, (JobQueue, u64)>,
 }
 
 /// An event from a component to one that it may not import. The node dispatches it before the
@@ -73,7 +74,7 @@ impl Context {
             messages: Vec::new(),
             signals: VecDeque::new(),
             next_job_id: 0,
-            running_jobs: BTreeSet::new(),
+            running_jobs: BTreeMap::new(),
         }
     }
 
@@ -116,16 +117,24 @@ impl Context {
     pub fn start_job(&mut self, task: Task) {
         let job_id = self.next_job_id;
         self.next_job_id += 1;
-        self.running_jobs.insert(job_id);
-        self.actions
-            .push_back(Action::RunJob(Job::new(job_id, task)));
+        let job = Job::new(job_id, task);
+        self.running_jobs
+            .insert(job_id, (job.queue, self.tick_count));
+        self.actions.push_back(Action::RunJob(job));
     }
 
     pub fn finish_job(&mut self, job_id: u64) {
         assert!(
-            self.running_jobs.remove(&job_id),
+            self.running_jobs.remove(&job_id).is_some(),
             "job {job_id} is not running"
         );
+    }
+
+    /// Counts ticks, so a pause of the whole process makes no job overdue.
+    pub fn has_overdue_job(&self, queue: JobQueue, timeout_ms: u64) -> bool {
+        let jobs = self.running_jobs.values();
+        jobs.take_while(|(_, start)| (self.tick_count - start) * TICK_INTERVAL_MS >= timeout_ms)
+            .any(|&(other, _)| other == queue)
     }
 
     pub fn next_job_id(&self) -> u64 {

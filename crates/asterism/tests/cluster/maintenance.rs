@@ -1,7 +1,7 @@
 //! Restarts, losses and membership changes under a load whose counts are verified.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use asterism_cluster_api::{ClusterStatus, NodeId};
@@ -21,15 +21,16 @@ struct Load {
 }
 
 impl Load {
-    /// Sends reports until `step` ends. Returns the collectors that refused or missed one.
+    /// Sends reports until `step` ends. Returns the collectors that refused or missed one,
+    /// each with its last error.
     async fn run_step(
         &mut self,
         cluster: &mut TestCluster,
         step: impl AsyncFnOnce(&mut TestCluster),
-    ) -> BTreeSet<String> {
+    ) -> BTreeMap<String, String> {
         self.directory
             .write_file("cluster.json", &cluster.directory.read_file("cluster.json"));
-        let (is_finished, mut failed_urls) = (Cell::new(false), BTreeSet::new());
+        let (is_finished, mut failed_urls) = (Cell::new(false), BTreeMap::new());
         let run_step = async {
             step(cluster).await;
             is_finished.set(true);
@@ -39,7 +40,8 @@ impl Load {
                 let summary = self.send_partition("--rate 2000").await;
                 for collector in summary["simulation"]["collectors"].as_array().unwrap() {
                     if collector["refused_count"] != 0 || collector["unanswered_count"] != 0 {
-                        failed_urls.insert(collector["url"].as_str().unwrap().to_owned());
+                        let url = collector["url"].as_str().unwrap().to_owned();
+                        failed_urls.insert(url, collector["last_error"].to_string());
                     }
                 }
             }
@@ -124,7 +126,7 @@ async fn rolling_restart_refuses_nothing_on_other_nodes_and_rebalances_the_leade
         };
         let failed_urls = load.run_step(&mut cluster, restart_node).await;
         assert!(
-            failed_urls.iter().all(|other| *other == url),
+            failed_urls.keys().all(|other| *other == url),
             "{failed_urls:?}"
         );
     }

@@ -34,7 +34,11 @@ pub(crate) struct Consensus {
     pub(super) state: GroupState,
     /// False while the replica cannot persist or apply. It then acts as if its node were down.
     pub(super) is_active: bool,
-    is_fetching: bool,
+    /// True while a job is overdue. The replica then takes no leadership by a transfer.
+    pub(super) is_stalled: bool,
+    pub(super) is_fetching: bool,
+    /// The voter to which this replica last tried to resign.
+    last_successor: Option<ReplicaId>,
     /// Readies in order, each waiting for a log position to be durable.
     unpersisted: VecDeque<UnpersistedReady>,
     deferred: DeferredAppends,
@@ -80,7 +84,9 @@ impl Consensus {
             raft,
             state,
             is_active: false,
+            is_stalled: false,
             is_fetching: false,
+            last_successor: None,
             unpersisted: VecDeque::new(),
             deferred: DeferredAppends::default(),
             logged_term: 0,
@@ -126,6 +132,7 @@ impl Consensus {
             {
                 return Ok(());
             }
+            MessageType::MsgTimeoutNow if self.is_stalled => return Ok(()),
             MessageType::MsgAppend => {
                 self.catch_up_index.get_or_insert(message.commit);
             }

@@ -20,7 +20,7 @@ const FIRST_ELECTION_INTERVAL_MS: u64 = 150;
 const LEADERSHIP_REQUEST_INTERVAL_MS: u64 = 3000;
 /// A leader resigns after its state machine has lagged behind a follower's for this long.
 const SLOW_LEADER_TIMEOUT_MS: u64 = 3000;
-/// It then does not request the leadership for this long.
+/// A slow or stalled replica does not request the leadership for this long.
 const SLOW_LEADER_BACKOFF_MS: u64 = 60_000;
 
 #[derive(Default)]
@@ -40,6 +40,11 @@ impl Membership {
 
     pub fn handle_join(&mut self, replica: ReplicaId) {
         self.join_requests.insert(replica.node(), replica);
+    }
+
+    pub fn postpone_leadership_request(&mut self, now_ms: u64) {
+        self.leadership_interval
+            .postpone_until(now_ms + SLOW_LEADER_BACKOFF_MS);
     }
 
     /// `known_leader` is the group's leader by the pings of other nodes. `may_lead` is false
@@ -74,6 +79,7 @@ impl Membership {
                 consensus.raft.start_campaign();
             }
         } else if may_lead
+            && !consensus.is_stalled
             && consensus.is_caught_up()
             && consensus.raft.log().get_bytes_after(applied_index)
                 < context.tuning.get_apply_limit_bytes()
@@ -191,8 +197,7 @@ impl Membership {
         {
             tracing::info!(group = %consensus.group, node = %successor.node(), "transferring the leadership to a faster node");
             self.slow_since_ms = None;
-            self.leadership_interval
-                .postpone_until(now_ms + SLOW_LEADER_BACKOFF_MS);
+            self.postpone_leadership_request(now_ms);
             consensus.raft.transfer_leadership(successor);
         }
     }

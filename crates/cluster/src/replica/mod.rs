@@ -19,6 +19,7 @@ mod raft_group;
 mod recovery;
 mod requests;
 mod set;
+mod stall;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -54,6 +55,7 @@ pub(crate) struct Replica {
     deferred_intakes: deferred_intakes::DeferredIntakes,
     pub channels: channels::Channels,
     rate_meter: catch_up::RateMeter,
+    stall: stall::StallDetector,
     throttle: Throttle,
     /// Present while the replica is withdrawn from its group for a recovery.
     recovery: Option<recovery::Recovery>,
@@ -105,6 +107,7 @@ impl Replica {
             deferred_intakes: Default::default(),
             channels: channels::Channels::new(identity.map_or(0, |identity| identity.shard_count)),
             rate_meter: Default::default(),
+            stall: Default::default(),
             throttle: Throttle::default(),
             recovery: None,
             membership: Default::default(),

@@ -17,6 +17,7 @@ mod recovery;
 mod reveal_retry;
 mod rollbacks;
 mod stale_views;
+mod stalls;
 
 use asterism_cluster_api::{ClusterStatus, EpochStatus};
 use asterism_protocol::EpochSchedule;

@@ -22,14 +22,18 @@ impl Consensus {
             })
     }
 
-    /// Transfers the leadership to a voter that is caught up, if there is one.
+    /// Transfers the leadership to a voter that is caught up, if there is one. Repeated calls try
+    /// the voters in turn, since one may refuse.
     pub fn resign_leadership(&mut self) {
-        let mut others = self.state.voters.iter().filter(|&&voter| voter != self.id);
-        if self.raft.is_leader()
-            && !self.raft.is_transferring_leadership()
-            && let Some(successor) = others.find(|&&voter| self.is_follower_current(voter))
-        {
-            self.raft.transfer_leadership(*successor);
+        if !self.raft.is_leader() || self.raft.is_transferring_leadership() {
+            return;
+        }
+        let successor = (self.state.voters.iter().copied())
+            .filter(|&voter| voter != self.id && self.is_follower_current(voter))
+            .min_by_key(|&voter| (Some(voter) <= self.last_successor, voter));
+        if let Some(successor) = successor {
+            self.last_successor = Some(successor);
+            self.raft.transfer_leadership(successor);
         }
     }
 

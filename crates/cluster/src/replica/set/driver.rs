@@ -86,6 +86,12 @@ impl ReplicaSet {
     ) {
         for group in self.tick_activity(context, sync, peers) {
             self.tick_catch_up(context, peers, group);
+            let get_progress = |node| peers.get_replica_progress(node, group, context.now_ms());
+            if (self.get_mut(&group))
+                .is_some_and(|replica| replica.tick_stall(context, get_progress))
+            {
+                disk.record_failure(context.now_ms());
+            }
             if self.tick_replica(context, sync, peers, group) {
                 self.truncate_log(context, peers, group, disk.get_spare_bytes());
             }

@@ -1,0 +1,69 @@
+//! Detects a replica whose job does not end, although it still exchanges heartbeats.
+//!
+//! Such a replica keeps voting, but gives up the leadership. A long computation stalls every replica
+//! of the group, so they refuse each other's leadership, and none of them blames its disk.
+
+use asterism_cluster_api::NodeId;
+
+use super::Replica;
+use crate::context::Context;
+use crate::job::JobQueue;
+use crate::message::ReplicaProgress;
+use crate::time::Interval;
+
+/// A leader resigns once a job has run this long.
+const JOB_TIMEOUT_MS: u64 = 10_000;
+/// Shorter, because a follower starts the same job later than its leader.
+const SUCCESSOR_JOB_TIMEOUT_MS: u64 = JOB_TIMEOUT_MS / 2;
+/// A refused transfer blocks proposals for a second.
+const RESIGNATION_INTERVAL_MS: u64 = 10_000;
+/// The disk counts as failing if the job still runs this long after a working peer has applied its entries.
+const DISK_TIMEOUT_MS: u64 = 60_000;
+
+#[derive(Default)]
+pub(super) struct StallDetector {
+    resignation_interval: Interval,
+    /// When a peer was first seen to have applied the entries of the overdue job.
+    peer_finish_ms: Option<u64>,
+}
+
+impl Replica {
+    /// Acts on an overdue job. Returns whether it shows that the disk hangs.
+    pub(super) fn tick_stall(
+        &mut self,
+        context: &Context,
+        get_progress: impl Fn(NodeId) -> Option<ReplicaProgress>,
+    ) -> bool {
+        let now_ms = context.now_ms();
+        self.consensus.is_stalled = self.has_overdue_job(context, SUCCESSOR_JOB_TIMEOUT_MS);
+        if !self.has_overdue_job(context, JOB_TIMEOUT_MS) {
+            self.stall.peer_finish_ms = None;
+            return false;
+        }
+        self.membership.postpone_leadership_request(now_ms);
+        if self.is_leader()
+            && (self.stall.resignation_interval).poll_due(now_ms, RESIGNATION_INTERVAL_MS)
+        {
+            tracing::warn!(group = %self.group, "resigning, because a job has run for over {JOB_TIMEOUT_MS} ms");
+            self.consensus.resign_leadership();
+        }
+        let (log, index) = (self.consensus.raft.log(), self.apply_queue.dispatched_index);
+        let has_finished = |progress: ReplicaProgress| {
+            progress.rate_bytes_per_s > 0
+                && progress.index >= index
+                && progress.unapplied_bytes + log.get_bytes_after(progress.index)
+                    <= log.get_bytes_after(index)
+        };
+        if (self.iterate_member_nodes().filter_map(get_progress)).any(has_finished) {
+            self.stall.peer_finish_ms.get_or_insert(now_ms);
+        }
+        (self.stall.peer_finish_ms).is_some_and(|time_ms| now_ms >= time_ms + DISK_TIMEOUT_MS)
+    }
+
+    fn has_overdue_job(&self, context: &Context, timeout_ms: u64) -> bool {
+        self.is_active()
+            && (context.has_overdue_job(JobQueue::Replica(self.group), timeout_ms)
+                || self.consensus.is_fetching
+                    && context.has_overdue_job(JobQueue::Transfer, timeout_ms))
+    }
+}

@@ -1,0 +1,54 @@
+//! Jobs that do not end, on nodes that still send heartbeats.
+
+use asterism_cluster::{JobQueue, RaftGroupId};
+use asterism_cluster_api::{ClusterStatus, NodeFault, NodeId};
+
+use super::create_scenario;
+use crate::simulation::Simulation;
+use crate::start_simulation;
+
+fn list_leaders(status: &ClusterStatus) -> Vec<Option<NodeId>> {
+    let shards = status.epochs[0].shards.iter();
+    (shards.chain([&status.metadata]).map(|group| group.leader)).collect()
+}
+
+#[test]
+fn leader_whose_jobs_hang_resigns_and_reports_its_disk() {
+    let mut simulation = start_simulation(create_scenario(30, 1));
+    simulation.run_for(10_000);
+    let id = simulation.fetch_status().unwrap().metadata.leader.unwrap();
+    simulation.get_host_mut(id).get_job_delay_ms =
+        |queue| 150_000 * u64::from(matches!(queue, JobQueue::Replica(_)));
+    simulation.run_until("epoch 1 is closed", 65_000, |simulation| {
+        simulation.model.closed_epochs.len() >= 2
+    });
+    simulation.wait_for_status("only that disk is failing", 40_000, |status| {
+        (status.nodes.iter()).all(|node| node.is_disk_failing == (node.member.id == id))
+    });
+    simulation.run_for(5000);
+    let health = simulation.get_health(id).unwrap();
+    assert_eq!(health.operator_fault, Some(NodeFault::DiskFailing));
+    simulation.get_host_mut(id).get_job_delay_ms = |_| 0;
+    simulation.run_until("the node is healthy", 200_000, |simulation| {
+        simulation.is_healthy(id)
+    });
+    simulation.finish_run();
+}
+
+#[test]
+fn stall_of_every_replica_moves_no_leadership_and_blames_no_disk() {
+    let mut simulation = Simulation::new(create_scenario(170, 1));
+    simulation.send_new_reports();
+    simulation.run_for(10_000);
+    let expected = list_leaders(&simulation.fetch_status().unwrap());
+    for host in simulation.hosts.values_mut() {
+        host.get_job_delay_ms =
+            |queue| 90_000 * u64::from(matches!(queue, JobQueue::Replica(RaftGroupId::Shard(..))));
+    }
+    for _ in 0..85 {
+        simulation.run_for(1000);
+        let status = simulation.fetch_status().unwrap();
+        assert_eq!(list_leaders(&status), expected);
+        assert!(status.nodes.iter().all(|node| !node.is_disk_failing));
+    }
+}
