@@ -8,6 +8,9 @@
 
 **Fix.** Below twice the reserve, the old files are deleted as soon as each of their groups has a leader, which shows that a majority has the data.
 
-**Test.** `rebuild_fits_into_a_disk_that_is_more_than_half_full`.
+A later test found the same for a replica that only lags: it kept its checkpoint until it had the whole snapshot, and filled its disk again and again. If a snapshot
+exceeds the space above the reserve, and the leader has a majority without that replica, it is now rebuilt.
 
-**Cost.** On such a disk, the damaged files are gone before the rebuild ends. No command reads them.
+**Tests.** `rebuild_fits_into_a_disk_that_is_more_than_half_full` and `lagging_replica_catches_up_without_space_for_two_copies`.
+
+**Cost.** On such a disk, the damaged files are gone before the rebuild ends. No command reads them. A lagging replica that is rebuilt has no vote until it has caught up.

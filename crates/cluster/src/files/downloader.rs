@@ -31,6 +31,8 @@ pub(crate) struct Downloader {
     downloads: BTreeMap<u64, Download>,
     /// The time at which the download rate permits the next chunk.
     next_chunk_us: u64,
+    /// The size of each newly offered snapshot whose group has a majority without this node.
+    redundant_offers: Vec<(RaftGroupId, u64)>,
 }
 
 /// The components that take the downloaded files.
@@ -96,6 +98,10 @@ impl Downloader {
         );
     }
 
+    pub fn take_redundant_offers(&mut self) -> Vec<(RaftGroupId, u64)> {
+        std::mem::take(&mut self.redundant_offers)
+    }
+
     pub fn is_downloading_result(&self) -> bool {
         let mut downloads = self.downloads.values();
         downloads.any(|download| matches!(download.purpose, Purpose::Result(_)))
@@ -154,7 +160,17 @@ impl Downloader {
         let mut download = self.take_download(download_id);
         let has_offer = download.transfer_id.is_some();
         match (response, download.purpose) {
-            (Response::Transfer(offer), _) if !has_offer => {
+            (Response::Transfer(offer), purpose) if !has_offer => {
+                if let Some(replica) = targets.find_replica(purpose)
+                    && offer.is_receiver_redundant
+                {
+                    let size_bytes = offer
+                        .file_sizes
+                        .iter()
+                        .copied()
+                        .fold(0, u64::saturating_add);
+                    self.redundant_offers.push((replica.group, size_bytes));
+                }
                 download.accept_offer(targets, offer);
                 self.continue_download(context, targets, download);
             }

@@ -65,11 +65,13 @@ impl Uploader {
         context: &mut Context,
         owner: FileOwner,
         opened: OpenedFiles,
+        is_receiver_redundant: bool,
     ) -> TransferOffer {
         let offer = TransferOffer {
             transfer_id: context.calls.allocate_id(),
             file_sizes: opened.files.iter().map(BlockReader::size_bytes).collect(),
             checkpoint: opened.checkpoint,
+            is_receiver_redundant,
         };
         let transfer = Transfer {
             owner,

@@ -309,6 +309,9 @@ pub(crate) struct TransferOffer {
     pub file_sizes: Vec<u64>,
     /// Present if the files are a snapshot.
     pub checkpoint: Option<Checkpoint>,
+    /// True if the sender leads the snapshot's group, and has a majority without the receiver.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub is_receiver_redundant: bool,
 }
 
 /// The return address of a request.

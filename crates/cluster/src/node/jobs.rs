@@ -75,7 +75,12 @@ impl Node {
                 self.send_file_response(caller, FileOwner::Result(result), response);
             }
             Outcome::FilesOpened(caller, owner, opened) => {
-                let offer = opened.map(|opened| self.uploader.create_offer(context, owner, opened));
+                let is_redundant = matches!(owner, FileOwner::Replica(group, _)
+                    if self.replicas.is_follower_redundant(context, &self.peers, group, caller.node));
+                let offer = opened.map(|opened| {
+                    self.uploader
+                        .create_offer(context, owner, opened, is_redundant)
+                });
                 self.send_file_response(caller, owner, offer.map(Response::Transfer));
             }
             // The file may be overwritten since its removal. The scrub finds real damage.

@@ -349,6 +349,11 @@ impl Node {
         let (context, is_ready) = (&mut self.context, self.sync.is_ready());
         self.uploader.handle_tick(context, &self.replicas);
         self.read_prober.handle_tick(context, &self.state);
+        for (group, size_bytes) in self.downloader.take_redundant_offers() {
+            if size_bytes > self.disk.get_spare_bytes() {
+                (self.replicas).discard_outdated_files(context, &mut self.state, &self.sync, group);
+            }
+        }
         self.downloader
             .handle_tick(context, borrow_download_targets!(self));
         if !self.downloader.is_downloading_result()

@@ -148,7 +148,9 @@ fn low_disk_that_hears_no_peer_does_not_stop_the_others() {
     set_free_bytes(&simulation, NodeId(3), RESERVE_BYTES * 7 / 8);
     simulation.block_links(NodeId(3), 600_000, [0.0, 1.0]);
     simulation.run_for(20_000);
-    assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
+    // Each attempt goes to a random node, which may be node 3.
+    let mut outcomes = (0..10).map(|number| publish_value(&mut simulation, number));
+    assert!(outcomes.any(|outcome| outcome == IntakeOutcome::Accepted));
 }
 
 #[test]
@@ -189,6 +191,48 @@ fn rebuild_fits_into_a_disk_that_is_more_than_half_full() {
     let paths = disk.list_files(Path::new("epochs/0/0000000000000000/log"));
     disk.flip_bit(&paths.unwrap()[0], 0).unwrap();
     wait_for_replication(&mut simulation);
+}
+
+#[test]
+fn lagging_replica_catches_up_without_space_for_two_copies() {
+    let mut scenario = create_scenario(600, 1);
+    (scenario.shard_count, scenario.tuning.lagging_log_bytes) = (1, 4096);
+    let mut simulation = start_cluster(scenario);
+    let fill_disks = |simulation: &mut Simulation, size_bytes| {
+        while simulation.hosts[&NodeId(1)].disk.get_used_bytes() < size_bytes {
+            submit_reports(simulation, None, Box::new(|_| {}));
+            simulation.run_for(50);
+        }
+        simulation.run_for(2000);
+    };
+    fill_disks(&mut simulation, 2 * RESERVE_BYTES);
+    simulation.inject_crash(NodeId(3), 20_000);
+    set_free_bytes(&simulation, NodeId(3), RESERVE_BYTES * 3 / 2);
+    fill_disks(&mut simulation, RESERVE_BYTES * 9 / 4);
+    simulation.run_for(20_000);
+    wait_for_replication(&mut simulation);
+}
+
+/// A reveal stores the inner layers of a group before it frees the outer ones.
+#[test]
+#[should_panic(expected = "expected that the epoch closes")]
+fn known_issue_reveal_of_a_group_that_exceeds_the_free_space_blocks_the_close() {
+    let mut simulation = start_cluster(create_scenario(60, 1));
+    let submit_repeats = |simulation: &mut Simulation, client| {
+        let outcome = simulation.wait_for_reply(|simulation, reply| {
+            submit_client_reports(simulation, [client; 2], Some(0), reply)
+        });
+        assert_eq!(outcome, Some(IntakeOutcome::Accepted));
+        simulation.run_for(50);
+    };
+    while simulation.hosts[&NodeId(1)].disk.get_used_bytes() < 3 * RESERVE_BYTES {
+        submit_repeats(&mut simulation, 0);
+    }
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, 2 * RESERVE_BYTES);
+    }
+    submit_repeats(&mut simulation, 1);
+    wait_for_close(&mut simulation);
 }
 
 #[test]
@@ -233,12 +277,21 @@ fn submit_reports(
     number: Option<u32>,
     reply: Box<dyn FnOnce(IntakeOutcome)>,
 ) {
+    submit_client_reports(simulation, [0, 1], number, reply);
+}
+
+fn submit_client_reports(
+    simulation: &mut Simulation,
+    clients: [u32; 2],
+    number: Option<u32>,
+    reply: Box<dyn FnOnce(IntakeOutcome)>,
+) {
     let process = simulation.select_ready_process().unwrap();
     let view = &simulation.get_process_mut(process).unwrap().view;
     let hasher = ReportIdHasher::new(&view.epochs[&EPOCH].hash_key);
     let (workload, mut builder) = (&mut simulation.workload, IntakeBuilder::new());
     let metric_index = workload.metrics.len() - 1;
-    for client in 0..2 {
+    for client in clients {
         let number = number.unwrap_or_else(|| simulation.rng.random());
         let row = (metric_index, vec![format!("{number:-<1980}"); 16]);
         let mut report = workload.seal_measurement(EPOCH, client, row, &mut simulation.rng);

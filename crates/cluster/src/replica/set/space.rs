@@ -1,13 +1,15 @@
 //! The disk space that the replicas need, and the intake that fits into it.
 
-use asterism_cluster_api::Unavailable;
+use asterism_cluster_api::{NodeId, Unavailable};
 
 use super::ReplicaSet;
 use crate::context::Context;
 use crate::disk_monitor::{DiskMonitor, ReplicaDemand};
 use crate::ids::RaftGroupId;
+use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::Replica;
+use crate::state_file::StateFile;
 
 impl ReplicaSet {
     pub fn describe_demand(
@@ -35,6 +37,40 @@ impl ReplicaSet {
             has_leaderless_shard: disk.is_low()
                 && shards().any(|replica| peers.find_leader(replica.group, now_ms).is_none()),
             needs_low_voter: shards().any(needs_low_voter),
+        }
+    }
+
+    /// Returns whether this node leads `group`, and replicates to a majority without `follower`.
+    pub fn is_follower_redundant(
+        &self,
+        context: &Context,
+        peers: &PeerTable,
+        group: RaftGroupId,
+        follower: NodeId,
+    ) -> bool {
+        let is_counted = |node| node != follower && peers.is_up(node, context.now_ms());
+        self.get(&group).is_some_and(|replica| {
+            replica.is_leader() && !replica.consensus.is_new_leader() && {
+                let report = replica.consensus.describe_group(None, is_counted);
+                report.healthy_replicas.len() >= raft::majority(report.voter_count)
+            }
+        })
+    }
+
+    /// Frees space for a snapshot of the shard `group`. A replica keeps its checkpoint until it has
+    /// the whole snapshot, so an empty one replaces it.
+    pub fn discard_outdated_files(
+        &mut self,
+        context: &mut Context,
+        state: &mut StateFile,
+        sync: &MetadataSync,
+        group: RaftGroupId,
+    ) {
+        let has_files = |replica: &Replica| !replica.checkpoint.files.is_empty();
+        if group != RaftGroupId::Metadata && self.get(&group).is_some_and(has_files) {
+            tracing::warn!(%group, "the snapshot does not fit beside the outdated replica; rebuilding it");
+            self.remove_replica(context, state, group);
+            self.reconcile_replicas(context, state, sync);
         }
     }
 

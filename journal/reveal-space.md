@@ -1,0 +1,18 @@
+# The reveal of a very large group fills the disks
+
+**Found by** an independent, model-run test of the core.
+
+**Symptom.** 49 clients repeated one value of three layers, 240 MiB in all, on volumes with 135 MiB left. The 50th client's report filled every volume, and the epoch
+closed only after they had grown. No report was lost.
+
+**Cause.** A reveal writes each inner layer to a log and to a sealed store, and frees the outer group only at its end. No limit of the intake counts that space.
+
+**Open.** These fixes were considered, and none was built:
+
+| Option | Flaw |
+|---|---|
+| Withhold exchanges while the disk is low | The inner group still does not fit, and the close waits for the reveal |
+| Reserve space for all sealed bytes | It at least halves the capacity of every cluster, although most groups are never revealed |
+| Reserve space for the large groups | The sealed store knows no group's size without a lookup. It needs a summary of the largest ones in its checkpoints. |
+
+**Test.** `known_issue_reveal_of_a_group_that_exceeds_the_free_space_blocks_the_close`.
