@@ -317,7 +317,7 @@ fn accept_restored_disk(simulation: &mut Simulation) -> Result<(), AdminError> {
 
 #[test]
 fn accepted_copy_votes_and_marks_its_epoch_before_the_witness_returns() {
-    let (mut simulation, lost_ms) = start_fork(120, (FileCopy, 300, MINUTE_MS));
+    let (mut simulation, lost_ms) = start_fork(120, (FileCopy, 3000, MINUTE_MS));
     simulation.run_for(10_000);
     assert_eq!(accept_restored_disk(&mut simulation), Ok(()));
     wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
