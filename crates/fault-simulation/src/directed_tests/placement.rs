@@ -101,26 +101,30 @@ fn replication_factor_of_nine_closes_epochs_with_four_nodes_down() {
 
 #[test]
 fn epochs_start_and_close_while_a_shrinking_group_waits_for_two_of_five_nodes() {
-    let node_removal = AdminCommand::RemoveNode(NodeId(1));
-    for command in [node_removal, AdminCommand::SetReplicationFactor(3)] {
+    // Without node 1, groups shrink to 3 replicas in order to survive a zone.
+    for (command, down_nodes, replica_count) in [
+        (AdminCommand::RemoveNode(NodeId(3)), [4, 5], 4),
+        (AdminCommand::RemoveNode(NodeId(1)), [4, 5], 3),
+        (AdminCommand::SetReplicationFactor(3), [3, 5], 3),
+    ] {
         let mut simulation = start_simulation(Scenario {
             profile: Profile::Minority,
             storage_node_count: 5,
             shard_count: 5,
             ..create_scenario(10, 1)
         });
-        simulation.run_for(2000);
-        (4..=5).for_each(|id| simulation.inject_crash(NodeId(id), 35_000));
+        for id in down_nodes {
+            simulation.inject_crash(NodeId(id), 45_000);
+        }
         simulation.run_for(3000);
         simulation.execute_command(command, |_| {});
-        // Without node 1, groups also shrink to 3 replicas, in order to survive a zone.
-        simulation.scenario.replication_factor = Some(3);
-        simulation.run_until("two epochs are closed", 30_000, |simulation| {
-            simulation.model.closed_epochs.len() == 2
+        simulation.scenario.replication_factor = (replica_count == 3).then_some(3);
+        simulation.run_until("three epochs are closed", 40_000, |simulation| {
+            simulation.model.closed_epochs.len() == 3
         });
         simulation.wait_for_status("the groups have shrunk", 60_000, |status| {
             status.nodes.iter().all(|node| !node.is_draining)
-                && are_all_replicated(status, |group| group.replicas.len() < 5)
+                && are_all_replicated(status, |group| group.replicas.len() == replica_count)
         });
     }
 }
