@@ -229,3 +229,16 @@ fn peer_whose_clocks_both_run_fast_destroys_only_its_own_key() {
         Err(KeyError::Destroyed(Epoch(100)))
     );
 }
+
+/// The replicas cannot tell this from an outage of 8 days, after which the key must be destroyed.
+#[test]
+#[should_panic(expected = "Destroyed(Epoch(100))")]
+fn known_issue_all_clocks_ahead_for_over_six_hours_destroy_the_key() {
+    let mut simulation = Simulation::new(2, 0);
+    simulation.set_clock_errors(8 * DAY_MS);
+    simulation.restart_after_outage(1000);
+    simulation.advance_time(7 * HOUR_MS);
+    simulation.set_clock_errors(0);
+    simulation.advance_time(1000);
+    simulation.get_key(0, 100).unwrap();
+}
