@@ -52,7 +52,11 @@ neighbor is missing too, the epoch, which is already marked, closes only at the 
 
 ## Exemptions
 
-- A relay that boots while a neighbor's disk is destroyed may be a restored snapshot, so a mark is allowed.
+- A relay that boots while a neighbor's disk is destroyed may be a restored snapshot, so a mark is allowed, but only in the epochs that were not closed until all relays were healthy again.
+- An old disk can bring back files of an epoch whose deletion is confirmed. They are allowed until 3 s after all faults have ended.
+- Snapshots of the last 3 s on several relays were not drawn. They are now, and a seed that loses an upload on both holders [fails](unwitnessed-relay-disk.md), as one of 80 seeds with lost disks did.
+- Delays were checked only for first uploads, with healthy nodes and single faults of relays. Now every upload has a deadline, which overlapping faults postpone until 20 s after their end.
+  Each faulty collector adds one batch timeout.
 - Two relays with damage in the same journal took it for a torn append, and the check skipped that epoch. [That loss is now marked](spool-damage.md).
 - An epoch of which no survivor of a recovery has heard has no results, and so no mark.
 - A recovery can undo a relay's removal. The simulated operator repeats it.

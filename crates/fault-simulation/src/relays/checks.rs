@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use asterism_cluster_api::{CauseCode, ClusterStatus, ClusterView, Deletion, EpochState};
 use asterism_envelope::SpoolReport;
 use asterism_protocol::Epoch;
+use asterism_spool::SpoolSettings;
 
 use super::RelayId;
+use super::gateways::DELIVERY_TIMEOUT_MS;
 use super::host::RelayHost;
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
@@ -18,6 +20,8 @@ const HEALTHY_DELIVERY_MARGIN_MS: u64 = 1000;
 const TAKEOVER_MARGIN_MS: u64 = 20_000;
 /// Without faults, an epoch's results are final this soon after its grace period.
 const CLOSE_MARGIN_MS: u64 = 10_000;
+/// Without faults, a relay erases the restored files of a closed epoch this soon.
+const ERASURE_MARGIN_MS: u64 = 3000;
 const DELETION_TIMEOUT_MS: u64 = 30_000;
 
 impl Simulation {
@@ -38,7 +42,26 @@ impl Simulation {
 
     pub(super) fn poll_relay_status(&mut self) {
         self.schedule_event(STATUS_INTERVAL_MS, Self::poll_relay_status);
+        self.sample_faults();
         self.request_status(|simulation, status| simulation.check_relay_status(&status));
+    }
+
+    fn sample_faults(&mut self) {
+        self.record_undecidable_epochs();
+        let are_healthy = [
+            self.faults.is_idle() && self.are_all_ready(),
+            self.relays.faults.is_idle() && self.are_relays_healthy(),
+        ];
+        if (self.get_profiles().into_iter().zip(are_healthy))
+            .any(|(profile, is_healthy)| profile == Profile::Overlapping && !is_healthy)
+        {
+            self.relays.overlap_times_ms.push(self.now_ms);
+        }
+        if are_healthy != [true; 2] {
+            self.relays.unhealthy_ms = self.now_ms;
+        } else if self.now_ms - self.relays.unhealthy_ms >= ERASURE_MARGIN_MS {
+            (self.relays.hosts.values_mut()).for_each(|host| host.restored_epochs.clear());
+        }
     }
 
     /// Runs after every epoch up to `last_epoch` has closed.
@@ -54,11 +77,8 @@ impl Simulation {
                 };
                 simulation.check_relay_status(&status);
                 let mut ended = (status.epochs.iter()).filter(|entry| entry.epoch <= last_epoch);
-                marks.extend(
-                    ended
-                        .clone()
-                        .map(|entry| (entry.epoch, entry.is_incomplete)),
-                );
+                marks
+                    .extend((status.epochs.iter()).map(|entry| (entry.epoch, entry.is_incomplete)));
                 let mut stored = simulation
                     .relays
                     .hosts
@@ -83,7 +103,11 @@ impl Simulation {
         self.summary.receipt_count = (ledger.uploads.values())
             .filter_map(|upload| upload.confirmed_ms)
             .count();
-        self.summary.incomplete_epoch_count = self.model.stopped_epochs.len();
+        // The last step of a fault may come after `last_epoch`.
+        let later_marks = marks
+            .iter()
+            .filter(|&(&epoch, &is_marked)| is_marked && epoch > last_epoch);
+        self.summary.incomplete_epoch_count = self.model.stopped_epochs.len() + later_marks.count();
         assert!(
             self.summary.redelivery_count == 0 || self.get_profiles() != [Profile::Healthy; 2],
             "{} envelopes are delivered twice without a fault",
@@ -104,11 +128,14 @@ impl Simulation {
     }
 
     fn check_relay_status(&mut self, status: &ClusterStatus) {
-        if self.get_relay_scenario().data_loss.is_none() && !self.relays.faults.is_loss_undecidable
-        {
-            let mut causes = status.health.causes.iter();
-            let incident = causes.find(|cause| cause.has_code(CauseCode::RelayEnvelopesLost));
-            let is_marked = status.epochs.iter().any(|entry| entry.is_incomplete);
+        if self.get_relay_scenario().data_loss.is_none() {
+            let is_unexpected = |epoch| !self.relays.faults.undecidable_epochs.contains(epoch);
+            let incident = status.health.causes.iter().find(|cause| {
+                cause.has_code(CauseCode::RelayEnvelopesLost)
+                    && cause.epochs.iter().any(is_unexpected)
+            });
+            let is_marked = (status.epochs.iter())
+                .any(|entry| entry.is_incomplete && is_unexpected(&entry.epoch));
             assert!(
                 !is_marked && incident.is_none(),
                 "a loss is reported although the faults are within the tolerance: {incident:?}"
@@ -145,24 +172,38 @@ impl Simulation {
         }
     }
 
-    /// The readers check the rest of P3, from the commit to the reveal.
+    /// The readers check the rest of P3, from the commit to the reveal. Overlapping faults
+    /// postpone a deadline until they have ended.
     fn check_delays(&self) {
         let margin_ms = match self.get_profiles() {
             [Profile::Healthy, Profile::Healthy] => HEALTHY_DELIVERY_MARGIN_MS,
-            [Profile::Healthy, Profile::Minority] => TAKEOVER_MARGIN_MS,
-            _ => return,
+            [Profile::Healthy, _] => TAKEOVER_MARGIN_MS,
+            // A batch may wait for its timeout at each faulty collector.
+            _ => {
+                TAKEOVER_MARGIN_MS + self.scenario.get_minority_size() as u64 * DELIVERY_TIMEOUT_MS
+            }
         };
-        let limit_ms = self.get_relay_scenario().max_delay_ms + margin_ms;
-        for upload in (self.relays.ledger.uploads.values()).filter(|upload| !upload.is_repeat) {
+        for upload in self.relays.ledger.uploads.values() {
+            let Some(confirmed_ms) = upload.confirmed_ms else {
+                continue;
+            };
+            let factor = match upload.is_repeat {
+                true => SpoolSettings::MIN_REPEAT_DELAY_FACTOR.into(),
+                false => 1,
+            };
+            let mut deadline_ms =
+                confirmed_ms + factor * self.get_relay_scenario().max_delay_ms + margin_ms;
+            for &time_ms in &self.relays.overlap_times_ms {
+                if time_ms <= deadline_ms {
+                    deadline_ms = deadline_ms.max(time_ms + margin_ms);
+                }
+            }
             for &index in &upload.report_indexes {
-                let times_ms = upload
-                    .confirmed_ms
-                    .zip(self.model.reports[index].committed_ms);
+                // `check_commits` covers a report that is never committed.
+                let committed_ms = self.model.reports[index].committed_ms;
                 assert!(
-                    times_ms.is_none_or(
-                        |(confirmed_ms, committed_ms)| committed_ms <= confirmed_ms + limit_ms
-                    ),
-                    "P3: report {index} at {:?} is confirmed and committed at {times_ms:?}, expected at most {limit_ms} ms apart",
+                    committed_ms.is_none_or(|time_ms| time_ms <= deadline_ms),
+                    "P3: report {index} at {:?} is confirmed at {confirmed_ms} and committed at {committed_ms:?}, expected by {deadline_ms}",
                     upload.relays
                 );
             }

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use asterism_cluster::Event;
 use asterism_cluster_api::{AdminCommand, ClusterStatus};
+use asterism_protocol::Epoch;
 use asterism_storage::MemoryDisk;
 use bytes::Bytes;
 use rand::RngExt;
@@ -117,9 +118,9 @@ pub(super) struct RelayFaults {
     /// Whether a machine has booted, or a disk was destroyed, since all relays were healthy.
     has_booted: bool,
     has_destroyed_disk: bool,
-    /// Both have happened together. A boot may have restored a snapshot, and only the destroyed
-    /// disk could have shown that, so the cluster must assume a loss.
-    pub is_loss_undecidable: bool,
+    /// The epochs that were not closed while both held. A boot may have restored a snapshot, and
+    /// only the destroyed disk could have shown that, so the cluster must assume a loss.
+    pub undecidable_epochs: BTreeSet<Epoch>,
     active_count: usize,
     removed_ids: BTreeSet<RelayId>,
     pub used_ids: BTreeSet<RelayId>,
@@ -128,12 +129,6 @@ pub(super) struct RelayFaults {
 impl RelayFaults {
     pub fn is_idle(&self) -> bool {
         self.active_count == 0 && !self.is_replacing
-    }
-
-    fn record_fault(&mut self, is_boot: bool, destroys_disk: bool) {
-        self.has_booted |= is_boot;
-        self.has_destroyed_disk |= destroys_disk;
-        self.is_loss_undecidable |= self.has_booted && self.has_destroyed_disk;
     }
 }
 
@@ -146,14 +141,28 @@ impl Simulation {
                 return;
             }
             let is_healthy = simulation.relays.faults.is_idle() && simulation.are_relays_healthy();
-            simulation.relays.faults.has_booted &= !is_healthy;
-            simulation.relays.faults.has_destroyed_disk &= !is_healthy;
+            simulation.record_undecidable_epochs();
             // Once `/healthz` answers 200 everywhere, any other disk may be lost.
             if is_healthy || profile == Profile::Overlapping {
                 simulation.inject_relay_fault();
             }
             simulation.start_relay_faults();
         });
+    }
+
+    pub(super) fn record_undecidable_epochs(&mut self) {
+        let is_healthy = self.relays.faults.is_idle() && self.are_relays_healthy();
+        let start_ms = self.now_ms - self.get_log_time_ms();
+        let faults = &mut self.relays.faults;
+        if faults.has_booted && faults.has_destroyed_disk {
+            let [first, last] =
+                [start_ms, self.now_ms].map(|ms| self.scenario.schedule.epoch_at(ms));
+            let epochs = (first.0..=last.0).map(Epoch);
+            (faults.undecidable_epochs)
+                .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
+        }
+        faults.has_booted &= !is_healthy;
+        faults.has_destroyed_disk &= !is_healthy;
     }
 
     fn inject_relay_fault(&mut self) {
@@ -210,7 +219,8 @@ impl Simulation {
         let disk = &self.get_relay_host(id).disk;
         disk.lose_power();
         disk.remount();
-        self.relays.faults.record_fault(true, false);
+        self.relays.faults.has_booted = true;
+        self.record_undecidable_epochs();
     }
 
     pub fn pause_relay(&mut self, id: RelayId, duration_ms: u64) {
@@ -250,9 +260,7 @@ impl Simulation {
     pub fn restore_relay_disk(&mut self, id: RelayId, age_ms: u64) {
         let host = &self.relays.hosts[&id];
         let copy = (host.disk.create_deep_copy(), host.documents.clone());
-        // Nothing can tell two block snapshots of the last seconds from two reboots.
-        let is_shared_loss = self.get_relay_scenario().data_loss == Some(DataLoss::RelayDisks);
-        match (is_shared_loss && age_ms <= 3000) || self.rng.random() {
+        match self.rng.random() {
             true => copy.0.renew_inodes(),
             false => copy.0.remount(),
         }
@@ -273,7 +281,8 @@ impl Simulation {
         self.add_relay(new_id);
         self.relays.faults.removed_ids.insert(id);
         if is_forced {
-            self.relays.faults.record_fault(false, true);
+            self.relays.faults.has_destroyed_disk = true;
+            self.record_undecidable_epochs();
             self.relays.hosts.remove(&id);
         }
         let check_removal = move |report_success: Box<dyn FnOnce(bool)>| {
@@ -333,9 +342,10 @@ impl Simulation {
     ) {
         self.kill_relay(id, duration_ms);
         let host = self.get_relay_host(id);
+        let undeleted_epochs = &host.list_stored_epochs() - &host.restored_epochs;
         (host.disk, host.documents) = content;
         host.has_lost_data = true;
-        host.restored_epochs = host.list_stored_epochs();
+        host.restored_epochs = &host.list_stored_epochs() - &undeleted_epochs;
     }
 
     fn schedule_repair(&mut self, id: RelayId, delay_ms: u64, repair_host: fn(&mut RelayHost)) {

@@ -16,7 +16,7 @@ use crate::simulation::Simulation;
 
 const POLL_INTERVAL_MS: u64 = 1000;
 const POLL_TIMEOUT_MS: u64 = 2000;
-const DELIVERY_TIMEOUT_MS: u64 = 15_000;
+pub(super) const DELIVERY_TIMEOUT_MS: u64 = 15_000;
 
 #[derive(Default)]
 pub(super) struct Gateways {

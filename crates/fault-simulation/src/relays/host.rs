@@ -34,7 +34,8 @@ pub(crate) struct RelayHost {
     pub paused_until_ms: u64,
     /// The upper bound on the duration of a job.
     pub job_duration_ms: u64,
-    /// The epochs whose files came back with an old disk, which the cluster cannot foresee.
+    /// The epochs whose erased files came back with an old disk, which the cluster cannot foresee.
+    /// They are forgotten once the relay has had the time to erase them again.
     pub restored_epochs: BTreeSet<Epoch>,
     /// Whether a fault has replaced or damaged the disk.
     pub has_lost_data: bool,
@@ -56,15 +57,18 @@ pub(crate) struct RelayProcess {
 
 impl RelayHost {
     pub fn list_stored_epochs(&self) -> BTreeSet<Epoch> {
-        let paths = self.disk.list_files(Path::new("spool"));
-        (paths.expect("listing never fails").iter())
-            .map(|path| parse_epoch(path).expect("a file name starts with its epoch"))
-            .collect()
+        let list_epochs = |(directory, index)| {
+            let paths = self.disk.list_files(Path::new(directory));
+            (paths.expect("listing never fails").into_iter())
+                .map(move |path| parse_epoch(&path, index).expect("a file name has its epoch"))
+        };
+        let directories = [("spool", 0), ("receipts-v1", 1)];
+        directories.into_iter().flat_map(list_epochs).collect()
     }
 }
 
-fn parse_epoch(path: &Path) -> Option<Epoch> {
-    let (number, _) = path.file_name()?.to_str()?.split_once('-')?;
+fn parse_epoch(path: &Path, field_index: usize) -> Option<Epoch> {
+    let number = path.file_name()?.to_str()?.split('-').nth(field_index)?;
     number.parse().ok().map(Epoch)
 }
 

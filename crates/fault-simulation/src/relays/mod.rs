@@ -49,6 +49,10 @@ pub(crate) struct Relays {
     /// An epoch whose batches every collector answers with 503.
     pub unavailable_epoch: Option<Epoch>,
     faults: RelayFaults,
+    /// The sampled times at which overlapping faults were active, or their victims were recovering.
+    overlap_times_ms: Vec<u64>,
+    /// The last sampled time at which any relay was faulty or unhealthy.
+    unhealthy_ms: u64,
 }
 
 impl Simulation {
