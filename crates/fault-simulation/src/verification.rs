@@ -158,10 +158,12 @@ impl Simulation {
     /// `zone_dependency` remains if and only if replacements have left too few nodes in other zones.
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
+        let has_unverified_copy = self.may_have_unverified_copy();
         let is_expected = |cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
                 || cause.has_code(CauseCode::ZoneDependency)
+                || has_unverified_copy && cause.has_code(CauseCode::OldDiskVoted)
                 || has_loss && cause.has_code(CauseCode::RelayEnvelopesLost)
         };
         self.run_until("no cause remains", RECOVERY_TIMEOUT_MS, |simulation| {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use asterism_cluster_api::{ClusterStatus, Member, NodeId};
-use asterism_deployment::{ClusterFile, StatusError};
+use asterism_deployment::{ClusterFile, StatusError, get_response_status};
 use clap::{Args, Subcommand};
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 
 use super::DirectoryArgument;
 use super::check_stop::check_stop;
@@ -103,9 +103,22 @@ async fn accept_disk(directory: &Path, id: NodeId, is_confirmed: bool) -> Result
         "this permanently gives up any report that only the nodes that are down hold, and marks the open epochs as incomplete; if those nodes cannot return, add --yes"
     );
     let path = format!("/v1/nodes/{id}/accept-disk");
-    OperatorClient::load(directory)?
-        .send_request(Method::POST, &path, |request| request)
-        .await?;
+    let client = OperatorClient::load(directory)?;
+    for attempt_count in 1.. {
+        let Err(error) = client
+            .send_request(Method::POST, &path, |request| request)
+            .await
+        else {
+            break;
+        };
+        // A node of an earlier release lacks the route.
+        if get_response_status(&error) != Some(StatusCode::NOT_FOUND)
+            || attempt_count >= client.node_count()
+        {
+            return Err(error);
+        }
+        client.prefer_next_node();
+    }
     print_line(format_args!(
         "Node {id} votes without its witnesses. Its open epochs are marked incomplete."
     ))

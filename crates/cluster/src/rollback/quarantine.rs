@@ -20,6 +20,8 @@ use crate::node_state::NodeState;
 
 /// P3 allows 10 minutes. The rest is for the elections, the replay of the logs and the reveal.
 const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
+/// Bounds the marks for the epochs that a copy has missed. Only the last few are created again.
+const MAX_MARKED_EPOCH_COUNT: u32 = 256;
 /// Lets a node that was paused read the pings that arrived meanwhile.
 const MAX_DOWN_TICKS: u64 = 10;
 
@@ -136,13 +138,29 @@ impl RollbackDetector {
             "the operator has accepted this disk without its witnesses"
         );
         self.quarantine.is_accepted = true;
-        // The metadata of an old copy may lack the current epoch, and then creates it again.
-        let replica = scope.replicas.get(&RaftGroupId::Metadata);
-        let metadata = replica.and_then(|replica| replica.metadata.as_ref());
-        let unix_ms = scope.context.now.unix_ms;
-        let current_epoch = metadata.map(|metadata| metadata.settings.schedule.epoch_at(unix_ms));
-        scope.mark_own_epoch(current_epoch);
+        self.mark_unverified_group(scope, RaftGroupId::Metadata);
         Ok(())
+    }
+
+    /// Has the metadata record that this disk may lack entries of `group`.
+    fn mark_unverified_group(&self, scope: &mut RollbackScope, group: RaftGroupId) {
+        let mut epochs = Vec::from_iter(group.epoch());
+        let replica = scope.replicas.get(&group);
+        // The metadata of an old copy may lack the later epochs, and then creates them again.
+        if let Some(metadata) = replica.and_then(|replica| replica.metadata.as_ref()) {
+            let unix_ms = scope.context.now.unix_ms.max(self.start_ms.unwrap_or(0));
+            let last_epoch = metadata.settings.schedule.epoch_at(unix_ms);
+            let first_number = last_epoch.0.saturating_sub(MAX_MARKED_EPOCH_COUNT);
+            let later_epochs = (first_number.max(metadata.next_epoch.0)..=last_epoch.0).map(Epoch);
+            let live_epochs = metadata.iterate_live_epochs().map(|(epoch, _)| epoch);
+            epochs.extend(live_epochs.chain(later_epochs));
+            let state = &scope.state.current;
+            epochs.retain(|&epoch| epoch <= last_epoch && !state.tombstone.contains(epoch));
+        }
+        let state = &mut scope.state.current;
+        let known_epochs = state.rollback.found_forks.entry(state.node_id).or_default();
+        known_epochs.extend(epochs);
+        scope.state.request_save();
     }
 
     pub(super) fn tick_quarantine(&mut self, scope: &mut RollbackScope) {
@@ -222,6 +240,26 @@ impl RollbackDetector {
             self.get_required_tail(group),
         );
         let mut participation = Participation::Full;
+        let mut lost_nodes = BTreeSet::new();
+        // A leader shows that the group has a majority that this copy is not needed for.
+        if scope.state.current.rollback.risk == RollbackRisk::Copied
+            && (scope.peers.find_leader(group, scope.context.now_ms())).is_none()
+        {
+            let mut awaited_nodes = missing_nodes.clone();
+            for node in &(&members.voters & &members.holders) - &missing_nodes {
+                match scope.has_lost_replica(node, group) {
+                    Some(true) => _ = lost_nodes.insert(node),
+                    Some(false) => {}
+                    None => _ = awaited_nodes.insert(node),
+                }
+            }
+            if !has_wait_ended
+                && !awaited_nodes.is_empty()
+                && members.is_quorum(&(&awaited_nodes | &lost_nodes))
+            {
+                return Participation::Waiting(awaited_nodes);
+            }
+        }
         if scope.is_quarantined() && !has_wait_ended && !members.holders.is_empty() {
             let mut witnesses = missing_nodes.clone();
             witnesses.retain(|&node| !self.is_witness_excluded(scope, node));
@@ -234,8 +272,11 @@ impl RollbackDetector {
         // After the wait, all that the voters have is known, so a witness can compare its log.
         let known_tail = has_wait_ended.then(|| self.get_highest_tail(group).max(own_tail));
         let can_vote = self.quarantine.has_received_message || !scope.is_quarantined();
-        if self.quarantine.is_accepted && members.is_quorum(&missing_nodes) && can_vote {
-            scope.mark_own_epoch(group.epoch());
+        // Witnesses that have lost their replicas cannot return, so only the mark remains.
+        let is_unverified = members.is_quorum(&lost_nodes)
+            || self.quarantine.is_accepted && members.is_quorum(&(&missing_nodes | &lost_nodes));
+        if is_unverified && can_vote {
+            self.mark_unverified_group(scope, group);
         }
         if members.is_quorum(&missing_nodes)
             && !(can_vote && self.record_unwitnessed_group(scope, group, known_tail))
@@ -383,11 +424,20 @@ impl RollbackScope<'_> {
         self.state.current.rollback.risk != RollbackRisk::None
     }
 
-    /// Has the metadata record that this disk may lack reports of `epoch`, or commands.
-    fn mark_own_epoch(&mut self, epoch: Option<Epoch>) {
-        let state = &mut self.state.current;
-        let epochs = state.rollback.found_forks.entry(state.node_id).or_default();
-        epochs.extend(epoch);
-        self.state.request_save();
+    /// Returns whether `witness` has lost its replica of `group`, and so what it could show, or
+    /// `None` while it has yet to start that replica.
+    fn has_lost_replica(&self, witness: NodeId, group: RaftGroupId) -> Option<bool> {
+        let (ping, _) = self.peers.get_last_ping(witness)?;
+        // Release 0.1 sends no evidence.
+        let Some(evidence) = &ping.rollback.evidence else {
+            return Some(false);
+        };
+        match (evidence.log_tails.get(&group), group.epoch()) {
+            (Some(&tail), _) => (tail > LogTail::default()).then_some(false),
+            (None, None) => Some(true),
+            (None, Some(epoch)) => {
+                (ping.tombstone.has_started(epoch)).then_some(!ping.tombstone.contains(epoch))
+            }
+        }
     }
 }

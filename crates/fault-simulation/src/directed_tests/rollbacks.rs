@@ -331,6 +331,33 @@ fn accepted_copy_votes_and_marks_its_epoch_before_the_witness_returns() {
 }
 
 #[test]
+fn accepted_copy_marks_the_epochs_that_it_has_missed() {
+    let scenario = Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(10, 25)
+    };
+    let mut simulation = start_without_readers(scenario);
+    restore_old_copy(&mut simulation, (FileCopy, 27_000, 10 * MINUTE_MS));
+    simulation.run_for(5000);
+    assert_eq!(accept_restored_disk(&mut simulation), Ok(()));
+    simulation.run_for(10_000);
+    let epochs = simulation.fetch_status().unwrap().epochs;
+    let missed = epochs.iter().filter(|entry| entry.epoch <= Epoch(3));
+    let marks: Vec<_> = missed.map(|entry| entry.is_incomplete).collect();
+    assert!(marks.len() > 2 && !marks.contains(&false), "{marks:?}");
+}
+
+#[test]
+fn copy_whose_witness_returns_with_an_empty_disk_marks_its_epoch() {
+    let (mut simulation, lost_ms) = start_fork(120, (FileCopy, 3000, 10_000));
+    simulation.inject_empty_disk(WITNESS, 10_000);
+    // The collector would remember the later state.
+    simulation.inject_empty_disk(COLLECTOR, 10_000);
+    simulation.run_for(20_000);
+    finish_with_fork(simulation, lost_ms);
+}
+
+#[test]
 fn fork_is_found_although_the_restore_has_set_clocks_back() {
     // Only the running start shows its order without a correct clock.
     for (slow_nodes, has_restart) in [

@@ -62,6 +62,7 @@ pub(crate) struct Faults {
     has_hidden_damage: bool,
     /// The nodes whose data was damaged on purpose. No other node may discard any.
     pub damaged_nodes: Vec<NodeId>,
+    has_moved_directory: bool,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -73,6 +74,7 @@ impl Faults {
             faulty_node,
             has_hidden_damage: false,
             damaged_nodes: Vec::new(),
+            has_moved_directory: false,
             is_replacing: false,
             active_count: 0,
             has_stopped: false,
@@ -194,6 +196,14 @@ impl Simulation {
             host.fault_count > 0 || self.now_ms < host.paused_until_ms || !host.is_ready()
         });
         faulty_hosts.count() <= self.scenario.get_minority_size()
+    }
+
+    /// Returns whether a moved directory may have started while its witness had lost a replica. That
+    /// cannot be told from an old copy, so epochs may be marked although they lack nothing.
+    pub fn may_have_unverified_copy(&self) -> bool {
+        self.scenario.profile == Profile::Overlapping
+            && self.faults.has_moved_directory
+            && !self.faults.damaged_nodes.is_empty()
     }
 
     pub fn get_host_mut(&mut self, id: NodeId) -> &mut Host {
