@@ -9,7 +9,8 @@
 **Fix.** Below twice the reserve, the old files are deleted as soon as each of their groups has a leader, which shows that a majority has the data.
 
 A later test found the same for a replica that only lags: it kept its checkpoint until it had the whole snapshot, and filled its disk again and again. If a snapshot
-exceeds the space above the reserve, and the leader has a majority without that replica, it is now rebuilt.
+would use over half of the reserve, and the leader has a majority without that replica, it is now rebuilt. The first version also did that on a disk that was briefly full,
+and a simulation seed then lost a shard's majority to one further erased disk.
 
 **Tests.** `rebuild_fits_into_a_disk_that_is_more_than_half_full` and `lagging_replica_catches_up_without_space_for_two_copies`.
 

@@ -146,6 +146,12 @@ impl DiskMonitor {
         self.get_usable_bytes().saturating_sub(self.reserve_bytes)
     }
 
+    /// Returns whether a download of `size_bytes` would use over half of the reserve. That is
+    /// unknown on a low disk, which another program may have filled only briefly.
+    pub fn is_snapshot_too_large(&self, size_bytes: u64) -> bool {
+        !self.is_low() && size_bytes > self.get_spare_bytes() + self.reserve_bytes / 2
+    }
+
     /// Returns whether checkpoints and compactions may use disk space. A close needs neither.
     pub fn has_space(&self) -> bool {
         self.get_usable_bytes() >= self.reserve_bytes / 2

@@ -350,7 +350,7 @@ impl Node {
         self.uploader.handle_tick(context, &self.replicas);
         self.read_prober.handle_tick(context, &self.state);
         for (group, size_bytes) in self.downloader.take_redundant_offers() {
-            if size_bytes > self.disk.get_spare_bytes() {
+            if self.disk.is_snapshot_too_large(size_bytes) {
                 (self.replicas).discard_outdated_files(context, &mut self.state, &self.sync, group);
             }
         }
