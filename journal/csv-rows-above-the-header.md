@@ -8,6 +8,9 @@
 
 **Fix.** A line above the header is also data if its key is an identifier, as the keys below are, or if more than 10 lines fill the same cells. A line is also a header if it names the other columns and its key has no digit.
 
-**Test.** Four cases of `concatenated_sorted_and_truncated_files_are_refused_with_the_line`.
+A third test found that three such rows with keys without a digit still passed, and that `12,5` became `12` if every line ended with a comma, which looked like an unnamed column.
+A line that shares a value with a row is now data too, and a row may not be wider than a header with an unnamed column.
+
+**Test.** Six cases of `concatenated_sorted_and_truncated_files_are_refused_with_the_line`.
 
 **Cost.** A row whose key has no digit and whose values equal the names of the columns is refused.

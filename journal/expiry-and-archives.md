@@ -9,8 +9,8 @@ A node replaced a complete archive in the storage class GLACIER by one with fewe
 A 403 for GET counted as a missing object.
 
 **Fix.** Each node lists its unarchived epochs as a cause of the verdict, which needs no replicated state. An expiry waits 3 s for those to spread, and refuses while another node lists an epoch, is down or is starting.
-The files are always checked. HEAD, which works in every storage class, decides whether an object exists.
+A second test found that a node listed nothing during the backoff after a failed expiry, so the list now follows the view in a loop of its own. The files are always checked. HEAD, which works in every storage class, decides whether an object exists.
 
-**Tests.** `expiry_waits_for_the_archive_of_every_node` in `crates/asterism/tests/cluster/archives.rs`; `archive_keeps_the_results_that_the_cluster_has_lost` and `offline_manifest_is_not_overwritten` in `crates/query/tests/api`.
+**Tests.** `expiry_waits_for_the_archive_of_every_node` in `crates/asterism/tests/cluster/archives.rs`; `archive_keeps_the_results_that_the_cluster_has_lost`, `epoch_that_closes_during_a_backoff_is_listed_as_pending` and `offline_manifest_is_not_overwritten` in `crates/query/tests/api`.
 
 **Cost.** An expiry takes 3 s longer, and needs `--allow-unarchived` while a node is down. A node of release 0.3.0 lists no epochs, so its archive is not protected during an upgrade.

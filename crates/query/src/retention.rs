@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use asterism_cluster_api::{AdminCommand, AdminError, Cause, CauseCode, Cluster, EpochState};
+use asterism_cluster_api::{
+    AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterView, EpochState,
+};
 use asterism_http::register_metric;
 use asterism_protocol::Epoch;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -35,6 +38,13 @@ pub struct Retention {
     allow_unarchived_expiry: bool,
     pending_epoch_count: Gauge,
     failure_count: Counter,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    archived: BTreeSet<(Epoch, ResultVersion)>,
+    is_failing: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +87,7 @@ impl Retention {
         }
         Ok(Self {
             cluster,
+            progress: Mutex::default(),
             archive: config.archive.clone(),
             retention_epochs: config.retention_epochs,
             allow_unarchived_expiry: config.allow_unarchived_expiry,
@@ -95,27 +106,26 @@ impl Retention {
 
     /// Applies the settings after every change of the cluster's view, until the cluster stops.
     pub async fn run(&self) {
+        // Other nodes take an epoch that is not listed as archived, so no work may delay the list.
+        let report_closes = async {
+            let mut views = self.cluster.watch_view();
+            while views.changed().await.is_ok() {
+                self.update_progress(|_| ());
+            }
+        };
+        tokio::select! {
+            () = report_closes => {}
+            () = self.apply_settings() => {}
+        }
+    }
+
+    async fn apply_settings(&self) {
         let mut views = self.cluster.watch_view();
-        let mut archived_epochs = BTreeSet::new();
         let mut retry_delay = MIN_RETRY_DELAY;
-        let mut is_failing = false;
         loop {
-            let view = views.borrow_and_update().clone();
-            let closed_epochs = if view.is_ready {
-                list_closed_epochs(&view)
-            } else {
-                Vec::new()
-            };
-            let get_version = |epoch: &Epoch| {
-                let record = &view.epochs[epoch];
-                (*epoch, (record.is_incomplete, record.restored_shard_count))
-            };
-            let versions = Vec::from_iter(closed_epochs.iter().map(get_version));
-            archived_epochs.retain(|version| versions.binary_search(version).is_ok());
-            let archive_result = self
-                .archive_new_epochs(&versions, &mut archived_epochs, is_failing)
-                .await;
-            is_failing = archive_result.is_err();
+            let versions = list_result_versions(&views.borrow_and_update());
+            let closed_epochs = Vec::from_iter(versions.iter().map(|&(epoch, _)| epoch));
+            let archive_result = self.archive_new_epochs(&versions).await;
             if let Err(error) = archive_result.and(self.expire_old_epochs(&closed_epochs).await) {
                 self.failure_count.inc();
                 tracing::warn!(?retry_delay, "{error:#}");
@@ -157,47 +167,46 @@ impl Retention {
 
     /// One failing epoch does not prevent the later ones from being archived. Each epoch comes
     /// with its version, so that it is archived again if that changes.
-    async fn archive_new_epochs(
-        &self,
-        closed_epochs: &[(Epoch, ResultVersion)],
-        archived_epochs: &mut BTreeSet<(Epoch, ResultVersion)>,
-        is_failing: bool,
-    ) -> Result<()> {
-        let report_progress = |archived_epochs: &BTreeSet<_>, is_failing| {
-            let pending = closed_epochs
-                .iter()
-                .filter(|version| !archived_epochs.contains(*version));
-            self.report_pending_epochs(pending.map(|&(epoch, _)| epoch).collect(), is_failing);
-        };
+    async fn archive_new_epochs(&self, versions: &[(Epoch, ResultVersion)]) -> Result<()> {
+        self.update_progress(|progress| {
+            (progress.archived).retain(|version| versions.binary_search(version).is_ok());
+        });
         let mut result = Ok(());
-        for &version @ (epoch, _) in closed_epochs {
-            if archived_epochs.contains(&version) {
+        for &version @ (epoch, _) in versions {
+            if self.progress.lock().archived.contains(&version) {
                 continue;
             }
-            report_progress(archived_epochs, is_failing || result.is_err());
             let mut attempt = std::pin::pin!(self.archive_epoch(epoch));
             let attempt_result = match timeout(MAX_ATTEMPT_DURATION, &mut attempt).await {
                 Ok(attempt_result) => attempt_result,
                 Err(_) => {
-                    report_progress(archived_epochs, true);
+                    self.update_progress(|progress| progress.is_failing = true);
                     attempt.await
                 }
             };
-            if attempt_result.is_ok() {
-                archived_epochs.insert(version);
-            }
+            self.update_progress(|progress| {
+                progress
+                    .archived
+                    .extend(attempt_result.is_ok().then_some(version));
+                progress.is_failing = attempt_result.is_err() || result.is_err();
+            });
             result = result.and(attempt_result);
         }
-        report_progress(archived_epochs, result.is_err());
         result
     }
 
-    fn report_pending_epochs(&self, epochs: Vec<Epoch>, is_failing: bool) {
+    /// Applies `update`, and reports the closed epochs that the archive may lack.
+    fn update_progress(&self, update: impl FnOnce(&mut Progress)) {
+        let mut progress = self.progress.lock();
+        update(&mut progress);
         if self.archive.is_none() {
             return;
         }
+        let mut versions = list_result_versions(&self.cluster.get_view());
+        versions.retain(|version| !progress.archived.contains(version));
+        let epochs = Vec::from_iter(versions.into_iter().map(|(epoch, _)| epoch));
         self.pending_epoch_count.set(epochs.len() as i64);
-        let cause = match is_failing {
+        let cause = match progress.is_failing {
             true => Cause::new(CauseCode::ArchiveFailing, "A node fails to archive results"),
             false => Cause::new(CauseCode::ArchivePending, "A node is archiving results"),
         };
@@ -277,4 +286,14 @@ impl Retention {
             .await
             .with_context(|| format!("cannot archive epoch {epoch}"))
     }
+}
+
+/// Returns the closed epochs in ascending order, or none while the node is not ready.
+fn list_result_versions(view: &ClusterView) -> Vec<(Epoch, ResultVersion)> {
+    let epochs = list_closed_epochs(view).into_iter();
+    let get_version = |epoch| {
+        let record = &view.epochs[&epoch];
+        (epoch, (record.is_incomplete, record.restored_shard_count))
+    };
+    epochs.filter(|_| view.is_ready).map(get_version).collect()
 }

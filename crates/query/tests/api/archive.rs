@@ -135,6 +135,29 @@ async fn nothing_expires_until_it_is_archived() {
 }
 
 #[tokio::test]
+async fn epoch_that_closes_during_a_backoff_is_listed_as_pending() {
+    let fixture = start_with_archive(Some(1)).await;
+    // Without a status every expiry fails.
+    fixture.cluster.has_status.store(false, SeqCst);
+    close_and_archive_epoch(&fixture, 5).await;
+    close_and_archive_epoch(&fixture, 6).await;
+    let has_failed = async || {
+        let metrics = fixture.get_text("/metrics").await;
+        !metrics.contains("archive_failures_total 0")
+    };
+    wait_until(has_failed).await;
+    fixture.cluster.read_limit.store(0, SeqCst);
+    fixture.cluster.set_epoch_state(7, EpochState::Closed);
+    // The test and the server share one thread, so this is enough for any task that is ready.
+    for _ in 0..100 {
+        tokio::task::yield_now().await;
+    }
+    let causes = fixture.cluster.causes.lock();
+    let epochs = Vec::from_iter(causes.iter().flat_map(|cause| &cause.epochs));
+    assert_eq!(epochs, [&Epoch(7)]);
+}
+
+#[tokio::test]
 async fn truncated_archive_file_is_rewritten_before_expiry() {
     let fixture = start_with_archive(None).await;
     close_and_archive_epoch(&fixture, 5).await;

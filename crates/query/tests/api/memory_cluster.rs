@@ -29,6 +29,7 @@ pub struct MemoryCluster {
     pub command_error: Mutex<Option<AdminError>>,
     /// Without it, the node has no status.
     pub has_status: AtomicBool,
+    pub causes: Mutex<Vec<Cause>>,
     pub read_count: AtomicUsize,
     /// The counter `accepted` of each shard. Its parts add up to 10.
     pub accepted_count: AtomicUsize,
@@ -74,6 +75,7 @@ impl MemoryCluster {
             commands: Mutex::default(),
             command_error: Mutex::default(),
             has_status: false.into(),
+            causes: Mutex::default(),
             read_count: 0.into(),
             accepted_count: 10.into(),
             read_limit: usize::MAX.into(),
@@ -244,7 +246,9 @@ impl Cluster for MemoryCluster {
         Ok(serde_json::from_value(status).unwrap())
     }
 
-    fn report_causes(&self, _: &'static str, _: Vec<Cause>) {}
+    fn report_causes(&self, _: &'static str, causes: Vec<Cause>) {
+        *self.causes.lock() = causes;
+    }
 
     fn report_relay(&self, _: asterism_cluster_api::RelayReport) {}
 

@@ -70,9 +70,9 @@ impl Header {
         })
     }
 
-    /// Returns whether `title` could be a data row. Either it has an identifier in the key column, or
-    /// many titles fill the same cells, or it fills the same cells as the header or a data row and
-    /// another title does too or one of its cells is like those below it.
+    /// Returns whether `title` could be a data row: it has an identifier in the key column, it shares
+    /// a value with a row, many titles fill the same cells, or it fills the same cells as the header
+    /// or a row and another title does too or one of its cells is like those below it.
     pub fn resembles_data(&self, title: &[String], key_index: Option<usize>) -> bool {
         let list_filled = |row: &[String]| list_filled_indexes(row.iter().map(String::as_str));
         let filled_indexes = list_filled(title);
@@ -92,8 +92,12 @@ impl Header {
         let is_keyed = has_identifier(title)
             && (filled_indexes.len() > 1 || similar_count > 1)
             && self.data_rows.iter().any(|row| has_identifier(row));
+        let has_row_value = |&index: &usize| {
+            (self.data_rows.iter()).any(|row| row.get(index) == Some(&title[index]))
+        };
         is_keyed
-            || similar_count > MAX_SIMILAR_TITLE_COUNT
+            || (filled_indexes.len() > 1 && filled_indexes.iter().any(has_row_value))
+            || (similar_count > MAX_SIMILAR_TITLE_COUNT && !title[0].starts_with('#'))
             || (data_rows.chain([&self.cells]).any(has_same_cells)
                 && (similar_count > 1 || filled_indexes.iter().any(is_like_column)))
     }

@@ -288,8 +288,13 @@ impl CsvFile {
 
     fn normalize_record(&mut self) -> Result<()> {
         let (field_count, column_count) = (self.record.len(), self.columns.len());
+        // Beside an unnamed column, a surplus field may be a delimiter inside a value.
+        let has_surplus = match self.header_width > column_count {
+            true => field_count > self.header_width,
+            false => !self.record.iter().skip(column_count).all(is_blank),
+        };
         ensure!(
-            field_count >= column_count && self.record.iter().skip(self.header_width).all(is_blank),
+            field_count >= column_count && !has_surplus,
             "{}: the row has {field_count} fields, expected {column_count} as in the header",
             self.format_location()
         );

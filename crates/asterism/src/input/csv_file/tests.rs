@@ -197,6 +197,14 @@ fn concatenated_sorted_and_truncated_files_are_refused_with_the_line() {
             "line 3: the line is a header",
         ),
         (
+            "al,a,\nclient_id,locale,note\nbo,a,x\n",
+            "line 1: the line looks like a row",
+        ),
+        (
+            "client_id,locale,\n1,12,5,\n2,12,5,\n",
+            "line 2: the row has 4 fields",
+        ),
+        (
             "May,\nclient_id,locale\n1,a\nJune,\n\nclient_id,locale\n2,b\n",
             "line 6: the header repeats",
         ),
@@ -214,6 +222,15 @@ fn concatenated_sorted_and_truncated_files_are_refused_with_the_line() {
             "{contents:?}: {result:?}"
         );
     }
+}
+
+#[test]
+fn many_comment_lines_are_titles() {
+    let contents = "# A comment\n".repeat(12) + "client_id,locale\n1,a\n";
+    assert_eq!(
+        read_rows(contents.as_bytes(), &COLUMNS).unwrap(),
+        [["1", "a"]]
+    );
 }
 
 #[test]
