@@ -50,7 +50,7 @@ The collector's resident memory still exceeded its limit; [request-memory.md](re
 on 32 it measured 485 and 519 MiB before and 613 MiB after. On two cores, limits of 32 and 512 MiB gave 147 and 563 MiB, and turning off huge
 pages gave nothing. Returning free memory at once gave 394 MiB on 32 cores.
 
-Not bounded by these limits: the 35 kB of each idle connection, and a ClientHello of up to 64 KiB for each connection in its handshake.
+Not bounded by these limits: the 35 kB of each idle connection. Handshakes [count now](memory-before-a-request.md).
 
 ## Handshakes
 

@@ -49,8 +49,7 @@ body ends also stays for 5 s, so low concurrency fills the tables too.
 | A short idle timeout | The memory then depends on the rate of connections. |
 | Count the peak and the early answers, and evict such connections like incomplete requests | Chosen |
 
-Frames that `h2` consumes without a request reaching the service, such as malformed heads, are still bounded only per connection,
-by that library's limits.
+Frames that `h2` consumes without a request reaching the service, such as malformed heads, [count too](memory-before-a-request.md).
 
 `h2` also closed a connection at 21 streams that were reset before the server had accepted them. A relay's clients can cancel that many
 at once, so this limit now equals the stream limit, and those streams count like others.

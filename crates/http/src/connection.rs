@@ -5,7 +5,7 @@ mod http2;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -26,7 +26,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
 use tokio_util::sync::CancellationToken;
 
 use crate::activity::{Activity, MonitoredStream, Phase};
-use crate::eviction::{EvictionQueue, Registration};
+use crate::eviction::{EvictionQueue, Registration, WaitState};
 use crate::handshake_queue::HandshakeQueue;
 use crate::metrics::ListenerMetrics;
 use crate::proxy_protocol::read_proxy_header;
@@ -36,6 +36,8 @@ use crate::{BoxError, Problem, Request, RequestBody, ServerLimits};
 
 /// Bounds a request head, and the read and write buffers of a connection.
 const MAX_BUFFER_BYTES: usize = 64 * 1024;
+/// The state of a TLS handshake and the server's messages, apart from the client's.
+const HANDSHAKE_BYTES: usize = 16 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An accepted connection that is not yet registered with a runtime, so any runtime can serve it.
@@ -263,9 +265,7 @@ impl ConnectionContext {
                 let restore_session = |session: &mut _| *session = *established;
                 return acceptor.accept_with(socket, restore_session).await;
             }
-            let client_hello = LazyConfigAcceptor::new(Default::default(), socket).await?;
-            self.listener.handshakes.wait_for_cpu().await;
-            client_hello.into_stream(acceptor.config().clone()).await
+            self.perform_handshake(acceptor, socket).await
         };
         // An established session is ready at once, so its request is drained during a shutdown.
         tokio::select! {
@@ -278,6 +278,37 @@ impl ConnectionContext {
             () = self.shutdown.cancelled() => {}
         }
         None
+    }
+
+    /// From its first byte, a handshake counts like an incomplete request.
+    async fn perform_handshake(
+        &self,
+        acceptor: &TlsAcceptor,
+        mut socket: MigratingSocket,
+    ) -> std::io::Result<TlsStream<MigratingSocket>> {
+        let (start_time, counter) = (Instant::now(), Arc::new(AtomicUsize::new(0)));
+        socket.input_counter = Some(counter.clone());
+        let mut handshake = pin!(async {
+            let client_hello = LazyConfigAcceptor::new(Default::default(), socket).await?;
+            self.listener.handshakes.wait_for_cpu().await;
+            client_hello.into_stream(acceptor.config().clone()).await
+        });
+        let mut registered_bytes = 0;
+        let mut stream = std::future::poll_fn(|context| {
+            let result = handshake.as_mut().poll(context);
+            let input_bytes = counter.load(Relaxed);
+            if result.is_pending() && input_bytes > registered_bytes {
+                registered_bytes = input_bytes;
+                // The buffer of rustls doubles while a message arrives.
+                let wait = (WaitState::IncompleteRequest, start_time);
+                (self.registration).set_wait(Some(wait), HANDSHAKE_BYTES + 2 * input_bytes);
+            }
+            result
+        })
+        .await?;
+        stream.get_mut().0.input_counter = None;
+        (self.registration).set_wait(Some((WaitState::ExpectingRequest, start_time)), 0);
+        Ok(stream)
     }
 
     /// Writes the end of a response. An error is the reason to drop the connection.

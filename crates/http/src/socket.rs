@@ -2,6 +2,8 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -14,6 +16,8 @@ pub(crate) struct MigratingSocket {
     /// `None` after a failed migration.
     stream: Option<TcpStream>,
     runtime_id: runtime::Id,
+    /// Gets the size of each read, until it is taken.
+    pub input_counter: Option<Arc<AtomicUsize>>,
 }
 
 impl MigratingSocket {
@@ -21,6 +25,7 @@ impl MigratingSocket {
         Ok(Self {
             stream: Some(TcpStream::from_std(stream)?),
             runtime_id: Handle::current().id(),
+            input_counter: None,
         })
     }
 
@@ -32,7 +37,10 @@ impl MigratingSocket {
         if self.runtime_id != Handle::current().id()
             && let Some(stream) = self.stream.take()
         {
-            *self = Self::new(stream.into_std()?)?;
+            *self = Self {
+                input_counter: self.input_counter.take(),
+                ..Self::new(stream.into_std()?)?
+            };
             // The old registration held the waker of a pending read.
             context.waker().wake_by_ref();
         }
@@ -53,7 +61,12 @@ impl AsyncRead for MigratingSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.get_stream()?.poll_read(context, buffer)
+        let start = buffer.filled().len();
+        let result = self.get_stream()?.poll_read(context, buffer);
+        if let Some(counter) = &self.input_counter {
+            counter.fetch_add(buffer.filled().len() - start, Relaxed);
+        }
+        result
     }
 }
 

@@ -3,8 +3,9 @@
 //! One task runs the connection and all its streams. So they migrate between threads together, a
 //! response wakes no other task, and the responses of one commit leave in one write.
 
+mod frames;
+
 use std::pin::{Pin, pin};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak, mpsc};
 use std::task::{Context, Poll};
 
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::frames::{FrameCounts, ScannedStream};
 use super::{Connection, ConnectionContext, ConnectionDetails};
 use crate::activity::{Activity, MonitoredStream, Phase};
 use crate::eviction::WaitState;
@@ -109,6 +111,7 @@ async fn serve_streams<F: Future<Output = Response> + Send>(
 ) -> Result<(), &'static str> {
     let (limits, handle_request) = (&context.listener.limits, &handle_request);
     let streams = &Mutex::new(StreamSet::new());
+    let frames = &Mutex::new(FrameCounts::default());
     let service = service_fn(move |request: hyper::Request<Incoming>| {
         let activity = Arc::new(Activity::new(context.registration.clone(), 0));
         streams.lock().add_stream(activity.clone());
@@ -123,7 +126,7 @@ async fn serve_streams<F: Future<Output = Response> + Send>(
         .max_header_list_size(MAX_HEAD_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .initial_stream_window_size(WINDOW_BYTES)
-        .serve_connection(TokioIo::new(stream), service);
+        .serve_connection(TokioIo::new(ScannedStream::new(stream, frames)), service);
     let mut connection = pin!(connection);
     let mut tasks = FuturesUnordered::new();
     let mut poll_connection = move |connection: Pin<&mut _>, task_context: &mut Context<'_>| {
@@ -137,7 +140,7 @@ async fn serve_streams<F: Future<Output = Response> + Send>(
     let result = tokio::select! {
         biased;
         result = std::future::poll_fn(|task| poll_connection(connection.as_mut(), task)) => Ok(result),
-        reason = wait_for_idle_timeout(streams, context) => Err(reason),
+        reason = wait_for_idle_timeout(streams, frames, context) => Err(reason),
         reason = context.registration.wait_for_eviction() => Err(reason),
         () = context.shutdown.cancelled() => Err("shutdown"),
     };
@@ -226,8 +229,6 @@ struct StreamSet {
     progress_time: Instant,
     /// The most streams that were open together.
     peak_count: usize,
-    /// The streams that ended before their bodies. h2 keeps each for seconds, to ignore late frames.
-    reset_count: usize,
 }
 
 impl StreamSet {
@@ -237,7 +238,6 @@ impl StreamSet {
             unread_response: None,
             progress_time: Instant::now(),
             peak_count: 0,
-            reset_count: 0,
         }
     }
 
@@ -250,12 +250,10 @@ impl StreamSet {
     }
 
     /// Returns what the connection waits for, its memory in bytes, and whether a handler is running.
-    fn update_state(&mut self) -> (Option<WaitState>, usize, bool) {
+    fn update_state(&mut self, frames: &FrameCounts) -> (Option<WaitState>, usize, bool) {
         let old_count = self.activities.len();
-        self.reset_count += (self.activities)
-            .extract_if(.., |activity| Arc::strong_count(activity) == 1)
-            .filter(|activity| activity.has_unread_body.load(Relaxed))
-            .count();
+        self.activities
+            .retain(|activity| Arc::strong_count(activity) > 1);
         if self.activities.len() < old_count {
             self.progress_time = Instant::now();
         }
@@ -269,8 +267,14 @@ impl StreamSet {
         let is_handling = |activity: &&Arc<Activity>| activity.get_phase() == Phase::Handling;
         let handler_count = self.activities.iter().filter(is_handling).count();
         let stream_count = self.activities.len();
-        let memory_bytes = (stream_count * STREAM_MEMORY_BYTES).max(self.estimate_table_bytes());
-        let state = if stream_count > handler_count || memory_bytes > MAX_PROTECTED_BYTES {
+        let buffer_bytes = frames.estimate_buffer_bytes();
+        let memory_bytes = (stream_count * STREAM_MEMORY_BYTES)
+            .max(self.estimate_table_bytes(frames))
+            + buffer_bytes;
+        let state = if stream_count > handler_count
+            || buffer_bytes > 0
+            || memory_bytes > MAX_PROTECTED_BYTES
+        {
             Some(WaitState::IncompleteRequest)
         } else {
             (stream_count == 0).then_some(WaitState::ExpectingRequest)
@@ -278,8 +282,9 @@ impl StreamSet {
         (state, memory_bytes, handler_count > 0)
     }
 
-    fn estimate_table_bytes(&self) -> usize {
-        let entry_count = (self.peak_count + self.reset_count).min(MAX_STREAM_COUNT as usize);
+    fn estimate_table_bytes(&self, frames: &FrameCounts) -> usize {
+        let entry_count =
+            (self.peak_count + frames.estimate_stream_count()).min(MAX_STREAM_COUNT as usize);
         match entry_count * TABLE_ENTRY_BYTES {
             // No eviction would reclaim these bytes, so idle connections could take the whole limit.
             ..=MAX_PROTECTED_BYTES => 0,
@@ -291,6 +296,7 @@ impl StreamSet {
 /// Keeps the registration current. It must be polled after each poll of the connection.
 async fn wait_for_idle_timeout(
     streams: &Mutex<StreamSet>,
+    frames: &Mutex<FrameCounts>,
     context: &ConnectionContext,
 ) -> &'static str {
     let limits = &context.listener.limits;
@@ -298,7 +304,7 @@ async fn wait_for_idle_timeout(
     let mut registered_wait = None;
     std::future::poll_fn(|task_context| {
         let mut streams = streams.lock();
-        let (state, memory_bytes, has_handler) = streams.update_state();
+        let (state, memory_bytes, has_handler) = streams.update_state(&frames.lock());
         // Other streams' progress does not extend the time for reading a response.
         let response_time = streams.unread_response.as_ref().map(|&(_, time)| time);
         let start_time = response_time.unwrap_or(streams.progress_time);

@@ -289,3 +289,51 @@ async fn unread_responses_are_limited_per_connection_and_per_listener() {
     server.wait_for_metric("{reason=\"memory_limit\"} 1").await;
     assert!(other_client.echo_body(Vec::new()).await.is_ok());
 }
+
+fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    let size = (payload.len() as u32).to_be_bytes();
+    [
+        &size[1..],
+        &[kind, flags],
+        &stream_id.to_be_bytes(),
+        payload,
+    ]
+    .concat()
+}
+
+/// Sends `frames` on more connections than fit in the limit. None of them has a request.
+async fn check_frames_are_counted(frames: Vec<u8>) {
+    let limits = ServerLimits {
+        request_memory_bytes: 1 << 20,
+        header_timeout: 2 * TEST_TIMEOUT,
+        ..ServerLimits::default()
+    };
+    let server = start_server(limits, CancellationToken::new());
+    let mut streams = Vec::new();
+    for _ in 0..20 {
+        let mut stream = server.send_text("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await;
+        // An eviction may end the write.
+        let _ = stream
+            .write_all(&[encode_frame(4, 0, 0, &[]), frames.clone()].concat())
+            .await;
+        streams.push(stream);
+    }
+    server.wait_for_metric("memory_limit").await;
+    let client = Client::connect(&server, DEFAULT_WINDOW_BYTES).await;
+    assert_eq!(client.echo_body(vec![1; 4]).await.unwrap(), [1; 4]);
+}
+
+#[tokio::test]
+async fn incomplete_heads_count_toward_the_memory_limit() {
+    // A literal field whose name has about 2 MB.
+    let head = encode_frame(1, 0, 1, &[0, 0x7f, 0xff, 0xff, 0x7f]);
+    let continuations = encode_frame(9, 0, 1, &[b'a'; 16_000]).repeat(4);
+    check_frames_are_counted([head, continuations].concat()).await;
+}
+
+#[tokio::test]
+async fn malformed_heads_count_toward_the_memory_limit() {
+    // Each head has only `:method: GET`.
+    let heads = (0..200).flat_map(|index| encode_frame(1, 4, 2 * index + 1, &[0x82]));
+    check_frames_are_counted(heads.collect()).await;
+}

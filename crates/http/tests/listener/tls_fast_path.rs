@@ -212,3 +212,26 @@ async fn shutdown_sends_the_response_and_close_notify() {
     assert_eq!(read_response(&mut stream).await.1, "fast paused");
     assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn incomplete_handshakes_count_toward_the_memory_limit() {
+    let fixture = Fixture::start(&TLS13, |limits| {
+        limits.request_memory_bytes = 1 << 20;
+        limits.header_timeout = 2 * crate::TEST_TIMEOUT;
+    });
+    // Three of the four records of a ClientHello of 61,440 bytes.
+    let mut message = vec![1, 0, 0xf0, 0];
+    message.resize(48_000, 0);
+    let records = message
+        .chunks(16_000)
+        .map(|chunk| [&[22, 3, 1, 0x3e, 0x80], chunk].concat());
+    let (input, mut streams) = (Vec::from_iter(records.flatten()), Vec::new());
+    for _ in 0..20 {
+        let mut stream = fixture.server.send_text("").await;
+        // An eviction may end the write.
+        let _ = stream.write_all(&input).await;
+        streams.push(stream);
+    }
+    fixture.server.wait_for_metric("memory_limit").await;
+    fixture.send_text("").await;
+}
