@@ -2,10 +2,12 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import cycle
 
 import pytest
@@ -27,6 +29,15 @@ FLOODED_METRIC = Metric("check.flooded", (("value", 274),))
 RESERVE_MIB = 64
 
 
+def read_terminal(descriptor):
+    """Returns the output of a pseudoterminal, whose end is an error."""
+    output = bytearray()
+    with open(descriptor, "rb", buffering=0) as terminal, suppress(OSError):
+        while chunk := terminal.read(4096):
+            output += chunk
+    return output.decode(errors="replace")
+
+
 def measure_throughput(scenario, duration_s, options):
     def count_accepted():
         url = cluster.nodes[1].get_url("operator")
@@ -37,15 +48,28 @@ def measure_throughput(scenario, duration_s, options):
     load_cores = sorted(os.sched_getaffinity(0))[:-1]
     command = ["taskset", "--cpu-list", ",".join(map(str, load_cores)), cluster.binary, "simulate"]
     options += f" --reports {REPORT_COUNT} --batch-size 1000 --randomness keyed-hash --threads 3"
-    scenario.client.recorder.record_event(Background(REPORT_COUNT, 0))
-    with subprocess.Popen([*command, f"--directory={cluster.directory}", *options.split()]) as simulator:
+    command += [f"--directory={cluster.directory}", *options.split()]
+    # The simulator is killed before its summary. On a terminal it shows its count five times a second.
+    terminal, stderr = os.openpty()
+    with (
+        ThreadPoolExecutor(1) as pool,
+        subprocess.Popen(command, stderr=stderr, env=os.environ | {"TERM": "xterm"}) as simulator,
+    ):
+        os.close(stderr)
+        output = pool.submit(read_terminal, terminal)
         try:
             time.sleep(5)
             initial_count, start_time = count_accepted(), time.time()
             time.sleep(duration_s)
-            return int((count_accepted() - initial_count) / (time.time() - start_time))
+            throughput = int((count_accepted() - initial_count) / (time.time() - start_time))
         finally:
             simulator.kill()
+    counts = re.findall(rf"([\d,]+)/{REPORT_COUNT:,} reports", output.result())
+    assert counts, output.result()
+    acknowledged_count = int(counts[-1].replace(",", ""))
+    assert acknowledged_count > 0
+    scenario.client.recorder.record_event(Background(REPORT_COUNT, acknowledged_count))
+    return throughput
 
 
 def start_warm_cluster(create_scenario):
@@ -134,13 +158,19 @@ def generate_random_reports():
     return [report[:15] + os.urandom(len(report) - 15) for _ in range(256)]
 
 
+def post_flood(scenario, url, reports):
+    """Returns the statuses of `reports`, and requires the acknowledged ones in the totals."""
+    statuses = scenario.client.post_reports(url, reports)
+    scenario.client.recorder.record_event(Background(len(reports), statuses.count(204)))
+    return statuses
+
+
 def start_small_disks(create_scenario):
     options = f"--epoch-length 60s --grace-period 20s --set cluster.disk_reserve_mib={RESERVE_MIB}"
     scenario = create_scenario(options)
     for node in scenario.cluster.nodes.values():
         node.mount_tmpfs(RESERVE_MIB * 9 // 4)
     scenario.start_with_relays(max_delay_ms=500, burst_envelopes=10**7).register_metric(FLOODED_METRIC)
-    scenario.client.recorder.record_event(Background(REPORT_COUNT, 0))
     scenario.client.deliver_reports([scenario.client.seal_singleton(0)])
     return scenario
 
@@ -166,9 +196,10 @@ def test_direct_flood_leaves_disk_space_to_other_metrics_and_epochs(create_scena
     scenario = start_small_disks(create_scenario)
     cluster = scenario.cluster
     for url in cycle(cluster.list_urls("collector")):
-        if set(scenario.client.post_reports(url, generate_random_reports())) != {204}:
+        if set(post_flood(scenario, url, generate_random_reports())) != {204}:
             response = cluster.endpoints.send_request(f"{url}/v1/reports", generate_random_reports()[0])
             assert response.status in (204, 503)
+            scenario.client.recorder.record_event(Background(1, int(response.status == 204)))
             if b"disk" in response.body:
                 break
     assert f"{FLOODED_METRIC.compute_digest()[:8].hex()} exceeds its share" in response.body.decode()
@@ -189,8 +220,10 @@ def test_relayed_flood_leaves_disk_space_to_the_next_epoch_and_drains_into_the_r
         while not has_cause(cluster, cause_text):
             assert scenario.schedule.get_current_epoch() == 0
             for url in cluster.endpoints.relay_urls:
-                body = scenario.uploader.encrypt_reports(generate_random_reports()).encode_body()
-                cluster.endpoints.send_request(f"{url}/v1/uploads", body)
+                reports = generate_random_reports()
+                body = scenario.uploader.encrypt_reports(reports).encode_body()
+                is_confirmed = cluster.endpoints.send_request(f"{url}/v1/uploads", body).status == 200
+                scenario.client.recorder.record_event(Background(len(reports), len(reports) * is_confirmed))
 
     flood_until(FLOODED_METRIC.name)
     check_both_paths(scenario)
