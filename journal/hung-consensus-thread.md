@@ -6,7 +6,7 @@
 
 **Cause.** The listeners served the health that the same thread had last published.
 
-**Fix.** A watchdog thread publishes a fault after 5 s without a tick, and the next tick clears it. It counts its own checks, so a pause of the whole process is no fault. It changes nothing on other nodes.
+**Fix.** A watchdog thread publishes a fault after 5 s without a tick, and makes the collector refuse reports instead of queueing them. The next tick clears both. It counts its own checks, so a pause of the whole process is no fault. It changes nothing on other nodes.
 
 **Test.** `test_health_fails_while_the_consensus_thread_hangs` in the checker, which stops the thread with `ptrace`.
 

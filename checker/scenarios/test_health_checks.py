@@ -131,10 +131,12 @@ def test_health_fails_while_the_consensus_thread_hangs(create_scenario):
         )
 
     wait_for_health(2, 200)
+    report = scenario.client.seal_singleton(0)
     with stop_thread(cluster.nodes[2].process.pid, "node"):
         wait_for_health(2, 503)
         for section in ("collector", "operator"):
             response = cluster.endpoints.send_request(f"{cluster.nodes[2].get_url(section)}/healthz")
             assert b"consensus thread" in response.body
+        assert scenario.client.post_reports(cluster.nodes[2].get_url("collector"), [report]) == [503]
         wait_for_health(1, 200)
     wait_for_health(2, 200)

@@ -63,7 +63,8 @@ impl Driver {
             events,
             inputs,
             jobs: JobThreads::new(disk, input_sender),
-            watchdog: Watchdog::start(view.clone()).map_err(NodeError::Thread)?,
+            watchdog: Watchdog::start(view.clone(), backpressure.clone())
+                .map_err(NodeError::Thread)?,
             view,
             backpressure,
             gauges,

@@ -30,6 +30,11 @@ pub(super) struct Backpressure {
 }
 
 impl Backpressure {
+    /// Holds until the next update.
+    pub fn refuse_reports(&self) {
+        self.cause.store(Some(Unavailable::NotReady));
+    }
+
     pub fn update_from(&self, node: &Node) {
         self.cause.store(node.get_backpressure());
         self.scarce_resource.store(node.get_scarce_resource());

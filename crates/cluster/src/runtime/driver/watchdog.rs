@@ -7,6 +7,8 @@ use std::time::Duration;
 use asterism_cluster_api::{ClusterView, NodeFault, NodeHealth};
 use tokio::sync::watch;
 
+use super::Backpressure;
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Checks are counted instead of time, so a pause of the whole process is no fault.
 const MAX_MISSED_CHECK_COUNT: u32 = 10;
@@ -22,13 +24,16 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
-    /// Publishes the fault in `view`, until the node's thread replaces that.
-    pub fn start(view: watch::Sender<Arc<ClusterView>>) -> std::io::Result<Self> {
+    /// Publishes the fault in `view` and `backpressure`, until the node's thread updates them.
+    pub fn start(
+        view: watch::Sender<Arc<ClusterView>>,
+        backpressure: Arc<Backpressure>,
+    ) -> std::io::Result<Self> {
         let missed_check_count = Arc::new(AtomicU32::new(0));
         let counter = Arc::downgrade(&missed_check_count);
         std::thread::Builder::new()
             .name("watchdog".into())
-            .spawn(move || run_checks(&counter, &view))?;
+            .spawn(move || run_checks(&counter, &view, &backpressure))?;
         Ok(Self { missed_check_count })
     }
 
@@ -38,13 +43,18 @@ impl Watchdog {
     }
 }
 
-fn run_checks(counter: &Weak<AtomicU32>, view: &watch::Sender<Arc<ClusterView>>) {
+fn run_checks(
+    counter: &Weak<AtomicU32>,
+    view: &watch::Sender<Arc<ClusterView>>,
+    backpressure: &Backpressure,
+) {
     while let Some(counter) = counter.upgrade() {
         // Under the view's lock, so that the fault never overwrites the view that clears it.
         let is_reported = view.send_if_modified(|view| {
             let is_due = counter.fetch_add(1, Ordering::Relaxed) + 1 >= MAX_MISSED_CHECK_COUNT
                 && view.health != UNRESPONSIVE;
             if is_due {
+                backpressure.refuse_reports();
                 Arc::make_mut(view).health = UNRESPONSIVE;
             }
             is_due
