@@ -65,7 +65,7 @@ pub enum TransportEvent {
         /// Its content.
         frame: Bytes,
     },
-    /// A connection broke, and frames may have been lost.
+    /// A connection broke or its first dial failed, and frames may have been lost.
     Disconnected {
         /// The other end.
         peer: u16,

@@ -78,6 +78,10 @@ impl Link {
                     }
                     Err(error) => {
                         dial_failure_count = dial_failure_count.saturating_add(1);
+                        // A late frame of a stopped peer makes it count as up again.
+                        if dial_failure_count == 1 {
+                            let _ = events.send(TransportEvent::Disconnected { peer }).await;
+                        }
                         if class == TrafficClass::Bulk
                             && dial_failure_count >= MAX_BULK_DIAL_FAILURE_COUNT
                         {

@@ -291,3 +291,23 @@ async fn idle_connections_are_limited_and_exclude_no_peer() {
         .count();
     assert!(open_count <= 128, "{open_count} connections are open");
 }
+
+#[tokio::test]
+async fn failed_dial_is_reported_once() {
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    let (sender, mut events) =
+        start_transport(create_options(directory.path(), 1, &authority, &authority)).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    sender.set_peers([(2, listener.local_addr().unwrap().to_string())].into());
+    let mut dial_count = 0;
+    while dial_count < 3 {
+        sender.send_frame(2, TrafficClass::Bulk, vec!["frame".into()]);
+        let connection = tokio::time::timeout(Duration::from_millis(50), listener.accept()).await;
+        dial_count += usize::from(connection.is_ok());
+    }
+    assert!(matches!(
+        events.try_recv(),
+        Ok(TransportEvent::Disconnected { peer: 2 })
+    ));
+    assert!(events.try_recv().is_err());
+}

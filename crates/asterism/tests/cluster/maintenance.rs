@@ -13,6 +13,8 @@ const SIMULATE: &str =
     "simulate --threads 1 --batch-size 50 --randomness keyed-hash --json --seed 1";
 const REPORT_COUNT: u32 = 48_000;
 const PARTITION_COUNT: u32 = 24;
+/// A median latency above this shows a saturated machine, on which a commit timeout is correct.
+const SATURATED_LATENCY_MS: f64 = 200.0;
 
 /// Sends one fleet's reports partition by partition, and then replays them.
 struct Load {
@@ -38,8 +40,16 @@ impl Load {
         let send_reports = async {
             while !is_finished.get() {
                 let summary = self.send_partition("--rate 2000").await;
+                let latency_ms = &summary["simulation"]["acknowledgement_latency"]["p50_ms"];
+                let is_saturated = latency_ms.as_f64().unwrap() > SATURATED_LATENCY_MS;
                 for collector in summary["simulation"]["collectors"].as_array().unwrap() {
-                    if collector["refused_count"] != 0 || collector["unanswered_count"] != 0 {
+                    let is_overload = is_saturated
+                        && collector["last_error"]
+                            .to_string()
+                            .contains("the request timed out");
+                    if collector["refused_count"] != 0 && !is_overload
+                        || collector["unanswered_count"] != 0
+                    {
                         let url = collector["url"].as_str().unwrap().to_owned();
                         failed_urls.insert(url, collector["last_error"].to_string());
                     }

@@ -14,6 +14,7 @@ mod public_keys;
 mod rebuilds;
 mod receipts;
 mod recovery;
+mod restarts;
 mod reveal_retry;
 mod rollbacks;
 mod stale_views;
