@@ -13,4 +13,4 @@ mounts share. The boot ID alone was rejected, because it misses a snapshot that 
 **Test.** `new_mount_namespace_and_bind_mount_keep_the_mount_id` in `crates/storage/tests/mount_identity.rs`. The second test there needs a loop device, and shows that a real second mount still changes the ID.
 It was also run once each on XFS and btrfs.
 
-**Cost.** The first start after the upgrade counts as a new mount.
+**Cost.** In a new mount namespace, the first start after the upgrade counts as a new mount, as every such start of 0.3 did. [Elsewhere it does not](upgrade-counted-as-boot.md).

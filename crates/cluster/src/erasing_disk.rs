@@ -113,6 +113,10 @@ impl Disk for ErasingDisk {
     fn get_mount_id(&self) -> String {
         self.0.get_mount_id()
     }
+
+    fn get_legacy_mount_id(&self) -> Option<String> {
+        self.0.get_legacy_mount_id()
+    }
 }
 
 /// Overwrites what a truncation frees. A log takes those zeros for a torn write.

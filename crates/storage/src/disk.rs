@@ -42,6 +42,10 @@ pub trait Disk: Send + Sync + Debug {
     /// Returns a value that changes when the machine boots or the volume is mounted again, as far
     /// as the operating system shows that. A bind mount or a new mount namespace does not change it.
     fn get_mount_id(&self) -> String;
+    /// Returns the value that release 0.3 would record for this mount, if it has another form.
+    fn get_legacy_mount_id(&self) -> Option<String> {
+        None
+    }
 }
 
 /// The attributes of a file that no copying program can preserve.

@@ -14,8 +14,16 @@ use crate::overwrite_in_place::{BTRFS, EXT4, TMPFS, XFS, read_device_name};
 
 /// See [`crate::Disk::get_mount_id`].
 pub(crate) fn read_mount_id(directory: &Path) -> String {
+    read_superblock_id(directory).map_or_else(|_| read_legacy_mount_id(directory), prepend_boot_id)
+}
+
+/// See [`crate::Disk::get_legacy_mount_id`].
+pub(crate) fn read_legacy_mount_id(directory: &Path) -> String {
+    prepend_boot_id(read_kernel_mount_id(directory))
+}
+
+fn prepend_boot_id(id: String) -> String {
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    let id = read_superblock_id(directory).unwrap_or_else(|_| read_kernel_mount_id(directory));
     format!("{}/{id}", boot_id.trim())
 }
 

@@ -132,6 +132,11 @@ impl Disk for OsDisk {
         crate::mount_identity::read_mount_id(&self.root)
     }
 
+    #[cfg(target_os = "linux")]
+    fn get_legacy_mount_id(&self) -> Option<String> {
+        Some(crate::mount_identity::read_legacy_mount_id(&self.root))
+    }
+
     #[cfg(not(target_os = "linux"))]
     fn get_mount_id(&self) -> String {
         String::new()

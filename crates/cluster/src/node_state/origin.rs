@@ -38,7 +38,9 @@ pub(crate) fn update_origin(
         || changing_files.iter().any(is_backdated)
     {
         RollbackRisk::Copied
-    } else if *recorded != Some(previous) {
+    } else if recorded.as_ref() != Some(&previous)
+        && disk.get_legacy_mount_id() != Some(previous.mount_id)
+    {
         RollbackRisk::Remounted
     } else {
         RollbackRisk::None
@@ -128,6 +130,18 @@ mod tests {
         let (disk, mut origin) = (MemoryDisk::new(0), None);
         disk.set_sync_failure(true);
         assert_eq!(update_origin(&disk, &mut origin, &[]), RollbackRisk::Copied);
+        assert_eq!(update_origin(&disk, &mut origin, &[]), RollbackRisk::None);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn mount_that_release_0_3_has_recorded_is_no_new_mount() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = OsDisk::new(directory.path()).unwrap();
+        let mut origin = Some(Origin {
+            mount_id: disk.get_legacy_mount_id().unwrap(),
+            ..read_origin(&disk).unwrap()
+        });
         assert_eq!(update_origin(&disk, &mut origin, &[]), RollbackRisk::None);
     }
 

@@ -100,6 +100,16 @@ impl Origin {
             mount_id: disk.get_mount_id(),
         })
     }
+
+    /// Returns whether this present origin of `disk` is the `recorded` one, in either form of its ID.
+    pub fn is_same_as(&self, recorded: &Self, disk: &dyn Disk) -> bool {
+        let to_legacy_origin = |mount_id| Self {
+            mount_id,
+            ..self.clone()
+        };
+        self == recorded
+            || disk.get_legacy_mount_id().map(to_legacy_origin).as_ref() == Some(recorded)
+    }
 }
 
 impl Record {
@@ -164,4 +174,27 @@ fn read_or_default<T: Default + DeserializeOwned>(
     };
     let content = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
     Ok(content.unwrap_or_default())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use asterism_storage::OsDisk;
+
+    use super::*;
+
+    #[test]
+    fn mount_that_release_0_3_has_recorded_is_the_same_origin() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = OsDisk::new(directory.path()).unwrap();
+        let origin = Origin::read(&disk).unwrap();
+        let mount_ids = [disk.get_legacy_mount_id().unwrap(), "other/1".into()];
+        let results = mount_ids.map(|mount_id| {
+            let recorded = Origin {
+                mount_id,
+                ..origin.clone()
+            };
+            origin.is_same_as(&recorded, &disk)
+        });
+        assert_eq!(results, [true, false]);
+    }
 }

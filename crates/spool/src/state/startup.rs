@@ -66,9 +66,9 @@ pub(super) fn load_context(
     let origin = Origin::read(disk)
         .inspect_err(|error| tracing::warn!(%error, "cannot read the origin of the spool"))
         .ok();
-    let is_same_origin = origin.is_some() && origin == record.origin;
-    let is_other_directory = (record.origin.as_ref().zip(origin.as_ref()))
-        .is_some_and(|(old, new)| old.anchor_inode != new.anchor_inode);
+    let origins = record.origin.as_ref().zip(origin.as_ref());
+    let is_same_origin = origins.is_some_and(|(old, new)| new.is_same_as(old, disk));
+    let is_other_directory = origins.is_some_and(|(old, new)| old.anchor_inode != new.anchor_inode);
     record.origin = origin.or(record.origin.take());
     let is_missing_files = (progress.stored.iter())
         .any(|saved| context.files.describe_file(saved.id).held_count < saved.envelope_count);
