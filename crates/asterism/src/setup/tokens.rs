@@ -3,6 +3,7 @@
 //! A server accepts every token of its file, and a relay presents the last one. A new token goes to
 //! the top, marked as inactive, so that nobody presents it before every server has it.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -119,7 +120,7 @@ impl TokenList {
     }
 }
 
-/// The first sender token of a node of release 0.1 would change the default of
+/// The first sender token of a public node of release 0.1 would change the default of
 /// `require_sender_token`, and its next start would refuse the installed clients.
 fn keep_collector_open(token_path: &Path) -> Result<()> {
     let sender_paths = [layout::SUBMITTER_TOKENS_FILE, layout::RELAY_TOKENS_FILE]
@@ -133,6 +134,11 @@ fn keep_collector_open(token_path: &Path) -> Result<()> {
     let config: toml::Table = read_file(&config_path)?.parse()?;
     if let Some(collector) = config.get("collector")
         && collector.get("require_sender_token").is_none()
+        && let Some(address) = collector
+            .get("listener")
+            .and_then(|table| table.get("address"))
+        && let Some(address) = address.as_str()
+        && !(address.parse()).is_ok_and(|address: SocketAddr| address.ip().is_loopback())
         && let Some(directory) = token_path.parent()
     {
         set_config_value(directory, "collector.require_sender_token", false.into())?;

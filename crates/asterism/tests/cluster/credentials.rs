@@ -116,14 +116,31 @@ async fn directory_without_sender_tokens_stays_open_and_can_get_a_token() {
         .directory
         .run_command("tokens rotate --role submitter")
         .await;
-    let config = cluster.directory.read_file("node-1/config.toml");
-    assert!(config.contains("require_sender_token = false"), "{config}");
     let sends_as_submitter = async || {
         let unopened_count = count_unopened_reports(&cluster).await;
         send_reports_with_commands(&cluster.directory).await;
         count_unopened_reports(&cluster).await == unopened_count
     };
     wait_until_equal("use of the new token", sends_as_submitter, true).await;
+}
+
+#[tokio::test]
+async fn first_sender_token_keeps_a_public_collector_open() {
+    let remote = "--hosts a.invalid --randomness-hosts r.invalid";
+    for (options, is_set) in [(remote, true), ("--nodes 1 --relays 0", false)] {
+        let directory = TestDirectory::new();
+        directory.initialize_cluster(options).await;
+        let config = directory.read_file("node-1/config.toml");
+        let lines = config.split_inclusive('\n');
+        let config = String::from_iter(lines.filter(|line| !line.contains("sender")));
+        directory.write_file("node-1/config.toml", &config);
+        for name in ["node-1/submitter.tokens", "node-1/relay.tokens"] {
+            std::fs::remove_file(directory.get_path(name)).unwrap();
+        }
+        directory.run_command("relay export").await;
+        let config = directory.read_file("node-1/config.toml");
+        assert_eq!(config.contains("require_sender_token = false"), is_set);
+    }
 }
 
 #[tokio::test]
