@@ -22,6 +22,9 @@ pub struct RelaySync {
     pub report: RelayReport,
     /// The state of its disk.
     pub spool: SpoolReport,
+    /// The [`RelayDirective::version`] that it has stored. It ignores every lower one.
+    #[serde(default)]
+    pub directive_version: u64,
 }
 
 impl RelaySync {

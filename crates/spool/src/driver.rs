@@ -123,6 +123,11 @@ impl Spool {
         self.read_state(SpoolState::create_report)
     }
 
+    /// See [`SpoolState::get_directive_version`].
+    pub fn get_directive_version(&self) -> u64 {
+        self.read_state(|state, _| state.get_directive_version())
+    }
+
     /// See [`SpoolState::has_receipt`].
     pub fn has_receipt(&self, receipt: Receipt) -> bool {
         self.0.machine.lock().state.has_receipt(receipt)

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use asterism_cluster_api::{
     COLLECTOR_SERVICE, Cause, EpochState, NodeCommand, NodeId, RelayReport,
 };
-use asterism_envelope::SpoolReport;
+use asterism_envelope::RelaySync;
 use asterism_protocol::Epoch;
 
 use crate::ids::RaftGroupId;
@@ -79,9 +79,14 @@ impl HealthTracker {
         self.service_causes.insert(service, causes);
     }
 
+    /// See [`asterism_cluster_api::Cluster::report_relay`].
+    pub fn report_relay(&mut self, report: RelayReport, now_ms: u64) {
+        self.relays.record_report(report, None, now_ms);
+    }
+
     /// See [`asterism_cluster_api::Cluster::sync_relay`].
-    pub fn report_relay(&mut self, report: RelayReport, spool: Option<SpoolReport>, now_ms: u64) {
-        self.relays.record_report(report, spool, now_ms);
+    pub fn report_relay_sync(&mut self, sync: RelaySync, now_ms: u64) {
+        self.relays.record_sync(sync, now_ms);
     }
 
     /// See [`NodeCommand::AnnounceStop`].

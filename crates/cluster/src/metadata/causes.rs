@@ -107,8 +107,8 @@ fn list_cluster_causes(
             metadata.metrics.len() < metadata.expected_metric_count as usize,
             CauseCode::MetricsLost,
             &format!(
-                "A recovery has kept {} of {} registered metrics, and the reports of the others \
-                 are discarded",
+                "The cluster has kept {} of {} registered metrics, and cannot count the reports \
+                 of the others",
                 metadata.metrics.len(),
                 metadata.expected_metric_count
             ),

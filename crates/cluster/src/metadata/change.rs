@@ -38,6 +38,8 @@ pub(crate) enum Change {
     ReserveKey(Epoch, [u8; 32]),
     SetOldRelayCount(Epoch, u8),
     History(HistoryChange),
+    /// A relay has this version of a lost history.
+    SkipVersions(u64),
 }
 
 impl Metadata {
@@ -141,6 +143,7 @@ impl Metadata {
             Change::Relay(name, change) => self.apply_relay_change(&name, change),
             Change::CountDrainTime(epoch, wall_ms) => self.count_drain_time(epoch, wall_ms)?,
             Change::SetExpectedMetricCount(count) => self.expected_metric_count = count,
+            Change::SkipVersions(lost_version) => self.skip_versions(lost_version),
             Change::SetSeedGeneration(generation) => self.seed_generation = generation,
             Change::CommitPublicKey(epoch, key) => self.commit_public_key(epoch, key)?,
             Change::RemoveMember(node) => {

@@ -213,11 +213,10 @@ impl Node {
             Event::ReportCauses(service, causes) => {
                 self.health.report_causes(service, causes, now.monotonic_ms);
             }
-            Event::ReportRelay(report) => self.health.report_relay(report, None, now.monotonic_ms),
+            Event::ReportRelay(report) => self.health.report_relay(report, now.monotonic_ms),
             Event::SyncRelay(sync, reply) => {
                 reply(self.create_inspector().create_relay_directive(&sync));
-                self.health
-                    .report_relay(sync.report, Some(sync.spool), now.monotonic_ms);
+                self.health.report_relay_sync(*sync, now.monotonic_ms);
             }
             Event::ReportRandomness(documents) => {
                 if self

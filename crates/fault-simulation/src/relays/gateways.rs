@@ -43,6 +43,7 @@ impl Simulation {
                 ..RelayReport::default()
             },
             spool: process.spool.create_report(now),
+            directive_version: process.spool.get_directive_version(),
         };
         tracing::debug!(time_ms = self.get_log_time_ms(), %id, ?sync.spool, ?status);
         self.check_disk_id(id, &sync.spool);

@@ -105,8 +105,11 @@ impl Mixing {
             token_fingerprint: upstream.compute_token_fingerprint().unwrap_or_default(),
             ..RelayReport::default()
         };
-        let spool = self.spool.create_report();
-        RelaySync { report, spool }
+        RelaySync {
+            report,
+            spool: self.spool.create_report(),
+            directive_version: self.spool.get_directive_version(),
+        }
     }
 }
 

@@ -82,6 +82,11 @@ impl SpoolState {
         self.summary.is_caught_up
     }
 
+    /// Returns the version of the directive in use, or 0.
+    pub fn get_directive_version(&self) -> u64 {
+        (self.context.record.membership.as_ref()).map_or(0, |membership| membership.version)
+    }
+
     /// Returns the report for the cluster.
     pub fn create_report(&self, now: Now) -> SpoolReport {
         let (record, files) = (&self.context.record, &self.context.files);

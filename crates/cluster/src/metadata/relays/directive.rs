@@ -19,7 +19,7 @@ impl Metadata {
 
     pub fn create_relay_directive(
         &self,
-        RelaySync { report, spool }: &RelaySync,
+        RelaySync { report, spool, .. }: &RelaySync,
         tracker: &RelayTracker,
         now_ms: u64,
     ) -> RelayDirective {

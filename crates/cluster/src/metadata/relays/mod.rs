@@ -79,6 +79,10 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     if !metadata.supports_v3() || observations.time.is_none() {
         return Vec::new();
     }
+    if let Some(change) = tracker::plan_version_skip(metadata, observations) {
+        let lost_metrics = tracker::plan_lost_metrics(metadata, observations, true);
+        return Vec::from_iter(lost_metrics.into_iter().chain([change]));
+    }
     let is_other_disk = |name: &str, spool: &SpoolReport| {
         (metadata.relays.get(name)).is_none_or(|record| record.disk_id != spool.disk_id)
     };
@@ -104,7 +108,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     let mut changes = Vec::from_iter(
         handovers.map(|(name, _)| Change::Relay(name.clone(), RelayChange::ConfirmHandover)),
     );
-    changes.extend(tracker::plan_lost_metrics(metadata, observations));
+    changes.extend(tracker::plan_lost_metrics(metadata, observations, false));
     changes.extend(plan_silences(metadata, observations));
     let mut relay_count = metadata.iterate_relays().count();
     for (name, spool, _) in reports {
@@ -253,6 +257,17 @@ impl Metadata {
                 record.stored_epochs.clear();
                 record.unrestored_epochs.clear();
             }
+        }
+    }
+
+    /// Continues above `lost_version`, so that the relays follow this history. They may have
+    /// delivered the open epochs to the lost one.
+    pub(super) fn skip_versions(&mut self, lost_version: u64) {
+        self.version = self.version.max(lost_version + 1);
+        let epochs = self.iterate_open_keys().map(|(epoch, _)| epoch);
+        let epochs = epochs.filter(|&epoch| epoch <= self.find_current_epoch());
+        for epoch in Vec::from_iter(epochs) {
+            self.record_relay_loss(epoch, "A relay has seen commits that the cluster has lost");
         }
     }
 

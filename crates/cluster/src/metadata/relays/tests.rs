@@ -51,6 +51,7 @@ impl Fixture {
                 drained_epochs: [EPOCH].into(),
                 ..SpoolReport::default()
             },
+            directive_version: 0,
         })
     }
 
@@ -66,8 +67,7 @@ impl Fixture {
         self.tracker.record_collector_start(now_ms);
         for name in names.chars() {
             let sync = self.get_relay(name).clone();
-            self.tracker
-                .record_report(sync.report, Some(sync.spool), now_ms);
+            self.tracker.record_sync(sync, now_ms);
         }
         let mut report = NodeReport::default();
         report.health.relays = self.tracker.create_observations(false, now_ms);
@@ -390,6 +390,28 @@ fn recovery_marks_an_epoch_whose_lost_close_may_not_have_waited_for_the_relays()
             (EpochState::Closed, is_incomplete)
         );
     }
+}
+
+#[test]
+fn version_continues_above_that_of_a_relay_only_within_its_generation() {
+    for (lead, expected) in [(0, "open"), (40, "open, incomplete"), (1 << 32, "open")] {
+        let mut fixture = Fixture::new("abc");
+        let relay_version = fixture.metadata.version + lead;
+        fixture.get_relay('a').directive_version = relay_version;
+        fixture.run_at(110, "abc");
+        assert_eq!(fixture.describe_epoch(), expected);
+        let is_followed = fixture.get_directive('a').version >= relay_version;
+        assert_eq!(is_followed, lead < 1 << 32);
+    }
+}
+
+#[test]
+fn metric_that_only_a_relay_remembers_is_reported_without_a_recovery() {
+    let mut fixture = Fixture::new("abc");
+    fixture.get_relay('a').spool.revision = fixture.metadata.get_revision() + 1;
+    fixture.get_relay('a').directive_version = fixture.metadata.version + 1;
+    let health = fixture.run_at(110, "abc").health;
+    assert!(health.find_cause(CauseCode::MetricsLost).is_some());
 }
 
 #[test]

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::{Cause, RelayReport, RelayStatus};
-use asterism_envelope::{DiskVersion, RelayRole, SpoolReport};
+use asterism_envelope::{DiskVersion, RelayRole, RelaySync, SpoolReport};
 use serde::{Deserialize, Serialize};
 
 use super::directive::METRIC_COUNT_BITS;
 use super::{MAX_RELAY_COUNT, create_loss_cause};
 use crate::metadata::{Change, Metadata, Observations};
+use crate::recovery::Generation;
 
 /// A relay reports every second, and waits at most 2 s for the response.
 const IDLE_TIMEOUT_MS: u64 = 10_000;
@@ -23,6 +24,8 @@ pub(crate) struct RelayTracker {
     start_ms: Option<u64>,
     /// The reported revision with the most metrics.
     longest_revision: u32,
+    /// The highest metadata version that a relay has reported.
+    directive_version: u64,
 }
 
 struct Entry {
@@ -45,11 +48,18 @@ pub(crate) struct RelayObservations {
     pub(super) expects_relays: bool,
     #[serde(default, with = "asterism_storage::since_v3")]
     longest_revision: u32,
+    #[serde(default, with = "asterism_storage::since_v4")]
+    directive_version: u64,
 }
 
 impl RelayTracker {
     pub fn record_collector_start(&mut self, now_ms: u64) {
         self.start_ms.get_or_insert(now_ms);
+    }
+
+    pub fn record_sync(&mut self, sync: RelaySync, now_ms: u64) {
+        self.directive_version = self.directive_version.max(sync.directive_version);
+        self.record_report(sync.report, Some(sync.spool), now_ms);
     }
 
     pub fn record_report(
@@ -121,6 +131,7 @@ impl RelayTracker {
             is_complete: self.is_complete(now_ms),
             expects_relays,
             longest_revision: self.longest_revision,
+            directive_version: self.directive_version,
         }
     }
 
@@ -142,18 +153,38 @@ impl RelayTracker {
     }
 }
 
-/// Commits that relays have seen more metrics before a recovery, which a restart would forget.
+/// Commits that relays have seen more metrics in a lost history, which a restart would forget.
+/// Only after a rollback does that history have the current generation.
 pub(super) fn plan_lost_metrics(
     metadata: &Metadata,
     observations: &Observations,
+    is_rolled_back: bool,
 ) -> Option<Change> {
     let reports = observations.nodes.values().filter_map(|node| node.report);
     let revisions = reports.map(|report| split_revision(report.health.relays.longest_revision));
     let (generation, count) = split_revision(metadata.get_revision());
-    let old_counts = revisions.filter_map(|(other, count)| (other < generation).then_some(count));
+    let end_generation = generation + u32::from(is_rolled_back);
+    let old_counts =
+        revisions.filter_map(|(other, count)| (other < end_generation).then_some(count));
     let old_count = old_counts.max()?;
     (old_count > count.max(metadata.expected_metric_count))
         .then_some(Change::SetExpectedMetricCount(old_count))
+}
+
+/// A leader that can commit has the highest version of its history. So a relay with a higher one in
+/// the same generation has it from commits that an old copy of a disk has lost.
+pub(super) fn plan_version_skip(
+    metadata: &Metadata,
+    observations: &Observations,
+) -> Option<Change> {
+    let generation = Generation::from_counter(metadata.version);
+    // No history is that long, and the version must never count into the next generation.
+    let limit = generation.get_first_counter() + u64::from(u32::MAX / 2);
+    let reports = observations.nodes.values().filter_map(|node| node.report);
+    let versions = reports.map(|report| report.health.relays.directive_version);
+    let lost_versions = versions.filter(|version| (metadata.version + 1..limit).contains(version));
+    let lost_version = lost_versions.max().filter(|_| metadata.supports_v4())?;
+    Some(Change::SkipVersions(lost_version))
 }
 
 impl Observations<'_> {
