@@ -30,8 +30,8 @@ impl EpochKeys {
     pub fn contains_key(&self, file: &dyn File, epoch: Epoch) -> bool {
         let mut content = vec![0; file.get_size().expect("the handle is valid") as usize];
         let mut keys = self.keys.get(&epoch).into_iter().flatten();
-        file.read_at(0, &mut content).is_ok()
-            && keys.any(|key| memchr::memmem::find(&content, key).is_some())
+        file.read_at(0, &mut content).expect("reads never fail");
+        keys.any(|key| memchr::memmem::find(&content, key).is_some())
     }
 }
 

@@ -124,6 +124,10 @@ fn start_fork(
     case: (RestoreMethod, u64, u64),
 ) -> (Simulation, std::ops::Range<u64>) {
     let mut simulation = start_without_readers(create_outage_scenario(epoch_length_s));
+    // At the usual rate, a short history may acknowledge no report.
+    if case.1 < 1000 {
+        (0..7).for_each(|_| simulation.send_new_reports());
+    }
     restore_old_copy(&mut simulation, case);
     let lost_ms = simulation.now_ms - case.1..simulation.now_ms + 100;
     simulation.faults.damaged_nodes.push(WITNESS);
@@ -317,7 +321,7 @@ fn accept_restored_disk(simulation: &mut Simulation) -> Result<(), AdminError> {
 
 #[test]
 fn accepted_copy_votes_and_marks_its_epoch_before_the_witness_returns() {
-    let (mut simulation, lost_ms) = start_fork(120, (FileCopy, 3000, MINUTE_MS));
+    let (mut simulation, lost_ms) = start_fork(120, (FileCopy, 300, MINUTE_MS));
     simulation.run_for(10_000);
     assert_eq!(accept_restored_disk(&mut simulation), Ok(()));
     wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);

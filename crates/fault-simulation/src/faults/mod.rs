@@ -62,7 +62,7 @@ pub(crate) struct Faults {
     has_hidden_damage: bool,
     /// The nodes whose data was damaged on purpose. No other node may discard any.
     pub damaged_nodes: Vec<NodeId>,
-    has_moved_directory: bool,
+    moved_nodes: Vec<NodeId>,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -74,7 +74,7 @@ impl Faults {
             faulty_node,
             has_hidden_damage: false,
             damaged_nodes: Vec::new(),
-            has_moved_directory: false,
+            moved_nodes: Vec::new(),
             is_replacing: false,
             active_count: 0,
             has_stopped: false,
@@ -202,8 +202,8 @@ impl Simulation {
     /// cannot be told from an old copy, so epochs may be marked although they lack nothing.
     pub fn may_have_unverified_copy(&self) -> bool {
         self.scenario.profile == Profile::Overlapping
-            && self.faults.has_moved_directory
-            && !self.faults.damaged_nodes.is_empty()
+            && (self.faults.moved_nodes.iter())
+                .any(|moved| self.faults.damaged_nodes.iter().any(|id| id != moved))
     }
 
     pub fn get_host_mut(&mut self, id: NodeId) -> &mut Host {
