@@ -7,7 +7,7 @@ and no client could report. Separately, a replica without any state ended the wa
 
 **Cause.** A restart within `max_restart_gap_s`, or with a clock that was behind, was assumed to have missed nothing. Any answer of any peer counted as a verification.
 
-**Fix.** After every start, a replica serves and announces no later epoch until it has every reseed: it has merged a second state, or all peers have answered. `--force` skips one replica at most, so two states
+**Fix.** After every start, a replica serves no later epoch until it has every reseed: it has merged a second state, or all peers have answered. `--force` skips one replica at most, so two states
 suffice. An empty replica copies no single unverified state. Relays therefore cannot pair a prefetched old key with a replica that missed the reseed.
 
 A reseed that skips a replica raises the generation by a random step, so that the cluster can tell two such reseeds apart. `reseed` also no longer succeeds while a replica's write has failed,

@@ -7,7 +7,7 @@ In the simulation, nodes that restarted with clocks ahead also closed it once th
 
 **Cause.** Missing evidence counted as confirmation: a new disk trusted its first clock reading, and every node trusted its wall clock after an hour without the randomness service.
 
-**Fix.** A new disk starts its estimate at the committed time, like a node that has been down since then, and every voter takes the time that a majority has confirmed. The timeout
+**Fix.** A new disk starts its estimate at the committed time, like a node that has been down since then, and every node takes the time that a majority has confirmed, which each ping carries. The timeout
 for the randomness service is gone. The estimate also no longer follows a wall clock back past that service's time, after which the correction counted as a step and delayed the close by up to an epoch.
 
 **Tests.** In `crates/fault-simulation/src/directed_tests/clocks.rs`: `new_disks_with_clocks_ahead_close_no_epoch`,

@@ -123,7 +123,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Export(cluster) => export_gateways(&cluster.directory),
         Arguments::Import(FileArguments { target, path }) => {
-            RelayService::load(&path)?.import(&target.directory)
+            RelayService::load_received(&path)?.import(&target.directory)
         }
         Arguments::Init(arguments) => create_relays(&arguments),
         Arguments::Update(FileArguments { target, path }) => {

@@ -170,10 +170,18 @@ impl Endpoint {
         (listener.address, listener.tls) = (address, copied_tls.or(tls));
     }
 
-    /// Returns a copy of another server's `settings`. Servers on one machine need their own data.
-    pub fn copy_settings(&self, settings: &Config) -> Config {
+    /// Returns a copy of the `settings` of one of `servers`. Servers on one machine need their own data.
+    pub fn copy_settings(
+        &self,
+        settings: &Config,
+        servers: impl IntoIterator<Item = Self>,
+    ) -> Config {
         let mut config = settings.clone();
-        if self.is_loopback() {
+        if self.is_loopback()
+            || servers
+                .into_iter()
+                .any(|server| server.host == self.host && server.port != self.port)
+        {
             config.data_directory = Config::default().data_directory;
         }
         config

@@ -236,7 +236,10 @@ impl NodeTemplate {
     }
 
     fn build_config(&self, plan: &NodePlan, members: &[Member]) -> Config {
-        let mut config = plan.endpoint.copy_settings(&self.config);
+        let nodes = members.iter().filter_map(NodePlan::from_member);
+        let mut config = plan
+            .endpoint
+            .copy_settings(&self.config, nodes.map(|node| node.endpoint));
         config.node = Some(NodeConfig {
             id: plan.id,
             listen_address: plan

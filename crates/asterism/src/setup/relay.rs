@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::authority::Authority;
 use super::config_file::{retire_config, set_config_value};
 use super::endpoint::check_reachability;
-use super::exchange::{check_confidential_urls, check_servers, load_exchanged_file};
+use super::exchange::{check_confidential_urls, check_servers, check_urls, load_exchanged_file};
 use super::tokens::generate_token;
 use super::{Endpoint, Gateways, Party, layout, save_cluster_file};
 use crate::config::Config;
@@ -138,9 +138,19 @@ impl RelayService {
                 .relays
                 .iter()
                 .flat_map(|relay| [&relay.url, &relay.peer_url]);
-            check_servers(urls.clone(), service.ca_certificate.as_deref())?;
-            check_confidential_urls(urls.chain(&service.public_urls))
+            check_servers(urls, service.ca_certificate.as_deref())?;
+            check_urls(&service.public_urls)
         })
+    }
+
+    /// Like [`Self::load`], and refuses URLs that no client would use. The relay operator's own file
+    /// may have one from release 0.3.0, which its commands must be able to replace.
+    pub fn load_received(path: &Path) -> Result<Self> {
+        let service = Self::load(path)?;
+        let urls = (service.relays.iter()).flat_map(|relay| [&relay.url, &relay.peer_url]);
+        check_confidential_urls(urls.chain(&service.public_urls))
+            .with_context(|| format!("cannot import {}", path.display()))?;
+        Ok(service)
     }
 
     /// Loads the file of the relay operator's `directory`.
@@ -273,7 +283,7 @@ impl RelayService {
     ) -> Result<()> {
         create_private_directory(relay_directory)?;
         Party::Relay.issue_identity(directory, relay_directory, endpoint, &self.public_urls)?;
-        let mut config = endpoint.copy_settings(settings);
+        let mut config = endpoint.copy_settings(settings, self.iterate_endpoints());
         let relay = config.relay.as_mut();
         let relay = relay.context("config.toml of the first relay has no [relay] section")?;
         let metrics_endpoint = Endpoint {

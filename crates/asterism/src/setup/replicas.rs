@@ -43,7 +43,7 @@ pub fn add_replica(directory: &Path, host: Option<&Host>) -> Result<usize> {
             secret_path: layout::REPLICA_SECRET_FILE.into(),
             ..template.config.clone()
         }),
-        ..endpoint.copy_settings(&template.settings)
+        ..endpoint.copy_settings(&template.settings, endpoints)
     };
     // `urls` is in the order of the numbers.
     let is_used = |number: &usize| layout::get_replica_directory(directory, *number).exists();

@@ -82,6 +82,14 @@ async fn invalid_file_changes_nothing_and_a_byte_order_mark_is_accepted() {
     }
     let line = "relay set-public-urls http://a.invalid,http://b.invalid";
     directory.assert_failure(line, "plain HTTP").await;
+
+    // Release 0.3.0 has accepted that command.
+    let mut document: Value = serde_json::from_str(&directory.read_file("relays.json")).unwrap();
+    document["public_urls"] = json!(["http://a.invalid"]);
+    directory.write_file("relays.json", &document.to_string());
+    directory
+        .run_command(&line.replace("http:", "https:"))
+        .await;
 }
 
 #[tokio::test]

@@ -349,5 +349,11 @@ async fn added_server_keeps_the_listener_settings_and_the_volume_of_the_others()
                 config[role]["listener"].get(key)
             );
         }
+
+        directory
+            .run_command(&format!("{role} add --host x.invalid"))
+            .await;
+        let text = directory.read_file(&format!("{role}-{}/config.toml", number + 1));
+        assert!(!text.contains("/volume"), "{text}");
     }
 }

@@ -228,6 +228,9 @@ pub(crate) struct Ping {
     /// The metadata version whose assigned result files the sender has, or 0 if it lacks one.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub complete_results_version: u64,
+    /// As in `report`, which only the members of the metadata group get.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub confirmed_ms: u64,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

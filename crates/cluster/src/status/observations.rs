@@ -29,6 +29,7 @@ impl Inspector<'_> {
             rollback_check: None,
             address: state.addresses.get(&self.node_id()).cloned(),
             unix_ms: self.context.now.unix_ms,
+            confirmed_ms: self.clock.get_confirmed_ms(),
             is_disk_low: self.disk.is_low(),
             disk_scarcity: self.disk.get_local_scarcity(),
             needs_low_voter: self.disk.needs_low_voter(),
@@ -193,10 +194,9 @@ impl Inspector<'_> {
     pub fn compute_cluster_time(&self, metadata: &Metadata) -> Option<ClusterTime> {
         let read_clock = |&node| match self.peers.get_ping(node, self.now_ms()) {
             Some((ping, age_ms)) => {
-                let confirmed_ms = ping
-                    .report
-                    .as_ref()
-                    .map_or(0, |report| report.confirmed_ms.saturating_add(age_ms));
+                let confirmed_ms = (ping.report.as_ref())
+                    .map_or(ping.confirmed_ms, |report| report.confirmed_ms)
+                    .saturating_add(age_ms);
                 Some((ping.unix_ms.saturating_add(age_ms), confirmed_ms))
             }
             None => (node == self.node_id())

@@ -85,7 +85,6 @@ impl Inspector<'_> {
         let wall_ms = time.map_or(self.context.now.unix_ms, |time| time.wall_ms);
         TimeReading {
             wall_ms,
-            // Only the members of the metadata group get the others' confirmed times.
             confirmed_ms: wall_ms.min(self.clock.get_confirmed_ms()),
         }
     }

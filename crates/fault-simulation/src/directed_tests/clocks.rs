@@ -185,6 +185,23 @@ fn new_disks_close_an_epoch_on_time_without_the_randomness_service() {
 }
 
 #[test]
+fn new_disk_outside_the_metadata_group_takes_the_confirmed_time_at_once() {
+    let mut simulation = start_with_epoch_length(24 * 3600);
+    simulation.stop_faults();
+    simulation.inject_everywhere(Simulation::inject_pause, HOUR_MS);
+    simulation.run_for(10_000);
+    let collector = *simulation.hosts.keys().next_back().unwrap();
+    simulation.inject_empty_disk(collector, 1000);
+    simulation.run_for(15_000);
+    let process = simulation.hosts[&collector].process.as_ref().unwrap().id;
+    let time = simulation.wait_for_reply(|simulation, reply| {
+        simulation.schedule_input(process, 0, Event::FetchTime(reply))
+    });
+    let lag_ms = simulation.now_ms.abs_diff(time.unwrap().confirmed_ms);
+    assert!(lag_ms < 5000, "{lag_ms}");
+}
+
+#[test]
 fn epoch_closes_on_time_after_all_clocks_were_behind_for_hours() {
     let mut simulation = start_with_epoch_length(4 * 3600);
     simulation.stop_faults();

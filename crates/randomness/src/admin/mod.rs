@@ -52,7 +52,7 @@ enum AdminResponse {
 pub struct ReplicaStatus {
     /// Why the replica answers 503, if it does.
     pub unavailable_reason: Option<String>,
-    /// The wall clock minus the confirmed time.
+    /// The wall clock minus the confirmed time, or minus that of a peer whose own clocks agree.
     pub clock_offset_ms: i64,
     /// The generation of the latest seed that the replica knows of.
     pub seed_generation: u32,

@@ -20,6 +20,9 @@ const LEAD_DELAY_FACTOR: u64 = 10;
 /// Bounds that delay, for which an ended key exists without being served.
 const MAX_LEAD_DELAY_MS: u64 = 6 * 3_600_000;
 
+/// A time daemon changes the rate of both clocks by less than one part in this many.
+const SLEW_DIVISOR: u64 = 8;
+
 /// Unlike the clock of `Instant`, this one advances while the machine is suspended.
 #[cfg(target_os = "linux")]
 const MONOTONIC_CLOCK: ClockId = ClockId::Boottime;
@@ -66,6 +69,21 @@ struct PeerReading {
     time: PeerTime,
     has_gap: bool,
     monotonic_ms: u64,
+    /// By how much its confirmed time is ahead of this replica's.
+    offset_ms: u64,
+    /// The part of `offset_ms` that has grown gradually, as by a slew. The rest has appeared at once,
+    /// so this replica's clocks have stood still for that long.
+    drift_ms: u64,
+}
+
+impl PeerReading {
+    fn extrapolate_time(&self, monotonic_ms: u64) -> PeerTime {
+        let age_ms = monotonic_ms.saturating_sub(self.monotonic_ms);
+        PeerTime {
+            wall_ms: self.time.wall_ms.saturating_add(age_ms),
+            confirmed_ms: self.time.confirmed_ms.saturating_add(age_ms),
+        }
+    }
 }
 
 /// A difference by which the agreed time has been ahead of the confirmed time.
@@ -89,12 +107,16 @@ pub(super) struct ConfirmedClock {
     max_delay_ms: u64,
     /// By index in `peer_urls`.
     peers: BTreeMap<usize, PeerReading>,
+    /// The result of [`Self::get_peer_drift_ms`] before the start.
+    stored_drift_ms: u64,
+    start_monotonic_ms: u64,
     lead: Option<Lead>,
 }
 
 impl ConfirmedClock {
     pub fn new(
         confirmed_ms: u64,
+        stored_drift_ms: u64,
         reading: ClockReading,
         max_gap_ms: u64,
         epoch_length_ms: u64,
@@ -106,6 +128,8 @@ impl ConfirmedClock {
             max_gap_ms,
             max_delay_ms: MAX_LEAD_DELAY_MS.min(epoch_length_ms),
             peers: BTreeMap::new(),
+            stored_drift_ms,
+            start_monotonic_ms: reading.monotonic_ms,
             lead: None,
         }
     }
@@ -123,14 +147,14 @@ impl ConfirmedClock {
 
     /// Returns the latest time that this replica and one peer support, or else the confirmed time.
     pub fn compute_agreed_ms(&self) -> u64 {
-        let times_ms = self.peers.values().map(|peer| self.combine_times(peer));
+        let times_ms = self.iterate_peers().map(|peer| self.combine_times(peer));
         times_ms.max().unwrap_or(self.confirmed_ms)
     }
 
     /// Returns the time for clients and the cluster. It is the wall clock alone only if nothing else
     /// can measure the last downtime.
     pub fn compute_published_ms(&self) -> u64 {
-        match self.has_gap && self.peers.is_empty() {
+        match self.has_gap && self.iterate_peers().next().is_none() {
             true => self.confirmed_ms.max(self.reading.wall_ms),
             false => self.compute_agreed_ms(),
         }
@@ -147,23 +171,70 @@ impl ConfirmedClock {
             READ_ERROR_MS + elapsed_ms / DRIFT_DIVISOR,
         );
         self.follow_agreed_time();
-        // A peer that has stopped supports a lead for long enough to have it adopted.
-        let max_age_ms = 2 * self.max_delay_ms;
-        (self.peers).retain(|_, peer| reading.monotonic_ms <= peer.monotonic_ms + max_age_ms);
     }
 
     pub fn observe_peer(&mut self, peer_index: usize, time: PeerTime, has_gap: bool) {
-        let peer = PeerReading {
+        let (previous, now_ms) = (self.peers.get(&peer_index), self.reading.monotonic_ms);
+        let offset_ms = time.confirmed_ms.saturating_sub(self.confirmed_ms);
+        let (old_offset_ms, old_drift_ms, old_monotonic_ms) = previous.map_or(
+            (
+                self.stored_drift_ms,
+                self.stored_drift_ms,
+                self.start_monotonic_ms,
+            ),
+            |previous| (previous.offset_ms, previous.drift_ms, previous.monotonic_ms),
+        );
+        let max_change_ms =
+            AGREEMENT_TOLERANCE_MS + now_ms.saturating_sub(old_monotonic_ms) / SLEW_DIVISOR;
+        let drift_ms = match offset_ms.abs_diff(old_offset_ms) <= max_change_ms {
+            true => (old_drift_ms + offset_ms).saturating_sub(old_offset_ms),
+            false => old_drift_ms,
+        };
+        let mut peer = PeerReading {
             time,
             has_gap,
-            monotonic_ms: self.reading.monotonic_ms,
+            monotonic_ms: now_ms,
+            offset_ms,
+            drift_ms: drift_ms.min(offset_ms),
         };
-        // The peer has measured that time, or has waited for it.
-        let adopted_ms = self.combine_times(&peer).min(time.confirmed_ms);
+        // The peer has measured that time, or has waited for it. Unless that explains a downtime, it
+        // also needs this replica's wall clock, or else the delay.
+        let supported_ms = self.combine_times(&peer).min(time.confirmed_ms);
+        let mut adopted_ms = supported_ms;
+        if previous.is_some() && !self.has_gap {
+            adopted_ms = adopted_ms.min(self.reading.wall_ms);
+        }
         self.confirmed_ms = self.confirmed_ms.max(adopted_ms);
+        peer.offset_ms = time.confirmed_ms.saturating_sub(self.confirmed_ms);
+        peer.drift_ms = peer.offset_ms.min(time.confirmed_ms - supported_ms);
         self.peers.insert(peer_index, peer);
         self.follow_agreed_time();
         self.has_gap &= has_gap || self.lead.is_some();
+    }
+
+    /// Returns how far a peer has drifted ahead, which a restart must not mistake for downtime.
+    pub fn get_peer_drift_ms(&self) -> u64 {
+        let drifts_ms = self.peers.values().map(|peer| peer.drift_ms);
+        drifts_ms.max().unwrap_or(self.stored_drift_ms)
+    }
+
+    /// Returns the wall clock minus the confirmed time, or minus a peer's if that differs more. A peer
+    /// counts only if its own two clocks agree.
+    pub fn compute_offset_ms(&self) -> i64 {
+        let times =
+            (self.iterate_peers()).map(|peer| peer.extrapolate_time(self.reading.monotonic_ms));
+        let consistent =
+            times.filter(|time| time.wall_ms.abs_diff(time.confirmed_ms) <= AGREEMENT_TOLERANCE_MS);
+        let wall_ms = self.reading.wall_ms;
+        let times_ms = consistent
+            .map(|time| time.confirmed_ms)
+            .filter(|time_ms| time_ms.abs_diff(wall_ms) > AGREEMENT_TOLERANCE_MS);
+        let time_ms = times_ms
+            .chain([self.confirmed_ms])
+            .max_by_key(|time_ms| time_ms.abs_diff(wall_ms));
+        wall_ms
+            .wrapping_sub(time_ms.unwrap_or(wall_ms))
+            .cast_signed()
     }
 
     /// Adopts the wall clock if it is within `tolerance_ms` of `reference_ms`.
@@ -180,23 +251,35 @@ impl ConfirmedClock {
         self.confirmed_ms = self.compute_agreed_ms();
     }
 
+    /// A peer that has stopped counts for long enough to have its lead adopted.
+    fn iterate_peers(&self) -> impl Iterator<Item = &PeerReading> {
+        let min_ms = (self.reading.monotonic_ms).saturating_sub(2 * self.max_delay_ms);
+        self.peers
+            .values()
+            .filter(move |peer| peer.monotonic_ms >= min_ms)
+    }
+
     /// Takes the median of three independent sources: both wall clocks and the monotonic estimate.
     /// The median lies between the two correct ones, whichever single source is wrong.
     fn combine_times(&self, peer: &PeerReading) -> u64 {
-        let age_ms = self.reading.monotonic_ms.saturating_sub(peer.monotonic_ms);
-        let wall_ms = self.reading.wall_ms;
-        let peer_wall_ms = peer.time.wall_ms.saturating_add(age_ms);
+        let (wall_ms, time) = (
+            self.reading.wall_ms,
+            peer.extrapolate_time(self.reading.monotonic_ms),
+        );
+        let peer_wall_ms = time.wall_ms;
         if wall_ms.abs_diff(peer_wall_ms) <= AGREEMENT_TOLERANCE_MS {
             return wall_ms;
         }
-        // A slew moves both clocks of the peer, so its estimate is no independent source. It only
-        // measures a downtime for which this replica's wall clock gives no short, plausible length.
-        let lowest_ms = self.confirmed_ms.saturating_sub(AGREEMENT_TOLERANCE_MS);
-        let plausible_ms = lowest_ms..=self.confirmed_ms.saturating_add(self.max_gap_ms);
-        let estimate_ms = match self.has_gap && !plausible_ms.contains(&wall_ms) {
-            true => (self.confirmed_ms).max(peer.time.confirmed_ms.saturating_add(age_ms)),
-            false => self.confirmed_ms,
-        };
+        // A slew moves both clocks of the peer, so its estimate only measures what this replica's lacks.
+        let missed_ms =
+            (time.confirmed_ms).saturating_sub(self.confirmed_ms.saturating_add(peer.drift_ms));
+        let mut estimate_ms = self.confirmed_ms + missed_ms;
+        // A peer that drifts may also have done so meanwhile.
+        if peer.drift_ms > AGREEMENT_TOLERANCE_MS
+            && estimate_ms.abs_diff(wall_ms) <= missed_ms / SLEW_DIVISOR + AGREEMENT_TOLERANCE_MS
+        {
+            estimate_ms = estimate_ms.min(wall_ms);
+        }
         let (earlier_ms, later_ms) = (wall_ms.min(peer_wall_ms), wall_ms.max(peer_wall_ms));
         // After an outage of both, the estimate is only a lower bound. It refutes a wall clock
         // below it, which leaves one source.

@@ -126,6 +126,7 @@ impl Replica {
         };
         let mut clock = ConfirmedClock::new(
             state.as_ref().map_or(0, |state| state.confirmed_ms),
+            state.as_ref().map_or(0, |state| state.peer_drift_ms),
             reading,
             config.max_restart_gap_s.saturating_mul(1000),
             config.epochs.length_s.saturating_mul(1000),
@@ -186,19 +187,16 @@ impl Replica {
     }
 
     pub fn get_keys_document(&self) -> Result<KeysDocument, KeyError> {
-        let keys = self.get_current_keys()?;
-        let mut document = keys.document.clone();
-        document.unix_time_s = Some(self.clock.compute_published_ms() / 1000);
-        // Relays prefetch the next epoch's key.
-        (document.public_keys).retain(|&epoch, _| keys.check_verified(epoch).is_ok());
-        Ok(document)
+        Ok(KeysDocument {
+            unix_time_s: Some(self.clock.compute_published_ms() / 1000),
+            ..self.get_current_keys()?.document.clone()
+        })
     }
 
     pub fn get_status(&self) -> ReplicaStatus {
-        let time = self.clock.get_time();
         ReplicaStatus {
             unavailable_reason: self.get_current_keys().err().map(|error| error.to_string()),
-            clock_offset_ms: time.wall_ms.wrapping_sub(time.confirmed_ms).cast_signed(),
+            clock_offset_ms: self.clock.compute_offset_ms(),
             seed_generation: self.get_keyring().map_or(0, Keyring::generation),
             // `reseed` takes a listed key as the proof that its seed is stored.
             public_keys: (self.get_saved_keys().iter())
@@ -305,10 +303,11 @@ impl Replica {
         }
         let interval_ms = MAX_SAVE_INTERVAL_MS.min(replica.get_epoch_length_ms() / 20);
         let (confirmed_ms, disk) = (replica.clock.get_time().confirmed_ms, replica.disk.clone());
+        let peer_drift_ms = replica.clock.get_peer_drift_ms();
         if let Some(Keys { state, .. }) = &mut replica.keys
             && state.confirmed_ms.abs_diff(confirmed_ms) >= interval_ms
         {
-            state.confirmed_ms = confirmed_ms;
+            (state.confirmed_ms, state.peer_drift_ms) = (confirmed_ms, peer_drift_ms);
             let (disk, save) = (disk.lock(), state.prepare_save());
             drop(replica);
             log_save_error(save(&**disk).map_err(Into::into));
@@ -319,6 +318,7 @@ impl Replica {
     pub fn save_state(&mut self) -> Result<()> {
         if let Some(Keys { state, .. }) = &mut self.keys {
             state.confirmed_ms = self.clock.get_time().confirmed_ms;
+            state.peer_drift_ms = self.clock.get_peer_drift_ms();
             state.has_started = true;
             let result = state.save(&**self.disk.lock());
             erase_stack();

@@ -31,6 +31,8 @@ pub(crate) struct StoredState {
     /// Set while the file may lack a reseed, which changes only the keys after this epoch. Version
     /// 0.1 wrote zeros here, which decode as `None`.
     pub(super) last_verified_epoch: Option<Epoch>,
+    /// How far a peer's clocks have drifted ahead. Releases up to 0.3.0 wrote zeros here.
+    pub(super) peer_drift_ms: u64,
 }
 
 impl StoredState {
@@ -54,6 +56,7 @@ impl StoredState {
             has_started: false,
             keyring: Keyring::new(chain),
             last_verified_epoch: None,
+            peer_drift_ms: 0,
         }
     }
 

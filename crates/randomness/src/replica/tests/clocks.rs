@@ -218,11 +218,14 @@ fn peer_whose_clocks_both_run_fast_destroys_only_its_own_key() {
         simulation.advance_time(HOUR_MS);
         if hour % 50 == 0 {
             simulation.stop_replica(0);
+            simulation.machines[1].slew_ms += 5000;
             simulation.advance_time(60_000);
             simulation.restart_replica(0).unwrap();
             simulation.advance_time(1);
         }
         assert!(simulation.get_key(0, 100).is_ok(), "hour {hour}");
+        let document = simulation.get_replica(0).get_keys_document().unwrap();
+        assert_eq!(document.unix_time_s, Some(simulation.true_ms / 1000));
     }
     assert_eq!(
         simulation.get_key(1, 100),
@@ -241,4 +244,48 @@ fn known_issue_all_clocks_ahead_for_over_six_hours_destroy_the_key() {
     simulation.set_clock_errors(0);
     simulation.advance_time(1000);
     simulation.get_key(0, 100).unwrap();
+}
+
+#[test]
+fn replica_whose_clocks_stood_still_follows_its_peer() {
+    for is_restart in [true, false] {
+        let mut simulation = Simulation::new(2, 0);
+        simulation.advance_time(1000);
+        simulation.true_ms += WEEK_MS as u64;
+        simulation.machines[0].slew_ms = -WEEK_MS;
+        if is_restart {
+            simulation.restart_replica(0).unwrap();
+        }
+        simulation.advance_time(1000);
+        assert!(simulation.get_key(0, 101).is_ok());
+        assert!(simulation.get_replica(0).get_status().clock_offset_ms <= -WEEK_MS);
+        if !is_restart {
+            assert_eq!(simulation.get_key(0, 100), Err(KeyError::Ended(Epoch(100))));
+            (0..6).for_each(|_| simulation.advance_time(HOUR_MS));
+        }
+        assert_eq!(
+            simulation.get_key(0, 100),
+            Err(KeyError::Destroyed(Epoch(100)))
+        );
+    }
+}
+
+#[test]
+fn rolling_restart_beside_a_clock_that_is_behind_loses_no_time() {
+    let mut simulation = Simulation::new(2, 0);
+    simulation.machines[1].clock_error_ms = -WEEK_MS;
+    simulation.advance_time(1000);
+    for index in 0..2 {
+        simulation.stop_replica(index);
+        simulation.advance_time(20_000);
+        simulation.restart_replica(index).unwrap();
+        simulation.advance_time(1000);
+    }
+    simulation.advance_time(6 * DAY_MS - 43_000);
+    for index in 0..2 {
+        assert_eq!(
+            simulation.get_key(index, 100),
+            Err(KeyError::Destroyed(Epoch(100)))
+        );
+    }
 }

@@ -22,7 +22,7 @@ struct Machine {
     disk: Arc<MemoryDisk>,
     clock_error_ms: i64,
     /// What a time daemon has added to both the wall clock and the monotonic clock.
-    slew_ms: u64,
+    slew_ms: i64,
     replica: Option<Replica>,
 }
 
@@ -62,7 +62,7 @@ impl Simulation {
 
     fn read_clock(&self, index: usize) -> ClockReading {
         let machine = &self.machines[index];
-        let monotonic_ms = self.true_ms + machine.slew_ms;
+        let monotonic_ms = self.true_ms.saturating_add_signed(machine.slew_ms);
         ClockReading {
             wall_ms: monotonic_ms.saturating_add_signed(machine.clock_error_ms),
             monotonic_ms,
