@@ -12,7 +12,7 @@
 The limit of 1.5 s on handing over the leaderships was reached at most once, and was left as it is.
 
 **Fix.** The first failed dial is reported like a broken connection, so its requests are repeated at once on another node.
-The test ignores a commit timeout only in a run of the simulator whose median latency is above 200 ms. The simulation now makes the same check in virtual time, without any exception.
+The test ignores a commit timeout only if the same load has a median latency above 200 ms without a restart, just before or after it. The simulation now makes the same check in virtual time, without any exception.
 
 **Tests.** `failed_dial_is_reported_once` in `crates/transport/tests`, and `restarts::rolling_restart_refuses_nothing_on_other_nodes` in the simulation.
 

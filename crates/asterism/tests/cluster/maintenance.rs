@@ -30,8 +30,7 @@ impl Load {
         cluster: &mut TestCluster,
         step: impl AsyncFnOnce(&mut TestCluster),
     ) -> BTreeMap<String, String> {
-        self.directory
-            .write_file("cluster.json", &cluster.directory.read_file("cluster.json"));
+        self.copy_cluster_file(cluster);
         let (is_finished, mut failed_urls) = (Cell::new(false), BTreeMap::new());
         let run_step = async {
             step(cluster).await;
@@ -40,16 +39,8 @@ impl Load {
         let send_reports = async {
             while !is_finished.get() {
                 let summary = self.send_partition("--rate 2000").await;
-                let latency_ms = &summary["simulation"]["acknowledgement_latency"]["p50_ms"];
-                let is_saturated = latency_ms.as_f64().unwrap() > SATURATED_LATENCY_MS;
                 for collector in summary["simulation"]["collectors"].as_array().unwrap() {
-                    let is_overload = is_saturated
-                        && collector["last_error"]
-                            .to_string()
-                            .contains("the request timed out");
-                    if collector["refused_count"] != 0 && !is_overload
-                        || collector["unanswered_count"] != 0
-                    {
+                    if collector["refused_count"] != 0 || collector["unanswered_count"] != 0 {
                         let url = collector["url"].as_str().unwrap().to_owned();
                         failed_urls.insert(url, collector["last_error"].to_string());
                     }
@@ -58,6 +49,19 @@ impl Load {
         };
         tokio::join!(send_reports, run_step);
         failed_urls
+    }
+
+    /// Call this only between steps, so that a stall that a step causes cannot excuse itself.
+    async fn measure_saturation(&mut self, cluster: &TestCluster) -> bool {
+        self.copy_cluster_file(cluster);
+        let summary = self.send_partition("--rate 2000").await;
+        let latency_ms = &summary["simulation"]["acknowledgement_latency"]["p50_ms"];
+        latency_ms.as_f64().unwrap() > SATURATED_LATENCY_MS
+    }
+
+    fn copy_cluster_file(&self, cluster: &TestCluster) {
+        self.directory
+            .write_file("cluster.json", &cluster.directory.read_file("cluster.json"));
     }
 
     async fn send_partition(&mut self, options: &str) -> Value {
@@ -134,11 +138,13 @@ async fn rolling_restart_refuses_nothing_on_other_nodes_and_rebalances_the_leade
             })
             .await;
         };
-        let failed_urls = load.run_step(&mut cluster, restart_node).await;
-        assert!(
-            failed_urls.keys().all(|other| *other == url),
-            "{failed_urls:?}"
-        );
+        let was_saturated = load.measure_saturation(&cluster).await;
+        let mut failed_urls = load.run_step(&mut cluster, restart_node).await;
+        failed_urls.remove(&url);
+        if !failed_urls.is_empty() && (was_saturated || load.measure_saturation(&cluster).await) {
+            failed_urls.retain(|_, error| !error.contains("the request timed out"));
+        }
+        assert_eq!(failed_urls, BTreeMap::new());
     }
     load.verify_counts().await;
 }
