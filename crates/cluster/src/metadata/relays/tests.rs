@@ -437,6 +437,8 @@ fn drain_timeout_raises_a_cause_and_only_the_operator_gives_reports_up() {
             let has_cause = list_relay_codes(&status).contains(&"drain_timed_out");
             assert_eq!(has_cause, time_s > CLOSE_S + 10);
         }
+        let state = fixture.get_directive('b').epochs[&EPOCH];
+        assert!(matches!(state, RelayEpochState::Draining(_)));
         if is_forced {
             fixture.apply_change(Change::Recover(RecoveryChanges {
                 undrained_epoch: Some(EPOCH),
@@ -452,6 +454,16 @@ fn drain_timeout_raises_a_cause_and_only_the_operator_gives_reports_up() {
             (fixture.describe_epoch(), list_relay_codes(&status)),
             expected
         );
+    }
+}
+
+#[test]
+fn drain_is_overdue_after_ten_minutes() {
+    let mut fixture = Fixture::new("abc");
+    for (time_s, expected) in [(CLOSE_S + 599, false), (CLOSE_S + 601, true)] {
+        let status = fixture.run_at(time_s, "a");
+        let is_overdue = list_relay_codes(&status).contains(&"drain_overdue");
+        assert_eq!(is_overdue, expected);
     }
 }
 
