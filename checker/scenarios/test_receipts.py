@@ -76,13 +76,20 @@ def test_recovery_of_a_later_epoch_keeps_the_spools_of_an_earlier_one(create_sce
     cluster.start_nodes(1, 2, 3)
     time.sleep(3)
     cluster.run_command("recover", "--yes")
-    assert scenario.client.deliver_reports([scenario.client.seal_singleton(1)]) == 0
+
+    def check_direct_refusal():
+        """Epoch 1 is stopped but not closed, so it takes no report and gives no final status."""
+        for url in cluster.list_urls("collector"):
+            assert scenario.client.post_reports(url, [scenario.client.seal_singleton(1)]) == [503]
+
+    check_direct_refusal()
     scenario.wait_for_close(0)
     wait_for_counts(scenario, 0, dict.fromkeys(cohorts, 50))
     assert (is_incomplete(cluster, 0), is_incomplete(cluster, 1)) == (False, True)
+    check_direct_refusal()
     reports = [uploader.seal_singleton(1)]
     for url in cluster.endpoints.relay_urls:
-        assert uploader.post_upload(url, uploader.encrypt_reports(reports), reports).status == 410
+        assert uploader.post_upload(url, uploader.encrypt_reports(reports), reports).status == 503
 
 
 @needs_faketime
