@@ -10,6 +10,8 @@ from asterism_check.polling import sleep_until, wait_until
 from asterism_check.record.promises import check_no_overcount, check_threshold
 from asterism_check.record.recording_client import METRIC
 
+CLOSE_COMMIT_TIMEOUT_S = 1
+
 
 def test_replace_every_node(create_scenario):
     scenario = create_scenario("--epoch-length 20s --grace-period 5s")
@@ -148,11 +150,25 @@ def test_rolling_restart_refuses_nothing_on_other_nodes(create_scenario, init_op
         scenario.wait_for_reveal()
         restarts.append((node.get_url("collector"), start_time, time.time()))
     scenario.check_promises()
-    submissions = scenario.client.load_model().submissions
+    model = scenario.client.load_model()
+    submissions = model.submissions
+
+    def has_unexpected_refusal(submission):
+        """A report gets 503 between the end of its grace period and the commit of the close."""
+        close_times = (
+            scenario.schedule.get_close_time(model.reports[report_id].epoch)
+            for report_id, status in submission.statuses.items()
+            if status == 503
+        )
+        return any(
+            not submission.start_time - CLOSE_COMMIT_TIMEOUT_S < close_time <= submission.end_time
+            for close_time in close_times
+        )
+
     for url, start_time, end_time in restarts:
         others = [each for each in submissions if each.url != url and start_time < each.start_time < end_time]
         assert others
-        assert [each for each in others if 503 in each.statuses.values()] == []
+        assert list(filter(has_unexpected_refusal, others)) == []
 
 
 def test_recovery_marks_results_incomplete(create_scenario):
