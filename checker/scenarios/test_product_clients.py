@@ -372,7 +372,10 @@ def test_partial_loss_of_the_submit_directory_gives_no_second_share(create_scena
     damages = DAMAGE | {"keep_only": keep_only, "erase": lambda _: submit_clients((), "--erase")}
     for name, damage in damages.items():
         for file_index in count():
+            # An empty store is new only without the marker.
             shutil.rmtree(store, ignore_errors=True)
+            store.mkdir()
+            (cluster.directory / "submit.marker").unlink()
             values = reveal_values(scenario)
             assert submit_clients(values) == 0
             if file_index == len(files := list_store_files(store)):
