@@ -9,6 +9,7 @@ delivered the upload, and died, and its neighbor delivered the overdue copy agai
 
 **Fix.** Deadlines use a clock that follows a forward step at a tenth of the elapsed time. If the cluster confirms the step by draining the epoch, the envelopes still get `max_delay`.
 A holder treats a file as a repeat if its unreachable owner kept telling the collectors that it forwards, until after the file's window. Its duplicates then hide among those of retries.
+That wait counts from the receipt, and lasts at least `max_delay`. Counting from the takeover left files behind in the checker's `test_partitioned_relay`.
 
 **Tests.** In `crates/spool/tests/spool`: `step_of_the_clock_past_the_close_shortens_no_wait`, `step_of_the_clock_that_the_cluster_confirms_leaves_max_delay` and
 `file_that_a_partitioned_relay_has_delivered_is_taken_over_as_a_repeat`.

@@ -44,6 +44,16 @@ impl Window {
         }
     }
 
+    /// Returns the rest of the window that a repeat would have had, but at least `max_delay`.
+    pub fn convert_to_repeat(self, settings: &SpoolSettings, now_ms: i64) -> Self {
+        let window = Self::new(settings, self.received_ms, true, false);
+        let offset_ms = (now_ms + settings.get_max_delay_ms() - window.end_ms).max(0);
+        Self {
+            start_ms: now_ms,
+            ..window.shift_by(offset_ms)
+        }
+    }
+
     pub fn shift_by(self, offset_ms: i64) -> Self {
         Self {
             received_ms: self.received_ms.saturating_add(offset_ms),

@@ -344,6 +344,11 @@ fn merge_windows(context: &Context, pool: Pool, ids: &[FileId]) -> Window {
     {
         window.end_deferral(&context.settings, pool.is_repeat, context.now_ms());
     }
+    // A journal that became a repeat at a takeover starts only then.
+    if pool.is_repeat && files.clone().all(|file| !file.window.is_deferred) {
+        let start_times_ms = files.clone().map(|file| file.window.start_ms);
+        window.start_ms = window.start_ms.max(start_times_ms.fold(i64::MAX, i64::min));
+    }
     // A large segment is not worth a rewrite, so it need not wait for further journals.
     let size_bytes: u64 = files.map(|file| file.size_bytes).sum();
     if !window.is_deferred && !context.settings.is_small_segment(size_bytes) {

@@ -37,7 +37,6 @@ use self::peers::OWN_INDEX;
 pub use self::report::SpoolStatus;
 use crate::data::Output;
 use crate::message::{Operation, Request, decode_message, encode_message};
-use crate::window::Window;
 use crate::{Action, Event, Now, PeerError, SpoolSettings};
 
 const POLL_TIMEOUT_MS: i64 = 2000;
@@ -270,7 +269,7 @@ impl SpoolState {
                 && arbiter.is_probably_delivered(file)
             {
                 file.is_repeat = true;
-                file.window = Window::new(&context.settings, now_ms, true, false);
+                file.window = file.window.convert_to_repeat(&context.settings, now_ms);
             }
             if ownership == Ownership::Owner && file.ownership != ownership {
                 file.drawn_ms = file

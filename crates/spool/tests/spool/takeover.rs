@@ -286,3 +286,16 @@ fn known_issue_takeover_in_a_partition_repeats_the_delivered_part_at_once() {
         "20 duplicates within 100 ms"
     );
 }
+
+#[test]
+fn takeover_as_a_repeat_counts_the_wait_from_the_receipt() {
+    for partition_ms in [0, 6000] {
+        let mut world = World::start();
+        world.send_uploads(0, 0..10);
+        let deadline_ms = world.now_ms + 20 * DELAY_MS + TAKEOVER_MS;
+        world.run_for(partition_ms + 500);
+        world.isolate_relay(0);
+        world.run_until(deadline_ms);
+        assert_eq!(world.count_files(), 0, "partition_ms={partition_ms}");
+    }
+}
