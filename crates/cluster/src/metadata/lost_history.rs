@@ -264,7 +264,14 @@ impl Metadata {
         const NO_HISTORY: &str = "no recovery has lost a history";
         let history = self.lost_history.as_mut().ok_or(NO_HISTORY)?;
         match change {
-            HistoryChange::SetLastEpoch(epoch) => history.last_epoch = Some(epoch),
+            HistoryChange::SetLastEpoch(epoch) => {
+                history.last_epoch = Some(epoch);
+                // Only a fast clock has marked an epoch that has not ended.
+                let records = self.epochs.range_mut(epoch..).map(|(_, record)| record);
+                for record in records.filter(|record| record.state != EpochState::Closed) {
+                    record.lost_close = None;
+                }
+            }
             HistoryChange::ConfirmRelays => history.has_relays = true,
             HistoryChange::MarkLostClose(epoch) => self.mark_lost_close(epoch)?,
             HistoryChange::RestoreResult(result) => self.restore_result(result)?,

@@ -177,6 +177,20 @@ fn epoch_that_the_slow_clock_of_the_survivor_hides_is_marked() {
     assert_eq!(marks, [true, true, false]);
 }
 
+#[test]
+fn fast_clock_during_a_recovery_does_not_cost_the_grace_period() {
+    let mut simulation = start_cluster(2, 3, 100);
+    let schedule = simulation.scenario.schedule;
+    simulation.stop_faults();
+    simulation.stop_survivors_until(simulation.now_ms + 3000);
+    simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
+    simulation.lose_victims();
+    simulation.get_host_mut(COLLECTOR).clock_offset_ms = 0;
+    simulation.run_to(schedule.start_ms(Epoch(1)) + 1000);
+    let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+    assert_eq!(view.check_direct_report(Epoch(0)), Ok(()));
+}
+
 /// Starts the lost nodes again, and returns 10 s into epoch 1. That ends any partition.
 fn start_lost_majority(is_partitioned: bool) -> Simulation {
     // It has no readers, which would compare the counts of the two histories.
