@@ -128,3 +128,142 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Thirty relays at ten times the peak](thirty-relays.md)
 - [Clients, relays and the cluster in one simulation](relay-simulation.md)
 - [Performance](performance-0.2.md) and [large runs](sizing-0.2.md) of releases 0.1 and 0.2
+
+## Fixed bugs
+
+One entry per bug: how it was found, its cause, the fix, the test and the cost. A few record why a bug is still open.
+[The speed after these fixes](cost-of-the-fixes.md) is that of release 0.3.0.
+
+### Clients and `submit`
+
+- [Without relays, the delays of one metric's reports added up](accumulating-delays.md)
+- [A backward clock step cancelled a flush](clock-step-and-flush.md)
+- [Concatenated, sorted and truncated CSV files were misread](csv-misreads.md)
+- [Sorted and concatenated CSV files were still misread](csv-rows-above-the-header.md)
+- [A store whose first open met a full disk counted as lost](first-open-on-a-full-disk.md)
+- [A flush slept for up to an hour](flush-and-concurrent-record.md)
+- [A forwarded 410 was retried without a backoff](forwarded-410-loop.md)
+- [A held report left while its key still existed](held-report-and-live-key.md)
+- [A measurement reached another cluster that shared the store](measurement-for-another-cluster.md)
+- [One TypeScript page took all the sessions of another](pages-with-different-metrics.md)
+- [`process_pending` never sent if each pass had its own process](pass-per-process.md)
+- [The client told the application whether it was in a secret sample](private-sample-disclosure.md)
+- [A wrong clock moved a single value to the next epoch](single-value-and-wrong-clocks.md)
+- [A single value after an epoch's last session is dropped](single-value-at-exit.md)
+- [A slow link from a relay to the replicas stopped its clients](slow-forwarding.md)
+- [A client with a slow uplink repeated one large upload forever](slow-uplink.md)
+- [A frequent writer starved another process of a TypeScript `FileStore`](starved-file-store-writer.md)
+- [`submit` sent a client's second value in the next epoch](submit-first-rows.md)
+- [`submit` counted rows twice](submit-repeated-rows.md)
+- [A restored cluster directory gave each client a second share](submit-restored-directory.md)
+- [The README's example failed on a slow machine](submit-slow-start.md)
+- [`submit` called refused rows acknowledged](submit-unacknowledged-rows.md)
+- [An interrupted opt-out in the TypeScript client](typescript-opt-out.md)
+
+### Randomness and clocks
+
+- [Replacing `replica.key` revoked nothing](forwarding-token-revocation.md)
+- [The cluster committed a key that a reseed had replaced](missed-reseed.md)
+- [Nodes with clocks ahead closed an epoch early](node-clocks-ahead.md)
+- [One replica's wrong clock moved single values between epochs](published-replica-time.md)
+- [Two replicas with clocks ahead destroyed the week's key](replica-clocks-ahead.md)
+- [One replica with a fast clock destroyed the key on its peer](slewed-replica-clock.md)
+- [One node's clock froze the relays' configuration](slot-of-a-wrong-clock.md)
+
+### Relays
+
+- [The drain timeout deleted confirmed reports](drain-timeout-keeps-waiting.md)
+- [Relays with failing disks looked able to take uploads](failing-relay-disks.md)
+- [A relay's former disk counted as synchronized](former-relay-disk.md)
+- [A relay without its copies answered 200](healthy-relay-without-copies.md)
+- [A disk that hung in a journal's first write blocked the close](hung-first-commit.md)
+- [A relay with a hung disk kept its files](hung-relay-disk.md)
+- [Adding or removing relays marked a complete epoch](joining-relays.md)
+- [Two ways to postpone a takeover](late-takeover.md)
+- [Two faults made one upload arrive at once](linkable-relay-bursts.md)
+- [A relay on a slow link kept its files](relay-behind-its-schedule.md)
+- [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
+- [Receipts outlived the deletion of their epoch](relay-receipts-after-deletion.md)
+- [Relays ignored the cluster after an old copy of a disk had voted](relays-after-a-rollback.md)
+- [`relay remove` could not undo `relay add`](removing-a-relay-that-never-joined.md)
+- [A repaired file counted as a lost disk](repaired-relay-damage.md)
+- [A restart in a new mount namespace counted as a boot](restart-in-a-mount-namespace.md)
+- [A retired metric's confirmed reports were discarded in the next epoch](retirement-in-a-reserved-epoch.md)
+- [Uploads that wait longer than 10 minutes](simulator-repeats.md)
+- [A backlog never crossed a slow link](slow-relay-link.md)
+- [One collector throttled every relay](stalled-collector.md)
+- [Two relays started on each other's volumes](swapped-relay-volumes.md)
+- [An error while reading a relay's origin counted as a lost disk](unreadable-relay-origin.md)
+- [A snapshot beside an empty disk lost reports without a mark](unwitnessed-relay-disk.md)
+- [The upgrade from 0.3 counted as a boot](upgrade-counted-as-boot.md)
+- [Two gaps in the upgrade of relays of 0.2](upgrade-of-relays-of-0-2.md)
+
+### Nodes and collectors
+
+- [A relays' backlog overshot the disk reserve](backlog-on-small-disks.md)
+- [A reveal loaded its whole group into memory](bounded-reveal-output.md)
+- [An old copy of a disk voted after a timeout](copy-without-a-witness.md)
+- [An expiry hid a pending deletion](deletions-of-expired-epochs.md)
+- [One file that could not be removed stopped all deletions](failed-unlink.md)
+- [`/healthz` stayed 200 while the consensus thread hung](hung-consensus-thread.md)
+- [A leader with a hung job kept leading](hung-leader-job.md)
+- [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
+- [A paused replica was its shard's only way to a majority](low-disk-voters.md)
+- [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
+- [A disk without a recorded origin voted at once after a restore](missing-origin.md)
+- [A node that received only small packets kept leading](mtu-black-hole.md)
+- [Two defaults bypassed the quotas](open-defaults.md)
+- [Idle connections to the peer listener took every descriptor](peer-handshakes.md)
+- [A bad sector was retried forever](persistent-read-errors.md)
+- [A rebuild needed space for two copies](rebuild-space.md)
+- [A report was accepted after the grace period](reports-after-the-grace-period.md)
+- [A node deleted restored result files](restored-result-files.md)
+- [Results that exceeded the reserve file blocked the close](result-space.md)
+- [Invalid shares in one metric delayed another's value](retries-by-metric.md)
+- [The reveal of a very large group fills the disks](reveal-space.md)
+- [A rolling restart refused reports on a loaded machine](rolling-restart-refusals.md)
+- [Shrinking a group with two nodes down stopped the epochs](shrinking-groups.md)
+- [A stale collector discarded confirmed reports](stale-collector.md)
+- [A node that missed the cluster's growth never voted](stale-voter.md)
+- [`node check-stop` approved stops that lost a majority](stop-check.md)
+- [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
+- [A transient read error hid a result file until the next start](transient-result-errors.md)
+- [Unread responses blocked a collector, and escaped the memory limits](unread-responses.md)
+
+### Recovery
+
+- [A recovery dropped an epoch that its survivor had never seen](epoch-unknown-to-the-survivor.md)
+- [A fast clock during `recover` cost an epoch its grace period](fast-clock-during-a-recovery.md)
+- [A recovery replaced the final results of a closed epoch](lost-close.md)
+- [A new metric showed the rows of one that a recovery had lost](lost-metric-index.md)
+- [Three commands waited for each other](lost-node-with-a-lost-result.md)
+- [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
+- [A lost majority returned and acknowledged reports](returning-majority.md)
+- [An epoch that a recovery stopped passed as closed](stopped-epoch.md)
+- [A recovery left epochs with lost reports unmarked](unmarked-recovery.md)
+
+### Queries and archives
+
+- [A cursor selected an older list](cursor-of-an-older-list.md)
+- [The dashboard made false statements](dashboard-statements.md)
+- [A sum over rows was shown as a lower bound of clients](distinct-clients-of-a-breakdown.md)
+- [An expiry or an overwrite lost archived results](expiry-and-archives.md)
+- [A failed export emptied the target of a symbolic link](export-through-a-link.md)
+- [A failing archive went unnoticed](failing-archive.md)
+- [A metric's total fell during a reveal](metric-total-during-a-reveal.md)
+- [Quantile intervals excluded the truth without a metric's total](quantiles-without-a-total.md)
+- [The search missed equivalent spellings](search-folding.md)
+- [An exported breakdown did not say that it was a lower bound](summed-exports.md)
+- [Reads of a metric's totals stopped the counting](totals-without-a-scan.md)
+- [Routes ignored unknown parameters](unknown-parameters.md)
+
+### Commands and setup
+
+- [The checker rejected a configuration with a retired metric](checker-retired-metrics.md)
+- [`up` stopped the cluster after its terminal had closed](closed-terminal.md)
+- [Imports accepted files with which no client could report](import-checks.md)
+- [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
+- [`plan`'s likely range missed the truth](plan-range.md)
+- [An added server lacked files and settings of the others](settings-of-an-added-server.md)
+- [Standby keys that were used out of order stopped clients](standby-key-order.md)
+- [One zone could stop the cluster after an accepted change](zone-check.md)

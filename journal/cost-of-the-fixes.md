@@ -1,0 +1,22 @@
+# What the fixes of release 0.3.1 cost
+
+Commit `06972c2`, which has most of them, alternated with `9215673` (0.3.0) on an idle VM with 32 AMD EPYC vCPUs. Each ran `asterism benchmark --reports 2400000 --rate 40000` three times, and every run passed verification.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| Reports per server CPU-second | 12,523, 11,441, 12,506 | 13,681, 12,646, 13,029 |
+| Confirmation p99 in ms | 61.6, 61.7, 61.8 | 61.1, 61.6, 61.7 |
+| Session p99 in ms | 83.5, 84.6, 84.1 | 82.2, 82.9, 84.1 |
+
+No cost shows at this rate. No fix aimed at speed, and the medians differ by less than the range of 0.3.0, so this is no gain either. The peak rate was not measured again.
+
+The costs are in availability. Each of these now waits where it used to guess:
+
+| What waits | For |
+|---|---|
+| [A close](drain-timeout-keeps-waiting.md), and with it the deletion | The relays, or an operator |
+| [A relay's batch](stale-collector.md) | The metadata group's majority |
+| [A node on copied files](copy-without-a-witness.md) | Its witnesses, or an operator |
+| [A close after an outage](node-clocks-ahead.md) | The randomness service, or the outage's length |
+| [A replica that restarts alone](missed-reseed.md), for the next epoch | A peer, or an operator |
+| [An expiry](expiry-and-archives.md) | Every node |
