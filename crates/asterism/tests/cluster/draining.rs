@@ -97,7 +97,7 @@ async fn metric_that_a_recovery_loses_blocks_no_other_metric() {
         .await;
     cluster
         .directory
-        .assert_failure("status", "A recovery has kept")
+        .assert_failure("status", "The cluster has kept 1 of 2")
         .await;
     cluster
         .directory
