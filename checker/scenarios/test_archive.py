@@ -118,7 +118,10 @@ def test_expiry_repairs_the_archive_and_reaches_a_returning_node(create_scenario
     cluster.wait_until_replicated()
     cluster.kill_nodes(3)
     scenario.wait_for_reveal()
-    cluster.run_command("epoch", "expire", "--through=0", "--yes")
+    with pytest.raises(AssertionError, match="node 3 is down"):
+        cluster.run_command("epoch", "expire", "--through=0", "--yes")
+    assert fetch_final_rows(scenario, 0) == expected_rows
+    cluster.run_command("epoch", "expire", "--through=0", "--yes", "--allow-unarchived")
     assert parse_rows((directory / ROWS_FILE).read_bytes()) == expected_rows
     assert cluster.nodes[3].list_files("results/0/*")
     cluster.start_nodes(3)

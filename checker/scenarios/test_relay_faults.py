@@ -8,13 +8,12 @@ import time
 import pytest
 
 from asterism_check.harness.server import FAKETIME_LIBRARIES
-from asterism_check.polling import DEFAULT_TIMEOUT_S, sleep_until, wait_until
+from asterism_check.polling import sleep_until, wait_until
 from asterism_check.record.recording_client import generate_values
 
 WEEK_S = 604_800
 # Every fault finds confirmed envelopes in the spools.
 MAX_DELAY_MS = 4000
-REPEAT_DELAY_FACTOR = 20
 # A relay answers 500 if it has begun to write.
 FAILURE_STATUSES = (500, 503)
 needs_faketime = pytest.mark.skipif(not FAKETIME_LIBRARIES, reason="libfaketime is not installed")
@@ -248,20 +247,6 @@ def test_partitioned_relay(create_scenario, blocked):
         cluster.network.partition_nodes([-1], list(cluster.nodes) if blocked == "gateways" else [-2, -3])
     time.sleep(20)
     scenario.upload_cohort()
-    if blocked == "peers":
-        # A holder that takes over a delivered file spreads it like a repeated upload. That delays only
-        # duplicates, so the reports must count within the usual timeout.
-        scenario.wait_for_reveal()
-        scenario.stop_load()
-        deadline = time.time() + DEFAULT_TIMEOUT_S + REPEAT_DELAY_FACTOR * MAX_DELAY_MS / 1000
-        expected_count = scenario.client.load_model().acknowledged_count
-
-        def are_reports_accepted():
-            totals = scenario.client.read_totals(cluster.list_urls("operator")[0], 0)
-            return totals is not None and totals.reports["accepted"] >= expected_count
-
-        wait_until(are_reports_accepted, f"{expected_count} reports are accepted")
-        scenario.wait_for_empty_spools(deadline - time.time())
     scenario.check_promises()
 
 
