@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import time
+from functools import partial
 
 import pytest
 
@@ -169,11 +170,17 @@ def test_metrics_at_the_protocol_limits_reach_a_returning_node(create_scenario):
     measurements = {largest: tuple('\0"\né'.ljust(size - 1) for size in sizes), strictest: ("",)}
     scenario = create_scenario()
     cluster, client = scenario.start_with_load(), scenario.client
+
+    def post_for_final_status(report):
+        """An unknown metric gets 503 until the metadata's leader confirms that the collector is current."""
+        (status,) = client.post_reports(cluster.nodes[1].get_url("collector"), [report])
+        return None if status == 503 else status
+
     cluster.kill_nodes(3)
     for metric, values in measurements.items():
         refused_report, *reports = seal_group(metric, 0, values, metric.threshold + 1)
         reports += seal_group(metric, 0, ("x", *values[1:]), metric.threshold - 1)
-        assert client.post_reports(cluster.nodes[1].get_url("collector"), [refused_report]) == [422]
+        assert wait_until(partial(post_for_final_status, refused_report), "the status is not 503") == 422
         cluster.register_metric(metric)
         assert client.deliver_reports(reports[:1]) + client.deliver_reports(reports[1:]) == len(reports)
         client.recorder.record_event(Background(len(reports), len(reports)))
