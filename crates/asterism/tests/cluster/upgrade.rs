@@ -7,17 +7,18 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use asterism_protocol::Tag;
+use asterism_protocol::{Epoch, Tag};
 
 use crate::harness::{
-    ClientRelease, Fleet, METRIC_NAME, Rows, TestCluster, TestDirectory, build_random_report,
-    build_rows, list_files, wait_until_equal,
+    ClientRelease, Fleet, METRIC_NAME, Rows, TIMEOUT, TestCluster, TestDirectory,
+    build_random_report, build_rows, list_files, read_unix_ms, wait_until_equal,
 };
 use crate::numeric::TABS_DEFINITION;
 use crate::relay_setup::format_relay_options;
 
 const THRESHOLD: u64 = 50;
 const LOAD_INTERVAL: Duration = Duration::from_millis(100);
+const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 /// Returns the binary of the release with the abbreviated `commit`.
 pub fn get_released_binary(commit: &str) -> PathBuf {
@@ -27,7 +28,7 @@ pub fn get_released_binary(commit: &str) -> PathBuf {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn direct_reports_are_exact_after_a_rolling_upgrade_from_0_1() {
-    let mut upgrade = Upgrade::initialize("5c48e36", "").await;
+    let mut upgrade = Upgrade::initialize("5c48e36", SHORT_GRACE_PERIOD, "").await;
     upgrade.cluster.start_missing_processes().await;
     let fleets = [
         Fleet::new(&upgrade.cluster).await,
@@ -76,7 +77,9 @@ async fn direct_reports_are_exact_after_a_rolling_upgrade_from_0_1() {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
-    let mut upgrade = Upgrade::initialize("9e1b233", "--relays 0").await;
+    // A relay of release 0.2 deletes undelivered envelopes when the grace period ends by its own clock,
+    // which marks the epoch as incomplete. So a delivery gets the same `TIMEOUT` as every other step.
+    let mut upgrade = Upgrade::initialize("9e1b233", TIMEOUT, "--relays 0").await;
     let cluster = &mut upgrade.cluster;
     let base_port = cluster.directory.base_port + 50;
     let line = format!("relay init --base-port {base_port} --round 2s --min-sources 1");
@@ -121,7 +124,7 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_3_across_closes() {
-    let mut upgrade = Upgrade::initialize("9215673", "").await;
+    let mut upgrade = Upgrade::initialize("9215673", SHORT_GRACE_PERIOD, "").await;
     let cluster = &mut upgrade.cluster;
     cluster.start_missing_processes().await;
     let definition = "[[metric]]\nname = 'a'\nattributes = [{ name = 'c' }]";
@@ -215,10 +218,11 @@ struct Upgrade {
 }
 
 impl Upgrade {
-    async fn initialize(commit: &str, options: &str) -> Self {
+    async fn initialize(commit: &str, grace_period: Duration, options: &str) -> Self {
         let (mut directory, released_binary) = (TestDirectory::new(), get_released_binary(commit));
         let new_binary = std::mem::replace(&mut directory.binary, released_binary.clone());
-        let options = format!("--epoch-length 45s --grace-period 10s {options}");
+        let grace_period_s = grace_period.as_secs();
+        let options = format!("--epoch-length 45s --grace-period {grace_period_s}s {options}");
         directory.initialize_cluster(&options).await;
         Self {
             cluster: TestCluster::new(directory),
@@ -379,6 +383,11 @@ async fn check_command_is_refused(cluster: &TestCluster, line: &str) {
 
 async fn check_closed_epoch(cluster: &TestCluster, epoch: u32, counts: &BTreeMap<String, u64>) {
     let path = format!("/v1/epochs/{epoch}");
+    let schedule = cluster.get_collector_config().await.schedule();
+    let remaining_ms = schedule
+        .close_ms(Epoch(epoch))
+        .saturating_sub(read_unix_ms());
+    tokio::time::sleep(Duration::from_millis(remaining_ms)).await;
     cluster.wait_for_field(&path, "/state", "closed").await;
     cluster.wait_for_field(&path, "/is_incomplete", false).await;
     for field in ["pending_deletions", "pending_relays"] {
