@@ -187,10 +187,12 @@ impl Replica {
     }
 
     pub fn get_keys_document(&self) -> Result<KeysDocument, KeyError> {
-        Ok(KeysDocument {
-            unix_time_s: Some(self.clock.compute_published_ms() / 1000),
-            ..self.get_current_keys()?.document.clone()
-        })
+        let keys = self.get_current_keys()?;
+        let mut document = keys.document.clone();
+        document.unix_time_s = Some(self.clock.compute_published_ms() / 1000);
+        // Relays prefetch the next epoch's key, and serve it for the first slot.
+        (document.public_keys).retain(|&epoch, _| keys.check_verified(epoch).is_ok());
+        Ok(document)
     }
 
     pub fn get_status(&self) -> ReplicaStatus {

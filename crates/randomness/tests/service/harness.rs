@@ -154,6 +154,18 @@ impl TestReplica {
         self.send_get("/v1/keys").await.json().await.unwrap()
     }
 
+    /// A replica whose first poll of its peers timed out lists future keys only after a later poll.
+    pub async fn wait_for_future_keys(&self) {
+        let poll = async {
+            while self.fetch_keys().await.public_keys.len() < 2 {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), poll)
+            .await
+            .unwrap();
+    }
+
     pub fn build_evaluation(&self, epoch: u64, body: &[u8]) -> reqwest::RequestBuilder {
         create_http_client()
             .post(self.build_url(&format!("/v1/epochs/{epoch}/evaluate")))

@@ -218,6 +218,7 @@ async fn replica_that_lists_itself_does_not_confirm_its_own_clock() {
 async fn reseed_needs_every_replica_unless_forced() {
     let [first, mut second] = start_replicas();
     let admin = AdminClient::new(&first.config).unwrap();
+    tokio::join!(first.wait_for_future_keys(), second.wait_for_future_keys());
     let original_keys = first.fetch_keys().await.public_keys;
     assert_eq!(admin.reseed(None, false).await.unwrap(), Epoch(101));
     let keys = second.fetch_keys().await.public_keys;
@@ -242,6 +243,7 @@ async fn reseed_needs_every_replica_unless_forced() {
 async fn forced_reseed_skips_only_one_replica() {
     let [first, mut second, mut third] = start_replicas();
     let admin = AdminClient::new(&first.config).unwrap();
+    first.wait_for_future_keys().await;
     third.stop_server().await;
     admin.reseed(None, true).await.unwrap();
     let keys = first.fetch_keys().await.public_keys;

@@ -80,6 +80,11 @@ fn replica_that_restarts_alone_serves_no_later_epoch_until_the_operator_confirms
         simulation.set_clock_errors(clock_error_ms);
         simulation.restart_replica(0).unwrap();
         assert!(simulation.get_key(0, 100).is_ok());
+        let document = simulation.get_replica(0).get_keys_document().unwrap();
+        assert_eq!(
+            Vec::from_iter(document.public_keys.into_keys()),
+            [Epoch(100)]
+        );
 
         simulation.set_clock_errors(0);
         simulation.advance_time(WEEK_MS);
@@ -90,6 +95,30 @@ fn replica_that_restarts_alone_serves_no_later_epoch_until_the_operator_confirms
         replica.confirm_epoch(Epoch(101), true_ms).unwrap();
         assert!(simulation.get_key(0, 101).is_ok());
     }
+}
+
+#[test]
+fn replica_that_missed_a_reseed_never_announces_the_replaced_key() {
+    let get_announced_key = |simulation: &mut Simulation| {
+        let document = simulation.get_replica(1).get_keys_document().unwrap();
+        document.public_keys.get(&Epoch(101)).copied()
+    };
+    let mut simulation = Simulation::new(2, 0);
+    simulation.advance_time(1000);
+    let replaced_key = get_announced_key(&mut simulation).unwrap();
+    simulation.stop_replica(1);
+    simulation.reseed(0, 101, 1).unwrap();
+    let new_key = simulation.get_replica(0).get_status().public_keys[&Epoch(101)];
+    assert_ne!(new_key, replaced_key);
+
+    simulation.stop_replica(0);
+    simulation.restart_replica(1).unwrap();
+    simulation.advance_time(1000);
+    assert_eq!(get_announced_key(&mut simulation), None);
+
+    simulation.restart_replica(0).unwrap();
+    simulation.advance_time(1000);
+    assert_eq!(get_announced_key(&mut simulation), Some(new_key));
 }
 
 #[test]
