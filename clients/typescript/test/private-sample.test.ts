@@ -56,6 +56,28 @@ test("the size of an upload does not disclose the sample of a wide metric", asyn
   assert.deepEqual(sizes[0], sizes[1]);
 });
 
+test("the receipt for a part of a split upload does not disclose the samples", async () => {
+  const attributes = [{ name: "url", maxBytes: 600 }];
+  const wideMetrics = Array.from({ length: 32 }, (_, index) => ({
+    ...metrics[0],
+    name: `wide${index}`,
+    attributes,
+  }));
+  const mock = Object.assign(new MockRelays(), {
+    registeredMetrics: wideMetrics,
+    uploadResults: [0, 0, 200, 503],
+  });
+  const client = await mock.openClient({ metrics: wideMetrics });
+  for (const { name } of wideMetrics) await client.record(name, ["a"]);
+  const acknowledgedCounts = [];
+  while ((await client.countPending()) > 0) {
+    const { acknowledgedCount, nextDelayMs } = await client.processPending();
+    if (acknowledgedCount > 0) acknowledgedCounts.push(acknowledgedCount);
+    mock.trueMs += nextDelayMs;
+  }
+  assert.deepEqual(acknowledgedCounts, [16, 16]);
+});
+
 /** Sets the secret of the next client, which is the first draw of its size. */
 function mockSecret(context: TestContext, definition: MetricDefinition, isInSample: boolean): void {
   const metric = new Metric(definition);

@@ -242,11 +242,13 @@ impl Partition {
     }
 
     /// Removes the entries of `epoch` that have one of the sorted `reports`, and returns their number.
-    pub fn remove_reports(&mut self, epoch: Epoch, reports: &[Vec<u8>]) -> usize {
-        let is_listed = |report: &SealedReport| {
-            (reports.binary_search_by_key(&&report.bytes[..], Vec::as_slice)).is_ok()
-        };
-        let ids = self.remove_entries(|entry| {
+    /// Only the metric ID distinguishes the empty reports from outside private samples.
+    pub fn remove_reports(&mut self, epoch: Epoch, reports: &[(Vec<u8>, MetricId)]) -> usize {
+        let ids = self.remove_entries(|metric_id, entry| {
+            let is_listed = |report: &SealedReport| {
+                let key = (&report.bytes[..], metric_id);
+                (reports.binary_search_by_key(&key, |(bytes, id)| (bytes, *id))).is_ok()
+            };
             entry.epoch == Some(epoch) && entry.is_sealed() && entry.report.iter().any(is_listed)
         });
         ids.len()
@@ -270,16 +272,19 @@ impl Partition {
         drops: &mut Drops,
         should_drop: impl Fn(&mut Entry) -> bool,
     ) {
-        let ids = self.remove_entries(should_drop);
+        let ids = self.remove_entries(|_, entry| should_drop(entry));
         drops.extend(ids.into_iter().map(|id| (id, reason)));
     }
 
     /// Returns the metric of each removed entry.
-    fn remove_entries(&mut self, should_remove: impl Fn(&mut Entry) -> bool) -> Vec<MetricId> {
+    fn remove_entries(
+        &mut self,
+        should_remove: impl Fn(MetricId, &mut Entry) -> bool,
+    ) -> Vec<MetricId> {
         let mut ids = Vec::new();
         for (&id, queue) in &mut self.queues {
             let old_count = queue.len();
-            queue.retain_mut(|entry| !should_remove(entry));
+            queue.retain_mut(|entry| !should_remove(id, entry));
             ids.extend(std::iter::repeat_n(id, old_count - queue.len()));
         }
         self.erase_unused_state();

@@ -101,3 +101,33 @@ async fn upload_size_does_not_disclose_the_sample_of_a_wide_metric() {
     assert_eq!(report_counts, BTreeSet::from([1, 2]));
     assert_eq!(shapes.len(), 1, "{shapes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn split_upload_does_not_disclose_the_sample() {
+    let create_metric = |index| {
+        let metric = Metric::new(format!("wide{index}"), 50, vec![Attribute::new("url", 600)]);
+        (metric.unwrap().with_mode(Mode::DifferentiallyPrivate)).unwrap()
+    };
+    let mut config = create_relay_config();
+    config.metrics = (0..32).map(create_metric).collect();
+    for _ in 0..10 {
+        let relays = MockRelays::new();
+        relays.lock().extra_metrics = config.metrics.clone();
+        // Two unknown outcomes split the upload. Only its first half then gets a receipt.
+        let faults = [Fault::Status(502), Fault::Status(502), Fault::Slow];
+        let faults = faults.into_iter().chain([Fault::Refusal(503); 3]);
+        (relays.lock().faults).extend(faults.map(|fault| (UPLOAD_PATH, fault)));
+        let client = relays.open_client(config.clone(), &MemoryStore::default());
+        for metric in &config.metrics {
+            client.record(metric.name(), &["a"]).unwrap();
+        }
+        let mut acknowledged_counts = Vec::new();
+        while client.count_pending() > 0 {
+            let progress = client.process_pending().await;
+            acknowledged_counts.push(progress.acknowledged_count);
+            sleep(progress.next_delay).await;
+        }
+        acknowledged_counts.retain(|&count| count > 0);
+        assert_eq!(acknowledged_counts, [16, 16]);
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use asterism_envelope::{EnvelopeSize, Receipt, UPLOAD_PATH, Upload, UploadLayout};
-use asterism_protocol::{Epoch, Metric, SLOTS_PER_EPOCH, Slot};
+use asterism_protocol::{Epoch, Metric, MetricId, SLOTS_PER_EPOCH, Slot};
 use bytes::Bytes;
 
 use crate::HttpRequest;
@@ -20,7 +20,7 @@ const MIN_SPLIT_BYTES: usize = 16_384;
 /// An upload without a receipt. Its envelopes stay the same for the rest of the session.
 pub(super) struct PendingUpload {
     /// Sorted. An empty one, from outside a private metric's sample, becomes a padding envelope.
-    reports: Arc<[Vec<u8>]>,
+    reports: Arc<[(Vec<u8>, MetricId)]>,
     content_digest: [u8; 32],
     envelope_size: Option<EnvelopeSize>,
     envelopes: Bytes,
@@ -29,7 +29,7 @@ pub(super) struct PendingUpload {
 
 pub(in crate::client) struct UploadStep {
     epoch: Epoch,
-    reports: Arc<[Vec<u8>]>,
+    reports: Arc<[(Vec<u8>, MetricId)]>,
     receipt: Receipt,
     /// The count of attempts before this one, if the upload is large enough to be split.
     previous_attempt_count: Option<u8>,
@@ -104,14 +104,14 @@ impl ClientCore {
         let sealed_reports = assigned.into_iter().filter_map(|measurement| {
             let (metric, index) = (measurement.metric, measurement.index);
             let (_, report) = partition.seal_measurement(metric, index, slot, generator)?;
-            Some((metric.report_size_bytes(), report))
+            Some((metric.report_size_bytes(), (report, metric.id())))
         });
         let (sizes_bytes, mut reports): (Vec<_>, Vec<_>) = sealed_reports.unzip();
         reports.sort();
         if reports.is_empty() {
             return None;
         }
-        let plaintexts = Vec::from_iter(reports.iter().map(Vec::as_slice));
+        let plaintexts = Vec::from_iter(reports.iter().map(|(report, _)| report.as_slice()));
         let size_bytes = (envelope_size.map_or(0, EnvelopeSize::as_bytes) as u64).to_be_bytes();
         let content_digest = hash_parts(&[&size_bytes, &hash_parts(&plaintexts)]);
         let unanswered = partition.resume_upload(epoch, content_digest);
