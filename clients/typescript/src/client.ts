@@ -60,7 +60,8 @@ export class Client {
   /**
    * Stops collection for every user of the store, and erases all values and secrets in one write.
    * Call this instead of deleting the store, which would create a second client. After a rejection
-   * this instance still collects nothing, and its next pass or change retries the write.
+   * this instance still collects nothing, and its next pass or change retries the write, until
+   * any user of the store calls `enable`.
    */
   async disable(): Promise<void> {
     await this.stored.saveOptOut().finally(() => this.announceChange());

@@ -11,6 +11,8 @@ export interface StateData {
   /** An earlier state was lost. It may have held a secret for the first epoch of any schedule. */
   hasLostSecret: boolean;
   isDisabled: boolean;
+  /** The calls of `enable`. It orders them against another tab's opt-out whose write has failed. */
+  enableCount?: number;
   /** The standby key that has replaced the keys before it. */
   activeStandbyKey?: string;
   /** By `Config.budgetKey`. Releases up to 0.3.0 had one for each `Schedule.numbering`. */

@@ -37,6 +37,12 @@ const DEFERRED_EPOCH_COUNT = 5;
 /** A larger difference between the wall clock and the uptime is a step of the wall clock. */
 const CLOCK_TOLERANCE_MS = 5000;
 
+/** What the state contained at a call of `disable`. */
+export interface OptOut {
+  enableCount: number;
+  entryIds: Set<string>;
+}
+
 /** The state as a client with one schedule and one list of metrics sees it. */
 export class State {
   /** The application is told of these once the transition is durable. */
@@ -67,6 +73,23 @@ export class State {
 
   enable(): void {
     this.data.isDisabled = false;
+    this.data.enableCount = (this.data.enableCount ?? 0) + 1;
+  }
+
+  createOptOut(): OptOut {
+    const { enableCount = 0, entries } = this.data;
+    return { enableCount, entryIds: new Set(entries.map(({ id }) => id)) };
+  }
+
+  /**
+   * After a later `enable`, only the values from before `optOut` are erased. Sealed reports stay,
+   * because later reports omit their shares.
+   */
+  applyOptOut(optOut: OptOut): void {
+    if ((this.data.enableCount ?? 0) <= optOut.enableCount) this.disable();
+    this.data.entries = this.data.entries.filter(
+      (entry) => isSealed(entry) || !optOut.entryIds.has(entry.id),
+    );
   }
 
   /** Excludes the entries that only a client with other metrics or another schedule can send. */

@@ -10,7 +10,7 @@ import {
   type StateData,
   type StateDataVersion1,
 } from "./state-data.js";
-import { State } from "./state.js";
+import { State, type OptOut } from "./state.js";
 
 const STATE_VERSION = "2";
 const STATE_LOST_MESSAGE =
@@ -18,16 +18,25 @@ const STATE_LOST_MESSAGE =
 
 /** Keeps no copy in memory, because another tab or process can change the state at any time. */
 export class StoredState {
-  /** The write of an opt-out has failed. It applies to every read and update until one is durable. */
-  private hasUnsavedOptOut = false;
+  /**
+   * The write of an opt-out has failed. It applies to every read and update until one is durable.
+   * If the store was unreadable too, `optOut` is absent until the next read.
+   */
+  private unsaved?: { optOut?: OptOut };
 
   constructor(private readonly config: Config) {}
 
   async saveOptOut(): Promise<void> {
+    let optOut: OptOut | undefined;
     try {
-      await this.updateState((state) => state.disable());
+      await this.updateState((state) => {
+        optOut = state.createOptOut();
+        // An earlier unsaved opt-out has removed its entries from `state`, but not from the store.
+        for (const id of this.unsaved?.optOut?.entryIds ?? []) optOut.entryIds.add(id);
+        state.disable();
+      });
     } catch (error) {
-      this.hasUnsavedOptOut = true;
+      this.unsaved = { optOut };
       throw error;
     }
   }
@@ -46,13 +55,13 @@ export class StoredState {
     let output!: T;
     let state!: State;
     let isLost!: boolean;
-    let hasOptOut!: boolean;
+    let applied: typeof this.unsaved;
     try {
       await this.config.store.updateState((text) => {
         const decoded = decodeState(text, this.config);
         const data = decoded ?? createStateData(true);
         isLost = !decoded;
-        hasOptOut = this.hasUnsavedOptOut;
+        applied = this.unsaved;
         state = this.createState(data);
         output = applyTransition(state);
         const json = JSON.stringify(data);
@@ -61,7 +70,7 @@ export class StoredState {
     } catch (error) {
       throw convertError("store", "cannot update the client's state", error);
     }
-    if (hasOptOut) this.hasUnsavedOptOut = false;
+    if (this.unsaved === applied) this.unsaved = undefined;
     if (isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
     for (const drop of state.drops) this.config.onDrop(drop);
     return output;
@@ -69,7 +78,7 @@ export class StoredState {
 
   private createState(data: StateData): State {
     const state = new State(data, this.config);
-    if (this.hasUnsavedOptOut) state.disable();
+    if (this.unsaved) state.applyOptOut((this.unsaved.optOut ??= state.createOptOut()));
     return state;
   }
 }

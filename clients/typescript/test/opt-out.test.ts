@@ -41,6 +41,39 @@ test("enable after a failed disable resumes without the earlier values", async (
   assert.equal(mock.reports.length, 1);
 });
 
+test("a failed disable does not undo a later enable of another client", async () => {
+  const mock = new Mock();
+  const [client, other] = [await mock.openClient(), await mock.openClient()];
+  await client.record("m0", ["before"]);
+  mock.remainingWriteCount = 0;
+  for (let index = 0; index < 2; index++) await assert.rejects(client.disable(), { code: "store" });
+  mock.remainingWriteCount = Infinity;
+  await other.enable();
+  await other.record("m0", ["after"]);
+  await client.record("m0", ["after"]);
+  assert.deepEqual([await client.isEnabled(), await other.isEnabled()], [true, true]);
+  assert.doesNotMatch(mock.state ?? "", /before/);
+  await mock.drainClient(client);
+  assert.equal(mock.reports.length, 2);
+});
+
+test("a failed disable overrides an earlier enable that its client has not read", async (context) => {
+  for (const isReadable of [true, false]) {
+    const mock = new Mock();
+    const [client, other] = [await mock.openClient(), await mock.openClient()];
+    await other.enable();
+    mock.remainingWriteCount = 0;
+    if (!isReadable)
+      context.mock.method(mock, "updateState", () => Promise.reject(new Error("EIO")), {
+        times: 1,
+      });
+    await assert.rejects(client.disable(), { code: "store" });
+    mock.remainingWriteCount = Infinity;
+    await client.processPending();
+    assert.equal(await other.isEnabled(), false);
+  }
+});
+
 test("FileStore removes the generation that an interrupted disable has left", async () => {
   const [mock, directory] = [new Mock(), createTemporaryDirectory()];
   const openClient = () => mock.openClient({ store: new FileStore(directory) });
