@@ -7,12 +7,16 @@ use anyhow::{Context, Result, bail, ensure};
 use asterism_protocol::{MAX_ATTRIBUTE_COUNT, Metric};
 use csv::StringRecord;
 
-use super::csv_file::{CsvFile, fold_name, is_blank};
+use super::csv_file::{CsvFile, fold_name, has_digit, is_blank, is_identifier};
 use crate::terminal::create_spinner;
 
 const CLIENT_ID_COLUMN: &str = "client_id";
 /// The labels of a spreadsheet's summary row, without case and punctuation.
 const SUMMARY_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grandtotal", "sum"];
+/// More rows without an identifier at the ends of a file are reports.
+const MAX_NOTE_COUNT: usize = 5;
+/// This many client IDs that are identifiers show that the others should be too.
+const MIN_IDENTIFIER_COUNT: usize = 10;
 
 /// A file with one report per row, whose header has been read.
 pub struct MeasurementFile {
@@ -89,6 +93,7 @@ impl MeasurementFile {
         let mut row_count = 0;
         // The index and location of the first row that has the form of a summary row.
         let mut summary_row = None;
+        let mut id_forms = ClientIdForms::default();
         let mut period_uses = vec![PeriodUse::default(); self.numeric_indexes.len()];
         while self.csv.advance_record()? {
             let (csv, record) = (&self.csv, self.csv.record());
@@ -102,6 +107,9 @@ impl MeasurementFile {
             (client_id.map_or(Ok(()), validate_client_id))
                 .and_then(|()| visit_row(client_id, &values))
                 .with_context(|| csv.format_location())?;
+            if let Some(client_id) = client_id {
+                id_forms.check_row(client_id, &values, csv)?;
+            }
             if summary_row.is_none() && has_summary_form(record) {
                 summary_row = Some((row_count, csv.format_location()));
             }
@@ -130,6 +138,7 @@ impl MeasurementFile {
         if let Some((_, location)) = summary_row.filter(|&(index, _)| index + 1 == row_count) {
             bail!("{location}: delete this summary row, or move it up if it is a report");
         }
+        id_forms.check_outer_rows()?;
         ensure!(
             row_count > 0,
             "{} has no row below its header",
@@ -141,11 +150,72 @@ impl MeasurementFile {
 
 fn validate_client_id(client_id: &str) -> Result<()> {
     ensure!(!client_id.is_empty(), "{CLIENT_ID_COLUMN} is empty");
+    let last_word = client_id.rsplit(' ').next();
     ensure!(
-        !is_summary_label(client_id),
+        !is_summary_label(client_id) && !last_word.is_some_and(is_summary_label),
         "{CLIENT_ID_COLUMN} is {client_id:?}; delete this summary row, or rename the client"
     );
     Ok(())
+}
+
+/// Recognizes summary rows, separators and notes in any language, by the form of their client IDs.
+#[derive(Default)]
+struct ClientIdForms {
+    /// The previous row's client ID if it is an identifier, and otherwise empty.
+    previous_identifier: String,
+    identifier_count: usize,
+    /// The rows whose client ID is no identifier.
+    label_count: usize,
+    /// The client ID and the location of the first of them.
+    first_label: Option<(String, String)>,
+    has_label_with_values: bool,
+    has_label_between_identifiers: bool,
+}
+
+impl ClientIdForms {
+    /// Fails for a spreadsheet's subtotal, whose label is the previous client ID and a word.
+    fn check_row(&mut self, client_id: &str, values: &[&str], csv: &CsvFile) -> Result<()> {
+        let previous = &mut self.previous_identifier;
+        if is_identifier(client_id) {
+            self.has_label_between_identifiers |= self.identifier_count > 0 && previous.is_empty();
+            self.identifier_count += 1;
+            client_id.clone_into(previous);
+            return Ok(());
+        }
+        let identifiers = client_id.split(' ').filter(|word| has_digit(word));
+        ensure!(
+            !identifiers.eq([previous.as_str()]),
+            "{}: {CLIENT_ID_COLUMN} {client_id:?} looks like the subtotal of {previous:?}; delete \
+             the row, or move it if it is a report",
+            csv.format_location()
+        );
+        previous.clear();
+        self.label_count += 1;
+        (self.first_label).get_or_insert_with(|| (client_id.to_owned(), csv.format_location()));
+        self.has_label_with_values |=
+            (values.iter()).any(|value| value.contains(char::is_alphanumeric));
+        Ok(())
+    }
+
+    /// Fails if only a few rows at the start or the end of the file have no identifier.
+    fn check_outer_rows(&self) -> Result<()> {
+        let min_count = if self.has_label_with_values {
+            MIN_IDENTIFIER_COUNT
+        } else {
+            1
+        };
+        if let Some((client_id, location)) = &self.first_label
+            && !self.has_label_between_identifiers
+            && self.label_count <= MAX_NOTE_COUNT
+            && self.identifier_count >= min_count
+        {
+            bail!(
+                "{location}: {CLIENT_ID_COLUMN} {client_id:?} is not one word with a digit like the \
+                 others; delete this summary or note, or move it between other rows if it is a report"
+            );
+        }
+        Ok(())
+    }
 }
 
 /// What the numbers of one column show about the meaning of a period.
@@ -231,6 +301,42 @@ mod tests {
             );
             let contents = format!("{contents}3{delimiter}0.125\n");
             assert_eq!(count_rows(attribute, &contents).unwrap(), 3);
+        }
+    }
+
+    #[test]
+    fn summary_rows_and_notes_are_refused_in_any_language() {
+        let rows = String::from_iter((1..=10).map(|index| format!("{index},5\n")));
+        for (body, line_number) in [
+            (format!("{rows}Gesamtergebnis,50\n"), 12),
+            (format!("{rows}All,5.0\nExported in 2026,\n"), 12),
+            (format!("Kennung,Anzahl\n{rows}"), 2),
+            ("1,5\n1 Ergebnis,5\n2,5\n".into(), 3),
+            ("1,5\nTotal 1,5\n2,5\n".into(), 3),
+            ("ann,5\nann Total,5\nbob,5\n".into(), 3),
+            ("-----,----\n1,5\n".into(), 2),
+            ("Source: warehouse,\n1,5\n".into(), 2),
+        ] {
+            let result = count_rows("{ name = 'tabs' }", &format!("client_id,tabs\n{body}"));
+            let expected = format!("line {line_number}: client_id");
+            assert!(
+                (result.as_ref()).is_err_and(|error| format!("{error:#}").contains(&expected)),
+                "{body:?}: {result:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn client_ids_need_no_digit() {
+        let rows = String::from_iter((1..=10).map(|index| format!("{index},5\n")));
+        for body in [
+            "Ann,\nAnn Lee,5\n".into(),
+            "ann,5\nuser1,5\n".into(),
+            format!("{rows}ann,5\n{rows}bob,\n"),
+            rows + &"ann,5\n".repeat(6),
+        ] {
+            let result = count_rows("{ name = 'tabs' }", &format!("client_id,tabs\n{body}"));
+            assert_eq!(result.unwrap(), body.lines().count());
         }
     }
 

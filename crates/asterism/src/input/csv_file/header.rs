@@ -13,6 +13,8 @@ pub struct Header {
     /// Without the trailing blank ones.
     pub cells: Vec<String>,
     pub field_count: usize,
+    /// It is the first row, and every row of the sample has `field_count` fields, as in RFC 4180.
+    is_regular: bool,
     /// The rows above the header that are not blank, by their index.
     pub title_rows: Vec<(usize, Vec<String>)>,
     /// The rows of the sample below the header.
@@ -50,9 +52,11 @@ impl Header {
         } else {
             0
         };
-        // Under another delimiter, a line inside a later quoted value can look like a header too.
+        let is_regular =
+            row_index == 0 && field_counts.iter().all(|&count| count == field_counts[0]);
+        // Under another delimiter, a later value or a line inside it can look like a header too.
         let expected_count = count_expected(cells);
-        let position_score = if expected_count > 1 {
+        let position_score = if expected_count > 1 || (is_regular && cells.len() > 1) {
             SAMPLE_ROW_COUNT - row_index
         } else {
             0
@@ -62,12 +66,23 @@ impl Header {
             row_index,
             cells: cells.clone(),
             field_count: field_counts[row_index],
+            is_regular,
             title_rows: (rows[..row_index].iter().cloned().enumerate())
                 .filter(|(_, row)| !row.is_empty())
                 .collect(),
             data_rows: rows[row_index + 1..].to_vec(),
             score: [expected_count, position_score, split_row_count, cells.len()],
         })
+    }
+
+    /// Returns whether this header has no expected column, and `sample` is also a valid file of one
+    /// column, whose name is the first title.
+    pub fn may_be_single_column_value(&self, sample: &[u8]) -> bool {
+        let [expected_count, ..] = self.score;
+        expected_count == 0
+            && (self.title_rows.first()).is_some_and(|(_, title)| !title[0].starts_with("sep="))
+            && Self::find(sample, b',', &[])
+                .is_some_and(|header| header.is_regular && header.field_count == 1)
     }
 
     /// Returns whether `title` could be a data row: it has an identifier in the key column, it shares
@@ -87,7 +102,7 @@ impl Header {
         let similar_count = similar_titles.count();
         let has_identifier = |row: &[String]| {
             let key = key_index.and_then(|index| row.get(index));
-            key.is_some_and(|key| has_digit(key) && !key.trim().contains(' '))
+            key.is_some_and(|key| is_identifier(key))
         };
         let is_keyed = has_identifier(title)
             && (filled_indexes.len() > 1 || similar_count > 1)
@@ -101,6 +116,11 @@ impl Header {
             || (data_rows.chain([&self.cells]).any(has_same_cells)
                 && (similar_count > 1 || filled_indexes.iter().any(is_like_column)))
     }
+}
+
+/// Returns whether `cell` is one word with a digit, unlike a label or a sentence.
+pub fn is_identifier(cell: &str) -> bool {
+    has_digit(cell) && !cell.trim().contains(' ')
 }
 
 pub fn has_digit(cell: &str) -> bool {

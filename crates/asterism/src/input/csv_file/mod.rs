@@ -16,7 +16,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use asterism_deployment::escape_control_characters;
 use csv::{ByteRecord, ErrorKind, Reader, ReaderBuilder, StringRecord};
 
-use self::header::{Header, has_digit, list_filled_indexes};
+use self::header::{Header, list_filled_indexes};
+pub use self::header::{has_digit, is_identifier};
 use self::validator::{LineCounter, RowValidator};
 use crate::terminal::format_list;
 
@@ -34,6 +35,8 @@ pub struct CsvFile {
     key_index: Option<usize>,
     /// The fields of the header, with those after its last name.
     header_width: usize,
+    /// Most rows fill a field after the header's last name.
+    has_unnamed_column: bool,
     delimiter: u8,
     is_padded: bool,
     /// The filled cells of the last title line above the header.
@@ -62,6 +65,15 @@ impl CsvFile {
             .filter_map(|&delimiter| Header::find(&sample, delimiter, expected_columns))
             .max_by_key(|header| header.score);
         let delimiter = (header.as_ref()).map_or(delimiters[0], |header| header.delimiter);
+        if let Some(header) = header.as_ref().filter(|_| delimiters.len() > 1) {
+            ensure!(
+                !header.may_be_single_column_value(&sample),
+                "{} has either one column, or a title and the delimiter {:?}; pass --delimiter \
+                 with ',' or that character",
+                path.display(),
+                char::from(delimiter)
+            );
+        }
         let text = RowValidator::new(Cursor::new(sample).chain(text), delimiter);
         let text: Box<dyn Read + Send> = Box::new(text);
         let mut file = Self {
@@ -72,6 +84,7 @@ impl CsvFile {
             folded_columns: Vec::new(),
             key_index: None,
             header_width: 0,
+            has_unnamed_column: false,
             is_padded: false,
             title_indexes: None,
             record: StringRecord::new(),
@@ -86,13 +99,33 @@ impl CsvFile {
         file.key_index = (expected_columns.first()).and_then(|name| file.find_column(name).ok());
         // Unless most rows fill the unnamed columns, a cell there comes from a stray delimiter.
         let wide_rows = (header.data_rows.iter()).filter(|row| row.len() > header.cells.len());
-        file.header_width = match 2 * wide_rows.count() > header.data_rows.len() {
-            true => header.field_count,
-            false => header.cells.len(),
-        };
+        file.has_unnamed_column = 2 * wide_rows.count() > header.data_rows.len();
+        file.header_width = header.field_count;
         file.is_padded = header.cells.iter().any(|cell| cell.trim() != cell);
         file.skip_header(&header)?;
+        file.validate_header(&header.cells)?;
         Ok(file)
+    }
+
+    /// Names match despite these characters, which would then stay in the values.
+    fn validate_header(&self, cells: &[String]) -> Result<()> {
+        let text = cells.concat();
+        ensure!(
+            !text.contains('\0'),
+            "{}: the header has NUL bytes, like UTF-16 without a byte order mark; save the file as \
+             \"CSV UTF-8\"",
+            self.format_location()
+        );
+        for delimiter in DELIMITERS.map(char::from) {
+            ensure!(
+                text.trim().trim_matches(delimiter) == text.trim(),
+                "{}: the header starts or ends with {delimiter:?}, but the delimiter is {:?}; \
+                 remove that character from the ends of all lines",
+                self.format_location(),
+                char::from(self.delimiter)
+            );
+        }
+        Ok(())
     }
 
     fn skip_header(&mut self, header: &Header) -> Result<()> {
@@ -207,7 +240,7 @@ impl CsvFile {
                     "{}: the header repeats after a line that looks like a title; delete both",
                     self.format_location()
                 );
-            } else if !self.record.iter().all(is_blank) {
+            } else if !self.is_empty_row() {
                 ensure!(
                     !self.resembles_header(self.record.iter()),
                     "{}: the line is a header that differs from the first, {:?}; give each header \
@@ -220,6 +253,12 @@ impl CsvFile {
             }
         }
         Ok(false)
+    }
+
+    /// The parser skips empty lines, so a row of one empty field was `""`, which is a value.
+    fn is_empty_row(&self) -> bool {
+        let is_empty_value = self.header_width == 1 && self.record.iter().eq([""]);
+        self.record.iter().all(is_blank) && !is_empty_value
     }
 
     /// A concatenation leaves a byte order mark in the first cell, which is punctuation here.
@@ -288,11 +327,9 @@ impl CsvFile {
 
     fn normalize_record(&mut self) -> Result<()> {
         let (field_count, column_count) = (self.record.len(), self.columns.len());
-        // Beside an unnamed column, a surplus field may be a delimiter inside a value.
-        let has_surplus = match self.header_width > column_count {
-            true => field_count > self.header_width,
-            false => !self.record.iter().skip(column_count).all(is_blank),
-        };
+        // Even an empty surplus field may come from a delimiter inside an earlier value.
+        let has_surplus = field_count > self.header_width
+            || !(self.has_unnamed_column || self.record.iter().skip(column_count).all(is_blank));
         ensure!(
             field_count >= column_count && !has_surplus,
             "{}: the row has {field_count} fields, expected {column_count} as in the header",

@@ -260,3 +260,56 @@ fn ambiguous_rows_are_refused_with_their_line_under_any_line_break() {
         }
     }
 }
+
+#[test]
+fn surplus_field_is_refused_even_if_the_last_field_is_empty() {
+    let error = read_rows(b"client_id,locale,note\n1,1,250,\n", &COLUMNS).unwrap_err();
+    let expected = "line 2: the row has 4 fields, expected 3";
+    assert!(error.to_string().contains(expected), "{error}");
+}
+
+#[test]
+fn header_of_another_encoding_or_delimiter_is_refused() {
+    let units = || "client_id,locale\n1,a".encode_utf16();
+    for (contents, expected) in [
+        (units().flat_map(u16::to_be_bytes).collect(), "NUL bytes"),
+        (units().flat_map(u16::to_le_bytes).collect(), "NUL bytes"),
+        (b"client_id,locale;;\r\n1,a;;\r\n".to_vec(), "with ';'"),
+        (b"|client_id,locale\n|1,a\n".to_vec(), "with '|'"),
+    ] {
+        let error = read_rows(&contents, &COLUMNS).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+/// Returns the column names and the row count of a file without a key column.
+fn read_shape(contents: &str, delimiter: Option<u8>) -> Result<(String, usize)> {
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, contents)?;
+    let mut csv = CsvFile::open(file.path(), &COLUMNS[..1], delimiter)?;
+    let mut row_count = 0;
+    while csv.advance_record()? {
+        row_count += 1;
+    }
+    Ok((csv.columns().join(","), row_count))
+}
+
+#[test]
+fn delimiter_inside_values_does_not_turn_the_header_into_a_title() {
+    for contents in ["a,b\nen;q=1,\nde;q=2,x\n", "sep=;\na;b\nx;y\nx;z\n"] {
+        assert_eq!(read_shape(contents, None).unwrap(), ("a,b".into(), 2));
+    }
+    let contents = "agent\nx;y\nv;w\n";
+    let error = read_shape(contents, None).unwrap_err();
+    assert!(error.to_string().contains("--delimiter"), "{error}");
+    for (delimiter, columns, row_count) in [(b',', "agent", 2), (b';', "x,y", 1)] {
+        let shape = read_shape(contents, Some(delimiter)).unwrap();
+        assert_eq!(shape, (columns.into(), row_count));
+    }
+}
+
+#[test]
+fn quoted_empty_value_of_the_only_column_is_a_row() {
+    let shape = read_shape("engine\r\nddg\r\n\"\"\r\n\r\n\"\"\r\n", None).unwrap();
+    assert_eq!(shape, ("engine".into(), 3));
+}
