@@ -110,7 +110,7 @@ export class Sender {
   private async prepareMeasurements(pass: Pass): Promise<void> {
     const nowMs = this.config.readUnixMs();
     const state = await this.stored.readState();
-    let announcement = this.timers.getAnnouncement(nowMs);
+    let announcement = this.timers.getAnnouncement(nowMs, state.hasUnassignedSingleValue());
     try {
       if (!announcement && state.needsCurrentEpoch(nowMs))
         announcement = await pass.getAnnouncement();

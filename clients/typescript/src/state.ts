@@ -198,6 +198,12 @@ export class State {
     }
   }
 
+  hasUnassignedSingleValue(): boolean {
+    return this.listPendingEntries().some(
+      (entry) => this.getMetric(entry).mode !== "all_values" && entry.epoch === undefined,
+    );
+  }
+
   /** Whether `expireSingleValues` needs the exact time of the services. */
   hasUndecidedSingleValue(): boolean {
     return this.listUndecidedSingleValues().length > 0;

@@ -2,6 +2,7 @@
 
 import type { Config } from "./config.js";
 import type { Announcement } from "./delivery-path.js";
+import { MAX_CLOCK_ERROR_MS } from "./protocol/schedule.js";
 import { drawInteger } from "./random.js";
 import type { Service } from "./transport.js";
 
@@ -14,7 +15,7 @@ type Pause = Service | `${Service} ${string}` | "upload_interval" | "overload";
 export class Timers {
   private readonly retries = new Map<Step, { dueMs: number; failureCount: number }>();
   private readonly pauseEndsMs = new Map<Pause, number>();
-  private validated?: { announcement: Announcement; expiryMs: number };
+  private validated?: { announcement: Announcement; expiryMs: number; earliestRolloverMs: number };
   private latestMs = -Infinity;
 
   constructor(private readonly config: Config) {}
@@ -36,17 +37,20 @@ export class Timers {
     this.invalidateAnnouncement();
   }
 
-  getAnnouncement(nowMs: number): Announcement | undefined {
-    return this.validated && nowMs < this.validated.expiryMs
-      ? this.validated.announcement
-      : undefined;
+  /** Under an outdated announcement, a new epoch's first single value would be dropped as a second. */
+  getAnnouncement(nowMs: number, hasSingleValue: boolean): Announcement | undefined {
+    if (!this.validated) return undefined;
+    const { announcement, expiryMs, earliestRolloverMs } = this.validated;
+    const isOutdated = expiryMs <= nowMs || (hasSingleValue && earliestRolloverMs <= nowMs);
+    return isOutdated ? undefined : announcement;
   }
 
   cacheAnnouncement(announcement: Announcement, nowMs: number): void {
     const { schedule, maxIntervalMs } = this.config;
     const endMs = schedule.getStartMs(announcement.epoch + 1);
     const expiryMs = Math.min(nowMs + maxIntervalMs, nowMs < endMs ? endMs : Infinity);
-    this.validated = { announcement, expiryMs };
+    const earliestRolloverMs = nowMs + endMs - announcement.serviceMs[1] - MAX_CLOCK_ERROR_MS;
+    this.validated = { announcement, expiryMs, earliestRolloverMs };
   }
 
   invalidateAnnouncement(): void {

@@ -99,3 +99,18 @@ test("a failed request for the time neither blocks a session nor moves a value",
   const times = [-60, HOUR_S - 1].map((timeS): Time => [timeS, 120]);
   assert.equal(await recordTwice(mock, times, true), "expired");
 });
+
+test("an announcement from before the rollover drops no value of the next epoch", async () => {
+  for (const errorS of [0, -120, 120]) {
+    for (const mock of [new Mock(), new MockRelays()]) {
+      Object.assign(mock, { registeredMetrics: metrics, clockErrorMs: errorS * 1000 });
+      const client = await mock.openClient({ metrics });
+      for (const timeS of [-20, 20]) {
+        mock.trueMs = SCHEDULE.getStartMs(101) + timeS * 1000;
+        await client.record("m0", ["es"]);
+        await client.flush();
+      }
+      assert.deepEqual(mock.listEpochs(), [100, 101], `${errorS} s, ${mock.constructor.name}`);
+    }
+  }
+});

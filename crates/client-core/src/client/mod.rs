@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Mode};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -218,6 +218,10 @@ impl ClientCore {
             return Err(ClientError::QueueFull(max_count));
         }
         partition.push_measurement(metric, values, self.uptime_ms, now_ms);
+        if metric.mode() != Mode::AllValues && self.timers.earliest_rollover_ms <= now_ms {
+            // Otherwise the next epoch's first value could be dropped as this epoch's second.
+            self.timers.invalidate_epoch();
+        }
         if has_budget {
             (partition.get_session_budget()).observe_activity(&self.config.schedule, now_ms);
         }

@@ -246,6 +246,9 @@ impl ClientCore {
             &mut self.drops,
         );
         self.timers.validate_epoch(schedule.end_ms(epoch), now_ms);
+        let latest_ms = (announcement.time_ms.end()).saturating_add(MAX_CLOCK_OFFSET_MS);
+        self.timers.earliest_rollover_ms =
+            now_ms.saturating_add(schedule.end_ms(epoch).saturating_sub(latest_ms));
         if !is_pinned {
             self.timers.reset_preparation();
             self.mixing.replicas.clear_backoffs();

@@ -23,6 +23,8 @@ pub(super) struct Timers {
     pub was_busy: bool,
     pub latest_ms: u64,
     epoch_validity_ms: Range<u64>,
+    /// The local time from which the services may be in a later epoch than the announced one.
+    pub earliest_rollover_ms: u64,
     preparation: Backoff,
     save: Backoff,
     reports: BTreeMap<MetricId, Backoff>,
@@ -43,6 +45,7 @@ impl Timers {
             was_busy: false,
             latest_ms: 0,
             epoch_validity_ms: 0..0,
+            earliest_rollover_ms: 0,
             preparation: Backoff::default(),
             save: Backoff::default(),
             reports: BTreeMap::new(),

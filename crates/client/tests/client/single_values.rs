@@ -167,3 +167,22 @@ async fn paused_virtual_machine_moves_no_value_to_the_next_epoch() {
         assert_eq!(mock.extract_share_flags(SECOND_VALUES), [[true; 2]]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn announcement_from_before_the_rollover_drops_no_value_of_the_next_epoch() {
+    for mut config in [create_config(), create_relay_config()] {
+        config.metrics = create_config_with_mode(Mode::SingleValue).metrics;
+        for error_s in [0, -120, 120] {
+            let relays = create_relays();
+            relays.mock.lock().client_clock_error_ms = error_s * 1000;
+            let client = relays.open_client(config.clone(), &MemoryStore::default());
+            for delay in [6 * DAY - 20 * SECOND, 40 * SECOND] {
+                sleep(delay).await;
+                client.record("m0", &FIRST_VALUES).unwrap();
+                timeout(DAY, client.flush()).await.unwrap();
+            }
+            let case = format!("error_s={error_s}, {:?}", config.relay_urls);
+            assert_eq!(relays.mock.list_epochs(), [100, 101], "{case}");
+        }
+    }
+}
