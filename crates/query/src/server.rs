@@ -49,6 +49,7 @@ impl OperatorServer {
             export_pool: ScanPool::default(),
             epoch_metrics: EpochMetrics::new(registry),
             retention: Retention::new(&config, cluster.clone(), registry).await?,
+            registration_lock: Default::default(),
             cluster,
         });
         let listener = Listener::bind(&config.listener)?;

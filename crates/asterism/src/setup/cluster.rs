@@ -7,6 +7,7 @@ use asterism_cluster::initialize_data_directory;
 use asterism_cluster_api::{ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, NodeId};
 use asterism_collector::read_verification_key;
 use asterism_deployment::ClusterFile;
+use asterism_query::documents::validate_definitions_size;
 use asterism_randomness::{RateLimitConfig, Seeding};
 use asterism_simulator::get_reference_metrics;
 
@@ -27,6 +28,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
         Some(path) => read_metrics(path).map(|list| (list.metrics, list.annotations))?,
         None => (get_reference_metrics(), Default::default()),
     };
+    validate_definitions_size(&metrics).map_err(anyhow::Error::msg)?;
     annotations.retain(|_, entry| !entry.is_empty());
     for (name, entry) in &annotations {
         (entry.validate_new_expiry(name)).map_err(anyhow::Error::msg)?;

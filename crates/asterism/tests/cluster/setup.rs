@@ -148,3 +148,13 @@ async fn default_grace_period_is_a_day_or_120_epochs() {
         );
     }
 }
+
+#[tokio::test]
+async fn init_refuses_definitions_above_the_response_limit_of_clients() {
+    let directory = TestDirectory::new();
+    let attributes = String::from_iter((0..16).map(|index| format!("{{name='a{index:0127}'}},")));
+    let tables =
+        (0..7000).map(|index| format!("[[metric]]\nname='m{index}'\nattributes=[{attributes}]\n"));
+    std::fs::write(directory.get_path("wide.toml"), String::from_iter(tables)).unwrap();
+    (directory.assert_failure("init --directory out --metrics wide.toml", "bytes of JSON")).await;
+}

@@ -182,6 +182,22 @@ pub struct MetricList {
     pub annotations: BTreeMap<String, MetricAnnotations>,
 }
 
+/// Fails if the definitions of the active `metrics` are too large for a collector's `/v1/config`.
+pub fn validate_definitions_size<'a>(
+    metrics: impl IntoIterator<Item = &'a Metric>,
+) -> Result<(), String> {
+    /// Clients read 16 MiB. The difference is for concurrent registrations at other nodes.
+    const MAX_SIZE_BYTES: usize = 12 << 20;
+    let json = serde_json::to_vec(&Vec::from_iter(metrics)).expect("a metric has a JSON form");
+    match json.len() {
+        ..=MAX_SIZE_BYTES => Ok(()),
+        size_bytes => Err(format!(
+            "the definitions of the active metrics would have {size_bytes} bytes of JSON, expected \
+             at most {MAX_SIZE_BYTES}, because clients download them; omit or retire some metrics"
+        )),
+    }
+}
+
 /// Every command of release 0.2 fails if `metrics` has a definition with buckets, so those
 /// definitions are in `numeric_metrics`.
 mod metric_lists {

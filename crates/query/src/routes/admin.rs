@@ -1,16 +1,19 @@
 //! One route per [`AdminCommand`]. Each answers 204 once the command is committed.
 
+use std::collections::BTreeSet;
+
 use asterism_cluster_api::{
     Acknowledgement, AdminCommand, AdminError, Member, NodeCommand, NodeId, Unavailable,
 };
 use asterism_http::{Problem, StatusCode};
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Metric};
 use axum::extract::State;
 
 use super::parameters::{JsonBody, Parameters, Segments};
 use super::{ServiceState, Services};
 use crate::documents::{
     ConfirmTimeRequest, ExpireRequest, MetricList, ReplicationFactorRequest, ShardCountRequest,
+    validate_definitions_size,
 };
 use crate::error::QueryError;
 use crate::health::fetch_status;
@@ -23,10 +26,17 @@ pub async fn apply_metrics(
     State(services): ServiceState,
     JsonBody(body): JsonBody<MetricList>,
 ) -> AdminResponse {
+    let _guard = services.registration_lock.lock().await;
+    let view = get_ready_view(services.cluster.as_ref())?;
+    let mut ids = BTreeSet::from_iter(view.metrics.iter().map(Metric::id));
+    let new_metrics = Vec::from_iter(body.metrics.iter().filter(|metric| ids.insert(metric.id())));
+    if !new_metrics.is_empty() {
+        validate_definitions_size(view.iterate_active_metrics().chain(new_metrics))
+            .map_err(|cause| build_problem(AdminError::Rejected(cause)))?;
+    }
     if body.annotations.is_empty() {
         return execute_command(&services, AdminCommand::ApplyMetrics(body.metrics)).await;
     }
-    let view = get_ready_view(services.cluster.as_ref())?;
     for (name, annotations) in &body.annotations {
         let metric = view.metrics.iter().find(|metric| metric.name() == name);
         let record = metric.and_then(|metric| view.metric_records.get(&metric.id()));

@@ -43,6 +43,8 @@ pub struct Services {
     pub export_pool: ScanPool,
     pub epoch_metrics: EpochMetrics,
     pub retention: Retention,
+    /// Held from the validation of a registration until the view includes it.
+    pub registration_lock: tokio::sync::Mutex<()>,
 }
 
 type ServiceState = State<Arc<Services>>;

@@ -320,3 +320,37 @@ async fn admin_errors_name_their_cause() {
     *fixture.cluster.command_error.lock() = Some(Unavailable::NoQuorum.into());
     assert_problem(apply_metrics(json!({"metrics": []})).await, 503, "majority").await;
 }
+
+#[tokio::test]
+async fn registration_keeps_the_active_definitions_below_the_response_limit_of_clients() {
+    let attributes = (0..16).map(|index| Attribute::new(format!("a{index:0127}"), 1));
+    let attributes = Vec::from_iter(attributes);
+    let create_metric =
+        |index| Metric::new(format!("m{index:05}"), 50, attributes.clone()).unwrap();
+    let fitting_count = (12 << 20) / (json!(create_metric(0)).to_string().len() + 1);
+    let fixture = Fixture::start().await;
+    let metrics = (1..fitting_count).map(create_metric);
+    (fixture.cluster).update_view(|view| view.metrics = metrics.collect());
+    let apply_metrics = async |indexes: &[usize]| {
+        let metrics = Vec::from_iter(indexes.iter().copied().map(create_metric));
+        let request = fixture
+            .build_request(Method::POST, "/v1/metrics")
+            .bearer_auth(ADMIN_TOKEN);
+        request
+            .json(&json!({"metrics": metrics}))
+            .send()
+            .await
+            .unwrap()
+    };
+    assert_eq!(apply_metrics(&[0, 1]).await.status(), 204);
+    assert_problem(apply_metrics(&[0, fitting_count]).await, 422, "retire").await;
+
+    // An earlier release had no limit, and its registrations are still safe to repeat.
+    let metrics = (0..=fitting_count).map(create_metric);
+    (fixture.cluster).update_view(|view| view.metrics = metrics.collect());
+    assert_eq!(apply_metrics(&[0]).await.status(), 204);
+
+    let retired_metrics = [0, 1].map(|index| (create_metric(index).id(), Epoch(0)));
+    (fixture.cluster).update_view(|view| view.retired_metrics = retired_metrics.into());
+    assert_eq!(apply_metrics(&[0, fitting_count + 1]).await.status(), 204);
+}
