@@ -11,16 +11,13 @@ import {
   FetchTransport,
   ObliviousTransport,
   type ClientOptions,
+  type StateStore,
   type Transport,
 } from "../src/index.js";
 import { hasProblemType } from "../src/errors.js";
-import { FileStore } from "../src/stores/file.js";
 import { retryAssertion, startCluster } from "./harness/cluster.js";
 import { createTemporaryDirectory, PACKAGE_DIRECTORY, runCommand } from "./harness/processes.js";
 import { createTraffic, startProxies } from "./harness/proxy.js";
-
-const profilesDirectory = createTemporaryDirectory();
-let profileCount = 0;
 
 test("Oblivious HTTP through the relay and the gateway", async (context) => {
   const cluster = await startCluster(context);
@@ -119,7 +116,7 @@ test("a held report is sent after its key is destroyed, and is accepted", async 
 
 test("one store that alternates between two clusters is one client in each", async (context) => {
   const clusters = [await startCluster(context), await startCluster(context, { lengthS: 86_400 })];
-  const store = new FileStore(createTemporaryDirectory());
+  const store = createMemoryStore();
   for (let index = 0; index < 100; index++) {
     const client = await Client.open({ ...clusters[index % 2].clientOptions, store });
     await client.record("language", ["node", "es-MX"]);
@@ -147,7 +144,7 @@ test("the client recognizes a collector's own refusals", async (context) => {
     };
     const client = await Client.open({
       ...clientOptions,
-      store: new FileStore(createTemporaryDirectory()),
+      store: createMemoryStore(),
       transport: { sendRequest },
       onDrop: (drop) => (reason = drop.reason),
       onError: (error) => (closedEpoch = hasProblemType(error, "epoch-closed") && error.epoch),
@@ -226,12 +223,23 @@ test("the packed package installs outside the checkout, with types and example",
   });
 });
 
+/** With `FileStore`, this file's duration would be that of thousands of consecutive fsyncs. */
+function createMemoryStore(): StateStore {
+  let state: string | undefined;
+  return {
+    readState: () => Promise.resolve(state),
+    updateState(transform) {
+      state = transform(state);
+      return Promise.resolve();
+    },
+  };
+}
+
 async function reportFromNewProfile(options: Omit<ClientOptions, "store">): Promise<void> {
   const messages: string[] = [];
-  const store = new FileStore(join(profilesDirectory, `${profileCount++}`));
   const client = await Client.open({
     ...options,
-    store,
+    store: createMemoryStore(),
     onError: (error) => messages.push(error.message),
   });
   await client.record("language", ["node", "ñ"]);

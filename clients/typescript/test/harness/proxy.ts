@@ -4,6 +4,8 @@ import { once } from "node:events";
 import { connect, createServer, type AddressInfo, type Socket } from "node:net";
 import type { TestContext } from "node:test";
 
+const STATUS_LINE = /^HTTP\/1\.1 .*\r\n/;
+
 export interface Traffic {
   connectionCount: number;
   /** In both directions. */
@@ -15,7 +17,12 @@ export function createTraffic(): Traffic {
   return { connectionCount: 0, byteCount: 0, preflightCount: 0 };
 }
 
-/** Returns the URL of a proxy for each of `targetUrls`. They add what they forward to `traffic`. */
+/**
+ * Returns the URL of a proxy for each of `targetUrls`. They add what they forward to `traffic`.
+ *
+ * Node's `fetch` closes a connection after 4 idle seconds, unless a response names another timeout.
+ * The proxies add one to plaintext responses, so that a slow machine causes no further connection.
+ */
 export function startProxies(
   context: TestContext,
   targetUrls: string[],
@@ -39,10 +46,12 @@ async function startProxy(
       [upstream, client],
     ]) {
       sockets.add(source.on("error", () => destination.destroy()));
-      source.pipe(destination);
+      source.on("end", () => destination.end());
       source.on("data", (chunk: Buffer) => {
         traffic.byteCount += chunk.length;
-        if (chunk.toString("latin1").startsWith("OPTIONS ")) traffic.preflightCount += 1;
+        const text = chunk.toString("latin1");
+        if (text.startsWith("OPTIONS ")) traffic.preflightCount += 1;
+        destination.write(text.replace(STATUS_LINE, "$&keep-alive: timeout=100\r\n"), "latin1");
       });
     }
   });
