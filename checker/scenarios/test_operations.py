@@ -173,14 +173,16 @@ def test_metrics_at_the_protocol_limits_reach_a_returning_node(create_scenario):
 
     def post_for_final_status(report):
         """An unknown metric gets 503 until the metadata's leader confirms that the collector is current."""
-        (status,) = client.post_reports(cluster.nodes[1].get_url("collector"), [report])
-        return None if status == 503 else status
+        url = cluster.nodes[1].get_url("collector")
+        response = client.send_collector_request(f"{url}/v1/reports", report, 10)
+        return None if response.status == 503 and b"stale_metrics" in response.body else response
 
     cluster.kill_nodes(3)
     for metric, values in measurements.items():
         refused_report, *reports = seal_group(metric, 0, values, metric.threshold + 1)
         reports += seal_group(metric, 0, ("x", *values[1:]), metric.threshold - 1)
-        assert wait_until(partial(post_for_final_status, refused_report), "the status is not 503") == 422
+        response = wait_until(partial(post_for_final_status, refused_report), "the metrics are current", 15)
+        assert response.status == 422
         cluster.register_metric(metric)
         assert client.deliver_reports(reports[:1]) + client.deliver_reports(reports[1:]) == len(reports)
         client.recorder.record_event(Background(len(reports), len(reports)))

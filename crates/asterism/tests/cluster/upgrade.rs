@@ -110,6 +110,7 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
         for line in new_commands {
             upgrade.cluster.directory.run_command(line).await;
         }
+        wait_for_close(&upgrade.cluster, 0).await;
         upgrade.upgrade_relays(sender).await;
     };
     upgrade.run_under_load(fleets, upgrade_processes).await;
@@ -381,14 +382,19 @@ async fn check_command_is_refused(cluster: &TestCluster, line: &str) {
     assert!(!output.unwrap().status.success(), "{line}");
 }
 
-async fn check_closed_epoch(cluster: &TestCluster, epoch: u32, counts: &BTreeMap<String, u64>) {
-    let path = format!("/v1/epochs/{epoch}");
+async fn wait_for_close(cluster: &TestCluster, epoch: u32) {
     let schedule = cluster.get_collector_config().await.schedule();
     let remaining_ms = schedule
         .close_ms(Epoch(epoch))
         .saturating_sub(read_unix_ms());
     tokio::time::sleep(Duration::from_millis(remaining_ms)).await;
+    let path = format!("/v1/epochs/{epoch}");
     cluster.wait_for_field(&path, "/state", "closed").await;
+}
+
+async fn check_closed_epoch(cluster: &TestCluster, epoch: u32, counts: &BTreeMap<String, u64>) {
+    wait_for_close(cluster, epoch).await;
+    let path = format!("/v1/epochs/{epoch}");
     cluster.wait_for_field(&path, "/is_incomplete", false).await;
     for field in ["pending_deletions", "pending_relays"] {
         let pointer = format!("/epochs/{epoch}/{field}");
