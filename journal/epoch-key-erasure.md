@@ -24,6 +24,7 @@ of the node, and each start and close of an epoch. The choice was made by reason
 |---|---|
 | Log segments and the checkpoint of the metadata | The erasure, also on a node that has left the group |
 | Former replicas and disks, and damaged logs | The sweep, for which the confirmation now waits. It used to wait for every replica of the node, so one lost shard would have blocked all confirmations. It now runs per log. |
+| A storage node's [copy of the metadata](epoch-unknown-to-the-survivor.md) | The next copy, and the overwrite for which the confirmation waits |
 | A snapshot in transfer | The erasure waits for its end, and a failed removal is retried |
 | The metadata of a removed node, with the keys of open epochs | The removal waits for the erasure, if the node is up |
 | Shard logs and checkpoints, with recovered layer keys | The deletion of `epochs/EPOCH/`, as before |

@@ -6,8 +6,8 @@
 
 **Cause.** Shards and result files name a metric by its index. The recovery shortened the list, and repaired it only from shards that had lost their majority.
 
-**Fix.** Each node keeps the metric list in `node-state`, and the recovery takes the longest one that continues the survivor's. In result files from a backup, the indexes beyond that list are not served.
+**Fix.** Each node stores [a copy of the metadata](epoch-unknown-to-the-survivor.md), and the recovery takes the latest metric list that continues the survivor's. In result files from a backup, the indexes beyond that list are not served.
 
 **Test.** `epoch_and_metric_that_only_a_node_without_metadata_knows_are_kept`.
 
-**Cost.** `node-state` grows by the metric definitions.
+**Cost.** That of the stored copy.

@@ -25,6 +25,7 @@ use crate::log::{
 };
 use crate::message::RollbackRisk;
 use crate::metadata::{Metadata, ResultId};
+use crate::metadata_copy::MetadataCopy;
 use crate::node_state::{NodeState, ReplicaRecord, update_origin};
 use crate::stored::WithPath;
 use crate::tuning::{READ_RETRY_COUNT, READ_RETRY_DELAY_MS, Tuning};
@@ -111,6 +112,7 @@ pub(crate) struct StoredNode {
     /// Random for each start.
     pub boot_id: u64,
     pub state: NodeState,
+    pub metadata_copy: MetadataCopy,
     /// The epochs that have a directory.
     pub epochs: BTreeSet<Epoch>,
     pub results: BTreeSet<ResultId>,
@@ -162,6 +164,7 @@ impl StoredNode {
         let mut stored = Self {
             boot_id: context.rng.random(),
             state: read_state(disk, context, &is_damage)?,
+            metadata_copy: MetadataCopy::read_files(disk, &is_damage)?,
             epochs: list_epochs(disk)?,
             results: list_results(disk, &inventory.files)?,
             logs: BTreeMap::new(),

@@ -1,6 +1,6 @@
 //! Keeps the epochs' keys out of freed disk blocks.
 //!
-//! The log segments and the checkpoints of the metadata hold those keys. Zeros in such a file would
+//! The log segments, checkpoints and copies of the metadata hold those keys. Zeros in such a file would
 //! be damage after a crash, so its removal only moves it to a directory whose files are overwritten later.
 
 use std::io::{ErrorKind, Result};

@@ -5,6 +5,7 @@
 //! anchor                                     empty; its inode tells the directory from a copy
 //! reserve                                    released when the disk is full
 //! metadata/DISK/…                            as below
+//! metadata-copy/SEQUENCE                     the last adopted metadata, for a recovery
 //! obsolete/NAME                              removed files of the metadata, until they are overwritten
 //! epochs/EPOCH/closed                        stands for a tombstone that is not saved yet
 //! epochs/EPOCH/DISK/log/POSITION             log segments
@@ -30,6 +31,7 @@ pub(crate) const ANCHOR_FILE: &str = "anchor";
 pub(crate) const RESERVE_FILE: &str = "reserve";
 pub(crate) const EPOCHS_DIRECTORY: &str = "epochs";
 pub(crate) const RESULTS_DIRECTORY: &str = "results";
+pub(crate) const METADATA_COPY_DIRECTORY: &str = "metadata-copy";
 pub(crate) const OBSOLETE_DIRECTORY: &str = "obsolete";
 /// Holds result files during their download.
 pub(crate) const DOWNLOADS_DIRECTORY: &str = "downloads";
@@ -55,7 +57,10 @@ pub(crate) fn get_entry_type(path: &Path) -> Option<EntryType> {
             Some(Directory)
         }
         [DOWNLOADS_DIRECTORY, DOWNLOAD_FILE] => Some(File),
-        [OBSOLETE_DIRECTORY] => Some(Directory),
+        [OBSOLETE_DIRECTORY | METADATA_COPY_DIRECTORY] => Some(Directory),
+        [METADATA_COPY_DIRECTORY, name] => {
+            parse_hex_name(name.strip_suffix(".tmp").unwrap_or(name)).map(|_| File)
+        }
         [OBSOLETE_DIRECTORY, name] => parse_hex_name(name).map(|_| File),
         [EPOCHS_DIRECTORY | RESULTS_DIRECTORY, epoch, ..] if !is_epoch(epoch) => None,
         [EPOCHS_DIRECTORY | RESULTS_DIRECTORY, _] => Some(Directory),
@@ -96,13 +101,14 @@ fn get_type_in_disk_directory(names: &[&str]) -> Option<EntryType> {
     }
 }
 
-/// Returns whether the file at `path` is a log segment or a checkpoint of the metadata.
+/// Returns whether the file at `path` is a log segment, a checkpoint or a copy of the metadata.
 pub(crate) fn may_hold_key(path: &Path) -> bool {
     let name = path.file_name().and_then(|name| name.to_str());
-    path.starts_with("metadata")
-        && name.is_some_and(|name| {
-            parse_hex_name(name).is_some() || FileSet::parse_name(name).is_some()
-        })
+    path.starts_with(METADATA_COPY_DIRECTORY)
+        || path.starts_with("metadata")
+            && name.is_some_and(|name| {
+                parse_hex_name(name).is_some() || FileSet::parse_name(name).is_some()
+            })
 }
 
 /// Parses the name of a disk, a file set or a log segment.

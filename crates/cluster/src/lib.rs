@@ -19,7 +19,7 @@
 //! | `disk_monitor` | Free space and disk failures |
 //! | `reserve_file` | Space that is released on a full disk |
 //! | `peers`, `metadata_sync` | The other nodes, and this node's copy of the metadata |
-//! | `state_file`, `boot` | Save the node state, and read the data directory at the start |
+//! | `state_file`, `boot` | Save the node state and the metadata, and read the data directory at the start |
 //! | `context` | The time, random numbers, and the queues of the components' effects |
 //! | `calls` | Requests to other nodes that await a response |
 //! | `event` | The inputs and the outputs of the node |
@@ -47,6 +47,7 @@ mod layout;
 mod log;
 mod message;
 mod metadata;
+mod metadata_copy;
 mod metadata_sync;
 mod node;
 mod node_state;

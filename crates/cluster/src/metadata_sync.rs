@@ -117,6 +117,8 @@ impl MetadataSync {
             tracing::info!(version = %metadata.cluster_version, "the cluster version changed");
             state.current.cluster_version = metadata.cluster_version;
         }
+        let copy = metadata.create_stored_copy(state.current.node_id);
+        state.metadata_copy.set_metadata(Some(copy));
         if self.metadata.replace(metadata.clone()).is_none() {
             self.starting_since_ms = now_ms;
         }
@@ -124,7 +126,8 @@ impl MetadataSync {
     }
 
     /// Drops a copy of the metadata that belongs to a lost history, and reads it again.
-    pub fn forget_metadata(&mut self, context: &mut Context) {
+    pub fn forget_metadata(&mut self, context: &mut Context, state: &mut StateFile) {
+        state.metadata_copy.set_metadata(None);
         self.metadata = None;
         self.known_version = FIRST_VERSION;
         self.revoke_readiness(context);

@@ -1,9 +1,10 @@
-//! Saves the node state. An action that depends on a change waits until it is saved.
+//! Saves the node state and the copy of the metadata. An action that depends on a change waits until it is saved.
 
 use asterism_storage::Result;
 
 use crate::context::Context;
 use crate::job::Task;
+use crate::metadata_copy::MetadataCopy;
 use crate::node_state::NodeState;
 use crate::time::Interval;
 
@@ -11,15 +12,17 @@ const SAVE_INTERVAL_MS: u64 = 1000;
 
 pub(crate) struct StateFile {
     pub current: NodeState,
+    pub metadata_copy: MetadataCopy,
     saved: Option<Box<NodeState>>,
     is_saving: bool,
     save_interval: Interval,
 }
 
 impl StateFile {
-    pub fn new(current: NodeState) -> Self {
+    pub fn new(current: NodeState, metadata_copy: MetadataCopy) -> Self {
         Self {
             current,
+            metadata_copy,
             saved: None,
             is_saving: false,
             save_interval: Interval::default(),
@@ -41,10 +44,11 @@ impl StateFile {
             && self
                 .save_interval
                 .poll_due(context.now_ms(), SAVE_INTERVAL_MS)
-            && self.saved() != Some(&self.current)
+            && (self.saved() != Some(&self.current) || !self.metadata_copy.is_saved())
         {
             self.is_saving = true;
-            context.start_job(Task::SaveState(Box::new(self.current.clone())));
+            let copy = self.metadata_copy.start_save();
+            context.start_job(Task::SaveState(Box::new(self.current.clone()), copy));
         }
     }
 
@@ -52,6 +56,7 @@ impl StateFile {
     pub fn finish_save(&mut self, result: Result<Box<NodeState>>) -> Result<bool> {
         self.is_saving = false;
         let state = result?;
+        self.metadata_copy.finish_save();
         let has_changed = self
             .saved()
             .is_some_and(|saved| saved.rollback != state.rollback);

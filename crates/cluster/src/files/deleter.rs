@@ -73,7 +73,9 @@ impl Deleter {
 
     /// Returns whether any file may have sealed data or a secret of `epoch`.
     pub fn may_store_epoch(&self, state: &StateFile, epoch: Epoch) -> bool {
-        self.stored_epochs.contains(&epoch) || self.key_eraser.may_store_key(&state.current, epoch)
+        self.stored_epochs.contains(&epoch)
+            || self.key_eraser.may_store_key(&state.current, epoch)
+            || state.metadata_copy.may_store_key(epoch)
     }
 
     /// Returns the epochs that delay this node's confirmation of a deletion, or its removal.
@@ -112,7 +114,7 @@ impl Deleter {
     pub fn handle_tick(
         &mut self,
         context: &mut Context,
-        state: &StateFile,
+        state: &mut StateFile,
         sync: &MetadataSync,
         peers: &PeerTable,
         replicas: &mut ReplicaSet,
@@ -130,7 +132,8 @@ impl Deleter {
         {
             self.key_eraser.poll_completion(replicas);
         }
-        self.key_eraser.poll_overwrite(context);
+        self.key_eraser
+            .poll_overwrite(context, &mut state.metadata_copy);
         let (now_ms, log_bytes) = (context.now_ms(), replicas.sum_log_sizes());
         if log_bytes != self.last_log_write.0 {
             self.last_log_write = (log_bytes, now_ms);
@@ -207,8 +210,14 @@ impl Deleter {
         }
     }
 
-    pub fn finish_overwrite(&mut self, context: &mut Context, result: Result<()>) {
-        self.key_eraser.finish_overwrite(context, result);
+    pub fn finish_overwrite(
+        &mut self,
+        context: &mut Context,
+        state: &mut StateFile,
+        result: Result<()>,
+    ) {
+        self.key_eraser
+            .finish_overwrite(context, &mut state.metadata_copy, result);
     }
 
     fn start_sweep(

@@ -13,6 +13,7 @@ use crate::context::{Context, Signal};
 use crate::ids::{LogId, RaftGroupId, ReplicaId};
 use crate::job::Task;
 use crate::metadata::{Metadata, Tombstone};
+use crate::metadata_copy::MetadataCopy;
 use crate::node_state::NodeState;
 use crate::replica::{ReplicaSet, SnapshotState};
 
@@ -32,6 +33,7 @@ pub(super) struct KeyEraser {
     /// `removed` at the start of the overwrite in progress.
     overwritten: Option<Tombstone>,
     is_overwriting: bool,
+    has_overwrite_failed: bool,
     next_overwrite_ms: u64,
 }
 
@@ -83,16 +85,27 @@ impl KeyEraser {
         }
     }
 
-    pub fn poll_overwrite(&mut self, context: &mut Context) {
-        if !self.is_overwriting && context.now_ms() >= self.next_overwrite_ms {
+    pub fn poll_overwrite(&mut self, context: &mut Context, copy: &mut MetadataCopy) {
+        let is_due = context.now_ms() >= self.next_overwrite_ms
+            || copy.needs_overwrite() && !self.has_overwrite_failed;
+        if !self.is_overwriting && is_due {
+            copy.start_overwrite();
             self.next_overwrite_ms = context.now_ms() + OVERWRITE_INTERVAL_MS;
             (self.is_overwriting, self.overwritten) = (true, self.removed.clone());
             context.start_job(Task::EraseObsoleteFiles);
         }
     }
 
-    pub fn finish_overwrite(&mut self, context: &mut Context, result: Result<()>) {
-        self.is_overwriting = false;
+    pub fn finish_overwrite(
+        &mut self,
+        context: &mut Context,
+        copy: &mut MetadataCopy,
+        result: Result<()>,
+    ) {
+        (self.is_overwriting, self.has_overwrite_failed) = (false, result.is_err());
+        if result.is_ok() {
+            copy.finish_overwrite();
+        }
         match (result, self.overwritten.take()) {
             (Ok(()), None) => {}
             (Ok(()), closed) => (self.completed, self.removed) = (closed, None),

@@ -27,6 +27,7 @@ use crate::layout;
 use crate::log::{LogWrite, StoredEntry};
 use crate::message::Caller;
 use crate::metadata::ResultId;
+use crate::metadata_copy::CopyWrite;
 use crate::node_state::NodeState;
 
 const QUERY_QUEUE_COUNT: u16 = 8;
@@ -68,7 +69,7 @@ pub enum JobQueue {
 
 pub(crate) enum Task {
     WriteLog(LogId, DiskId, Box<LogWrite>),
-    SaveState(Box<NodeState>),
+    SaveState(Box<NodeState>, Option<CopyWrite>),
     MeasureSpace,
     ResizeReserve {
         size_bytes: u64,
@@ -150,7 +151,7 @@ impl Job {
     pub(crate) fn new(id: u64, task: Task) -> Self {
         let queue = match &task {
             Task::WriteLog(log, ..) => JobQueue::Log(*log),
-            Task::SaveState(_) => JobQueue::State,
+            Task::SaveState(..) => JobQueue::State,
             Task::MeasureSpace => JobQueue::DiskSpace,
             // On the replica's queue, no checkpoint can remove a file of a snapshot before it is open.
             Task::ReadManifest(group, ..)
@@ -196,7 +197,11 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
             let result = write.execute(disk);
             Outcome::LogWritten(log, disk_id, write, result)
         }
-        Task::SaveState(state) => Outcome::StateSaved(state.write_file(disk).map(|()| state)),
+        Task::SaveState(state, copy) => Outcome::StateSaved(
+            (copy.map_or(Ok(()), |copy| copy.write_files(disk)))
+                .and_then(|()| state.write_file(disk))
+                .map(|()| state),
+        ),
         Task::MeasureSpace => Outcome::SpaceMeasured {
             available_bytes: disk.get_available_bytes().ok(),
         },

@@ -245,6 +245,24 @@ impl Metadata {
             .filter(|record| record.member.is_storage && !record.is_draining)
     }
 
+    /// Returns whether `node` may store the epochs' keys outside a replica. The confirmation of a
+    /// deletion and the node's removal then wait for their erasure.
+    pub fn may_store_keys(&self, node: NodeId) -> bool {
+        self.iterate_storage_nodes()
+            .any(|record| record.member.id == node && record.disk_id.is_some())
+    }
+
+    /// Returns this state for the disk of `node`: without the keys, unless [`Self::may_store_keys`].
+    pub fn create_stored_copy(self: &Arc<Self>, node: NodeId) -> Arc<Self> {
+        let mut copy = self.clone();
+        if !self.may_store_keys(node) {
+            let copy = Arc::make_mut(&mut copy);
+            copy.epochs.clear();
+            copy.reserved_keys.clear();
+        }
+        copy
+    }
+
     pub fn is_current_disk(&self, node: NodeId, disk_id: DiskId) -> bool {
         self.members.get(&node).and_then(|record| record.disk_id) == Some(disk_id)
     }

@@ -117,15 +117,19 @@ impl Metadata {
         if metadata.members.contains_key(&survivor) && !metadata.placement.contains(survivor) {
             metadata.placement.retiring.push(survivor);
         }
-        let newer = surveys
-            .values()
-            .filter(|node| node.stored_members.0 > self.version);
-        let added_metrics =
-            newer.filter_map(|node| node.stored_metrics.strip_prefix(&self.metrics[..]));
-        let added_metrics = added_metrics.max_by_key(|metrics| metrics.len());
+        // A later copy that cannot replace this state, such as one without keys, still has the metrics.
+        let newest = (surveys.values())
+            .filter_map(|node| node.stored_metadata.as_deref())
+            .filter(|copy| copy.version > self.version && copy.metrics.starts_with(&self.metrics))
+            .max_by_key(|copy| copy.version)
+            .unwrap_or(self);
+        if self.supports_v3() {
+            metadata.retired_metrics = newest.retired_metrics.clone();
+            metadata.metric_records = newest.metric_records.clone();
+        }
         let changes = RecoveryChanges {
             lost_nodes: lost_nodes.clone(),
-            new_metrics: added_metrics.unwrap_or_default().to_vec(),
+            new_metrics: newest.metrics[self.metrics.len()..].to_vec(),
             ..RecoveryChanges::default()
         };
         metadata.apply_recovery(changes).expect(INVARIANT);

@@ -114,7 +114,10 @@ impl Node {
                 );
             }
             Outcome::PartDeleted(result) => self.deleter.finish_step(context, result),
-            Outcome::ObsoleteFilesErased(result) => self.deleter.finish_overwrite(context, result),
+            Outcome::ObsoleteFilesErased(result) => {
+                self.deleter
+                    .finish_overwrite(context, &mut self.state, result)
+            }
             Outcome::PartVerified(step, result) => {
                 if let (ScrubTarget::File(FileOwner::Result(id)), Ok(None)) = (step.target, &result)
                     && self.results.unreadable_results().contains(&id)

@@ -129,7 +129,7 @@ impl Node {
                 &state,
             ),
             clock: ConfirmedClock::new(state.clock),
-            state: StateFile::new(state),
+            state: StateFile::new(state, stored.metadata_copy),
             sync: MetadataSync::new(),
             disk: DiskMonitor::new(&context, stored.available_bytes, stored.reserve_file_bytes),
             results: ResultStore::new(stored.results),
@@ -368,7 +368,7 @@ impl Node {
         }
         self.deleter.handle_tick(
             context,
-            &self.state,
+            &mut self.state,
             &self.sync,
             &self.peers,
             &mut self.replicas,

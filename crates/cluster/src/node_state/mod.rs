@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use asterism_cluster_api::NodeId;
-use asterism_protocol::{Epoch, Metric};
+use asterism_protocol::Epoch;
 use asterism_storage::{Disk, FormatVersion, Result, StorageError};
 pub(crate) use origin::update_origin;
 use serde::{Deserialize, Serialize};
@@ -43,10 +43,6 @@ pub(crate) struct NodeState {
     pub cluster_version: FormatVersion,
     #[serde(default, with = "asterism_storage::since_v2")]
     pub rollback: RollbackRecord,
-    /// The metrics of `bootstrapped_version`. Shards and result files name them only by their index,
-    /// so a recovery from older metadata needs them.
-    #[serde(default, with = "asterism_storage::since_v4")]
-    pub metrics: Vec<Metric>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -117,7 +113,6 @@ impl NodeState {
             peer_disks: BTreeMap::new(),
             cluster_version: FormatVersion::V1,
             rollback: RollbackRecord::default(),
-            metrics: Vec::new(),
         }
     }
 

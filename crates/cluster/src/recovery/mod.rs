@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use asterism_cluster_api::NodeId;
-use asterism_protocol::{Epoch, Metric};
+use asterism_protocol::Epoch;
 use asterism_shard::{ShardAudit, ShardId};
 pub(crate) use plan::{Scope, Step, Surveys};
 use serde::{Deserialize, Serialize};
@@ -73,9 +73,9 @@ pub(crate) struct NodeSurvey {
     pub results: BTreeSet<ResultId>,
     /// By shard, how many row numbers the node's collector may have cached.
     pub key_counts: BTreeMap<(Epoch, ShardId), u64>,
-    /// The metrics of the version in `stored_members`.
+    /// The copy on the disk, if `metadata` is `None`. See [`Metadata::create_stored_copy`].
     #[serde(default, with = "asterism_storage::since_v4")]
-    pub stored_metrics: Vec<Metric>,
+    pub stored_metadata: Option<Arc<Metadata>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

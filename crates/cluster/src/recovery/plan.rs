@@ -287,8 +287,14 @@ impl Surveys {
         rng: &mut rand::rngs::StdRng,
     ) -> Result<Promotion, RecoveryError> {
         // A node's copy is committed, and may be ahead of every remaining log.
-        let newest = self.find_newest_metadata();
-        let base = newest
+        let stored_copies = self.0.iter().filter_map(|(&node, survey)| {
+            // The members would ignore a survivor that the copy has removed.
+            survey.stored_metadata.as_deref().filter(|copy| {
+                copy.may_store_keys(node) && copy.members.contains_key(&survivor.id.node())
+            })
+        });
+        let base = (stored_copies.chain(self.find_newest_metadata()))
+            .max_by_key(|copy| copy.version)
             .filter(|newest| newest.version >= inspected.version)
             .unwrap_or(inspected);
         check_lost_nodes(base, scope)?;

@@ -197,7 +197,7 @@ impl RollbackDetector {
             scope.record_fork(node, start, &lossy_logs);
         }
         if new_groups.contains(&RaftGroupId::Metadata) {
-            scope.sync.forget_metadata(scope.context);
+            scope.sync.forget_metadata(scope.context, scope.state);
             // Both histories may have created an epoch, with the same identities for its voters.
             if scope
                 .state

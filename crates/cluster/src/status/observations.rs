@@ -80,7 +80,9 @@ impl Inspector<'_> {
             replicas: replicas.collect(),
             results: self.results.iterate_stored().collect(),
             key_counts: key_counts.clone(),
-            stored_metrics: state.metrics.clone(),
+            stored_metadata: (self.state.metadata_copy.metadata())
+                .filter(|_| self.sync.metadata().is_none())
+                .cloned(),
         }
     }
 

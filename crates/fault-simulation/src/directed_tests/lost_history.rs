@@ -267,16 +267,57 @@ fn epoch_and_metric_that_only_a_node_without_metadata_knows_are_kept() {
 }
 
 #[test]
-#[should_panic(expected = "the intact shards are discarded")]
-fn known_issue_intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
+fn intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
     let mut simulation = start_cluster(4, 3, 60);
     let start_ms = simulation.scenario.schedule.start_ms(Epoch(1));
     simulation.schedule_event(start_ms + 3000 - simulation.now_ms, |simulation| {
         simulation.stop_faults()
     });
-    lose_metadata_logs(&mut simulation, start_ms + 25_000);
+    let loss_ms = start_ms + 25_000;
+    lose_metadata_logs(&mut simulation, loss_ms);
     simulation.run_for(5000);
     let process = simulation.select_ready_process().unwrap();
     let (counters, _) = simulation.read_results(process, Epoch(1));
-    assert!(counters.accepted > 0, "the intact shards are discarded");
+    let reports = simulation.model.reports.iter();
+    let acknowledged_count = reports
+        .filter(|tracked| tracked.report.epoch == Epoch(1))
+        .filter(|tracked| {
+            tracked
+                .acknowledged_ms
+                .is_some_and(|time_ms| time_ms <= loss_ms)
+        })
+        .count() as u64;
+    assert!(acknowledged_count > 0);
+    assert!(
+        counters.accepted >= acknowledged_count,
+        "the intact shards are discarded"
+    );
+    assert!(!simulation.is_incomplete(Epoch(1)));
+}
+
+#[test]
+fn retirement_that_the_survivor_missed_is_kept() {
+    for has_storage_copy in [true, false] {
+        let mut simulation = start_cluster(4, 3, 600);
+        simulation.inject_crash(SURVIVOR, 8000);
+        simulation.run_for(5000);
+        let metric = simulation.workload.metrics[0].clone();
+        let command = AdminCommand::RetireMetric(metric.name().into());
+        assert_eq!(simulation.send_command(VICTIMS[0], command), Some(Ok(())));
+        simulation.run_for(2000);
+        simulation.inject_crash(COLLECTOR, 100);
+        for id in VICTIMS {
+            match has_storage_copy {
+                true => simulation.damage_logs(id, "metadata"),
+                false => simulation.inject_empty_disk(id, 100),
+            }
+        }
+        simulation.run_outage();
+        simulation.run_recovery(SURVIVOR, &[]);
+        let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+        assert!(
+            view.retired_metrics.contains_key(&metric.id()),
+            "the metric is active, has_storage_copy={has_storage_copy}"
+        );
+    }
 }

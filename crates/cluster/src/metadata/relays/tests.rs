@@ -382,7 +382,7 @@ fn recovery_marks_an_epoch_whose_lost_close_may_not_have_waited_for_the_relays()
             replicas: BTreeMap::new(),
             results,
             key_counts: BTreeMap::new(),
-            stored_metrics: Vec::new(),
+            stored_metadata: None,
         }));
         let entry = &fixture.run_at(CLOSE_S + 1, "abc").epochs[0];
         assert_eq!(

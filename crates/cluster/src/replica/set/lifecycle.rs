@@ -63,9 +63,6 @@ impl ReplicaSet {
         }
         state.bootstrapped_version = state.bootstrapped_version.max(metadata.version);
         state.addresses = metadata.get_addresses();
-        if state.metrics != metadata.metrics {
-            state.metrics.clone_from(&metadata.metrics);
-        }
         state.tombstone = metadata.get_tombstone();
         // A node that is leaving never gets a replica again, so each epoch is closed for it.
         if (metadata.members.get(&node_id)).is_none_or(|record| record.is_draining) {
