@@ -31,6 +31,8 @@ pub(crate) struct ResultStore {
     missing_results: BTreeSet<ResultId>,
     /// The files that were on the disk at the start, and that no replica has written since.
     found_results: BTreeSet<ResultId>,
+    /// The files of replicas that were discarded before the close, unless a new one has written them too.
+    discarded_results: BTreeSet<ResultId>,
     /// The stored files that belong on other nodes. An operator may have restored the last copy here.
     unassigned_results: BTreeSet<ResultId>,
     /// The files that were forgotten after a read error, which may be transient.
@@ -94,7 +96,19 @@ impl ResultStore {
         self.unreadable_results.remove(&result);
         self.stored.insert(result);
         self.found_results.remove(&result);
+        self.discarded_results.remove(&result);
         self.reconcile_results(context, state, sync);
+    }
+
+    /// Must follow each removal of a replica.
+    pub fn record_replica_removal(&mut self, sync: &MetadataSync, group: RaftGroupId) {
+        if sync
+            .metadata()
+            .is_none_or(|metadata| metadata.is_live(group))
+        {
+            let results = self.stored.iter().filter(|&&own| get_group(own) == group);
+            self.discarded_results.extend(results);
+        }
     }
 
     /// Compares the stored files with the metadata, and removes those that nobody needs.
@@ -140,6 +154,7 @@ impl ResultStore {
             expected.is_some_and(|expected| expected != result)
                 && !self.is_restored(metadata, result)
                 && !metadata.is_result_replaced(&result)
+                && !self.is_from_lost_log(metadata, result)
         });
         let diverged: BTreeSet<_> = diverged.collect();
         for result in diverged.difference(&self.diverged_results) {
@@ -163,6 +178,14 @@ impl ResultStore {
         self.found_results.contains(&result) && metadata.has_lost_close(result.epoch)
     }
 
+    /// Returns whether `result` may count reports that its shard has lost since, so that another
+    /// digest is expected.
+    fn is_from_lost_log(&self, metadata: &Metadata, result: ResultId) -> bool {
+        (self.found_results.contains(&result) || self.discarded_results.contains(&result))
+            && (metadata.epochs.get(&result.epoch))
+                .is_some_and(|record| record.has_lost_reports || record.is_incomplete)
+    }
+
     fn is_obsolete(&self, metadata: &Metadata, node_id: NodeId, result: ResultId) -> bool {
         let group = get_group(result);
         match (metadata.get_placement(group), metadata.get_result(group)) {
@@ -172,7 +195,8 @@ impl ResultStore {
             }
             (Some(placement), Some(expected)) if expected != result => {
                 // The file is the only evidence until the incident is committed.
-                metadata.has_incident(&create_divergence_cause(node_id, result.epoch))
+                (metadata.has_incident(&create_divergence_cause(node_id, result.epoch))
+                    || self.is_from_lost_log(metadata, result))
                     && (self.contains(&expected) || !placement.contains(node_id))
             }
             (Some(_), _) => false,
@@ -222,6 +246,7 @@ impl ResultStore {
     /// Returns whether the file was stored.
     fn forget_result(&mut self, result: ResultId) -> bool {
         self.open_files.retain(|(other, _)| *other != result);
+        self.discarded_results.remove(&result);
         self.stored.remove(&result)
     }
 

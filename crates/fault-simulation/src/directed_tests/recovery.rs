@@ -419,3 +419,37 @@ fn original_disks_that_return_after_the_recovery_are_rebuilt() {
     assert!(simulation.check_recovered_epoch(simulation.now_ms - 2 * OUTAGE_MS));
     simulation.finish_after_next_epoch();
 }
+
+#[test]
+fn result_file_of_a_replica_that_the_recovery_replaced_is_no_divergence() {
+    let mut simulation = start_cluster(3, 3, 15);
+    let close_ms = simulation.scenario.schedule.close_ms(EPOCH);
+    simulation.run_for(close_ms - 5000 - simulation.now_ms);
+    simulation.inject_crash(SURVIVOR, 100);
+    let survivor_host = simulation.hosts.remove(&SURVIVOR).unwrap();
+    let disk = simulation.hosts[&VICTIMS[0]].disk.clone();
+    let list_results = || disk.list_files(Path::new("results/0")).unwrap();
+    while list_results().is_empty() {
+        assert!(
+            simulation.now_ms < close_ms + 10_000,
+            "no result is written"
+        );
+        simulation.run_for(1);
+    }
+    let old_path = list_results().remove(0);
+    VICTIMS
+        .into_iter()
+        .for_each(|id| simulation.damage_epoch_logs(id));
+    simulation.hosts.insert(SURVIVOR, survivor_host);
+    simulation.start_node(SURVIVOR);
+    simulation.run_outage();
+    assert!(list_results().contains(&old_path));
+    simulation.run_recovery(SURVIVOR, &[]);
+    simulation.run_until("the old result file is removed", 30_000, |_| {
+        !list_results().contains(&old_path)
+    });
+    simulation.run_for(3000);
+    assert!(simulation.is_incomplete(EPOCH));
+    let health = simulation.fetch_status().unwrap().health;
+    assert_eq!(health.find_cause(CauseCode::ResultDiverged), None);
+}
