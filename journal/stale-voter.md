@@ -10,6 +10,4 @@
 
 **Test.** `node_that_missed_the_growth_of_its_groups_votes_with_the_new_voters`.
 
-**Open.** If the replication factor is raised to 5 while a node is down, a shard that had no replica there has four voters until the node returns. Two further
-failures stop it, and without a majority it cannot add the fifth. `status` shows one tolerated failure meanwhile. The test is
-`known_issue_shard_that_grew_without_its_fifth_node_tolerates_one_failure`.
+A shard that had no replica on that node needed [another fix](growth-without-a-node.md).

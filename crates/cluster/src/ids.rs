@@ -73,14 +73,26 @@ pub(crate) struct ReplicaId(pub u64);
 
 impl ReplicaId {
     const NONCE_BITS: u32 = 48;
+    const FIRST_RESERVED_NONCE: u64 = 0xff << 40;
 
     /// Returns the identity of `node` in a group's initial configuration.
     pub fn new_initial(node: NodeId) -> Self {
         Self(u64::from(node.0) << Self::NONCE_BITS)
     }
 
+    /// Returns the identity under which a leader may add `node` before it has a replica.
+    pub fn new_reserved(node: NodeId, disk_id: DiskId, placement_version: u64) -> Self {
+        let nonce_count = (1 << Self::NONCE_BITS) - Self::FIRST_RESERVED_NONCE;
+        let offset = disk_id.0.wrapping_add(placement_version) % nonce_count;
+        Self(Self::new_initial(node).0 | (Self::FIRST_RESERVED_NONCE + offset))
+    }
+
+    pub fn is_reserved(self) -> bool {
+        self.0 >= Self::new_initial(self.node()).0 | Self::FIRST_RESERVED_NONCE
+    }
+
     pub fn new_random(node: NodeId, rng: &mut StdRng) -> Self {
-        Self(Self::new_initial(node).0 | rng.random_range(1..1 << Self::NONCE_BITS))
+        Self(Self::new_initial(node).0 | rng.random_range(1..Self::FIRST_RESERVED_NONCE))
     }
 
     pub fn node(self) -> NodeId {

@@ -39,7 +39,7 @@ pub(crate) use relays::{RelayChange, RelayObservations, RelayTracker};
 use serde::{Deserialize, Serialize};
 pub(crate) use status::{ObserverState, compute_status};
 
-use crate::ids::{DiskId, RaftGroupId};
+use crate::ids::{DiskId, RaftGroupId, ReplicaId};
 
 /// The SHA-256 of a result file's content.
 pub(crate) type Digest = [u8; 32];
@@ -299,6 +299,22 @@ impl Metadata {
             RaftGroupId::Metadata => Some(&self.placement),
             RaftGroupId::Shard(epoch, shard) => Some(&self.get_shard(epoch, shard)?.placement),
         }
+    }
+
+    /// Returns the identity of a new replica on `node`, if `group` is a shard that may have grown to
+    /// an odd size. A disk creates it only when it first sees the placement, like an initial voter.
+    pub fn get_reserved_id(&self, group: RaftGroupId, node: NodeId) -> Option<ReplicaId> {
+        let (record, placement) = (
+            self.epochs.get(&group.epoch()?)?,
+            self.get_placement(group)?,
+        );
+        let disk_id = self.members.get(&node)?.disk_id?;
+        let is_reserved = self.supports_v4()
+            && placement.version > record.created_version
+            && placement.replicas.len() % 2 == 1
+            && placement.replicas.contains(&node)
+            && placement.retiring.is_empty();
+        is_reserved.then(|| ReplicaId::new_reserved(node, disk_id, placement.version))
     }
 
     /// Returns the result file of `group`, once its epoch is closed.

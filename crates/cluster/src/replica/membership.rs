@@ -2,6 +2,9 @@
 //!
 //! A new replica joins as a learner. It replaces an earlier voter of its node only after it has
 //! caught up, which also proves that it is that node's current replica.
+//!
+//! The last voter of an odd number does not raise the majority. So if its node is down, it is added
+//! at once under a reserved identity, with which it can vote when it returns.
 
 use std::collections::BTreeMap;
 
@@ -91,8 +94,14 @@ impl Membership {
         }
     }
 
-    /// `placement` is `None` while this node's metadata is out of date.
-    pub fn tick_leader(&mut self, consensus: &mut Consensus, placement: Option<&Placement>) {
+    /// `placement` is `None` while this node's metadata is out of date. `get_absent_id` returns the
+    /// reserved identity of a node that is down.
+    pub fn tick_leader(
+        &mut self,
+        consensus: &mut Consensus,
+        placement: Option<&Placement>,
+        get_absent_id: impl Fn(NodeId) -> Option<ReplicaId>,
+    ) {
         // The leader does not track downloads. It repeats its offer until the follower answers.
         for member in consensus
             .state
@@ -106,7 +115,7 @@ impl Membership {
         if !consensus.raft.can_change_membership() {
             return;
         }
-        match self.plan_membership_change(consensus, placement) {
+        match self.plan_membership_change(consensus, placement, get_absent_id) {
             Some((ConfChangeType::RemoveNode, replica)) if replica == consensus.id => {
                 consensus.resign_leadership()
             }
@@ -122,6 +131,7 @@ impl Membership {
         &mut self,
         consensus: &Consensus,
         placement: &Placement,
+        get_absent_id: impl Fn(NodeId) -> Option<ReplicaId>,
     ) -> Option<(ConfChangeType, ReplicaId)> {
         let (voters, learners) = (&consensus.state.voters, &consensus.state.learners);
         let is_assigned = |replica: &ReplicaId| placement.replicas.contains(&replica.node());
@@ -150,6 +160,15 @@ impl Membership {
             );
         }
         let assigned_count = voters.iter().filter(|voter| is_assigned(voter)).count();
+        if assigned_count == voters.len()
+            && assigned_count + 1 == placement.replicas.len()
+            && let Some(&node) = (placement.replicas.iter())
+                .find(|&&node| voters.iter().all(|voter| voter.node() != node))
+            && let Some(id) = get_absent_id(node)
+            && learners.iter().all(|&learner| learner == id)
+        {
+            return Some((ConfChangeType::AddNode, id));
+        }
         let retiring = voters.iter().filter(|voter| !is_assigned(voter));
         let &removed_voter = retiring.min_by_key(|&&voter| consensus.is_follower_current(voter))?;
         // The remaining voters must be able to commit without the one that leaves.

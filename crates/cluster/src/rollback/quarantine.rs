@@ -295,18 +295,31 @@ impl RollbackDetector {
             .replicas
             .get(&group)
             .filter(|replica| replica.is_active())?;
-        // An old disk creates the initial voters of later epochs again. Any other new replica has a
+        let is_other = |node: &NodeId| *node != scope.context.node_id;
+        let metadata = scope.sync.metadata();
+        let placement = metadata.and_then(|metadata| metadata.get_placement(group));
+        // An old disk creates a reserved identity again, without knowing the voters that it had.
+        if let Some(placement) = placement
+            && replica.voters().is_empty()
+            && replica.id.is_reserved()
+        {
+            let voters = BTreeSet::from_iter(placement.replicas.iter().copied().filter(is_other));
+            return Some(Members {
+                required_count: raft::majority(placement.replicas.len()) - 1,
+                holders: voters.clone(),
+                voters,
+            });
+        }
+        // It also creates the initial voters of later epochs again. Any other new replica has a
         // new identity, which has never voted.
         if !self.boot_logs.contains_key(&group)
             && replica.id != ReplicaId::new_initial(scope.context.node_id)
+            && !replica.id.is_reserved()
         {
             return Some(Members::default());
         }
-        let is_other = |node: &NodeId| *node != scope.context.node_id;
         let voters = replica.voters().iter().map(|voter| voter.node());
         // A node leaves a placement only after the others have all of the group's data.
-        let metadata = scope.sync.metadata();
-        let placement = metadata.and_then(|metadata| metadata.get_placement(group));
         let is_placed = |node: &NodeId| placement.is_none_or(|placement| placement.contains(*node));
         // Only a voter addresses a replica that has been silent. This one may have missed its addition.
         let senders = (self.raft_senders).range((group, NodeId(0))..=(group, NodeId(u16::MAX)));

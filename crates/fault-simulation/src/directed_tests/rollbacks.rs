@@ -261,9 +261,55 @@ fn node_that_missed_the_growth_of_its_groups_votes_with_the_new_voters() {
 }
 
 #[test]
-#[should_panic(expected = "expected that a report is acknowledged")]
-fn known_issue_shard_that_grew_without_its_fifth_node_tolerates_one_failure() {
+fn shard_that_grew_without_its_fifth_node_tolerates_two_failures() {
     grow_shard_without_node(false);
+}
+
+/// The nodes that miss the lost history are a majority of the metadata group, so only the shard waits.
+#[test]
+fn old_copy_that_creates_its_reserved_identity_again_waits_for_its_witnesses() {
+    let mut simulation = start_without_readers(Scenario {
+        storage_node_count: 7,
+        replication_factor: Some(3),
+        shard_count: 2,
+        ..create_outage_scenario(90)
+    });
+    simulation.run_for(3000);
+    let old_status = simulation.fetch_status().unwrap();
+    let (metadata_nodes, restored) = (&old_status.metadata.replicas, NodeId(7));
+    assert!(!metadata_nodes.contains(&restored));
+    simulation.inject_crash(restored, 7000);
+    let old_disk = simulation.copy_disk(restored, FileCopy);
+    simulation.execute_command(AdminCommand::SetReplicationFactor(5), |_| {});
+    simulation.run_for(6000);
+    let status = simulation.fetch_status().unwrap();
+    let mut shards = (status.epochs[0].shards.iter()).zip(&old_status.epochs[0].shards);
+    let (shard, _) = shards
+        .find(|(new, old)| new.replicas.contains(&restored) && !old.replicas.contains(&restored))
+        .unwrap();
+    let (voters, others): (Vec<NodeId>, Vec<NodeId>) =
+        (metadata_nodes.iter()).partition(|id| shard.replicas.contains(id));
+    let lagging_nodes = [voters[0], voters[1], others[0]];
+    // They stop after serving the metadata, and before they can see the node's log grow.
+    let deadline_ms = simulation.now_ms + RESTART_TIMEOUT_MS;
+    while (simulation.hosts[&restored].process.as_ref())
+        .is_none_or(|own| own.view.epochs.is_empty())
+    {
+        assert!(simulation.now_ms < deadline_ms, "node 7 reads no metadata");
+        simulation.run_for(1);
+    }
+    for id in lagging_nodes {
+        simulation.inject_crash(id, 8100);
+    }
+    simulation.run_for(8000);
+    for id in simulation.hosts.keys().copied().collect::<Vec<_>>() {
+        if id != restored && !lagging_nodes.contains(&id) {
+            simulation.inject_crash(id, 25_000);
+        }
+    }
+    simulation.replace_disk(restored, old_disk, 100);
+    simulation.run_for(40_000);
+    finish_without_loss(simulation);
 }
 
 #[test]

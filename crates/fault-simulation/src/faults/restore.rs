@@ -141,7 +141,7 @@ impl Simulation {
         });
     }
 
-    fn copy_disk(&self, id: NodeId, method: RestoreMethod) -> MemoryDisk {
+    pub fn copy_disk(&self, id: NodeId, method: RestoreMethod) -> MemoryDisk {
         let disk = self.hosts[&id].disk.create_deep_copy();
         match method {
             RestoreMethod::FileCopy => disk.renew_inodes(),

@@ -155,6 +155,10 @@ impl ReplicaSet {
             replica.membership.tick_leader(
                 &mut replica.consensus,
                 placement.filter(|_| sync.is_current()),
+                |node| {
+                    let id = metadata.as_ref()?.get_reserved_id(group, node);
+                    id.filter(|_| !peers.is_up(node, context.now_ms()))
+                },
             );
             if let Some(metadata) = &metadata
                 && let Some(epoch) = group.epoch().and_then(|epoch| metadata.epochs.get(&epoch))

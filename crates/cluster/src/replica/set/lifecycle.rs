@@ -54,8 +54,11 @@ impl ReplicaSet {
             if let Some(record) = plan_initial_voter(state, metadata, group) {
                 state.replicas.insert(group, record);
             } else if placement.replicas.contains(&node_id) {
+                let reserved_id = (metadata.get_reserved_id(group, node_id))
+                    .filter(|_| placement.version > state.bootstrapped_version);
                 let record = ReplicaRecord {
-                    id: ReplicaId::new_random(node_id, &mut context.rng),
+                    id: reserved_id
+                        .unwrap_or_else(|| ReplicaId::new_random(node_id, &mut context.rng)),
                     initial_voters: Vec::new(),
                 };
                 state.replicas.insert(group, record);
