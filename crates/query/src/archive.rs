@@ -3,6 +3,7 @@
 //! An epoch is `EPOCH/METRIC.FORMAT` for each metric, then `EPOCH/manifest.json`. Each object
 //! appears atomically and has the same content on every node, so nodes need no coordination.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -156,7 +157,8 @@ impl Archive {
         // The cluster has lost result files since, so it must not replace the only complete copy.
         if is_incomplete
             && (archived.reports.accepted > expected.reports.accepted
-                || archived.row_count > expected.row_count)
+                || archived.row_count > expected.row_count
+                || self.has_lost_metric(source, &manifest.files).await?)
         {
             return match damaged_path {
                 None => Ok(true),
@@ -179,6 +181,47 @@ impl Archive {
             "{path} describes other results; each cluster needs its own archive location"
         );
         Ok(manifest.has_labels && (was_incomplete || !is_incomplete) && damaged_path.is_none())
+    }
+
+    /// Returns whether one of `files` has reports that `source` lacks. The epoch's totals may not show
+    /// that, because they include the metrics of restored result files that a recovery has lost.
+    async fn has_lost_metric(&self, source: &EpochSource, files: &[ArchivedFile]) -> Result<bool> {
+        let sources = source.list_metrics().map(|own| (own.metric().id(), own));
+        let mut sources = BTreeMap::from_iter(sources);
+        for file in files {
+            let Some(source) = sources.remove(&file.metric.id()) else {
+                return Ok(true);
+            };
+            let is_lost = match (&file.reports, source.read_reports().await?) {
+                (Some(archived), Some(current)) => archived.accepted > current.accepted,
+                // The manifest has no totals of a differentially private metric.
+                _ => {
+                    source.is_empty().await? && self.measure_export(source).await? < file.size_bytes
+                }
+            };
+            if is_lost {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the size in bytes of the file that [`Self::store_metric`] would write.
+    async fn measure_export(&self, source: MetricSource) -> Result<u64> {
+        let mut chunks =
+            start_export(&self.scan_pool, source, self.create_export_options()).await?;
+        let mut size_bytes = 0;
+        while let Some(chunk) = chunks.try_next().await? {
+            size_bytes += chunk.len() as u64;
+        }
+        Ok(size_bytes)
+    }
+
+    fn create_export_options(&self) -> ExportOptions {
+        ExportOptions {
+            has_label_columns: true,
+            ..ExportOptions::new(self.format)
+        }
     }
 
     async fn find_damaged_file(
@@ -221,10 +264,7 @@ impl Archive {
         let mut writer = BufWriter::new(self.store.clone(), build_path(&source.epoch, &name))
             .with_max_concurrency(CONCURRENT_PART_COUNT);
         let reports = source.read_reports().await?;
-        let options = ExportOptions {
-            has_label_columns: true,
-            ..ExportOptions::new(self.format)
-        };
+        let options = self.create_export_options();
         let mut chunks = start_export(&self.scan_pool, source, options).await?;
         let mut size_bytes = 0;
         let upload = async {

@@ -173,8 +173,21 @@ impl MetricSource {
 
     /// Returns `None` for a private metric, and if the epoch's shards do not count reports per metric.
     pub async fn read_reports(&self) -> Result<Option<MetricReports>, QueryError> {
+        match self.is_private() {
+            true => Ok(None),
+            false => self.read_exact_reports().await,
+        }
+    }
+
+    /// Returns whether the shards are known to have no report of the metric.
+    pub async fn is_empty(&self) -> Result<bool, QueryError> {
+        let reports = self.read_exact_reports().await?;
+        Ok(reports.is_some_and(|reports| reports.accepted == 0))
+    }
+
+    async fn read_exact_reports(&self) -> Result<Option<MetricReports>, QueryError> {
         let EpochSource { view, summary, .. } = &self.epoch;
-        if self.is_private() || !view.epochs[&summary.epoch].has_metric_counters {
+        if !view.epochs[&summary.epoch].has_metric_counters {
             return Ok(None);
         }
         let query = ShardQuery::MetricCounters(self.metric_index);

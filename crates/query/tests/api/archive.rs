@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
 use asterism_cluster_api::{AdminCommand, EpochState};
-use asterism_protocol::Epoch;
+use asterism_protocol::{Attribute, Epoch, Metric};
 use parquet::file::reader::SerializedFileReader;
 use reqwest::{Method, Response};
 use serde_json::{Value, json};
@@ -263,6 +263,45 @@ async fn archive_keeps_the_results_that_the_cluster_has_lost() {
     fs::rename(moved_path, path).unwrap();
     assert_eq!(expire_results(&fixture, 5).await.status(), 204);
     assert_eq!(read_manifest(&directory), manifest);
+}
+
+#[tokio::test]
+async fn archive_keeps_a_metric_that_the_cluster_has_lost_despite_equal_totals() {
+    for case in ["lower totals", "no totals", "unknown metric"] {
+        let fixture = start_with_archive(None).await;
+        close_and_archive_epoch(&fixture, 5).await;
+        fixture.cluster.set_epoch_state(6, EpochState::Open);
+        fixture.cluster.set_metric_counters(6, Default::default());
+        fixture.cluster.update_view(|view| {
+            view.epochs.get_mut(&Epoch(6)).unwrap().state = EpochState::Closed;
+        });
+        let directory = fixture.directory.path().join("archive/6");
+        wait_until(async || directory.join("manifest.json").exists()).await;
+        // The cluster has no row in epoch 6, and the archive gets the one of epoch 5.
+        let file = fs::read(directory.join("../5/usage.parquet")).unwrap();
+        fs::write(directory.join("usage.parquet"), &file).unwrap();
+        let mut manifest = read_manifest(&directory);
+        let entry = &mut manifest["files"][0];
+        entry["size_bytes"] = file.len().into();
+        match case {
+            "lower totals" => entry["reports"]["accepted"] = 71.into(),
+            "no totals" => entry["reports"] = Value::Null,
+            _ => {
+                let metric = Metric::new("lost", 50, vec![Attribute::new("a", 1)]);
+                entry["metric"] = json!(metric.unwrap());
+            }
+        }
+        fs::write(directory.join("manifest.json"), manifest.to_string()).unwrap();
+        fixture.cluster.mark_incomplete(6);
+        let response = expire_results(&fixture, 6).await;
+        let status = response.status();
+        assert_eq!(status, 204, "{case}: {:?}", response.text().await);
+        assert_eq!(read_manifest(&directory), manifest, "{case}");
+        assert!(
+            fs::read(directory.join("usage.parquet")).unwrap() == file,
+            "{case}"
+        );
+    }
 }
 
 #[tokio::test]
