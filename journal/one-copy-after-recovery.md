@@ -6,7 +6,7 @@
 
 **Cause.** Redundancy was measured against the placements, which the removal had shrunk. Only `node remove` edited the URLs, and only those of a member.
 
-**Fix.** `redundancy_reduced` is listed while fewer storage nodes remain than `node remove` would permit. `recover` removes the URLs that have a lost node's ports and belong to no member.
+**Fix.** `redundancy_reduced` is listed while fewer storage nodes remain than `node remove` would permit. `recover` removes [the lost nodes' URLs](urls-of-the-survivors.md).
 
 **Test.** `test_lost_nodes_are_missed_until_they_are_replaced`.
 

@@ -15,7 +15,7 @@ use super::check_stop::check_stop;
 use crate::operator_client::OperatorClient;
 use crate::setup::{
     Endpoint, Host, NodePlan, NodeRole, NodeTemplate, PortAllocator, layout, publish_gateways,
-    save_cluster_file,
+    remove_node_urls, save_cluster_file,
 };
 use crate::terminal::{create_spinner, print_line};
 
@@ -201,18 +201,13 @@ fn allocate_endpoint(
 async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> {
     let client = OperatorClient::load(directory)?;
     let status = client.get_status().await?;
-    let plan = find_member(&status, id).and_then(NodePlan::from_member);
     client
         .send_request(Method::DELETE, &format!("/v1/nodes/{id}"), |request| {
             request
         })
         .await?;
-    if let Some(plan) = plan {
-        let mut file = ClusterFile::load(directory)?;
-        plan.remove_urls(&mut file);
-        save_cluster_file(directory, &file)?;
-        publish_gateways(directory)?;
-    }
+    let members = Vec::from_iter(status.nodes.iter().map(|node| &node.member));
+    remove_node_urls(directory, &[id], &members)?;
     if no_wait {
         return print_line(format_args!(
             "Node {id} is draining. Repeat the command without --no-wait before stopping it."

@@ -1,20 +1,16 @@
 //! `recover`: continues the groups that have lost their majority from their surviving replicas.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use asterism_cluster_api::{CauseCode, ClusterStatus, NodeId};
-use asterism_deployment::ClusterFile;
 use clap::Args;
 use reqwest::Method;
 
 use super::DirectoryArgument;
 use super::node::parse_node_id;
-use crate::config::Config;
-use crate::input::read_toml;
 use crate::operator_client::OperatorClient;
-use crate::setup::{Endpoint, NodePlan, layout, publish_gateways, save_cluster_file};
+use crate::setup::remove_node_urls;
 use crate::terminal::print_line;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -48,7 +44,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "Every group has a majority. `asterism status` shows the rebuild of its other replicas.",
     )?;
     let status = wait_for_relays(&client).await?;
-    remove_lost_urls(&arguments.cluster.directory, &arguments.lost_nodes, &status)?;
+    let members = Vec::from_iter(status.nodes.iter().map(|node| &node.member));
+    remove_node_urls(
+        &arguments.cluster.directory,
+        &arguments.lost_nodes,
+        &members,
+    )?;
     for entry in status.epochs.iter().filter(|entry| entry.is_incomplete) {
         print_line(format_args!(
             "Epoch {} is incomplete: its counts are lower bounds.",
@@ -60,43 +61,6 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         print_line(format_args!("{} {}", cause.message, cause.remedy))?;
     }
     Ok(())
-}
-
-/// The cluster no longer knows the address of a lost node. So a URL is that node's if it has one of
-/// the ports in its configuration, and belongs to no member.
-fn remove_lost_urls(directory: &Path, lost_nodes: &[NodeId], status: &ClusterStatus) -> Result<()> {
-    let mut lost_ports = Vec::new();
-    for &node in lost_nodes {
-        let path = layout::get_node_directory(directory, node).join(layout::CONFIG_FILE);
-        if path.exists() {
-            let config: Config = read_toml(&path)?;
-            let listeners = [
-                config.collector.map(|collector| collector.listener),
-                config.operator.map(|operator| operator.listener),
-            ];
-            let addresses = listeners.into_iter().flatten().map(|own| own.address);
-            lost_ports.extend(addresses.filter_map(|own| Some(Endpoint::parse(&own)?.port)));
-        }
-    }
-    let mut file = ClusterFile::load(directory)?;
-    let mut unowned = file.clone();
-    for plan in (status.nodes.iter()).filter_map(|node| NodePlan::from_member(&node.member)) {
-        plan.remove_urls(&mut unowned);
-    }
-    let mut lost_urls = [unowned.collector_urls, unowned.operator_urls].concat();
-    lost_urls.retain(|url| Endpoint::parse(url).is_some_and(|own| lost_ports.contains(&own.port)));
-    if lost_urls.is_empty() {
-        return Ok(());
-    }
-    for urls in [&mut file.collector_urls, &mut file.operator_urls] {
-        urls.retain(|url| !lost_urls.contains(url));
-    }
-    save_cluster_file(directory, &file)?;
-    print_line(format_args!(
-        "Removed {} from cluster.json.",
-        lost_urls.join(", ")
-    ))?;
-    publish_gateways(directory)
 }
 
 /// Returns the status once the relays know the recovered cluster's keys. Until then, they confirm

@@ -9,6 +9,7 @@ mod forwarding;
 mod gateways;
 pub mod layout;
 mod node;
+mod node_urls;
 mod options;
 mod party;
 mod randomness;
@@ -25,6 +26,7 @@ pub use forwarding::{
 };
 pub use gateways::{Gateways, publish_gateways};
 pub use node::{NodePlan, NodeRole, NodeTemplate};
+pub use node_urls::remove_node_urls;
 pub use options::{ClusterOptions, ScheduleOptions};
 pub use party::{Party, print_copy_instruction};
 pub use randomness::{RandomnessService, create_randomness_service};

@@ -18,7 +18,7 @@ use crate::config::{Config, NodeConfig};
 use crate::files::{create_private_directory, read_file, write_private_file};
 use crate::input::read_toml;
 
-const OPERATOR_PORT_OFFSET: i16 = 1;
+pub(super) const OPERATOR_PORT_OFFSET: i16 = 1;
 const PEER_PORT_OFFSET: i16 = 2;
 const SHARED_FILES: [&str; 8] = [
     layout::CA_FILE,
@@ -87,19 +87,6 @@ impl NodePlan {
                 .with_port_offset(OPERATOR_PORT_OFFSET)
                 .format_url(),
         );
-    }
-
-    pub fn remove_urls(&self, cluster: &mut ClusterFile) {
-        for (urls, offset) in [
-            (&mut cluster.collector_urls, 0),
-            (&mut cluster.operator_urls, OPERATOR_PORT_OFFSET),
-        ] {
-            let suffix = format!(
-                "://{}",
-                self.endpoint.with_port_offset(offset).format_address()
-            );
-            urls.retain(|url| !url.ends_with(&suffix));
-        }
     }
 }
 

@@ -159,3 +159,29 @@ async fn added_node_gets_the_limited_tokens_and_the_credentials_of_the_archive()
     let get_status_code = async || cluster.get_status_code(&url, token.trim()).await;
     wait_until_equal(&url, get_status_code, Some(200)).await;
 }
+
+#[tokio::test]
+async fn recover_removes_only_the_urls_of_the_lost_nodes() {
+    let mut cluster = TestCluster::start("--relays 0").await;
+    cluster.kill_processes(&["node-2", "node-3"]).await;
+    // A public name of the survivor, with the same port as a lost node. No request goes to it.
+    let mut file = cluster.load_file();
+    file.collector_urls[0] = file.collector_urls[1].replace("127.0.0.1", "public.invalid");
+    let directory = &cluster.directory;
+    directory.write_file("cluster.json", &serde_json::to_string(&file).unwrap());
+    // The command fails until the survivor has noticed that the others are down.
+    let line = "recover --lost-node 2 --lost-node 3 --yes";
+    let run_recovery = async || {
+        directory
+            .build_command(line)
+            .output()
+            .await
+            .unwrap()
+            .status
+            .code()
+    };
+    wait_until_equal(line, run_recovery, Some(0)).await;
+    let new_file = cluster.load_file();
+    assert_eq!(new_file.collector_urls, file.collector_urls[..1]);
+    assert_eq!(new_file.operator_urls, file.operator_urls[..1]);
+}
