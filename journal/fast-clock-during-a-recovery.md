@@ -6,8 +6,8 @@
 
 **Cause.** The recovery takes the fastest clock, so that it misses no close that the lost nodes may have made. Nothing withdrew that mark.
 
-**Fix.** Once the randomness service has confirmed the current epoch, the mark is removed from it and from later ones, unless they are closed.
+**Fix.** The mark is withdrawn when the times of both the cluster and the randomness service are before the epoch's close. A first fix compared only epoch numbers, and so missed an epoch that was already in its grace period.
 
-**Test.** `lost_history::fast_clock_during_a_recovery_does_not_cost_the_grace_period`.
+**Tests.** `fast_clock_during_a_recovery_does_not_cost_the_grace_period` and `fast_clock_during_a_recovery_in_the_grace_period_does_not_cost_its_rest`.
 
 **Cost.** None.

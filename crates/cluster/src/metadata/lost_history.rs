@@ -56,6 +56,7 @@ pub(crate) enum HistoryChange {
     ConfirmRelays,
     MarkLostClose(Epoch),
     RestoreResult(ResultId),
+    WithdrawLostClose(Epoch),
 }
 
 /// Must precede every creation and close of an epoch.
@@ -71,6 +72,19 @@ pub(super) fn plan_lost_history(
     let current_epoch = schedule.epoch_at(time.wall_ms);
     let mut changes = metadata.plan_loss_marks(time.wall_ms);
     let mut reports = observations.nodes.values().filter_map(|node| node.report);
+    // Only a fast clock has marked a close that neither the cluster nor the service has reached.
+    let service_times = reports
+        .clone()
+        .filter_map(|report| report.randomness.unix_ms);
+    if let Some(service_ms) = service_times.max() {
+        for (epoch, record) in metadata.iterate_live_epochs() {
+            if record.lost_close.is_some()
+                && service_ms.max(time.wall_ms) < schedule.close_ms(epoch)
+            {
+                changes.push(Change::History(HistoryChange::WithdrawLostClose(epoch)));
+            }
+        }
+    }
     if history.last_epoch.is_none()
         && reports.any(|report| (report.randomness.key).is_some_and(|key| key.0 == current_epoch))
     {
@@ -264,17 +278,11 @@ impl Metadata {
         const NO_HISTORY: &str = "no recovery has lost a history";
         let history = self.lost_history.as_mut().ok_or(NO_HISTORY)?;
         match change {
-            HistoryChange::SetLastEpoch(epoch) => {
-                history.last_epoch = Some(epoch);
-                // Only a fast clock has marked an epoch that has not ended.
-                let records = self.epochs.range_mut(epoch..).map(|(_, record)| record);
-                for record in records.filter(|record| record.state != EpochState::Closed) {
-                    record.lost_close = None;
-                }
-            }
+            HistoryChange::SetLastEpoch(epoch) => history.last_epoch = Some(epoch),
             HistoryChange::ConfirmRelays => history.has_relays = true,
             HistoryChange::MarkLostClose(epoch) => self.mark_lost_close(epoch)?,
             HistoryChange::RestoreResult(result) => self.restore_result(result)?,
+            HistoryChange::WithdrawLostClose(epoch) => self.get_epoch_mut(epoch)?.lost_close = None,
         }
         Ok(())
     }

@@ -191,6 +191,19 @@ fn fast_clock_during_a_recovery_does_not_cost_the_grace_period() {
     assert_eq!(view.check_direct_report(Epoch(0)), Ok(()));
 }
 
+#[test]
+fn fast_clock_during_a_recovery_in_the_grace_period_does_not_cost_its_rest() {
+    let mut simulation = Simulation::new(create_scenario(400, 100));
+    let schedule = simulation.scenario.schedule;
+    simulation.run_to(schedule.start_ms(Epoch(1)) + 3000);
+    simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
+    simulation.lose_victims();
+    simulation.get_host_mut(COLLECTOR).clock_offset_ms = 0;
+    simulation.run_to(schedule.close_ms(Epoch(0)) - 30_000);
+    let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+    assert_eq!(view.check_direct_report(Epoch(0)), Ok(()));
+}
+
 /// Starts the lost nodes again, and returns 10 s into epoch 1. That ends any partition.
 fn start_lost_majority(is_partitioned: bool) -> Simulation {
     // It has no readers, which would compare the counts of the two histories.
