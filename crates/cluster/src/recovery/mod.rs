@@ -76,6 +76,9 @@ pub(crate) struct NodeSurvey {
     /// The copy on the disk, if `metadata` is `None`. See [`Metadata::create_stored_copy`].
     #[serde(default, with = "asterism_storage::since_v4")]
     pub stored_metadata: Option<Arc<Metadata>>,
+    /// The witnesses for which a replica of the node waits before it votes.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub awaited_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -62,6 +62,11 @@ pub(crate) enum RecoveryError {
         format_lost_nodes(.0)
     )]
     NodesDown(BTreeSet<NodeId>),
+    #[error(
+        "node {0} does not vote, because only a node that is down can show whether its disk is an old \
+         copy; start that node, or if it will never return, run `asterism node accept-disk {0} --yes`"
+    )]
+    WitnessMissing(NodeId),
     #[error("no node has a replica of the metadata group, so a new cluster must be created")]
     NoMetadata,
     #[error("the metadata group has lost its majority; run `asterism recover`")]
@@ -94,7 +99,7 @@ impl Surveys {
             return Err(RecoveryError::LostNodeIsUp(node));
         }
         match self.assess_group(RaftGroupId::Metadata) {
-            GroupCondition::HasMajority => {}
+            GroupCondition::HasMajority => self.check_metadata_voters()?,
             GroupCondition::InTransition => return Ok(Step::Wait),
             GroupCondition::Lost(_) if scope.forced_epoch.is_some() => {
                 return Err(RecoveryError::MetadataLost);
@@ -232,6 +237,26 @@ impl Surveys {
             GroupCondition::InTransition
         } else {
             GroupCondition::Lost(Some(survivor))
+        }
+    }
+
+    /// Fails if the majority of the metadata group needs a voter that waits for a node that is down.
+    fn check_metadata_voters(&self) -> Result<(), RecoveryError> {
+        let replicas = (self.0.values())
+            .filter_map(|node| Some((node, node.replicas.get(&RaftGroupId::Metadata)?.as_ref()?)));
+        let Some((_, latest)) = replicas.clone().max_by_key(|(_, own)| own.last_entry) else {
+            return Ok(());
+        };
+        let voter_nodes = latest.voters.iter().map(|voter| voter.node());
+        let down_nodes = BTreeSet::from_iter(voter_nodes.filter(|id| !self.0.contains_key(id)));
+        let (voting, waiting): (Vec<_>, Vec<_>) = replicas
+            .filter(|(_, own)| latest.voters.contains(&own.id))
+            .partition(|(node, _)| node.awaited_nodes.is_disjoint(&down_nodes));
+        let is_blocked = voting.len() < raft::majority(latest.voters.len())
+            && self.find_leader(RaftGroupId::Metadata).is_none();
+        match waiting.first() {
+            Some((_, own)) if is_blocked => Err(RecoveryError::WitnessMissing(own.id.node())),
+            _ => Ok(()),
         }
     }
 

@@ -112,6 +112,10 @@ impl RollbackDetector {
         }
     }
 
+    pub fn awaited_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.quarantine.awaited_nodes
+    }
+
     pub(super) fn describe_witness_wait(&self, state: &NodeState) -> Option<Cause> {
         let (nodes, node_id) = (&self.quarantine.awaited_nodes, state.node_id);
         let reason = "only nodes that are down can show whether its disk is an old copy";

@@ -80,6 +80,7 @@ impl Inspector<'_> {
             replicas: replicas.collect(),
             results: self.results.iterate_stored().collect(),
             key_counts: key_counts.clone(),
+            awaited_nodes: self.rollback.awaited_nodes().clone(),
             stored_metadata: (self.state.metadata_copy.metadata())
                 .filter(|_| self.sync.metadata().is_none())
                 .cloned(),

@@ -383,6 +383,7 @@ fn recovery_marks_an_epoch_whose_lost_close_may_not_have_waited_for_the_relays()
             results,
             key_counts: BTreeMap::new(),
             stored_metadata: None,
+            awaited_nodes: Default::default(),
         }));
         let entry = &fixture.run_at(CLOSE_S + 1, "abc").epochs[0];
         assert_eq!(
