@@ -36,6 +36,8 @@ pub(crate) struct LostHistory {
     has_relays: bool,
     /// The nodes that this recovery or an earlier one has removed.
     lost_nodes: BTreeSet<NodeId>,
+    /// The number of metrics that have the same index in the lost history.
+    metric_count: u32,
 }
 
 /// The state of an epoch whose first close may be lost. A backup may have that close's result files.
@@ -137,6 +139,7 @@ impl Metadata {
         &self,
         unix_ms: u64,
         lost_nodes: &BTreeSet<NodeId>,
+        metric_count: u32,
     ) -> LostHistory {
         let get_next = |epoch: Epoch| Epoch(epoch.0.saturating_add(1));
         let first_open_epoch = self.iterate_open_keys().map(|(epoch, _)| epoch).min();
@@ -149,12 +152,21 @@ impl Metadata {
             last_epoch: None,
             has_relays: !self.relays.is_empty(),
             lost_nodes: lost_nodes.clone(),
+            metric_count,
         };
         let earlier = self.lost_history.as_ref();
         (history.lost_nodes).extend(earlier.iter().flat_map(|earlier| &earlier.lost_nodes));
         if let Some(earlier) = earlier.filter(|earlier| earlier.last_epoch.is_none()) {
             history.first_future_epoch = history.first_future_epoch.min(earlier.first_future_epoch);
             history.first_unkeyed_epoch = earlier.first_unkeyed_epoch;
+        }
+        // The earlier recovery has yet to mark the epochs that it missed.
+        if let Some(earlier) = earlier
+            && earlier
+                .last_epoch
+                .is_none_or(|last| last >= self.next_epoch)
+        {
+            history.metric_count = metric_count.min(earlier.metric_count);
         }
         history
     }
@@ -280,7 +292,10 @@ impl Metadata {
         match change {
             HistoryChange::SetLastEpoch(epoch) => history.last_epoch = Some(epoch),
             HistoryChange::ConfirmRelays => history.has_relays = true,
-            HistoryChange::MarkLostClose(epoch) => self.mark_lost_close(epoch)?,
+            HistoryChange::MarkLostClose(epoch) => {
+                let metric_count = history.metric_count;
+                self.mark_lost_close(epoch, metric_count)?;
+            }
             HistoryChange::RestoreResult(result) => self.restore_result(result)?,
             HistoryChange::WithdrawLostClose(epoch) => self.get_epoch_mut(epoch)?.lost_close = None,
         }
@@ -288,15 +303,14 @@ impl Metadata {
     }
 
     /// The files of an epoch that is closed already are those of the lost close.
-    fn mark_lost_close(&mut self, epoch: Epoch) -> Result<(), String> {
-        let (generation, metric_count) =
-            (Generation::from_counter(self.version), self.metrics.len());
+    fn mark_lost_close(&mut self, epoch: Epoch, metric_count: u32) -> Result<(), String> {
+        let generation = Generation::from_counter(self.version);
         let record = self.get_epoch_mut(epoch)?;
         let closed_shards = record
             .iterate_shards()
             .filter(|(_, own)| own.digest.is_some());
         record.lost_close = Some(LostClose {
-            metric_count: metric_count as u32,
+            metric_count,
             is_recreated: Generation::from_counter(record.created_version) == generation,
             restored_shards: closed_shards.map(|(shard, _)| shard).collect(),
             replaced_digests: BTreeMap::new(),
@@ -330,5 +344,40 @@ impl Metadata {
         (shard.digest, shard.placement.version) = (Some(result.digest), version);
         close.restored_shards.insert(result.shard);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_cluster_api::AdminCommand;
+    use asterism_protocol::{Attribute, Metric};
+    use rand::SeedableRng;
+
+    use super::super::tests::create_metadata;
+    use super::*;
+
+    #[test]
+    fn restored_file_serves_no_metric_that_was_registered_after_the_recovery() {
+        let metadata = create_metadata(3, None).unwrap().create_recovered(
+            Generation::default().get_next(),
+            NodeId(1),
+            &BTreeSet::new(),
+            &BTreeMap::new(),
+            &mut StdRng::seed_from_u64(0),
+        );
+        let metric = Metric::new("later", 50, vec![Attribute::new("a", 1)]).unwrap();
+        let query = ShardQuery::MetricCounters(metadata.metrics.len() as u32);
+        let result = ResultId {
+            epoch: Epoch(0),
+            shard: ShardId(0),
+            digest: [1; 32],
+        };
+        let metadata = metadata.apply_changes(vec![
+            Change::Admin(AdminCommand::ApplyMetrics(vec![metric])),
+            Change::History(HistoryChange::MarkLostClose(result.epoch)),
+            Change::History(HistoryChange::RestoreResult(result)),
+        ]);
+        let query = metadata.unwrap().restrict_query(&result, query);
+        assert!(matches!(query, ShardQuery::MetricCounters(u32::MAX)));
     }
 }

@@ -149,8 +149,9 @@ impl Metadata {
                 && (self.takes_batches(epoch) || metadata.takes_batches(epoch))
         });
         let mut changes = Vec::from_iter(lossy_epochs.map(Change::MarkLostReports));
-        metadata.lost_history =
-            (self.supports_v4()).then(|| self.create_lost_history(unix_ms, lost_nodes));
+        let metric_count = metadata.metrics.len() as u32;
+        metadata.lost_history = (self.supports_v4())
+            .then(|| self.create_lost_history(unix_ms, lost_nodes, metric_count));
         changes.extend(metadata.plan_loss_marks(unix_ms));
         let closed_epochs = (self.iterate_live_epochs().map(|(epoch, _)| epoch)).filter(|epoch| {
             self.supports_v4() && metadata.epochs[epoch].state == EpochState::Closed
