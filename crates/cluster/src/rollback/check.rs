@@ -16,6 +16,8 @@ use crate::node_state::PeerDisk;
 
 /// Earlier disks of a peer are remembered too, because a copy of one may come back.
 const REMEMBERED_DISK_COUNT: usize = 8;
+/// The number of a peer's starts whose delayed pings are recognized.
+const REMEMBERED_BOOT_COUNT: usize = 64;
 
 impl RollbackDetector {
     /// Acts on what `ping` says about rollbacks, and returns the check of its sender.
@@ -30,8 +32,14 @@ impl RollbackDetector {
             self.get_start_ms(scope, ping.unix_ms);
             scope.peers.request_pings();
         }
+        if let Some(disk) = scope.get_peer_disk_mut(sender, ping.disk_id) {
+            self.remember_admitted_boot(sender, disk.boot_id);
+        }
         for (node, start) in &ping.rollback.unwitnessed_starts {
-            if *node == sender && Some(start.start_ms) == ping.rollback.start_ms {
+            if *node == sender
+                && Some(start.start_ms) == ping.rollback.start_ms
+                && !self.is_known_start(scope, sender, boot_id, start)
+            {
                 scope.order_running_start(sender, boot_id, start);
             }
             self.inspect_unwitnessed_start(scope, *node, start);
@@ -54,6 +62,34 @@ impl RollbackDetector {
             boot_id,
             is_rolled_back,
         }
+    }
+
+    fn remember_admitted_boot(&mut self, sender: NodeId, boot_id: u64) {
+        let boot_ids = self.admitted_boot_ids.entry(sender).or_default();
+        if !boot_ids.contains(&boot_id) {
+            boot_ids.push_front(boot_id);
+            boot_ids.truncate(REMEMBERED_BOOT_COUNT);
+        }
+    }
+
+    /// Returns whether this node has admitted `start`, which ran as `boot_id`, or a successor that
+    /// has its record. A delayed ping of such a start has lower log positions without a rollback.
+    fn is_known_start(
+        &self,
+        scope: &RollbackScope,
+        sender: NodeId,
+        boot_id: u64,
+        start: &UnwitnessedStart,
+    ) -> bool {
+        let is_same_start = |(_, other): &(NodeId, UnwitnessedStart)| {
+            (other.disk_id, other.start_ms) == (start.disk_id, start.start_ms)
+                && other.boot_positions == start.boot_positions
+        };
+        (self.admitted_boot_ids.get(&sender)).is_some_and(|boot_ids| boot_ids.contains(&boot_id))
+            || scope.peers.get_last_ping(sender).is_some_and(|(ping, _)| {
+                ping.rollback.start_ms != Some(start.start_ms)
+                    && ping.rollback.unwitnessed_starts.iter().any(is_same_start)
+            })
     }
 
     /// Takes the claim of `witness` that this disk is old. Each of its pings repeats the claim.

@@ -13,7 +13,7 @@ mod check;
 mod fork;
 mod quarantine;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use asterism_cluster_api::{Cause, NodeId};
 use rand::RngExt;
@@ -63,6 +63,8 @@ pub(crate) struct RollbackDetector {
     /// The nodes that have sent a Raft message to a replica before it was admitted.
     raft_senders: BTreeSet<(RaftGroupId, NodeId)>,
     peer_runs: BTreeMap<NodeId, PeerRun>,
+    /// The starts of each peer that this node has admitted, the latest first.
+    admitted_boot_ids: BTreeMap<NodeId, VecDeque<u64>>,
     has_resolved_fork: bool,
 }
 
@@ -123,6 +125,7 @@ impl RollbackDetector {
         *self = Self {
             boot_id: context.rng.random(),
             peer_runs: std::mem::take(&mut self.peer_runs),
+            admitted_boot_ids: std::mem::take(&mut self.admitted_boot_ids),
             ..Self::default()
         };
         context.send_signal(Signal::DiskAbandoned);

@@ -19,6 +19,7 @@ mod reveal_retry;
 mod rollbacks;
 mod stale_views;
 mod stalls;
+mod witnesses;
 
 use asterism_cluster_api::{ClusterStatus, EpochStatus};
 use asterism_protocol::EpochSchedule;
