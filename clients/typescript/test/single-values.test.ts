@@ -114,3 +114,30 @@ test("an announcement from before the rollover drops no value of the next epoch"
     }
   }
 });
+
+test("a relay with a slow clock moves no measurement to the previous epoch", async () => {
+  for (const registeredMetrics of [METRICS, metrics]) {
+    const mock = Object.assign(new MockRelays(), { registeredMetrics });
+    mock.trueMs = SCHEDULE.getStartMs(101) - 20_000;
+    const client = await mock.openClient({ metrics: registeredMetrics });
+    await mock.deliverValue("es", client);
+    mock.documents = { relay: await mock.signConfiguration() };
+    mock.trueMs += 40_000;
+    await client.record("m0", ["es"]);
+    assert.equal((await client.processPending()).lastError?.code, "pin_violation");
+    mock.documents = {};
+    await mock.drainClient(client);
+    assert.deepEqual(mock.listEpochs(), [100, 101]);
+  }
+});
+
+test("a local clock in the next epoch blocks no session", async () => {
+  for (const unreachablePattern of [undefined, "/keys"]) {
+    const clockErrorMs = 7 * DAY_S * 1000;
+    const mock = Object.assign(new MockRelays(), { unreachablePattern, clockErrorMs });
+    const client = await mock.openClient();
+    await client.record("m0", ["es"]);
+    await client.processPending();
+    assert.deepEqual(mock.listEpochs(), [100]);
+  }
+});

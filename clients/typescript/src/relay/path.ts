@@ -109,18 +109,23 @@ export class RelayPath implements DeliveryPath {
     const state = await this.stored.readState();
     // An old configuration would make the client skip a past epoch instead of the current one.
     const minimumEpoch = state.mustSkipEpoch()
-      ? (await this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody: decodeKeysDocument })))
-          .epoch
+      ? await this.fetchReplicaEpoch()
       : (state.getPinnedEpoch() ?? 0);
     // Duplicates from two relays are easier to link than those from one.
     const upload = state
       .listPendingEntries()
       .find((entry) => entry.unansweredUpload)?.unansweredUpload;
     this.relays.setUnansweredUrl(upload?.relayUrl);
-    const announcement = await this.relays.fetchAnnouncement(
-      minimumEpoch,
-      state.getActiveStandbyKey(),
-    );
+    const standbyKey = state.getActiveStandbyKey();
+    let announcement = await this.relays.fetchAnnouncement(minimumEpoch, standbyKey);
+    const localEpoch = this.config.schedule.getEpoch(this.config.readUnixMs());
+    const needsEpoch = state.listPendingEntries().some(({ epoch }) => epoch === undefined);
+    if (needsEpoch && localEpoch === announcement.epoch + 1) {
+      // Either the local clock is ahead or the relay's is behind. Without a replica, the relay decides.
+      const replicaEpoch = await this.fetchReplicaEpoch().catch(() => announcement.epoch);
+      if (replicaEpoch >= localEpoch)
+        announcement = await this.relays.fetchAnnouncement(localEpoch, standbyKey);
+    }
     const { epoch, signed } = announcement;
     this.isNewEpoch = epoch !== state.getPinnedEpoch();
     // A clock that was set back, or a frozen slot, makes a session due that the count does not allow.
@@ -131,6 +136,11 @@ export class RelayPath implements DeliveryPath {
     if (signed && state.listPendingEntries().length > 0)
       this.windows = computeLaterWindows(this.config, epoch, signed.slot);
     return announcement;
+  }
+
+  private fetchReplicaEpoch(): Promise<number> {
+    const decodeBody = (body: Uint8Array) => decodeKeysDocument(body).epoch;
+    return this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }));
   }
 
   /** If no replica answers, the earliest time of the signed slot applies. */

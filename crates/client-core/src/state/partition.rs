@@ -69,6 +69,10 @@ impl Partition {
         self.queues.get(&metric.id()).map_or(0, VecDeque::len)
     }
 
+    pub fn has_unassigned_measurement(&self) -> bool {
+        (self.queues.values().flatten()).any(|entry| entry.epoch.is_none())
+    }
+
     pub fn push_measurement(
         &mut self,
         metric: &Metric,

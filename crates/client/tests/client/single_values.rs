@@ -186,3 +186,36 @@ async fn announcement_from_before_the_rollover_drops_no_value_of_the_next_epoch(
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn relay_with_a_slow_clock_moves_no_measurement_to_the_previous_epoch() {
+    for mode in [Mode::AllValues, Mode::SingleValue] {
+        let (relays, mut config) = (MockRelays::new(), create_relay_config());
+        (relays.mock.lock().mode, config.metrics) = (mode, create_config_with_mode(mode).metrics);
+        let client = relays.open_client(config, &MemoryStore::default());
+        client.record("m0", &FIRST_VALUES).unwrap();
+        client.flush().await;
+        sleep(6 * DAY + 20 * SECOND).await;
+        relays.lock().configuration_ms = Some(EpochSchedule::default().start_ms(Epoch(101)) - 1);
+        client.record("m0", &FIRST_VALUES).unwrap();
+        timeout(60 * SECOND, client.flush()).await.ok();
+        relays.lock().configuration_ms = None;
+        timeout(DAY, client.flush()).await.unwrap();
+        assert_eq!(relays.mock.list_epochs(), [100, 101], "{mode:?}");
+        assert!(relays.lock().urls.len() < 60);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn local_clock_in_the_next_epoch_blocks_no_session() {
+    for fault in [None, Some(Fault::Frozen), Some(Fault::FailedHandshake)] {
+        let relays = MockRelays::new();
+        relays.mock.lock().client_clock_error_ms = 7 * DAY_S * 1000;
+        relays.lock().features.forwards_evaluations = true;
+        (relays.lock().faults).extend(fault.into_iter().flat_map(|fault| [("/keys", fault); 9]));
+        let client = relays.open_client(create_relay_config(), &MemoryStore::default());
+        client.record("m0", &FIRST_VALUES).unwrap();
+        timeout(120 * SECOND, client.flush()).await.unwrap();
+        assert_eq!(relays.mock.list_epochs(), [100]);
+    }
+}

@@ -338,7 +338,7 @@ impl ClientCore {
         let index = destination.index;
         let result = (self.collector)
             .decode_response(destination, result, OK_STATUS, Ok)
-            .and_then(|body| self.apply_configuration(&body, now_ms));
+            .and_then(|body| self.apply_configuration(&body, index, now_ms));
         let mut session = match result {
             Ok(session) => session,
             Err(error) => {
@@ -363,7 +363,12 @@ impl ClientCore {
     }
 
     /// Pins the epoch of the signed configuration in a relay's `response`.
-    fn apply_configuration(&mut self, response: &[u8], now_ms: u64) -> Result<Session> {
+    fn apply_configuration(
+        &mut self,
+        response: &[u8],
+        relay_index: usize,
+        now_ms: u64,
+    ) -> Result<Session> {
         let (features, document) = RelayFeatures::split_response(response);
         let configuration = self.verify_configuration(document)?;
         let (own, remote) = (self.config.schedule, configuration.schedule);
@@ -401,10 +406,11 @@ impl ClientCore {
         if is_new_epoch && self.count_pending() == 0 {
             self.mixing.schedule.observe_expired_backlog();
         }
+        let is_epoch_disputed = own.epoch_at(now_ms).0.checked_sub(epoch.0) == Some(1);
         Ok(Session {
             end_ms: (now_ms.saturating_add(MAX_SESSION_MS)).min(self.timers.get_recheck_ms(now_ms)),
             slot,
-            time: ServiceTime::new(slot_start_ms, now_ms),
+            time: ServiceTime::new(slot_start_ms, is_epoch_disputed, relay_index, now_ms),
             windows: compute_later_windows(&self.config, (epoch, slot), now_ms),
             features,
             forwarder_index: None,

@@ -1,6 +1,7 @@
 //! Asking a randomness replica for the time.
 //!
 //! A signed slot is too coarse to tell the epoch of a single value from near the epoch's start.
+//! And if the local clock is in the next epoch, either it is ahead or the relay's is behind.
 
 use asterism_protocol::KeysDocument;
 
@@ -8,7 +9,7 @@ use crate::client::preparation::read_service_time_ms;
 use crate::client::{ClientCore, Event, PlannedRequest, Step};
 use crate::failover::{Attempt, Failure};
 use crate::services::{Destination, KEYS_PATH, OK_STATUS, RequestResult, decode_document};
-use crate::{HttpRequest, MAX_UNVERIFIED_AGE_MS};
+use crate::{ClientError, HttpRequest, MAX_UNVERIFIED_AGE_MS};
 
 /// Replicas that time out would otherwise be asked in turn forever.
 const MAX_FAILURE_COUNT: usize = 3;
@@ -20,14 +21,25 @@ pub(super) struct ServiceTime {
     /// The local time at which the configuration arrived.
     announced_ms: u64,
     failure_count: usize,
+    /// The local clock is in the epoch after the announced one.
+    is_epoch_disputed: bool,
+    /// The relay that served the configuration.
+    relay_index: usize,
 }
 
 impl ServiceTime {
-    pub fn new(slot_start_ms: u64, now_ms: u64) -> Self {
+    pub fn new(
+        slot_start_ms: u64,
+        is_epoch_disputed: bool,
+        relay_index: usize,
+        now_ms: u64,
+    ) -> Self {
         Self {
             slot_start_ms,
             announced_ms: now_ms,
             failure_count: 0,
+            is_epoch_disputed,
+            relay_index,
         }
     }
 
@@ -37,15 +49,16 @@ impl ServiceTime {
 }
 
 impl ClientCore {
-    /// Returns `None` once every single value is decided. If no `replica` answers, the earliest time
-    /// of the signed slot decides.
+    /// Returns `None` once the epoch and every single value are decided. If no `replica` answers, the
+    /// earliest time of the signed slot decides.
     pub(super) fn plan_time_request(
         &mut self,
         replica: Attempt,
         now_ms: u64,
     ) -> Option<PlannedRequest> {
         let time = &self.mixing.session.as_ref()?.time;
-        if !self.state.active.has_undecided_single_value(&self.config) {
+        let needs_epoch = time.is_epoch_disputed && self.state.active.has_unassigned_measurement();
+        if !needs_epoch && !self.state.active.has_undecided_single_value(&self.config) {
             return None;
         }
         if replica.start_ms <= now_ms && time.failure_count < MAX_FAILURE_COUNT {
@@ -78,11 +91,25 @@ impl ClientCore {
         };
         let decode_time = |body| {
             let keys: KeysDocument = decode_document(body)?;
+            if session.time.is_epoch_disputed && keys.current_epoch > key.epoch {
+                return Ok(Err(ClientError::EpochDisagreement {
+                    randomness: keys.current_epoch,
+                    collector: key.epoch,
+                }));
+            }
             read_service_time_ms(&keys, &self.config.schedule, key.epoch, now_ms)
+                .map(Ok)
                 .ok_or_else(|| format!("unix_time_s is not a time in epoch {}", key.epoch))
         };
         match (self.randomness).decode_response(destination, result, OK_STATUS, decode_time) {
-            Ok(time_ms) => {
+            Ok(Err(disagreement)) => {
+                let (relay_index, generator) = (session.time.relay_index, &mut *self.generator);
+                (self.mixing.relays).handle_failure(relay_index, failure, now_ms, generator);
+                self.events.push_back(Event::Failed(disagreement));
+                self.cancel_requests();
+                self.mixing.end_session();
+            }
+            Ok(Ok(time_ms)) => {
                 let time_ms = time_ms.max(session.time.slot_start_ms);
                 self.cancel_requests();
                 self.mixing.replicas.prefer_server(index);
@@ -97,6 +124,9 @@ impl ClientCore {
     }
 
     fn apply_service_time(&mut self, time_ms: u64, now_ms: u64) {
+        if let Some(session) = &mut self.mixing.session {
+            session.time.is_epoch_disputed = false;
+        }
         let (partition, service_ms) = (&mut self.state.active, time_ms..=time_ms);
         partition.expire_single_values(
             &service_ms,
