@@ -143,3 +143,12 @@ test("the application is told once of a lost state", async () => {
   await client.record("m0", ["es"]);
   assert.deepEqual(codes, ["state_lost"]);
 });
+
+test("known_issue_forward_correction_before_the_first_session_expires_a_measurement", async () => {
+  const mock = Object.assign(new Mock(), { clockErrorMs: -8 * DAY_MS });
+  const client = await mock.openClient();
+  await client.record("m0", ["es"]);
+  mock.clockErrorMs = 0;
+  await mock.drainClient(client);
+  assert.throws(() => assert.deepEqual(mock.drops, []), /expired/);
+});
