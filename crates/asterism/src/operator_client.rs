@@ -8,16 +8,17 @@ use anyhow::{Context, Result};
 use asterism_cluster_api::ClusterStatus;
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas, send_request};
 use asterism_protocol::Metric;
-use asterism_query::documents::MetricList;
+use asterism_query::documents::{EpochList, MetricList};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 /// Covers an election, and a node that is still starting.
 const RETRY_PERIOD: Duration = Duration::from_secs(5);
 /// A paused node accepts connections, so only a timeout on a trivial request detects it early.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const STALE_LIST_DELAY: Duration = Duration::from_millis(100);
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A client of the operator API.
@@ -69,6 +70,19 @@ impl OperatorClient {
                 return Ok(status);
             }
             self.prefer_next_node();
+        }
+    }
+
+    /// Returns a stale list only if no node has another within [`RETRY_PERIOD`].
+    pub async fn list_epochs(&self) -> Result<EpochList> {
+        let deadline = Instant::now() + RETRY_PERIOD;
+        loop {
+            let list: EpochList = self.get_json("/v1/epochs", &[]).await?;
+            if !list.is_stale || deadline <= Instant::now() {
+                return Ok(list);
+            }
+            self.prefer_next_node();
+            sleep(STALE_LIST_DELAY).await;
         }
     }
 

@@ -2,13 +2,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
-use asterism_cluster_api::{Cluster, ClusterView, EpochState, EpochView, ReadError, Unavailable};
+use asterism_cluster_api::{
+    Cluster, ClusterView, EpochState, EpochView, NodeFault, ReadError, Unavailable,
+};
 use asterism_protocol::{Epoch, Metric, Mode};
 use asterism_shard::{MetricCounters, RowPage, ShardCounters, ShardId, ShardQuery, ShardResponse};
 use futures::future::try_join_all;
 
-use crate::documents::{EpochDocument, EpochSummary, MetricReports, ReportCounts};
+use crate::documents::{EpochDocument, EpochList, EpochSummary, MetricReports, ReportCounts};
 use crate::error::QueryError;
 
 /// An epoch as this node saw it before the read started.
@@ -222,6 +225,28 @@ pub fn list_epochs(view: &ClusterView) -> Vec<EpochSummary> {
         .range(..=view.current_epoch)
         .map(|(&epoch, epoch_view)| summarize_epoch(view, epoch, epoch_view))
         .collect()
+}
+
+/// Only a rollover or a close can outdate the list, so it stays valid without a leader until one is due.
+pub fn build_epoch_list(view: &ClusterView) -> EpochList {
+    let epochs = list_epochs(view);
+    let unclosed = epochs
+        .iter()
+        .filter(|summary| summary.state != EpochState::Closed);
+    let rollover_ms = view.settings.schedule.end_ms(view.current_epoch);
+    let expiry_ms = unclosed
+        .map(|summary| summary.close_ms)
+        .fold(rollover_ms, u64::min);
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let is_isolated = matches!(
+        view.health.operator_fault,
+        Some(NodeFault::NoLeader(None) | NodeFault::Unresponsive)
+    );
+    EpochList {
+        current_epoch: view.current_epoch,
+        epochs,
+        is_stale: is_isolated && expiry_ms <= now_ms,
+    }
 }
 
 /// Returns the closed epochs that have not expired, ascending.

@@ -2,7 +2,7 @@
 
 use anyhow::{Error, Result};
 use asterism_protocol::Epoch;
-use asterism_query::documents::{EpochList, EpochSelector};
+use asterism_query::documents::EpochSelector;
 use clap::Args;
 
 use crate::operator_client::OperatorClient;
@@ -54,6 +54,6 @@ pub async fn resolve_epoch(client: &OperatorClient, selector: EpochSelector) -> 
     if let EpochSelector::Number(epoch) = selector {
         return Ok(epoch);
     }
-    let list: EpochList = client.get_json("/v1/epochs", &[]).await?;
+    let list = client.list_epochs().await?;
     selector.find_epoch(&list).map_err(Error::msg)
 }

@@ -20,6 +20,9 @@ pub struct EpochList {
     pub current_epoch: Epoch,
     /// The epochs that have started and have not expired, ascending.
     pub epochs: Vec<EpochSummary>,
+    /// The node reaches no metadata leader, and may have missed a rollover or a close.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stale: bool,
 }
 
 /// An epoch in a path or in the option `--epoch`.
@@ -38,6 +41,10 @@ impl EpochSelector {
     pub fn find_epoch(self, list: &EpochList) -> Result<Epoch, &'static str> {
         match self {
             Self::Number(epoch) => Ok(epoch),
+            _ if list.is_stale => Err(
+                "the node reaches no metadata leader, so its list of epochs may be outdated; \
+                 select the epoch by its number",
+            ),
             Self::Current => Ok(list.current_epoch),
             Self::LastClosed => (list.epochs.iter())
                 .rfind(|summary| summary.state == EpochState::Closed)

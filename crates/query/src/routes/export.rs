@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use asterism_http::{Problem, StatusCode};
+use asterism_protocol::Attribute;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::Version;
@@ -39,7 +40,7 @@ pub async fn get_export(
         }
         breakdown_query = Some((selection, take_search(&mut parameters)?));
     }
-    let mut options = take_options(&mut parameters, source.metric().attributes().len())?;
+    let mut options = take_options(&mut parameters, source.metric().attributes())?;
     let allows_incomplete = parameters.take_value("allow_incomplete")?.unwrap_or(false);
     parameters.refuse_remaining()?;
     let summary = source.epoch.summary;
@@ -124,14 +125,14 @@ fn format_file_name_suffix(source: &MetricSource, breakdown: &Breakdown) -> Stri
 
 fn take_options(
     parameters: &mut Parameters,
-    attribute_count: usize,
+    attributes: &[Attribute],
 ) -> Result<ExportOptions, Problem> {
     let defaults = ExportOptions::new(ExportFormat::Jsonl);
-    let prefix = parameters.take_prefix(attribute_count)?;
+    let prefix = parameters.take_prefix(attributes)?;
     Ok(ExportOptions {
         breakdown: None,
         format: parameters.take_value("format")?.unwrap_or(defaults.format),
-        depth: parameters.take_integer("depth", prefix.len().max(1)..=attribute_count)?,
+        depth: parameters.take_integer("depth", prefix.len().max(1)..=attributes.len())?,
         prefix,
         has_label_columns: parameters
             .take_value("labels")?

@@ -7,19 +7,34 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use asterism_http::{Problem, StatusCode, read_body};
+use asterism_protocol::Attribute;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 
 use super::Services;
 use crate::TokenScope;
-use crate::documents::{EpochList, EpochSelector};
-use crate::source::{EpochSource, MetricSource, get_ready_view, list_epochs};
+use crate::documents::EpochSelector;
+use crate::source::{EpochSource, MetricSource, build_epoch_list, get_ready_view};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 
 pub fn build_bad_request(detail: impl Into<String>) -> Problem {
     Problem::new(StatusCode::BAD_REQUEST, detail)
+}
+
+/// A numeric attribute's values are bucket labels, so a number would look like an unpublished value.
+pub fn validate_value(name: &str, attribute: &Attribute, value: &str) -> Result<(), Problem> {
+    if let Some(boundaries) = attribute.compute_boundaries()
+        && let Some(index) = boundaries.find_bucket(value)
+    {
+        return Err(build_bad_request(format!(
+            "parameter {name} is {value:?}, expected a bucket label of attribute {}, such as {:?}",
+            attribute.name,
+            boundaries.format_label(index)
+        )));
+    }
+    Ok(())
 }
 
 /// The query parameters that the handler has not taken yet.
@@ -67,14 +82,17 @@ impl Parameters {
         }
     }
 
-    /// Takes the `prefix` values.
-    pub fn take_prefix(&mut self, max_count: usize) -> Result<Vec<String>, Problem> {
-        let prefix = self.take_list("prefix");
+    /// Takes the `prefix` values, which are of the first `attributes`.
+    pub fn take_prefix(&mut self, attributes: &[Attribute]) -> Result<Vec<String>, Problem> {
+        let (prefix, max_count) = (self.take_list("prefix"), attributes.len());
         if prefix.len() > max_count {
             return Err(build_bad_request(format!(
                 "parameter prefix has {} values, expected at most {max_count} for this metric",
                 prefix.len()
             )));
+        }
+        for (attribute, value) in attributes.iter().zip(&prefix) {
+            validate_value("prefix", attribute, value)?;
         }
         Ok(prefix)
     }
@@ -178,12 +196,11 @@ fn open_epoch(
     let selector: EpochSelector = (segment.parse())
         .map_err(|error| build_bad_request(format!("epoch is {segment:?}, {error}")))?;
     let view = get_ready_view(services.cluster.as_ref())?;
-    let list = EpochList {
-        current_epoch: view.current_epoch,
-        epochs: list_epochs(&view),
-    };
-    let epoch = (selector.find_epoch(&list))
-        .map_err(|detail| Problem::new(StatusCode::NOT_FOUND, detail))?;
+    let list = build_epoch_list(&view);
+    let epoch = (selector.find_epoch(&list)).map_err(|detail| match list.is_stale {
+        true => Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).with_retry_after(1),
+        false => Problem::new(StatusCode::NOT_FOUND, detail),
+    })?;
     let source = EpochSource::open(&services.cluster, epoch)?;
     scope.check_epoch(&source.summary)?;
     Ok(source)

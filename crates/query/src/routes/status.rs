@@ -12,7 +12,7 @@ use super::ServiceState;
 use crate::TokenScope;
 use crate::documents::{EpochDocument, EpochList, MetricDocument, MetricList};
 use crate::health::fetch_status;
-use crate::source::{EpochSource, MetricSource, get_ready_view, list_epochs};
+use crate::source::{EpochSource, MetricSource, build_epoch_list, get_ready_view};
 
 pub async fn get_health(State(services): ServiceState) -> Result<&'static str, Problem> {
     match get_ready_view(services.cluster.as_ref())?
@@ -79,12 +79,10 @@ pub async fn get_epochs(
     scope: TokenScope,
 ) -> Result<Json<EpochList>, Problem> {
     let view = get_ready_view(services.cluster.as_ref())?;
-    let mut epochs = list_epochs(&view);
-    epochs.retain(|summary| scope.check_epoch(summary).is_ok());
-    Ok(Json(EpochList {
-        current_epoch: view.current_epoch,
-        epochs,
-    }))
+    let mut list = build_epoch_list(&view);
+    list.epochs
+        .retain(|summary| scope.check_epoch(summary).is_ok());
+    Ok(Json(list))
 }
 
 pub async fn get_epoch(source: EpochSource) -> Result<Json<EpochDocument>, Problem> {

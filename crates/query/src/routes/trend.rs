@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::parameters::{Parameters, build_bad_request};
+use super::parameters::{Parameters, build_bad_request, validate_value};
 use super::values::{take_max_age, take_selection};
 use super::{ServiceState, Services};
 use crate::TokenScope;
@@ -43,6 +43,13 @@ pub async fn get_trend(
             "parameter value has {} values, expected 1 to {MAX_TREND_VALUE_COUNT}",
             values.len()
         )));
+    }
+    for value in &values {
+        validate_value(
+            "value",
+            &source.metric().attributes()[selection.depth - 1],
+            value,
+        )?;
     }
     let view = services.cluster.get_view();
     let (services, scope, selection, names) = (&services, &scope, &selection, &values);

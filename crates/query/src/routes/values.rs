@@ -175,7 +175,7 @@ pub fn take_selection(
     metric: &Metric,
     attribute: Option<String>,
 ) -> Result<Selection, Problem> {
-    let prefix = parameters.take_prefix(metric.attributes().len() - 1)?;
+    let prefix = parameters.take_prefix(&metric.attributes()[..metric.attributes().len() - 1])?;
     let attributes = metric.attributes()[prefix.len()..].iter();
     let names: Vec<&str> = attributes
         .map(|attribute| attribute.name.as_str())

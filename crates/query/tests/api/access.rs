@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use asterism_cluster_api::{
-    AdminCommand, AdminError, EpochState, Member, NodeCommand, NodeId, Unavailable,
+    AdminCommand, AdminError, EpochState, Member, NodeCommand, NodeFault, NodeId, Unavailable,
 };
-use asterism_protocol::{Attribute, Epoch, Metric};
+use asterism_protocol::{Attribute, Epoch, EpochSchedule, Metric};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -353,4 +353,41 @@ async fn registration_keeps_the_active_definitions_below_the_response_limit_of_c
     let retired_metrics = [0, 1].map(|index| (create_metric(index).id(), Epoch(0)));
     (fixture.cluster).update_view(|view| view.retired_metrics = retired_metrics.into());
     assert_eq!(apply_metrics(&[0, fitting_count + 1]).await.status(), 204);
+}
+
+#[tokio::test]
+async fn node_without_a_leader_resolves_no_epoch_name_after_a_rollover_or_a_close() {
+    let fixture = Fixture::start().await;
+    fixture
+        .cluster
+        .set_epoch_state(EPOCH - 2, EpochState::Closed);
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let no_leader = Some(NodeFault::NoLeader(None));
+    for (fault, elapsed_days, previous_state, expected_status) in [
+        (no_leader, 0, EpochState::Grace, 200),
+        (no_leader, 3, EpochState::Grace, 503),
+        (no_leader, 3, EpochState::Closed, 200),
+        (no_leader, 8, EpochState::Closed, 503),
+        (None, 8, EpochState::Closed, 200),
+    ] {
+        fixture.cluster.set_epoch_state(EPOCH - 1, previous_state);
+        fixture.cluster.update_view(|view| {
+            view.health.operator_fault = fault;
+            view.settings.schedule = EpochSchedule {
+                origin_s: now_s - (7 * u64::from(EPOCH) + elapsed_days) * 86_400,
+                ..EpochSchedule::default()
+            };
+        });
+        for name in ["current", "last-closed"] {
+            let response = fixture.send_get(&format!("/v1/epochs/{name}")).await;
+            assert_eq!(
+                response.status(),
+                expected_status,
+                "{name}, {elapsed_days} days"
+            );
+        }
+        fixture.get_text(&format!("/v1/epochs/{}", EPOCH - 2)).await;
+        let list: Value = fixture.get_json("/v1/epochs").await;
+        assert_eq!(list["is_stale"] == true, expected_status == 503);
+    }
 }

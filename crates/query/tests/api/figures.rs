@@ -480,3 +480,28 @@ async fn totals_of_an_incomplete_epoch_add_up_once_it_is_closed() {
         assert_eq!(document["reports"]["accepted"], expected);
     }
 }
+
+#[tokio::test]
+async fn number_in_place_of_a_bucket_label_is_refused() {
+    let fixture = Fixture::start().await;
+    let mut attribute = Attribute::new("tabs", 30);
+    attribute.buckets = Some(Buckets {
+        scale: Scale::Linear,
+        min: 0,
+        max: 100,
+        step: 10,
+    });
+    let metric = Metric::new("usage", 50, vec![attribute, Attribute::new("version", 30)]).unwrap();
+    fixture.cluster.update_view(|view| view.metrics[0] = metric);
+    for route in ["trend?value=44", "values?prefix=44", "export?prefix=44"] {
+        let response = fixture.send_get(&format!("{METRIC_PATH}/{route}")).await;
+        assert_problem(response, 400, "[40,50)").await;
+    }
+    for route in [
+        "trend?value=[40,50)",
+        "trend?prefix=[40,50)&value=44",
+        "trend?attribute=version&value=44",
+    ] {
+        get_document(&fixture, route).await;
+    }
+}
