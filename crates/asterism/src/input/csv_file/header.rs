@@ -110,9 +110,10 @@ impl Header {
         let has_row_value = |&index: &usize| {
             (self.data_rows.iter()).any(|row| row.get(index) == Some(&title[index]))
         };
+        let is_comment = title[0].starts_with('#') && filled_indexes.len() == 1;
         is_keyed
             || (filled_indexes.len() > 1 && filled_indexes.iter().any(has_row_value))
-            || (similar_count > MAX_SIMILAR_TITLE_COUNT && !title[0].starts_with('#'))
+            || (similar_count > MAX_SIMILAR_TITLE_COUNT && !is_comment)
             || (data_rows.chain([&self.cells]).any(has_same_cells)
                 && (similar_count > 1 || filled_indexes.iter().any(is_like_column)))
     }

@@ -189,6 +189,10 @@ fn concatenated_sorted_and_truncated_files_are_refused_with_the_line() {
             "line 1: the line looks like a row",
         ),
         (
+            &("#al,a,\n".repeat(11) + "client_id,locale,note\nbo,b,x\n"),
+            "line 1: the line looks like a row",
+        ),
+        (
             "client_id,locale,note\n1,a,b\nuser,note,locale\n2,b,a\n",
             "line 3: the line is a header",
         ),
