@@ -82,7 +82,7 @@ pub enum Absence {
     Unknown,
     /// It has fewer clients than the metric's threshold.
     BelowThreshold,
-    /// The epoch precedes the metric's registration, follows its retirement, or has ended without a
+    /// The epoch precedes the metric's registration, follows its retirement, or has closed without a
     /// report of it.
     NotCollected,
 }

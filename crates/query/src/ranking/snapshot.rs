@@ -91,9 +91,9 @@ impl Snapshot {
             source.precedes_registration() && parent.is_none() && ranking.total.counts.reports == 0,
             |count| count == 0,
         );
-        let has_ended_empty =
-            is_empty && summary.state != EpochState::Open && !summary.is_incomplete;
-        let is_collected = !source.is_retired() && !has_ended_empty;
+        let has_closed_empty =
+            is_empty && summary.state == EpochState::Closed && !summary.is_incomplete;
+        let is_collected = !source.is_retired() && !has_closed_empty;
         let revealed = ranking.total.counts;
         let totals = (
             summary.state,

@@ -134,6 +134,21 @@ async fn epoch_without_reports_or_after_the_retirement_is_not_collected() {
 }
 
 #[tokio::test]
+async fn epoch_without_reports_is_collected_until_it_closes() {
+    let fixture = Fixture::start().await;
+    for state in [EpochState::Grace, EpochState::Closing, EpochState::Closed] {
+        fixture.cluster.set_epoch_state(6, state);
+        (fixture.cluster).set_metric_counters(6, MetricCounters::default());
+        let page: Value = fixture.get_json("/v1/epochs/6/metrics/usage/values").await;
+        assert_eq!(
+            page["absence"] == "not_collected",
+            state == EpochState::Closed,
+            "{state:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn private_metric_is_not_collected_before_its_registration() {
     let fixture = start_with_private_metric().await;
     for epoch in [5, 6] {
