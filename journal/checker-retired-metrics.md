@@ -6,7 +6,7 @@
 
 **Cause.** It read the zero separator and the retired IDs as listed metrics. The server followed the protocol.
 
-**Fix.** The checker parses both lists.
+**Fix.** The checker parses both lists, and lets both change within an epoch.
 
 **Test.** `test_retired_metrics_follow_a_zero_separator` in `checker/tests/test_delivery.py`.
 

@@ -39,6 +39,8 @@ def test_retired_metrics_follow_a_zero_separator():
     configuration = verify_configuration(document, key.public_key().public_bytes_raw())
     assert [metric_id.hex() for metric_id in configuration.metric_ids] == VECTORS["metric_ids"]
     assert configuration.retired_metric_ids == (retired_id,)
+    before_retirement = verify_configuration(DOCUMENT, KEYS[0])
+    assert configuration.clear_variable_fields() == before_retirement.clear_variable_fields()
 
 
 def test_upload_matches_the_vectors():

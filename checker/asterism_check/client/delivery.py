@@ -3,7 +3,7 @@
 import hashlib
 import struct
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hpke
@@ -31,6 +31,10 @@ class Configuration:
     envelope_key: bytes
     metric_ids: tuple[bytes, ...]
     retired_metric_ids: tuple[bytes, ...]
+
+    def clear_variable_fields(self) -> "Configuration":
+        """Returns a copy without the fields that may change within an epoch."""
+        return replace(self, slot=0, revision=0, metric_ids=(), retired_metric_ids=())
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,6 @@
 
 import random
 import time
-from dataclasses import replace
 from itertools import cycle
 from pathlib import Path
 
@@ -31,8 +30,7 @@ class UploadingClient(RecordingClient):
             return None
         configuration = verify_configuration(response.body, bytes.fromhex(self.endpoints.verification_key))
         first = self.configurations.setdefault(configuration.epoch, configuration)
-        variable = {"slot": 0, "revision": 0, "metric_ids": ()}
-        if replace(first, **variable) != replace(configuration, **variable):  # type: ignore[arg-type]
+        if first.clear_variable_fields() != configuration.clear_variable_fields():
             raise ValueError(f"{url} serves {configuration} after {first}")
         if configuration.schedule != self.schedule:
             raise ValueError(f"{url} serves {configuration.schedule}, expected {self.schedule}")
