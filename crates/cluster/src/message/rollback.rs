@@ -6,7 +6,7 @@ use asterism_cluster_api::NodeId;
 use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{DiskId, LogPositions, RaftGroupId};
+use crate::ids::{DiskId, LogPositions, RaftGroupId, ReplicaId};
 use crate::log::LogTail;
 use crate::metadata::Tombstone;
 
@@ -45,6 +45,9 @@ pub(crate) struct Evidence {
     pub is_check_exact: bool,
     /// The nodes that cannot have been alone with the receiver when its last run ended.
     pub excluded_witnesses: BTreeSet<NodeId>,
+    /// The replicas that `log_tails` omits, because they do not know themselves to be voters.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub non_voter_logs: BTreeMap<RaftGroupId, (ReplicaId, LogTail)>,
 }
 
 /// A start after which a node voted although some witnesses had not answered.

@@ -251,7 +251,7 @@ impl RollbackDetector {
         {
             let mut awaited_nodes = missing_nodes.clone();
             for node in &(&members.voters & &members.holders) - &missing_nodes {
-                match scope.has_lost_replica(node, group) {
+                match scope.has_lost_replica(node, group, own_tail.max(required_tail)) {
                     Some(true) => _ = lost_nodes.insert(node),
                     Some(false) => {}
                     None => _ = awaited_nodes.insert(node),
@@ -397,20 +397,17 @@ impl RollbackDetector {
     ) -> Option<Evidence> {
         let (ping, _) = scope.peers.get_last_ping(receiver)?;
         ping.rollback.is_quarantined.then_some(())?;
-        // A learner can be ahead of every voter, and is never elected.
-        let groups = scope.state.current.replicas.keys().filter(|group| {
-            let replica = scope
-                .replicas
-                .get(group)
-                .filter(|replica| replica.is_active());
-            replica.is_none_or(|replica| replica.voters().contains(&replica.id))
-        });
-        let mut evidence = Evidence {
-            log_tails: groups
-                .map(|&group| (group, self.get_log_tail(scope, group)))
-                .collect(),
-            ..Evidence::default()
-        };
+        let mut evidence = Evidence::default();
+        for &group in scope.state.current.replicas.keys() {
+            let tail = self.get_log_tail(scope, group);
+            match scope.replicas.get(&group) {
+                // A learner can be ahead of every voter, and is never elected.
+                Some(replica) if replica.is_active() && !replica.voters().contains(&replica.id) => {
+                    evidence.non_voter_logs.insert(group, (replica.id, tail));
+                }
+                _ => _ = evidence.log_tails.insert(group, tail),
+            }
+        }
         let runs = &self.peer_runs;
         if let Some((end_ms, down_nodes)) = &runs.get(&receiver)?.last_trusted_ping {
             // Nodes that timed out together may have continued without this one.
@@ -442,13 +439,28 @@ impl RollbackScope<'_> {
     }
 
     /// Returns whether `witness` has lost its replica of `group`, and so what it could show, or
-    /// `None` while it has yet to start that replica.
-    fn has_lost_replica(&self, witness: NodeId, group: RaftGroupId) -> Option<bool> {
+    /// `None` while it has yet to start that replica. This node supports only a leader whose log
+    /// reaches `preserved_tail`.
+    fn has_lost_replica(
+        &self,
+        witness: NodeId,
+        group: RaftGroupId,
+        preserved_tail: LogTail,
+    ) -> Option<bool> {
         let (ping, _) = self.peers.get_last_ping(witness)?;
         // Release 0.1 sends no evidence.
         let Some(evidence) = &ping.rollback.evidence else {
             return Some(false);
         };
+        // A voter may have missed its promotion, or this node its removal. It is never elected, so
+        // its entries after `preserved_tail` count as lost.
+        if let Some((id, tail)) = evidence.non_voter_logs.get(&group)
+            && (self.replicas.get(&group)).is_some_and(|replica| replica.voters().contains(id))
+            && *tail > LogTail::default()
+            && *tail <= preserved_tail
+        {
+            return Some(false);
+        }
         match (evidence.log_tails.get(&group), group.epoch()) {
             (Some(&tail), _) => (tail > LogTail::default()).then_some(false),
             (None, None) => Some(true),

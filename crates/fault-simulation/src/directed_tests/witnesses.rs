@@ -1,6 +1,6 @@
 //! Intact disks whose witnesses have an outdated view, which must not be taken for a loss.
 
-use asterism_cluster_api::{CauseCode, NodeId};
+use asterism_cluster_api::{AdminCommand, CauseCode, NodeId};
 use rayon::prelude::*;
 
 use super::create_scenario;
@@ -52,4 +52,24 @@ fn delayed_ping_of_an_admitted_start_is_no_fork() {
 #[test]
 fn delayed_ping_of_a_start_that_the_witness_missed_is_no_fork() {
     reorder_pings_of_two_starts(false);
+}
+
+/// Node 2 still counts node 1 as a voter, and starts while no group has a leader.
+#[test]
+fn witness_that_is_no_longer_a_voter_has_not_lost_its_replica() {
+    let mut simulation = start_simulation(Scenario {
+        profile: Profile::Overlapping,
+        storage_node_count: 4,
+        replication_factor: Some(3),
+        ..create_scenario(120, 2)
+    });
+    simulation.run_for(2000);
+    simulation.inject_moved_directory(NodeId(2), 5100);
+    simulation.run_for(3000);
+    simulation.execute_command(AdminCommand::RemoveNode(NodeId(1)), |_| {});
+    simulation.run_for(2000);
+    for id in [1, 3, 4].map(NodeId) {
+        simulation.inject_power_loss(id, 100);
+    }
+    assert_no_loss_is_reported(&mut simulation);
 }
