@@ -213,6 +213,31 @@ fn lagging_replica_catches_up_without_space_for_two_copies() {
     wait_for_replication(&mut simulation);
 }
 
+/// Repeats of one value lengthen the log, but do not enlarge the checkpoint.
+#[test]
+#[should_panic(expected = "expected that each shard tolerates a failure")]
+fn known_issue_lagging_replica_stalls_without_space_for_the_log_that_it_missed() {
+    let mut simulation = start_cluster(Scenario {
+        shard_count: 1,
+        tuning: Tuning {
+            segment_bytes: RESERVE_BYTES / 32,
+            checkpoint_interval_bytes: RESERVE_BYTES,
+            backlog_limit_bytes: RESERVE_BYTES / 4,
+            ..Tuning::default()
+        },
+        ..create_scenario(600, 1)
+    });
+    assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
+    simulation.inject_crash(NodeId(3), 30_000);
+    set_free_bytes(&simulation, NodeId(3), RESERVE_BYTES * 3 / 2);
+    for _ in 0..250 {
+        submit_reports(&mut simulation, Some(0), Box::new(|_| {}));
+        simulation.run_for(100);
+    }
+    simulation.run_for(10_000);
+    wait_for_replication(&mut simulation);
+}
+
 /// A reveal stores the inner layers of a group before it frees the outer ones.
 #[test]
 #[should_panic(expected = "expected that the epoch closes")]
