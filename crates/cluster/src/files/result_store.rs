@@ -31,6 +31,8 @@ pub(crate) struct ResultStore {
     missing_results: BTreeSet<ResultId>,
     /// The files that were on the disk at the start, and that no replica has written since.
     found_results: BTreeSet<ResultId>,
+    /// Those of them that the scrub has not read whole yet.
+    unverified_results: BTreeSet<ResultId>,
     /// The files of replicas that were discarded before the close, unless a new one has written them too.
     discarded_results: BTreeSet<ResultId>,
     /// The stored files that belong on other nodes. An operator may have restored the last copy here.
@@ -58,6 +60,7 @@ impl ResultStore {
     pub fn new(stored: BTreeSet<ResultId>) -> Self {
         Self {
             found_results: stored.clone(),
+            unverified_results: stored.clone(),
             stored,
             ..Self::default()
         }
@@ -98,6 +101,23 @@ impl ResultStore {
         self.found_results.remove(&result);
         self.discarded_results.remove(&result);
         self.reconcile_results(context, state, sync);
+    }
+
+    /// Takes a file that the scrub has read whole.
+    pub fn record_verification(
+        &mut self,
+        context: &mut Context,
+        state: &StateFile,
+        sync: &MetadataSync,
+        result: ResultId,
+    ) {
+        if self.unreadable_results.contains(&result) {
+            self.add_result(context, state, sync, result);
+        } else if self.unverified_results.remove(&result)
+            && (sync.metadata()).is_some_and(|metadata| metadata.has_lost_close(result.epoch))
+        {
+            self.reconcile_results(context, state, sync);
+        }
     }
 
     /// Must follow each removal of a replica.
@@ -166,8 +186,13 @@ impl ResultStore {
         self.diverged_results = diverged;
         self.refusals
             .retain(|(result, _)| self.missing_results.contains(result));
+        // A backup may be damaged, and the intact files of an epoch take effect together.
+        let unverified_epochs =
+            BTreeSet::from_iter(self.unverified_results.iter().map(|result| result.epoch));
         let is_new = |&result: &ResultId| match self.is_restored(metadata, result) {
-            true => metadata.may_restore_result(&result),
+            true => {
+                metadata.may_restore_result(&result) && !unverified_epochs.contains(&result.epoch)
+            }
             false => metadata.is_live(get_group(result)),
         };
         self.new_results = self.iterate_stored().filter(is_new).collect();
@@ -247,6 +272,7 @@ impl ResultStore {
     fn forget_result(&mut self, result: ResultId) -> bool {
         self.open_files.retain(|(other, _)| *other != result);
         self.discarded_results.remove(&result);
+        self.unverified_results.remove(&result);
         self.stored.remove(&result)
     }
 

@@ -120,10 +120,9 @@ impl Node {
             }
             Outcome::PartVerified(step, result) => {
                 if let (ScrubTarget::File(FileOwner::Result(id)), Ok(None)) = (step.target, &result)
-                    && self.results.unreadable_results().contains(&id)
                 {
                     self.results
-                        .add_result(context, &self.state, &self.sync, id);
+                        .record_verification(context, &self.state, &self.sync, id);
                 }
                 if let Some((owner, error)) =
                     self.scrubber

@@ -146,6 +146,27 @@ fn holder_with_older_metadata_serves_no_replaced_result_file() {
 }
 
 #[test]
+fn truncated_backup_replaces_no_result_file() {
+    let mut simulation = start_cluster(1, 3, 12);
+    simulation.stop_survivors_until(simulation.now_ms + 14_000);
+    let mut backup = simulation.back_up_results(VICTIMS[0]);
+    assert!(!backup.is_empty());
+    for (_, content) in &mut backup {
+        content.truncate(content.len() / 2);
+    }
+    simulation.lose_victims();
+    simulation.wait_for_closed_state(Epoch(0));
+    simulation.run_for(3000);
+    let expected = simulation.read_epoch_rows(Epoch(0));
+    assert!(!expected.is_empty());
+    let own_files = simulation.back_up_results(SURVIVOR);
+    backup.retain(|(path, _)| own_files.iter().all(|(own_path, _)| own_path != path));
+    simulation.restore_results(SURVIVOR, &backup);
+    simulation.run_for(15_000);
+    assert_eq!(simulation.read_epoch_rows(Epoch(0)), expected);
+}
+
+#[test]
 fn epoch_whose_close_is_lost_takes_no_late_report() {
     let mut simulation = start_cluster(1, 3, 600);
     simulation.stop_faults();
