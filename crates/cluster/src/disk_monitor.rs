@@ -22,6 +22,9 @@ const MEASUREMENT_TIMEOUT_MS: u64 = 10_000;
 /// The reserve shrinks to this fraction while an epoch drains and closes, because only that frees
 /// space. An epoch above its share stops at 1.5 times as much, a third of `disk_reserve_mib`.
 const DRAIN_RESERVE_FRACTION: (u64, u64) = (2, 9);
+/// If the cluster has less than its reserve when a drain starts, that fraction applies to the free
+/// space instead, but to no less than the reserve divided by this.
+const MIN_DRAIN_BASE_DIVISOR: u64 = 8;
 /// A sealed report enters the logs of two shards, a checkpoint's backlog and the sealed store.
 const WRITE_AMPLIFICATION: u64 = 4;
 /// Disks of equal size fill together, so a node waits this long for the pings that show it.
@@ -37,6 +40,8 @@ const RECOVERY_DIVISOR: u64 = 4;
 
 pub(crate) struct DiskMonitor {
     reserve_bytes: u64,
+    /// The usable space before the current drain or close, if the cluster was full then.
+    drain_start_bytes: Option<u64>,
     /// The last measurement of the free space, unless it has failed or the next one hangs.
     measured_bytes: Option<u64>,
     /// The size of the log writes that `measured_bytes` may not include.
@@ -77,6 +82,7 @@ impl DiskMonitor {
         let reserve_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
         Self {
             reserve_bytes,
+            drain_start_bytes: Some(available_bytes),
             measured_bytes: Some(available_bytes),
             unmeasured_bytes: 0,
             measurement_start: None,
@@ -222,10 +228,16 @@ impl DiskMonitor {
         };
         let is_closing = has_epoch(|record| record.state == EpochState::Closing);
         let configured_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
-        self.reserve_bytes = match is_closing || has_epoch(|record| record.drain.is_some()) {
-            true => configured_bytes / DRAIN_RESERVE_FRACTION.1 * DRAIN_RESERVE_FRACTION.0,
-            false => configured_bytes,
-        };
+        if is_closing || has_epoch(|record| record.drain.is_some()) {
+            let base_bytes = (self.drain_start_bytes.unwrap_or(configured_bytes))
+                .clamp(configured_bytes / MIN_DRAIN_BASE_DIVISOR, configured_bytes);
+            self.reserve_bytes = base_bytes / DRAIN_RESERVE_FRACTION.1 * DRAIN_RESERVE_FRACTION.0;
+        } else {
+            self.reserve_bytes = configured_bytes;
+            if sync.metadata().is_some() {
+                self.drain_start_bytes = self.is_cluster_full.then(|| self.get_usable_bytes());
+            }
+        }
         self.unwritten_result_bytes = demand.unwritten_result_bytes;
         let inputs = ReserveInputs {
             available_bytes: self.available_bytes(),

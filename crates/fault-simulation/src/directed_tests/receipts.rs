@@ -617,6 +617,28 @@ fn deliveries_from_full_or_failing_disks_are_not_taken_for_lost_files() {
     }
 }
 
+/// Another program leaves `free_bytes` of the nodes' reserve of 8 MiB, while the relays hold reports.
+fn close_on_filled_disks(free_bytes: u64) {
+    let mut simulation = start_loaded_fleet(None);
+    for host in simulation.hosts.values() {
+        (host.disk).set_capacity(Some(host.disk.get_used_bytes() + free_bytes));
+    }
+    simulation.wait_for_first_close();
+    assert_eq!(simulation.count_waiting_reports(), 0);
+    assert!(!simulation.is_incomplete(EPOCH));
+}
+
+#[test]
+fn epoch_drains_into_an_eighth_of_the_reserve() {
+    close_on_filled_disks(1 << 20);
+}
+
+#[test]
+#[should_panic(expected = "expected that the epoch is closed")]
+fn known_issue_epoch_with_relays_closes_on_completely_full_disks() {
+    close_on_filled_disks(0);
+}
+
 #[test]
 fn deletion_stays_unconfirmed_while_a_relay_is_down() {
     let mut simulation = start_loaded_fleet(None);
