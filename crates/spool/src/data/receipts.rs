@@ -41,6 +41,10 @@ impl ReceiptFile {
         Ok(names.iter().filter_map(|name| Self::parse(name)).collect())
     }
 
+    pub fn sync_removals(disk: &dyn Disk) -> io::Result<()> {
+        ignore_missing_directory(disk.sync_directory(Path::new(DIRECTORY)))
+    }
+
     pub fn read_fingerprints(self, disk: &dyn Disk) -> io::Result<Vec<Fingerprint>> {
         let file = disk.open_file(&self.to_path())?;
         let count = file.get_size()? as usize / size_of::<Fingerprint>();
@@ -98,7 +102,7 @@ impl ReceiptUpdate {
         }
         match self.closed_epochs.is_empty() {
             true => Ok(()),
-            false => ignore_missing_directory(disk.sync_directory(Path::new(DIRECTORY))),
+            false => ReceiptFile::sync_removals(disk),
         }
     }
 }

@@ -31,6 +31,10 @@ pub(super) struct Receipts {
 impl Receipts {
     pub fn load(disk: &dyn Disk, now: Now) -> Self {
         let (mut receipts, hour) = (Self::default(), (now.monotonic_ms / HOUR_MS) as u8);
+        // A file that is not listed here must not return after its epoch's deletion is confirmed.
+        if let Err(error) = ReceiptFile::sync_removals(disk) {
+            tracing::warn!(%error, "cannot sync the directory of the receipts");
+        }
         for file in ReceiptFile::list_files(disk).unwrap_or_default() {
             receipts.stored_epochs.extend(file.epoch);
             let age_hours = (now.unix_ms / HOUR_MS).wrapping_sub(file.hour);
@@ -113,6 +117,8 @@ fn split_fingerprint([low, rest @ ..]: Fingerprint) -> (u16, u64) {
 
 #[cfg(test)]
 mod tests {
+    use asterism_storage::MemoryDisk;
+
     use super::*;
 
     const EPOCH: Epoch = Epoch(1);
@@ -133,6 +139,26 @@ mod tests {
         assert!(receipts.contains(create_receipt(1)) && !receipts.contains(create_receipt(2)));
         receipts.expire_receipts(start_ms + 49 * HOUR_MS);
         assert!(receipts.buckets.is_empty());
+    }
+
+    #[test]
+    fn file_that_expired_before_a_restart_does_not_return_after_a_power_loss() {
+        let get_time = |hour: u64| Now {
+            unix_ms: hour * HOUR_MS as u64,
+            monotonic_ms: 0,
+        };
+        for seed in 0..16 {
+            let (disk, mut receipts) = (MemoryDisk::new(seed), Receipts::default());
+            receipts.insert(EPOCH, create_receipt(1));
+            let update = receipts.take_update(get_time(0), |_| false);
+            update.append_fingerprints(&disk).unwrap();
+            let update = receipts.take_update(get_time(100), |_| false);
+            update.remove_files(&disk).unwrap();
+            let restarted = Receipts::load(&disk, get_time(100));
+            assert!(restarted.stored_epochs.is_empty());
+            disk.lose_power();
+            assert_eq!(ReceiptFile::list_files(&disk).unwrap().len(), 0);
+        }
     }
 
     #[test]
