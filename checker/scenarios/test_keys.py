@@ -24,12 +24,18 @@ def test_replica_restored_from_before_a_reseed(create_scenario):
         response = cluster.endpoints.send_request(url)
         return json.loads(response.body)["public_keys"].get("1") if response.status == 200 else None
 
+    def is_key_committed():
+        url = f"{cluster.nodes[1].get_url('collector')}/v1/config"
+        config = json.loads(cluster.endpoints.send_request(url).body)
+        return config.get("current_epoch") == 1 and "1" in config["public_keys"]
+
     backup_directory = shutil.copytree(replica.data_directory, scenario.directory / "backup")
     assert run_randomness_command("reseed", "--first-epoch=1")
     sleep_until(scenario.schedule.get_end_time(0))
     values, keys_url = generate_values(), f"{replica.get_url('randomness')}/v1/keys"
     assert client.deliver_reports(client.seal_cohort(1, values, 30)) == 30
     first_key = fetch_key(keys_url)
+    wait_until(is_key_committed, "the cluster has committed the key", 5)
 
     replica.kill_process()
     peer.kill_process()
