@@ -138,26 +138,33 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 - [Without relays, the delays of one metric's reports added up](accumulating-delays.md)
 - [A backward clock step cancelled a flush](clock-step-and-flush.md)
+- [A test counted more connections on a slow disk](connection-count-on-a-slow-disk.md)
 - [Concatenated, sorted and truncated CSV files were misread](csv-misreads.md)
 - [Sorted and concatenated CSV files were still misread](csv-rows-above-the-header.md)
+- [Summary rows became clients, and surplus fields shifted values](csv-summary-rows-and-surplus-fields.md)
 - [A store whose first open met a full disk counted as lost](first-open-on-a-full-disk.md)
 - [A flush slept for up to an hour](flush-and-concurrent-record.md)
 - [A forwarded 410 was retried without a backoff](forwarded-410-loop.md)
 - [A held report left while its key still existed](held-report-and-live-key.md)
 - [A measurement reached another cluster that shared the store](measurement-for-another-cluster.md)
+- [A failed opt-out undid another tab's later opt-in](opt-out-after-a-later-opt-in.md)
 - [One TypeScript page took all the sessions of another](pages-with-different-metrics.md)
 - [`process_pending` never sent if each pass had its own process](pass-per-process.md)
 - [The client told the application whether it was in a secret sample](private-sample-disclosure.md)
+- [A relay's slow clock moved measurements to the previous epoch](relay-clock-behind-at-the-rollover.md)
 - [A wrong clock moved a single value to the next epoch](single-value-and-wrong-clocks.md)
 - [A single value after an epoch's last session is dropped](single-value-at-exit.md)
+- [A slow clock dropped an epoch's first single value](single-value-under-an-old-announcement.md)
 - [A slow link from a relay to the replicas stopped its clients](slow-forwarding.md)
 - [A client with a slow uplink repeated one large upload forever](slow-uplink.md)
+- [A split upload disclosed private samples](split-upload-and-the-sample.md)
 - [A frequent writer starved another process of a TypeScript `FileStore`](starved-file-store-writer.md)
 - [`submit` sent a client's second value in the next epoch](submit-first-rows.md)
 - [`submit` counted rows twice](submit-repeated-rows.md)
 - [A restored cluster directory gave each client a second share](submit-restored-directory.md)
 - [The README's example failed on a slow machine](submit-slow-start.md)
 - [`submit` called refused rows acknowledged](submit-unacknowledged-rows.md)
+- [A forward clock step expires a new TypeScript measurement](typescript-forward-clock-step.md)
 - [An interrupted opt-out in the TypeScript client](typescript-opt-out.md)
 
 ### Randomness and clocks
@@ -181,6 +188,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Adding or removing relays marked a complete epoch](joining-relays.md)
 - [Two ways to postpone a takeover](late-takeover.md)
 - [Two faults made one upload arrive at once](linkable-relay-bursts.md)
+- [Expired receipts returned after their epoch's deletion](receipts-after-a-power-loss.md)
 - [A relay on a slow link kept its files](relay-behind-its-schedule.md)
 - [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
 - [Receipts outlived the deletion of their epoch](relay-receipts-after-deletion.md)
@@ -202,9 +210,13 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 - [A relays' backlog overshot the disk reserve](backlog-on-small-disks.md)
 - [A reveal loaded its whole group into memory](bounded-reveal-output.md)
+- [A lagging node stalls without space for the log that it missed](catch-up-without-space-for-the-log.md)
 - [An old copy of a disk voted after a timeout](copy-without-a-witness.md)
+- [A delayed ping of an earlier start was taken for a fork](delayed-ping-of-an-earlier-start.md)
 - [An expiry hid a pending deletion](deletions-of-expired-epochs.md)
+- [With relays, an epoch did not close on disks that another program had filled](drain-on-filled-disks.md)
 - [One file that could not be removed stopped all deletions](failed-unlink.md)
+- [A shard that grew without its fifth node tolerated only one more failure](growth-without-a-node.md)
 - [`/healthz` stayed 200 while the consensus thread hung](hung-consensus-thread.md)
 - [A leader with a hung job kept leading](hung-leader-job.md)
 - [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
@@ -229,28 +241,39 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
 - [A transient read error hid a result file until the next start](transient-result-errors.md)
 - [Unread responses blocked a collector, and escaped the memory limits](unread-responses.md)
+- [An intact witness was taken for one that had lost its replica](witness-that-is-no-voter.md)
 
 ### Recovery
 
+- [Restored result files emptied a metric's archive file](archived-metric-lost-in-a-recovery.md)
+- [A truncated backup replaced intact results for good](damaged-restored-result.md)
 - [A recovery dropped an epoch that its survivor had never seen](epoch-unknown-to-the-survivor.md)
+- [A recovery during a close raised `result_diverged`](false-divergence-after-a-recovery.md)
 - [A fast clock during `recover` cost an epoch its grace period](fast-clock-during-a-recovery.md)
+- [Restored result files published one metric's rows under another](late-mark-of-a-lost-close.md)
 - [A recovery replaced the final results of a closed epoch](lost-close.md)
 - [A new metric showed the rows of one that a recovery had lost](lost-metric-index.md)
 - [Three commands waited for each other](lost-node-with-a-lost-result.md)
 - [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
+- [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
+- [A retired metric was active again after a recovery](retirement-lost-in-a-recovery.md)
 - [A lost majority returned and acknowledged reports](returning-majority.md)
 - [An epoch that a recovery stopped passed as closed](stopped-epoch.md)
 - [A recovery left epochs with lost reports unmarked](unmarked-recovery.md)
+- [`recover --lost-node` removed the survivors' URLs](urls-of-the-survivors.md)
 
 ### Queries and archives
 
 - [A cursor selected an older list](cursor-of-an-older-list.md)
 - [The dashboard made false statements](dashboard-statements.md)
 - [A sum over rows was shown as a lower bound of clients](distinct-clients-of-a-breakdown.md)
+- [An isolated node resolved `current` and `last-closed` to earlier epochs](epoch-names-at-an-isolated-node.md)
 - [An expiry or an overwrite lost archived results](expiry-and-archives.md)
 - [A failed export emptied the target of a symbolic link](export-through-a-link.md)
 - [A failing archive went unnoticed](failing-archive.md)
 - [A metric's total fell during a reveal](metric-total-during-a-reveal.md)
+- [A metric was "not collected" while relays had its reports](not-collected-in-the-grace-period.md)
+- [A trend of a number had a share of 0%](number-in-place-of-a-bucket.md)
 - [Quantile intervals excluded the truth without a metric's total](quantiles-without-a-total.md)
 - [The search missed equivalent spellings](search-folding.md)
 - [An exported breakdown did not say that it was a lower bound](summed-exports.md)
@@ -265,5 +288,6 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
 - [`plan`'s likely range missed the truth](plan-range.md)
 - [An added server lacked files and settings of the others](settings-of-an-added-server.md)
+- [Many wide metrics made the configuration too large for clients](size-of-the-definitions.md)
 - [Standby keys that were used out of order stopped clients](standby-key-order.md)
 - [One zone could stop the cluster after an accepted change](zone-check.md)
