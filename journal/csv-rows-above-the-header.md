@@ -11,7 +11,7 @@
 A third test found that three such rows with keys without a digit still passed, and that `12,5` became `12` if every line ended with a comma, which looked like an unnamed column.
 A line that shares a value with a row is now data too, and a row may not be wider than a header with an unnamed column.
 
-A fourth test found that 64 sorted rows whose keys start with `#` were skipped as comments. Only lines of one cell are now exempt from the limit of 10.
+A fourth test found that 64 sorted rows whose keys start with `#` were skipped as comments. Only lines of one cell, or with a space after the `#`, are now exempt from the limit of 10.
 
 **Test.** Seven cases of `concatenated_sorted_and_truncated_files_are_refused_with_the_line`.
 

@@ -12,7 +12,14 @@ use crate::terminal::create_spinner;
 
 const CLIENT_ID_COLUMN: &str = "client_id";
 /// The labels of a spreadsheet's summary row, without case and punctuation.
-const SUMMARY_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grandtotal", "sum"];
+const SUMMARY_LABELS: [&str; 6] = [
+    "total",
+    "totals",
+    "subtotal",
+    "grandtotal",
+    "sum",
+    "grandsum",
+];
 /// More rows without an identifier at the ends of a file are reports.
 const MAX_NOTE_COUNT: usize = 5;
 /// This many client IDs that are identifiers show that the others should be too.
@@ -150,7 +157,8 @@ impl MeasurementFile {
 
 fn validate_client_id(client_id: &str) -> Result<()> {
     ensure!(!client_id.is_empty(), "{CLIENT_ID_COLUMN} is empty");
-    let last_word = client_id.rsplit(' ').next();
+    // `Sum` is also a surname.
+    let last_word = (client_id.rsplit(' ').next()).filter(|&word| fold_name(word) != "sum");
     ensure!(
         !is_summary_label(client_id) && !last_word.is_some_and(is_summary_label),
         "{CLIENT_ID_COLUMN} is {client_id:?}; delete this summary row, or rename the client"
@@ -161,8 +169,7 @@ fn validate_client_id(client_id: &str) -> Result<()> {
 /// Recognizes summary rows, separators and notes in any language, by the form of their client IDs.
 #[derive(Default)]
 struct ClientIdForms {
-    /// The previous row's client ID if it is an identifier, and otherwise empty.
-    previous_identifier: String,
+    previous_client_id: String,
     identifier_count: usize,
     /// The rows whose client ID is no identifier.
     label_count: usize,
@@ -175,21 +182,24 @@ struct ClientIdForms {
 impl ClientIdForms {
     /// Fails for a spreadsheet's subtotal, whose label is the previous client ID and a word.
     fn check_row(&mut self, client_id: &str, values: &[&str], csv: &CsvFile) -> Result<()> {
-        let previous = &mut self.previous_identifier;
+        let previous = &mut self.previous_client_id;
         if is_identifier(client_id) {
-            self.has_label_between_identifiers |= self.identifier_count > 0 && previous.is_empty();
+            self.has_label_between_identifiers |=
+                self.identifier_count > 0 && !is_identifier(previous);
             self.identifier_count += 1;
             client_id.clone_into(previous);
             return Ok(());
         }
         let identifiers = client_id.split(' ').filter(|word| has_digit(word));
+        let has_summary_suffix = (client_id.rsplit_once(' '))
+            .is_some_and(|(prefix, last_word)| prefix == previous && is_summary_label(last_word));
         ensure!(
-            !identifiers.eq([previous.as_str()]),
+            !has_summary_suffix && !identifiers.eq([previous.as_str()]),
             "{}: {CLIENT_ID_COLUMN} {client_id:?} looks like the subtotal of {previous:?}; delete \
              the row, or move it if it is a report",
             csv.format_location()
         );
-        previous.clear();
+        client_id.clone_into(previous);
         self.label_count += 1;
         (self.first_label).get_or_insert_with(|| (client_id.to_owned(), csv.format_location()));
         self.has_label_with_values |=
@@ -314,6 +324,8 @@ mod tests {
             ("1,5\n1 Ergebnis,5\n2,5\n".into(), 3),
             ("1,5\nTotal 1,5\n2,5\n".into(), 3),
             ("ann,5\nann Total,5\nbob,5\n".into(), 3),
+            ("ann,5\nann Sum,5\nbob,5\n".into(), 3),
+            ("ann,5\nGrand Sum,5\n".into(), 3),
             ("-----,----\n1,5\n".into(), 2),
             ("Source: warehouse,\n1,5\n".into(), 2),
         ] {
@@ -331,6 +343,7 @@ mod tests {
         let rows = String::from_iter((1..=10).map(|index| format!("{index},5\n")));
         for body in [
             "Ann,\nAnn Lee,5\n".into(),
+            "Ann Lee,5\nWai Sum,5\nBo Li,5\n".into(),
             "ann,5\nuser1,5\n".into(),
             format!("{rows}ann,5\n{rows}bob,\n"),
             rows + &"ann,5\n".repeat(6),

@@ -110,7 +110,8 @@ impl Header {
         let has_row_value = |&index: &usize| {
             (self.data_rows.iter()).any(|row| row.get(index) == Some(&title[index]))
         };
-        let is_comment = title[0].starts_with('#') && filled_indexes.len() == 1;
+        let is_comment =
+            title[0].starts_with("# ") || (title[0].starts_with('#') && filled_indexes.len() == 1);
         is_keyed
             || (filled_indexes.len() > 1 && filled_indexes.iter().any(has_row_value))
             || (similar_count > MAX_SIMILAR_TITLE_COUNT && !is_comment)

@@ -103,22 +103,26 @@ impl CsvFile {
         file.header_width = header.field_count;
         file.is_padded = header.cells.iter().any(|cell| cell.trim() != cell);
         file.skip_header(&header)?;
-        file.validate_header(&header.cells)?;
+        file.validate_header(&header)?;
         Ok(file)
     }
 
     /// Names match despite these characters, which would then stay in the values.
-    fn validate_header(&self, cells: &[String]) -> Result<()> {
-        let text = cells.concat();
+    fn validate_header(&self, header: &Header) -> Result<()> {
         ensure!(
-            !text.contains('\0'),
+            !header.cells.concat().contains('\0'),
             "{}: the header has NUL bytes, like UTF-16 without a byte order mark; save the file as \
              \"CSV UTF-8\"",
             self.format_location()
         );
         for delimiter in DELIMITERS.map(char::from) {
+            let has_outer_delimiter = |cells: &Vec<String>| {
+                let text = cells.concat();
+                text.trim().trim_matches(delimiter) != text.trim()
+            };
             ensure!(
-                text.trim().trim_matches(delimiter) == text.trim(),
+                !(has_outer_delimiter(&header.cells)
+                    && header.data_rows.iter().any(has_outer_delimiter)),
                 "{}: the header starts or ends with {delimiter:?}, but the delimiter is {:?}; \
                  remove that character from the ends of all lines",
                 self.format_location(),

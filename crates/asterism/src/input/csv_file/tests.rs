@@ -286,6 +286,18 @@ fn header_of_another_encoding_or_delimiter_is_refused() {
     }
 }
 
+#[test]
+fn delimiter_in_a_comment_or_at_the_end_of_only_the_header_is_accepted() {
+    let comments = "# column: text, optional\n".repeat(11);
+    for (header, last_column) in [
+        (comments + "client_id,locale,delta", "delta"),
+        ("client_id,locale,\"|delta|\"".into(), "|delta|"),
+    ] {
+        let shape = read_shape(&(header + "\n1,a,5\n2,b,6\n"), None).unwrap();
+        assert_eq!(shape, (format!("client_id,locale,{last_column}"), 2));
+    }
+}
+
 /// Returns the column names and the row count of a file without a key column.
 fn read_shape(contents: &str, delimiter: Option<u8>) -> Result<(String, usize)> {
     let file = tempfile::NamedTempFile::new()?;
