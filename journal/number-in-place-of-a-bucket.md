@@ -10,4 +10,4 @@
 
 **Test.** `number_in_place_of_a_bucket_label_is_refused`.
 
-**Cost.** A number that modified clients have published in place of a label cannot be selected. Lists and exports still have it.
+**Cost.** A number that modified clients have published in place of a label cannot be a prefix. Lists, trends and exports still have it.

@@ -23,11 +23,12 @@ pub fn build_bad_request(detail: impl Into<String>) -> Problem {
     Problem::new(StatusCode::BAD_REQUEST, detail)
 }
 
-/// A numeric attribute's values are bucket labels, so a number would look like an unpublished value.
+/// A numeric attribute's values are bucket labels, so any other text would look like an unpublished value.
 pub fn validate_value(name: &str, attribute: &Attribute, value: &str) -> Result<(), Problem> {
     if let Some(boundaries) = attribute.compute_boundaries()
-        && let Some(index) = boundaries.find_bucket(value)
+        && (0..boundaries.bucket_count()).all(|index| boundaries.format_label(index) != value)
     {
+        let index = boundaries.find_bucket(value).unwrap_or(1);
         return Err(build_bad_request(format!(
             "parameter {name} is {value:?}, expected a bucket label of attribute {}, such as {:?}",
             attribute.name,

@@ -44,13 +44,6 @@ pub async fn get_trend(
             values.len()
         )));
     }
-    for value in &values {
-        validate_value(
-            "value",
-            &source.metric().attributes()[selection.depth - 1],
-            value,
-        )?;
-    }
     let view = services.cluster.get_view();
     let (services, scope, selection, names) = (&services, &scope, &selection, &values);
     let metric_index = source.metric_index;
@@ -89,6 +82,13 @@ pub async fn get_trend(
         .buffered(CONCURRENT_TREND_EPOCH_COUNT)
         .try_collect()
         .await?;
+    let attribute = &source.metric().attributes()[selection.depth - 1];
+    for (index, value) in values.iter().enumerate() {
+        // Modified clients can publish any text, and the dashboard selects the most frequent values.
+        if points.iter().all(|point| point.counts[index].is_none()) {
+            validate_value("value", attribute, value)?;
+        }
+    }
     add_changes(&mut points);
     Ok(Json(Trend {
         values,

@@ -508,12 +508,20 @@ async fn number_in_place_of_a_bucket_label_is_refused() {
     });
     let metric = Metric::new("usage", 50, vec![attribute, Attribute::new("version", 30)]).unwrap();
     fixture.cluster.update_view(|view| view.metrics[0] = metric);
+    fixture.cluster.add_row(EPOCH, 0, &["published"], (60, 60));
     for route in ["trend?value=44", "values?prefix=44", "export?prefix=44"] {
         let response = fixture.send_get(&format!("{METRIC_PATH}/{route}")).await;
         assert_problem(response, 400, "[40,50)").await;
     }
+    for value in ["[40,60)", "[40, 50)", ">=40", "<50", ""] {
+        for route in ["trend?value", "values?prefix", "export?prefix"] {
+            let path = format!("{METRIC_PATH}/{route}={value}");
+            assert_problem(fixture.send_get(&path).await, 400, "a bucket label").await;
+        }
+    }
     for route in [
-        "trend?value=[40,50)",
+        "trend?value=published",
+        "trend?value=[40,50)&value=<0&value=>=100",
         "trend?prefix=[40,50)&value=44",
         "trend?attribute=version&value=44",
     ] {
