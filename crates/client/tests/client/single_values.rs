@@ -219,3 +219,19 @@ async fn local_clock_in_the_next_epoch_blocks_no_session() {
         assert_eq!(relays.mock.list_epochs(), [100]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn hedged_time_requests_end_if_all_replicas_hang() {
+    for replica_count in 2..=4 {
+        let (relays, mut config) = (MockRelays::new(), create_relay_config());
+        let urls = (0..replica_count).map(|index| format!("https://randomness-{index}.invalid"));
+        config.randomness_urls = urls.collect();
+        relays.mock.lock().client_clock_error_ms = 7 * DAY_S * 1000;
+        relays.lock().features.forwards_evaluations = true;
+        relays.lock().faults.extend([("/keys", Fault::Frozen); 50]);
+        let client = relays.open_client(config, &MemoryStore::default());
+        client.record("m0", &FIRST_VALUES).unwrap();
+        timeout(70 * SECOND, client.flush()).await.unwrap();
+        assert_eq!(relays.mock.list_epochs(), [100]);
+    }
+}

@@ -263,6 +263,7 @@ impl ClientCore {
         let request = self.in_flight.last()?;
         let (pool, delay_ms) = match request.step {
             Step::Configuration => (&self.mixing.relays, CONFIGURATION_HEDGE_MS),
+            Step::Time if !self.mixing.session.as_ref()?.time.allows_hedge() => return None,
             Step::Time | Step::Preparation(PreparationStep::Evaluation(..)) => {
                 (&self.mixing.replicas, EVALUATION_HEDGE_MS)
             }

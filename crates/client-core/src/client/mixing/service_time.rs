@@ -43,6 +43,11 @@ impl ServiceTime {
         }
     }
 
+    /// Counts the request in flight as a failure. Hedges that overlap would otherwise never end.
+    pub fn allows_hedge(&self) -> bool {
+        self.failure_count + 1 < MAX_FAILURE_COUNT
+    }
+
     fn get_earliest_ms(&self, now_ms: u64) -> u64 {
         (self.slot_start_ms).saturating_add(now_ms.saturating_sub(self.announced_ms))
     }
