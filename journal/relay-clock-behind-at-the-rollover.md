@@ -13,4 +13,4 @@ Letting the relay refuse was rejected: it knows only the highest time of any col
 
 **Tests.** `relay_with_a_slow_clock_moves_no_measurement_to_the_previous_epoch`, `local_clock_in_the_next_epoch_blocks_no_session`, and the same cases in `single-values.test.ts`.
 
-**Cost.** While a client's clock is in the next epoch, each session with a new measurement has one direct request to a replica, and waits for its timeouts if all replicas hang.
+**Cost.** While a client's clock is in the next epoch, each session with a new measurement has one direct request to a replica, and waits for 5 s if all replicas hang.

@@ -141,3 +141,12 @@ test("a local clock in the next epoch blocks no session", async () => {
     assert.deepEqual(mock.listEpochs(), [100]);
   }
 });
+
+test("hanging replicas block no session in a disputed epoch", async () => {
+  const clockErrorMs = 7 * DAY_S * 1000;
+  const mock = Object.assign(new MockRelays(), { frozenPattern: "/keys", clockErrorMs });
+  const client = await mock.openClient();
+  await client.record("m0", ["es"]);
+  await client.processPending();
+  assert.deepEqual(mock.listEpochs(), [100]);
+});

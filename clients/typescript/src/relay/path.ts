@@ -29,6 +29,8 @@ const MAX_SESSION_MS = 600_000;
 /** Browsers delay the timers of a hidden tab by up to a minute. */
 const SUSPENSION_TOLERANCE_MS = 120_000;
 const RANDOMNESS_HEDGE_DELAY_MS = 1000;
+/** The wait for a replica if only the epoch is disputed. A longer one would outlast short sessions. */
+const EPOCH_CHECK_TIMEOUT_MS = 5000;
 /** Outlasts an attempt, because a second tab must not hedge an upload. */
 const UPLOAD_LEASE_MS = REQUEST_TIMEOUT_MS + 5000;
 
@@ -122,7 +124,9 @@ export class RelayPath implements DeliveryPath {
     const needsEpoch = state.listPendingEntries().some(({ epoch }) => epoch === undefined);
     if (needsEpoch && localEpoch === announcement.epoch + 1) {
       // Either the local clock is ahead or the relay's is behind. Without a replica, the relay decides.
-      const replicaEpoch = await this.fetchReplicaEpoch().catch(() => announcement.epoch);
+      const replicaEpoch = await this.fetchReplicaEpoch(EPOCH_CHECK_TIMEOUT_MS).catch(
+        () => announcement.epoch,
+      );
       if (replicaEpoch >= localEpoch)
         announcement = await this.relays.fetchAnnouncement(localEpoch, standbyKey);
     }
@@ -138,9 +142,9 @@ export class RelayPath implements DeliveryPath {
     return announcement;
   }
 
-  private fetchReplicaEpoch(): Promise<number> {
+  private fetchReplicaEpoch(timeoutMs?: number): Promise<number> {
     const decodeBody = (body: Uint8Array) => decodeKeysDocument(body).epoch;
-    return this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }));
+    return this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }), undefined, timeoutMs);
   }
 
   /** If no replica answers, the earliest time of the signed slot applies. */
@@ -168,12 +172,14 @@ export class RelayPath implements DeliveryPath {
   private async sendToReplicas<T>(
     buildExchange: () => Exchange<T>,
     sendThroughRelay?: Attempt<T>,
+    timeoutMs?: number,
   ): Promise<T> {
     const output = await this.randomness.sendHedged(
       RANDOMNESS_HEDGE_DELAY_MS,
       (url, signal) =>
         sendExchange(this.config.transport, "randomness", url, buildExchange(), signal),
       sendThroughRelay,
+      timeoutMs,
     );
     this.randomness.resetBackoff();
     return output;

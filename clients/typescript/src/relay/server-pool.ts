@@ -45,11 +45,13 @@ export class ServerPool {
   /**
    * Returns the first result of `sendRequest`. Asks the next server after a failure, or after
    * `hedgeDelayMs` with one request in flight, and each at most once. `sendThroughRelay` precedes them.
+   * All attempts are aborted after `timeoutMs`.
    */
   async sendHedged<T>(
     hedgeDelayMs: number,
     sendRequest: (url: string, signal: AbortSignal) => Promise<T>,
     sendThroughRelay?: Attempt<T>,
+    timeoutMs?: number,
   ): Promise<T> {
     const controller = new AbortController();
     const queue = this.listAvailableUrls().map((url): Attempt<T> => async (signal) => {
@@ -82,6 +84,11 @@ export class ServerPool {
     const attempts = new Set<Promise<{ output: T } | undefined>>();
     let lastError: unknown = this.createPauseError();
     let timeout: ReturnType<typeof setTimeout> | undefined;
+    const abortAttempts = () => {
+      queue.length = 0;
+      controller.abort();
+    };
+    const abortTimer = timeoutMs === undefined ? undefined : setTimeout(abortAttempts, timeoutMs);
     try {
       while (queue.length > 0 || attempts.size > 0) {
         const sendAttempt = queue.shift();
@@ -105,6 +112,7 @@ export class ServerPool {
         if (result) return result.output;
       }
     } finally {
+      clearTimeout(abortTimer);
       controller.abort();
     }
     throw lastError;

@@ -222,7 +222,27 @@ async fn local_clock_in_the_next_epoch_blocks_no_session() {
 
 #[tokio::test(start_paused = true)]
 async fn hedged_time_requests_end_if_all_replicas_hang() {
-    for replica_count in 2..=4 {
+    for replica_count in 3..=5 {
+        let (relays, mut config) = (MockRelays::new(), create_relay_config());
+        let urls = (0..replica_count).map(|index| format!("https://randomness-{index}.invalid"));
+        config.randomness_urls = urls.collect();
+        relays.mock.lock().mode = Mode::SingleValue;
+        config.metrics = create_config_with_mode(Mode::SingleValue).metrics;
+        relays.lock().features.forwards_evaluations = true;
+        relays.lock().faults.extend([("/keys", Fault::Frozen); 50]);
+        sleep(6 * DAY + 20 * SECOND).await;
+        let client = relays.open_client(config, &MemoryStore::default());
+        client.record("m0", &FIRST_VALUES).unwrap();
+        sleep(60 * SECOND).await;
+        timeout(70 * SECOND, client.flush()).await.unwrap();
+        let urls = &relays.lock().urls;
+        assert_eq!(urls.iter().filter(|url| url.ends_with("/keys")).count(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_replicas_do_not_outlast_a_short_flush_in_a_disputed_epoch() {
+    for replica_count in 1..=3 {
         let (relays, mut config) = (MockRelays::new(), create_relay_config());
         let urls = (0..replica_count).map(|index| format!("https://randomness-{index}.invalid"));
         config.randomness_urls = urls.collect();
@@ -231,7 +251,7 @@ async fn hedged_time_requests_end_if_all_replicas_hang() {
         relays.lock().faults.extend([("/keys", Fault::Frozen); 50]);
         let client = relays.open_client(config, &MemoryStore::default());
         client.record("m0", &FIRST_VALUES).unwrap();
-        timeout(70 * SECOND, client.flush()).await.unwrap();
+        timeout(10 * SECOND, client.flush()).await.unwrap();
         assert_eq!(relays.mock.list_epochs(), [100]);
     }
 }

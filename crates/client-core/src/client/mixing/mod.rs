@@ -111,6 +111,7 @@ impl ClientCore {
             let session_ms = budget.and_then(|budget| budget.get_next_session_ms(now_ms));
             self.mixing.schedule.observe_start(session_ms, now_ms);
         }
+        self.expire_epoch_check(now_ms);
         if !self.in_flight.is_empty() {
             return self.plan_hedge(now_ms);
         }
@@ -185,12 +186,14 @@ impl ClientCore {
                 .is_some_and(|session| now_ms < session.windows.next_ms.start)
     }
 
-    /// Returns the time of the next hedge, or without a request in flight that of the next session.
+    /// Returns the time of the next hedge or timeout, or without a request in flight that of the next session.
     pub(super) fn get_session_due_ms(&self, now_ms: u64) -> Option<u64> {
         if self.in_flight.is_empty() {
             return Some(self.mixing.schedule.get_due_ms());
         }
-        Some(self.find_hedge(now_ms)?.start_ms).filter(|&ms| ms > now_ms)
+        let hedge_ms = self.find_hedge(now_ms).map(|hedge| hedge.start_ms);
+        let times = [hedge_ms, self.get_epoch_check_deadline_ms()];
+        times.into_iter().flatten().filter(|&ms| ms > now_ms).min()
     }
 
     /// Returns the request that is due, or else when a failed one is.

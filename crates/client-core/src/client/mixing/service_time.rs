@@ -13,6 +13,8 @@ use crate::{ClientError, HttpRequest, MAX_UNVERIFIED_AGE_MS};
 
 /// Replicas that time out would otherwise be asked in turn forever.
 const MAX_FAILURE_COUNT: usize = 3;
+/// The wait for a replica if only the epoch is disputed. A longer one would outlast short sessions.
+const EPOCH_CHECK_TIMEOUT_MS: u64 = 5000;
 
 /// What a session knows of the time of the services.
 pub(super) struct ServiceTime {
@@ -73,6 +75,23 @@ impl ClientCore {
         let latest_ms = earliest_ms.saturating_add(MAX_UNVERIFIED_AGE_MS);
         self.apply_service_time(now_ms.clamp(earliest_ms, latest_ms), now_ms);
         None
+    }
+
+    /// Returns `None` unless time requests are in flight on which no single value depends.
+    pub(super) fn get_epoch_check_deadline_ms(&self) -> Option<u64> {
+        let request = self.in_flight.first()?;
+        (matches!(request.step, Step::Time)
+            && !self.state.active.has_undecided_single_value(&self.config))
+        .then(|| request.start_ms.saturating_add(EPOCH_CHECK_TIMEOUT_MS))
+    }
+
+    pub(super) fn expire_epoch_check(&mut self, now_ms: u64) {
+        if (self.get_epoch_check_deadline_ms()).is_some_and(|deadline_ms| deadline_ms <= now_ms)
+            && let Some(session) = &mut self.mixing.session
+        {
+            session.time.is_epoch_disputed = false;
+            self.cancel_requests();
+        }
     }
 
     pub(in crate::client) fn start_time_request(

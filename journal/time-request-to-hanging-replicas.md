@@ -1,0 +1,15 @@
+# Hanging replicas blocked a client whose relays forward evaluations
+
+**Found by** an independent, model-run test of the fixes of the clients and queries.
+
+**Symptom.** A client's clock was in the next epoch, and all of its several randomness replicas hung. Flushes with a timeout of 10 s delivered nothing, and one without took 121 s with three replicas.
+
+**Cause.** The limit of three failed time requests applied only with no request in flight. Each timeout started a new hedge beside the previous one, which exceeded the limit.
+That affected the Rust and C clients. In all clients, the wait for the timeouts of 30 s also outlasted every flush of 10 s.
+
+**Fix.** The limit applies to hedges too. A request that only checks the epoch has a timeout of 5 s.
+
+**Tests.** `hedged_time_requests_end_if_all_replicas_hang`, `hanging_replicas_do_not_outlast_a_short_flush_in_a_disputed_epoch`, and the latter case in `single-values.test.ts`.
+
+**Cost.** If no replica answers within 5 s, a relay with a slow clock still moves measurements to the previous epoch.
+A session with a single value from near the rollover still waits for the timeouts of three requests.
