@@ -244,7 +244,9 @@ impl DiskMonitor {
             unwritten_result_bytes: demand.unwritten_result_bytes,
             is_closing,
             may_shrink: sync.is_ready(),
-            has_replicas: demand.has_replicas,
+            is_needed: demand.has_replicas
+                || (sync.metadata())
+                    .is_some_and(|metadata| metadata.may_store_keys(context.node_id)),
         };
         self.reserve_file.update_size(context, &inputs);
 

@@ -24,7 +24,8 @@ pub(crate) struct ReserveInputs {
     pub is_closing: bool,
     /// False while `unwritten_result_bytes` may lack some replicas.
     pub may_shrink: bool,
-    pub has_replicas: bool,
+    /// Whether the node has replicas or epoch keys, whose deletion needs writes.
+    pub is_needed: bool,
 }
 
 impl ReserveFile {
@@ -62,7 +63,7 @@ impl ReserveFile {
             self.resize_file(context, full_bytes);
         } else if self.size_bytes < growth_limit_bytes
             && inputs.available_bytes >= (BASE_DIVISOR + 1).saturating_mul(base_bytes)
-            && inputs.has_replicas
+            && inputs.is_needed
         {
             // A release waits for the job in progress, so each job is short.
             self.resize_file(

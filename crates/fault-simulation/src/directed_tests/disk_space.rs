@@ -333,3 +333,26 @@ fn submit_client_reports(
     };
     simulation.schedule_input(process, 0, event);
 }
+
+#[test]
+fn full_storage_node_without_replicas_erases_the_key_of_a_closed_epoch() {
+    let mut simulation = start_cluster(Scenario {
+        storage_node_count: 6,
+        replication_factor: Some(3),
+        shard_count: 1,
+        ..create_scenario(30, 1)
+    });
+    simulation.run_for(12_000);
+    let (id, status) = (NodeId(6), simulation.fetch_status().unwrap());
+    let mut shards = status.epochs.iter().flat_map(|epoch| &epoch.shards);
+    assert!(shards.all(|shard| !shard.replicas.contains(&id)));
+    assert!(!status.metadata.replicas.contains(&id));
+    let disk = simulation.hosts[&id].disk.clone();
+    assert!(!(simulation.model.epoch_keys.find_files(&disk, EPOCH)).is_empty());
+    set_free_bytes(&simulation, id, 0);
+    wait_for_close(&mut simulation);
+    simulation.verify_epoch_keys(EPOCH, 20_000);
+    simulation.wait_for_status("the deletion is confirmed", 20_000, |status| {
+        status.epochs[0].pending_deletions.is_empty()
+    });
+}
