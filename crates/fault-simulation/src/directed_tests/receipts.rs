@@ -724,3 +724,34 @@ fn drained_peers_keep_a_missing_relay_with_a_slow_clock_from_confirming() {
     assert!(!simulation.relays.ledger.uploads.is_empty());
     assert_eq!(simulation.count_waiting_reports(), 0);
 }
+
+/// Restarts all relays with clocks that are `offset_ms` off, late in the delay of their envelopes.
+fn restart_relays_with_clock_offset(offset_ms: i64) {
+    let relays = RelayScenario {
+        max_delay_ms: 2 * MINUTE_MS,
+        ..FLEET
+    };
+    let mut simulation = start_fleet(3600, 600, relays);
+    assert_eq!(simulation.run_sessions(60, 50), 60);
+    simulation.run_for(80_000);
+    assert!(simulation.count_waiting_reports() > 0);
+    for id in RELAYS {
+        simulation.shift_relay_clock(id, offset_ms, 5000);
+        simulation.kill_relay(id, 1000);
+    }
+    simulation.run_until("all reports are committed", MINUTE_MS, |simulation| {
+        simulation.count_waiting_reports() == 0
+    });
+}
+
+#[test]
+fn restart_with_a_correct_clock_continues_the_delay() {
+    restart_relays_with_clock_offset(0);
+}
+
+/// See `journal/relay-restart-with-a-slow-clock.md`.
+#[test]
+#[should_panic(expected = "expected that all reports are committed")]
+fn known_issue_restart_with_a_clock_behind_repeats_the_delay() {
+    restart_relays_with_clock_offset(-1000 * WEEK_S as i64);
+}
