@@ -13,3 +13,7 @@ The rule covers shards with no former holder. It does not cover the metadata gro
 **Tests.** `shard_that_grew_without_its_fifth_node_tolerates_two_failures`, and `old_copy_that_creates_its_reserved_identity_again_waits_for_its_witnesses`, which loses acknowledged reports without that wait.
 
 **Cost.** It needs cluster version 4. After a boot, such a new replica waits up to 8 minutes for witnesses that are down, as other voters do.
+
+**Limit.** An independent, model-run test found a wait that this fix adds. Until the new voter has caught up, a [copied disk](copy-without-a-witness.md) does not count it as a witness.
+So if the directories of four of five nodes move in that time, and the other node is down, those shards wait for it or for `node accept-disk`. The wait remains, because an old copy
+that has created the reserved identity again is just as empty. The test is `known_issue_moved_majority_with_an_empty_reserved_voter_waits_for_the_fifth_node`.

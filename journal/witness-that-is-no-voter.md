@@ -15,3 +15,5 @@ that the copy requires of a leader anyway. So no entry can be forgotten, and no 
 **Cost.** One more field in the pings of release 0.3.1.
 
 **Limit.** The epochs are still marked if such a witness has a longer log than that, or runs an earlier release. It is never elected, so a wait for its entries might not end.
+A voter that was replaced while the copy was down counts as lost too, if the group has no leader when the copy starts (seed 10249 of commit 95d895a).
+The test is `known_issue_moved_node_takes_a_replaced_voter_for_a_lost_witness`.

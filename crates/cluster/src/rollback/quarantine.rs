@@ -13,7 +13,7 @@ use asterism_cluster_api::{Cause, CauseCode, NodeId};
 use asterism_protocol::Epoch;
 
 use super::{RollbackDetector, RollbackScope};
-use crate::ids::{RaftGroupId, ReplicaId};
+use crate::ids::{DiskId, RaftGroupId, ReplicaId};
 use crate::log::LogTail;
 use crate::message::{Evidence, Ping, RaftMessage, RollbackRisk};
 use crate::node_state::NodeState;
@@ -48,8 +48,8 @@ pub(super) struct PeerRun {
     first_ping_ms: u64,
     /// The ticks since its last ping in which it counted as down.
     down_tick_count: u64,
-    /// When the peer last sent a ping outside a quarantine, and the nodes that were down then.
-    last_trusted_ping: Option<(u64, BTreeSet<NodeId>)>,
+    /// The disk and the time of its last ping outside a quarantine, and the nodes that were down then.
+    last_trusted_ping: Option<(DiskId, u64, BTreeSet<NodeId>)>,
 }
 
 /// How far a replica may take part in its group.
@@ -374,7 +374,7 @@ impl RollbackDetector {
         if !ping.rollback.is_quarantined {
             let peers = scope.peers.addresses().keys().copied();
             let down_nodes = peers.filter(|&node| !scope.peers.is_up(node, now_ms));
-            run.last_trusted_ping = Some((now_ms, down_nodes.collect()));
+            run.last_trusted_ping = Some((ping.disk_id, now_ms, down_nodes.collect()));
         }
         if let Some(latest) = &ping.rollback.evidence
             && scope.peers.has_verified(sender, self.boot_id)
@@ -409,7 +409,10 @@ impl RollbackDetector {
             }
         }
         let runs = &self.peer_runs;
-        if let Some((end_ms, down_nodes)) = &runs.get(&receiver)?.last_trusted_ping {
+        // A ping of another disk does not show how the last run of this one ended.
+        if let Some((disk_id, end_ms, down_nodes)) = &runs.get(&receiver)?.last_trusted_ping
+            && *disk_id == ping.disk_id
+        {
             // Nodes that timed out together may have continued without this one.
             let was_heard_later = |&(&node, run): &(&NodeId, &PeerRun)| {
                 run.first_ping_ms <= *end_ms

@@ -607,3 +607,93 @@ fn log_that_is_lost_after_an_unwitnessed_start_is_no_fork() {
     simulation.run_for(10_000);
     finish_without_loss(simulation);
 }
+
+/// Node 3 misses the reports after the snapshot, and then sees only another disk of node 2.
+#[test]
+fn ping_of_another_disk_excludes_no_witness_of_a_snapshot() {
+    let mut simulation = start_without_readers(create_outage_scenario(90));
+    simulation.run_for(5000);
+    simulation.inject_crash(LAGGING_NODE, 3100);
+    let snapshot = simulation.copy_disk(RESTORED_NODE, BlockSnapshot);
+    simulation.run_for(3000);
+    for id in [WITNESS, COLLECTOR] {
+        simulation.inject_crash(id, 25_000);
+    }
+    simulation.inject_empty_disk(RESTORED_NODE, 100);
+    simulation.run_for(5000);
+    simulation.replace_disk(RESTORED_NODE, snapshot, 100);
+    simulation.run_for(30_000);
+    finish_without_loss(simulation);
+}
+
+/// Returns five storage nodes, of which node 5 has just crashed for `downtime_ms`.
+fn start_without_fifth_node(replication_factor: u8, downtime_ms: u64) -> Simulation {
+    let mut simulation = start_without_readers(Scenario {
+        storage_node_count: 5,
+        replication_factor: Some(replication_factor),
+        shard_count: 5,
+        ..create_outage_scenario(600)
+    });
+    simulation.run_for(3000);
+    simulation.inject_crash(NodeId(5), downtime_ms);
+    simulation
+}
+
+fn wait_for_shard_leaders(simulation: &mut Simulation) {
+    simulation.run_for(RESTART_TIMEOUT_MS);
+    simulation.wait_for_status("each shard has a leader", RESTART_TIMEOUT_MS, |status| {
+        (status.epochs[0].shards.iter()).all(|shard| shard.leader.is_some())
+    });
+}
+
+/// See `journal/growth-without-a-node.md`.
+#[test]
+#[should_panic(expected = "expected that each shard has a leader")]
+fn known_issue_moved_majority_with_an_empty_reserved_voter_waits_for_the_fifth_node() {
+    let mut simulation = start_without_fifth_node(3, 7500);
+    simulation.execute_command(AdminCommand::SetReplicationFactor(5), |_| {});
+    simulation.run_for(6500);
+    simulation.inject_crash(NodeId(1), 10 * MINUTE_MS);
+    for id in (2..=5).map(NodeId) {
+        simulation.inject_moved_directory(id, 1000);
+    }
+    wait_for_shard_leaders(&mut simulation);
+}
+
+/// See `journal/shrinking-after-a-failure.md`.
+#[test]
+#[should_panic(expected = "expected that each shard has a leader")]
+fn known_issue_shard_that_shrinks_just_after_a_second_failure_loses_its_majority() {
+    // The leader resets the activity of its followers periodically, so the phase matters.
+    for delay_ms in (6000..7000).step_by(200) {
+        let mut simulation = start_without_fifth_node(5, 10 * MINUTE_MS);
+        simulation.run_for(delay_ms);
+        simulation.inject_pause(NodeId(4), 10 * MINUTE_MS);
+        simulation.execute_command(AdminCommand::SetReplicationFactor(3), |_| {});
+        wait_for_shard_leaders(&mut simulation);
+    }
+}
+
+/// See `journal/witness-that-is-no-voter.md`.
+#[test]
+#[should_panic(expected = "an intact disk raises old_disk_voted")]
+fn known_issue_moved_node_takes_a_replaced_voter_for_a_lost_witness() {
+    let mut simulation = start_without_readers(Scenario {
+        storage_node_count: 4,
+        replication_factor: Some(3),
+        shard_count: 1,
+        ..create_outage_scenario(600)
+    });
+    simulation.run_for(3000);
+    simulation.inject_moved_directory(NodeId(3), 9000);
+    simulation.execute_command(AdminCommand::RemoveNode(NodeId(2)), |_| {});
+    simulation.run_for(5000);
+    // Without the new voter, the groups have no leader when node 3 starts.
+    simulation.inject_crash(NodeId(4), 10_000);
+    simulation.run_for(20_000);
+    let health = simulation.fetch_status().unwrap().health;
+    assert!(
+        health.find_cause(CauseCode::OldDiskVoted).is_none(),
+        "an intact disk raises old_disk_voted"
+    );
+}
