@@ -164,8 +164,10 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A restored cluster directory gave each client a second share](submit-restored-directory.md)
 - [The README's example failed on a slow machine](submit-slow-start.md)
 - [`submit` called refused rows acknowledged](submit-unacknowledged-rows.md)
+- [Hanging replicas blocked a client whose relays forward evaluations](time-request-to-hanging-replicas.md)
 - [A forward clock step expires a new TypeScript measurement](typescript-forward-clock-step.md)
 - [An interrupted opt-out in the TypeScript client](typescript-opt-out.md)
+- [The stricter CSV checks refused valid files](valid-csv-files-refused.md)
 
 ### Randomness and clocks
 
@@ -271,10 +273,12 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [An expiry or an overwrite lost archived results](expiry-and-archives.md)
 - [A failed export emptied the target of a symbolic link](export-through-a-link.md)
 - [A failing archive went unnoticed](failing-archive.md)
+- [A resumed node resolved `last-closed` to an earlier epoch](last-closed-at-a-resumed-node.md)
 - [A metric's total fell during a reveal](metric-total-during-a-reveal.md)
 - [A metric was "not collected" while relays had its reports](not-collected-in-the-grace-period.md)
 - [A trend of a number had a share of 0%](number-in-place-of-a-bucket.md)
 - [Quantile intervals excluded the truth without a metric's total](quantiles-without-a-total.md)
+- [A trend of a range that is no bucket had a share of 0%](range-in-place-of-a-bucket.md)
 - [The search missed equivalent spellings](search-folding.md)
 - [An exported breakdown did not say that it was a lower bound](summed-exports.md)
 - [Reads of a metric's totals stopped the counting](totals-without-a-scan.md)

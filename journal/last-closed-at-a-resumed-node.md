@@ -10,6 +10,6 @@
 
 The fix is partial. A direct request for `/v1/epochs/last-closed`, or a command whose two nodes have both missed the close, gets the earlier epoch until the node has caught up or noticed the missing leader. The node's view does not distinguish a missed close from a delayed one, and the query service has no linearizable read of the epochs.
 
-**Test.** `last_closed_epoch_is_resolved_if_one_node_has_missed_its_close`.
+**Tests.** `last_closed_epoch_is_resolved_if_one_node_has_missed_its_close`. `known_issue_resumed_node_resolves_last_closed_to_an_earlier_epoch` shows the view with which a node resumes, not the route, whose answer depends on timing.
 
 **Cost.** One more request while a close is due, or with a token for closed epochs only. It takes 2 s if the second node is paused.

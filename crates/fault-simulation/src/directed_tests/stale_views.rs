@@ -1,7 +1,7 @@
 //! What a collector concludes while its metadata or its clock differs from the majority's.
 
 use asterism_cluster::{Event, Reply};
-use asterism_cluster_api::{AdminCommand, ClusterView, NodeId, Refusal};
+use asterism_cluster_api::{AdminCommand, ClusterView, EpochState, NodeId, Refusal};
 use asterism_protocol::{Epoch, Metric};
 
 use super::create_scenario;
@@ -86,4 +86,21 @@ fn clock_step_changes_neither_the_slot_nor_the_intake() {
             assert!(expected.0 - slot.0 <= 1, "{slot:?}, expected {expected:?}");
         }
     }
+}
+
+/// The operator API resolves `last-closed` from any view that has no fault.
+#[test]
+#[should_panic(expected = "the view lacks the close, but has no fault")]
+fn known_issue_resumed_node_resolves_last_closed_to_an_earlier_epoch() {
+    let (mut simulation, id) = (start_cluster(), NodeId(1));
+    let epoch = simulation.get_view(id).current_epoch;
+    simulation.inject_pause(id, 600_000);
+    simulation.run_until("the epoch is closed", 500_000, |simulation| {
+        simulation.get_view(NodeId(2)).epochs[&epoch].state == EpochState::Closed
+    });
+    let view = simulation.get_view(id);
+    assert!(
+        view.epochs[&epoch].state == EpochState::Closed || view.health.operator_fault.is_some(),
+        "the view lacks the close, but has no fault"
+    );
 }
