@@ -194,6 +194,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A relay on a slow link kept its files](relay-behind-its-schedule.md)
 - [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
 - [Receipts outlived the deletion of their epoch](relay-receipts-after-deletion.md)
+- [A relay that restarts with its clock behind repeats the delay](relay-restart-with-a-slow-clock.md)
 - [Relays ignored the cluster after an old copy of a disk had voted](relays-after-a-rollback.md)
 - [`relay remove` could not undo `relay add`](removing-a-relay-that-never-joined.md)
 - [A repaired file counted as a lost disk](repaired-relay-damage.md)
@@ -222,6 +223,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`/healthz` stayed 200 while the consensus thread hung](hung-consensus-thread.md)
 - [A leader with a hung job kept leading](hung-leader-job.md)
 - [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
+- [A full storage node without replicas kept a closed epoch's key](key-on-a-full-node-without-replicas.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
@@ -236,6 +238,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Invalid shares in one metric delayed another's value](retries-by-metric.md)
 - [The reveal of a very large group fills the disks](reveal-space.md)
 - [A rolling restart refused reports on a loaded machine](rolling-restart-refusals.md)
+- [Lowering the replication factor just after a failure stops shards](shrinking-after-a-failure.md)
 - [Shrinking a group with two nodes down stopped the epochs](shrinking-groups.md)
 - [A stale collector discarded confirmed reports](stale-collector.md)
 - [A node that missed the cluster's growth never voted](stale-voter.md)
@@ -243,6 +246,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
 - [A transient read error hid a result file until the next start](transient-result-errors.md)
 - [Unread responses blocked a collector, and escaped the memory limits](unread-responses.md)
+- [A ping of another disk ended a snapshot's wait for its witness](witness-excluded-by-another-disk.md)
 - [An intact witness was taken for one that had lost its replica](witness-that-is-no-voter.md)
 
 ### Recovery
