@@ -13,3 +13,4 @@ That affected the Rust and C clients. In all clients, the wait for the timeouts 
 
 **Cost.** If no replica answers within 5 s, a relay with a slow clock still moves measurements to the previous epoch.
 A session with a single value from near the rollover still waits for the timeouts of three requests.
+Each process waits the 5 s again, so shorter flushes deliver nothing: `known_issue_hanging_replicas_outlast_a_flush_of_two_seconds`. The check stays, because without it one relay's clock causes wrong counts.

@@ -242,6 +242,16 @@ async fn hedged_time_requests_end_if_all_replicas_hang() {
 
 #[tokio::test(start_paused = true)]
 async fn hanging_replicas_do_not_outlast_a_short_flush_in_a_disputed_epoch() {
+    flush_in_a_disputed_epoch(10).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Elapsed")]
+async fn known_issue_hanging_replicas_outlast_a_flush_of_two_seconds() {
+    flush_in_a_disputed_epoch(2).await;
+}
+
+async fn flush_in_a_disputed_epoch(timeout_s: u32) {
     for replica_count in 1..=3 {
         let (relays, mut config) = (MockRelays::new(), create_relay_config());
         let urls = (0..replica_count).map(|index| format!("https://randomness-{index}.invalid"));
@@ -251,7 +261,7 @@ async fn hanging_replicas_do_not_outlast_a_short_flush_in_a_disputed_epoch() {
         relays.lock().faults.extend([("/keys", Fault::Frozen); 50]);
         let client = relays.open_client(config, &MemoryStore::default());
         client.record("m0", &FIRST_VALUES).unwrap();
-        timeout(10 * SECOND, client.flush()).await.unwrap();
+        timeout(timeout_s * SECOND, client.flush()).await.unwrap();
         assert_eq!(relays.mock.list_epochs(), [100]);
     }
 }
