@@ -3,6 +3,7 @@
 **Found by** the fault simulation, in seed 4214 with relays of commit 4e34d9f. It is not fixed, and was not shown with real processes.
 
 **Symptom.** A relay restarted while its clock was wrong. With a `max_delay` of 64 s, a report was committed 92 s after its receipt, 8 s after the simulation's deadline.
+In seed 86404 of commit 2cfb8cc, the holder of a copy restarted with its clock 19 days behind, and then took the file over. A report was 0.8 s late.
 
 **Cause.** A spool file stores its window in Unix time. If its receipt is in the future, `add_file` starts the window again at that moment. In memory the window is monotonic,
 so a later correction of the clock does not shorten it. Each such restart can repeat the delay once.

@@ -10,5 +10,6 @@ When the witnesses returned, `old_disk_voted` was raised and the epochs were mar
 **Fix.** Only a ping of the same disk excludes a witness. Otherwise the peer answers as it does after its own restart.
 
 **Tests.** `ping_of_another_disk_excludes_no_witness_of_a_snapshot`. The seed passes at that commit with the fix.
+Seed 12690 had the same cause, and a witness discarded its intact data. At commit 2cfb8cc it passes, and fails again without the comparison of the disks.
 
 **Cost.** Such a snapshot waits up to 8 minutes for a witness that is down. No format changes.

@@ -697,3 +697,47 @@ fn known_issue_moved_node_takes_a_replaced_voter_for_a_lost_witness() {
         "an intact disk raises old_disk_voted"
     );
 }
+
+/// Damages the witness's replica of a shard, and restarts node 2 with `restart_node` before the
+/// rebuild. Checks that every acknowledged report counts, and then that no epoch is marked.
+fn restart_beside_damaged_replica(restart_node: fn(&mut Simulation, NodeId, u64)) {
+    let mut simulation = start_simulation(Scenario {
+        shard_count: 1,
+        ..create_outage_scenario(60)
+    });
+    simulation.run_for(20_000);
+    restart_node(&mut simulation, RESTORED_NODE, 5000);
+    simulation.inject_crash(WITNESS, 100);
+    simulation.faults.damaged_nodes.push(WITNESS);
+    let directory = Path::new("epochs/0/0000000000000000/shard-0-0001000000000000");
+    for _ in 0..100 {
+        let disk = &simulation.hosts[&WITNESS].disk;
+        disk.flip_random_bit(directory).unwrap();
+    }
+    simulation.run_until("the witness discards its replica", 4000, |simulation| {
+        let process = simulation.hosts[&WITNESS].process.as_ref();
+        process.is_some_and(|process| process.node.collect_gauges().repair_count > 0)
+    });
+    simulation.run_for(20_000);
+    simulation.stop_faults();
+    simulation.verify_final_state();
+    assert!(simulation.summary.row_count > 0);
+    let status = simulation.fetch_status().unwrap();
+    assert!(
+        status.health.find_cause(CauseCode::OldDiskVoted).is_none(),
+        "an intact disk raises old_disk_voted"
+    );
+    assert!(status.epochs.iter().all(|epoch| !epoch.is_incomplete));
+}
+
+#[test]
+fn restart_during_the_rebuild_of_a_witness_marks_no_epoch() {
+    restart_beside_damaged_replica(Simulation::inject_crash);
+}
+
+/// See `journal/move-during-a-rebuild.md`.
+#[test]
+#[should_panic(expected = "an intact disk raises old_disk_voted")]
+fn known_issue_move_during_the_rebuild_of_a_witness_marks_a_complete_epoch() {
+    restart_beside_damaged_replica(Simulation::inject_moved_directory);
+}
