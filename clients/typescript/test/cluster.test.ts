@@ -15,6 +15,7 @@ import {
   type Transport,
 } from "../src/index.js";
 import { hasProblemType } from "../src/errors.js";
+import { FileStore } from "../src/stores/file.js";
 import { retryAssertion, startCluster } from "./harness/cluster.js";
 import { createTemporaryDirectory, PACKAGE_DIRECTORY, runCommand } from "./harness/processes.js";
 import { createTraffic, startProxies } from "./harness/proxy.js";
@@ -116,7 +117,7 @@ test("a held report is sent after its key is destroyed, and is accepted", async 
 
 test("one store that alternates between two clusters is one client in each", async (context) => {
   const clusters = [await startCluster(context), await startCluster(context, { lengthS: 86_400 })];
-  const store = createMemoryStore();
+  const store = new FileStore(createTemporaryDirectory());
   for (let index = 0; index < 100; index++) {
     const client = await Client.open({ ...clusters[index % 2].clientOptions, store });
     await client.record("language", ["node", "es-MX"]);

@@ -339,6 +339,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the summary row is a report")]
+    fn known_issue_unknown_summary_label_among_named_clients_is_a_report() {
+        let contents = "client_id,tabs\nann,5\nbob,5\nGesamtergebnis,10\n";
+        let result = count_rows("{ name = 'tabs' }", contents);
+        assert!(!matches!(result, Ok(3)), "the summary row is a report");
+    }
+
+    #[test]
     fn client_ids_need_no_digit() {
         let rows = String::from_iter((1..=10).map(|index| format!("{index},5\n")));
         for body in [

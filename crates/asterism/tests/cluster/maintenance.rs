@@ -1,7 +1,7 @@
 //! Restarts, losses and membership changes under a load whose counts are verified.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use asterism_cluster_api::{ClusterStatus, NodeId};
@@ -24,14 +24,14 @@ struct Load {
 
 impl Load {
     /// Sends reports until `step` ends. Returns the collectors that refused or missed one,
-    /// each with its last error.
+    /// each with its last error in each partition.
     async fn run_step(
         &mut self,
         cluster: &mut TestCluster,
         step: impl AsyncFnOnce(&mut TestCluster),
-    ) -> BTreeMap<String, String> {
+    ) -> BTreeSet<(String, String)> {
         self.copy_cluster_file(cluster);
-        let (is_finished, mut failed_urls) = (Cell::new(false), BTreeMap::new());
+        let (is_finished, mut failed_urls) = (Cell::new(false), BTreeSet::new());
         let run_step = async {
             step(cluster).await;
             is_finished.set(true);
@@ -42,7 +42,7 @@ impl Load {
                 for collector in summary["simulation"]["collectors"].as_array().unwrap() {
                     if collector["refused_count"] != 0 || collector["unanswered_count"] != 0 {
                         let url = collector["url"].as_str().unwrap().to_owned();
-                        failed_urls.insert(url, collector["last_error"].to_string());
+                        failed_urls.insert((url, collector["last_error"].to_string()));
                     }
                 }
             }
@@ -140,11 +140,11 @@ async fn rolling_restart_refuses_nothing_on_other_nodes_and_rebalances_the_leade
         };
         let was_saturated = load.measure_saturation(&cluster).await;
         let mut failed_urls = load.run_step(&mut cluster, restart_node).await;
-        failed_urls.remove(&url);
+        failed_urls.retain(|(failed_url, _)| *failed_url != url);
         if !failed_urls.is_empty() && (was_saturated || load.measure_saturation(&cluster).await) {
-            failed_urls.retain(|_, error| !error.contains("the request timed out"));
+            failed_urls.retain(|(_, error)| !error.contains("the request timed out"));
         }
-        assert_eq!(failed_urls, BTreeMap::new());
+        assert_eq!(failed_urls, BTreeSet::new());
     }
     load.verify_counts().await;
 }

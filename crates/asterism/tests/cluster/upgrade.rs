@@ -10,15 +10,14 @@ use std::time::Duration;
 use asterism_protocol::{Epoch, Tag};
 
 use crate::harness::{
-    ClientRelease, Fleet, METRIC_NAME, Rows, TIMEOUT, TestCluster, TestDirectory,
-    build_random_report, build_rows, list_files, read_unix_ms, wait_until_equal,
+    ClientRelease, Fleet, METRIC_NAME, Rows, TestCluster, TestDirectory, build_random_report,
+    build_rows, list_files, read_unix_ms, wait_until_equal,
 };
 use crate::numeric::TABS_DEFINITION;
 use crate::relay_setup::format_relay_options;
 
 const THRESHOLD: u64 = 50;
 const LOAD_INTERVAL: Duration = Duration::from_millis(100);
-const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 /// Returns the binary of the release with the abbreviated `commit`.
 pub fn get_released_binary(commit: &str) -> PathBuf {
@@ -28,7 +27,7 @@ pub fn get_released_binary(commit: &str) -> PathBuf {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn direct_reports_are_exact_after_a_rolling_upgrade_from_0_1() {
-    let mut upgrade = Upgrade::initialize("5c48e36", SHORT_GRACE_PERIOD, "").await;
+    let mut upgrade = Upgrade::initialize("5c48e36", "").await;
     upgrade.cluster.start_missing_processes().await;
     let fleets = [
         Fleet::new(&upgrade.cluster).await,
@@ -77,9 +76,7 @@ async fn direct_reports_are_exact_after_a_rolling_upgrade_from_0_1() {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
-    // A relay of release 0.2 deletes undelivered envelopes when the grace period ends by its own clock,
-    // which marks the epoch as incomplete. So a delivery gets the same `TIMEOUT` as every other step.
-    let mut upgrade = Upgrade::initialize("9e1b233", TIMEOUT, "--relays 0").await;
+    let mut upgrade = Upgrade::initialize("9e1b233", "--relays 0").await;
     let cluster = &mut upgrade.cluster;
     let base_port = cluster.directory.base_port + 50;
     let line = format!("relay init --base-port {base_port} --round 2s --min-sources 1");
@@ -125,7 +122,7 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_2() {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_3_across_closes() {
-    let mut upgrade = Upgrade::initialize("9215673", SHORT_GRACE_PERIOD, "").await;
+    let mut upgrade = Upgrade::initialize("9215673", "").await;
     let cluster = &mut upgrade.cluster;
     cluster.start_missing_processes().await;
     let definition = "[[metric]]\nname = 'a'\nattributes = [{ name = 'c' }]";
@@ -219,11 +216,10 @@ struct Upgrade {
 }
 
 impl Upgrade {
-    async fn initialize(commit: &str, grace_period: Duration, options: &str) -> Self {
+    async fn initialize(commit: &str, options: &str) -> Self {
         let (mut directory, released_binary) = (TestDirectory::new(), get_released_binary(commit));
         let new_binary = std::mem::replace(&mut directory.binary, released_binary.clone());
-        let grace_period_s = grace_period.as_secs();
-        let options = format!("--epoch-length 45s --grace-period {grace_period_s}s {options}");
+        let options = format!("--epoch-length 45s --grace-period 10s {options}");
         directory.initialize_cluster(&options).await;
         Self {
             cluster: TestCluster::new(directory),

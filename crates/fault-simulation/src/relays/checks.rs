@@ -89,9 +89,15 @@ impl Simulation {
             },
         );
         for epoch in (self.model.reports[0].report.epoch.0..=last_epoch.0).map(Epoch) {
-            match marks.get(&epoch).unwrap_or(&false) {
-                true => drop(self.model.stopped_epochs.insert(epoch)),
-                false => self.check_commits(epoch),
+            let is_marked = marks.get(&epoch) == Some(&true);
+            // A mark for a node's unverified disk excuses no loss at the relays.
+            let may_lack_commits = self.get_relay_scenario().data_loss.is_some()
+                || self.relays.faults.undecidable_epochs.contains(&epoch);
+            if !(is_marked && may_lack_commits) {
+                self.check_commits(epoch);
+            }
+            if is_marked {
+                self.model.stopped_epochs.insert(epoch);
             }
         }
         self.check_delays();

@@ -416,18 +416,32 @@ fn unanswered_copy_request_does_not_delay_delivery() {
 
 #[test]
 fn damage_that_a_peer_repairs_beside_a_dead_relay_is_no_lost_disk() {
+    check_repair_beside_a_dead_relay(90_000);
+}
+
+#[test]
+#[should_panic(expected = "the disk counts as lost")]
+fn known_issue_damaged_header_beside_a_dead_relay_counts_as_a_lost_disk() {
+    check_repair_beside_a_dead_relay(20);
+}
+
+fn check_repair_beside_a_dead_relay(damage_offset_bytes: u64) {
     let mut world = World::start();
     let disk_id = world.get_report(0).disk_id;
     (0..100).for_each(|number| world.submit_upload(0, number, EPOCH, true));
     world.run_for(3000);
     world.kill_relay(2);
     let (disk, path) = (&world.relays[0].disk, &world.list_files(0)[0]);
-    disk.flip_bit(path, 8 * 90_000).unwrap();
+    disk.flip_bit(path, 8 * damage_offset_bytes).unwrap();
     world.restart_relay(0);
     world.run_for(4 * TAKEOVER_MS);
     let report = world.get_report(0);
     assert_eq!(world.get_status(0).damaged_file_total, 1);
-    assert_eq!((report.disk_id, report.is_synchronized), (disk_id, true));
+    assert_eq!(
+        (report.disk_id, report.is_synchronized),
+        (disk_id, true),
+        "the disk counts as lost"
+    );
     world.kill_relay(1);
     world.run_for(21 * DELAY_MS);
     world.count_duplicates();
