@@ -227,6 +227,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
+- [A directory that moves during a rebuild marks a complete epoch](move-during-a-rebuild.md)
 - [A node that received only small packets kept leading](mtu-black-hole.md)
 - [Two defaults bypassed the quotas](open-defaults.md)
 - [Idle connections to the peer listener took every descriptor](peer-handshakes.md)
