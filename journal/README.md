@@ -263,6 +263,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Three commands waited for each other](lost-node-with-a-lost-result.md)
 - [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
 - [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
+- [A deletion is confirmed without a relay that a recovery has lost](relay-unknown-after-a-recovery.md)
 - [A retired metric was active again after a recovery](retirement-lost-in-a-recovery.md)
 - [A lost majority returned and acknowledged reports](returning-majority.md)
 - [An epoch that a recovery stopped passed as closed](stopped-epoch.md)
