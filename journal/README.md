@@ -297,6 +297,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Imports accepted files with which no client could report](import-checks.md)
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
 - [`plan`'s likely range missed the truth](plan-range.md)
+- [Two demos or benchmarks selected the same ports](ports-of-concurrent-demos.md)
 - [An added server lacked files and settings of the others](settings-of-an-added-server.md)
 - [Many wide metrics made the configuration too large for clients](size-of-the-definitions.md)
 - [Standby keys that were used out of order stopped clients](standby-key-order.md)

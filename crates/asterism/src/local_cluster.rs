@@ -1,7 +1,7 @@
 //! The processes of a cluster directory, as children of this process.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -184,12 +184,35 @@ pub async fn wait_for_listeners(cluster: &ClusterFile) -> Result<()> {
     Ok(())
 }
 
-/// Returns the first of 100 unused loopback ports. Ephemeral ports start at 16,384 on some hosts,
-/// and the test suites use those from 10,000.
+/// Returns the first of 100 unused loopback ports, which no other call selects until this process
+/// exits. Ephemeral ports start at 16,384 on some hosts, and the test suites use those from 10,000.
 pub fn find_free_base_port() -> Result<u16> {
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    std::iter::repeat_with(|| rand::random_range(7_500..9_900))
-        .take(200)
-        .find(|&base_port| (base_port..base_port + PORT_COUNT).all(is_free))
-        .with_context(|| format!("cannot find {PORT_COUNT} consecutive free loopback ports"))
+    // The servers bind later, and again after a restart. They use no UDP, so that port is the lock.
+    let reserve_ports = |base_port| {
+        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, base_port)).ok()?;
+        ((base_port..base_port + PORT_COUNT).all(is_free)).then_some((base_port, reservation))
+    };
+    let (base_port, reservation) =
+        std::iter::repeat_with(|| rand::random_range(75..100) * PORT_COUNT)
+            .take(1000)
+            .find_map(reserve_ports)
+            .with_context(|| format!("cannot find {PORT_COUNT} consecutive free loopback ports"))?;
+    std::mem::forget(reservation);
+    Ok(base_port)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clusters_that_do_not_listen_yet_get_disjoint_ports() {
+        let mut base_ports = [(); 12].map(|()| find_free_base_port().unwrap());
+        base_ports.sort_unstable();
+        assert!(
+            base_ports.is_sorted_by(|first, second| first + PORT_COUNT <= *second),
+            "{base_ports:?}"
+        );
+    }
 }
