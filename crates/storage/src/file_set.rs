@@ -8,7 +8,7 @@
 //! 3. Durably write a manifest, outside this directory, that lists the files.
 //! 4. Call [`FileSet::commit`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -35,8 +35,16 @@ pub struct FileSet {
 struct FileSetState {
     last_id: FileId,
     committed: BTreeSet<FileId>,
-    /// Committed files that their owner no longer uses.
+    /// Committed or pinned files that their owner no longer uses.
     retired: BTreeSet<FileId>,
+    /// Each count is positive.
+    pin_counts: BTreeMap<FileId, usize>,
+}
+
+impl FileSetState {
+    fn is_needed(&self, id: FileId) -> bool {
+        self.committed.contains(&id) || self.pin_counts.contains_key(&id)
+    }
 }
 
 impl FileSet {
@@ -57,6 +65,7 @@ impl FileSet {
             last_id: committed.iter().copied().max().unwrap_or(FileId(0)),
             committed: committed.iter().copied().collect(),
             retired: BTreeSet::new(),
+            pin_counts: BTreeMap::new(),
         };
         Ok(Self {
             disk,
@@ -99,10 +108,10 @@ impl FileSet {
         BlockReader::open(&*self.disk, &Self::get_path(&self.directory, id))
     }
 
-    /// Removes a file now, or at the next commit if the committed checkpoint lists it.
+    /// Removes a file as soon as it is neither committed nor pinned.
     pub fn retire_file(&self, id: FileId) -> Result<()> {
         let mut state = self.state.lock();
-        if state.committed.contains(&id) {
+        if state.is_needed(id) {
             state.retired.insert(id);
             return Ok(());
         }
@@ -118,12 +127,41 @@ impl FileSet {
 
     /// Records that the durable manifest lists `files`, and removes the other retired files.
     pub fn commit(&self, files: &[FileId]) -> Result<()> {
+        self.state.lock().committed = files.iter().copied().collect();
+        self.remove_retired_files()
+    }
+
+    /// Defers the removal of the committed `files` until [`Self::unpin_files`] or [`Self::open`].
+    pub fn pin_files(&self, files: &[FileId]) {
         let mut state = self.state.lock();
-        state.committed = files.iter().copied().collect();
-        let retired = std::mem::take(&mut state.retired);
-        retired
-            .difference(&state.committed)
-            .try_for_each(|&id| self.remove_file(id))
+        for &id in files {
+            *state.pin_counts.entry(id).or_default() += 1;
+        }
+    }
+
+    /// Reverses one call of [`Self::pin_files`].
+    pub fn unpin_files(&self, files: &[FileId]) -> Result<()> {
+        {
+            let pin_counts = &mut self.state.lock().pin_counts;
+            for &id in files {
+                pin_counts.entry(id).and_modify(|count| *count -= 1);
+            }
+            pin_counts.retain(|_, count| *count > 0);
+        }
+        self.remove_retired_files()
+    }
+
+    /// A file whose removal fails stays retired, so the next call retries.
+    fn remove_retired_files(&self) -> Result<()> {
+        let unneeded = {
+            let state = self.state.lock();
+            Vec::from_iter((state.retired.iter().copied()).filter(|&id| !state.is_needed(id)))
+        };
+        for id in unneeded {
+            self.remove_file(id)?;
+            self.state.lock().retired.remove(&id);
+        }
+        Ok(())
     }
 
     fn remove_file(&self, id: FileId) -> Result<()> {

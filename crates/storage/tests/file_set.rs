@@ -19,6 +19,23 @@ fn committed_file_is_removed_only_by_next_commit() -> Result<()> {
 }
 
 #[test]
+fn pinned_file_is_removed_only_after_its_last_pin_and_a_commit() -> Result<()> {
+    let files = FileSet::open(Arc::new(MemoryDisk::new(0)), "set".into(), &[])?;
+    let ids @ [replaced, committed] = [create_empty_file(&files)?, create_empty_file(&files)?];
+    files.commit(&ids)?;
+    (0..2).for_each(|_| files.pin_files(&ids));
+    files.retire_file(replaced)?;
+    files.commit(&[committed])?;
+    files.retire_file(committed)?;
+    files.unpin_files(&ids)?;
+    assert!(files.open_file(replaced).is_ok());
+    files.unpin_files(&ids)?;
+    assert!(files.open_file(replaced).is_err());
+    assert!(files.open_file(committed).is_ok());
+    Ok(())
+}
+
+#[test]
 fn open_keeps_only_committed_files() -> Result<()> {
     let disk = Arc::new(MemoryDisk::new(0));
     let files = FileSet::open(disk.clone(), "set".into(), &[])?;

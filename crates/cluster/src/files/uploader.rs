@@ -1,17 +1,16 @@
 //! Serves snapshots and result files to the peers that download them.
 //!
-//! The files of a transfer stay open, so later checkpoints may remove them meanwhile. Each chunk
-//! is verified as it is read, so damage is never copied.
+//! The files of a transfer stay pinned or open, so later checkpoints may replace them meanwhile.
+//! Each chunk is verified as it is read, so damage is never copied.
 
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::Unavailable;
-use asterism_storage::BlockReader;
 
 use super::ResultStore;
 use crate::context::Context;
 use crate::ids::RaftGroupId;
-use crate::job::{FileOwner, FileRange, OpenedFiles, Task};
+use crate::job::{FileOwner, FileRange, OpenedFiles, Task, UploadFiles};
 use crate::message::{Caller, TransferOffer};
 use crate::metadata::ResultId;
 use crate::replica::ReplicaSet;
@@ -25,7 +24,8 @@ pub(crate) struct Uploader {
 
 struct Transfer {
     owner: FileOwner,
-    files: Vec<BlockReader>,
+    files: UploadFiles,
+    file_sizes: Vec<u64>,
     last_used_ms: u64,
 }
 
@@ -42,8 +42,10 @@ impl Uploader {
         if !replica.poll_snapshot() {
             return Err(Unavailable::NotReady);
         }
-        let directory = replica.directory.clone();
-        context.start_job(Task::OpenSnapshot(caller, group, replica.id, directory));
+        let (directory, files) = (replica.directory.clone(), replica.shard_files.clone());
+        context.start_job(Task::OpenSnapshot(
+            caller, group, replica.id, directory, files,
+        ));
         Ok(())
     }
 
@@ -69,13 +71,14 @@ impl Uploader {
     ) -> TransferOffer {
         let offer = TransferOffer {
             transfer_id: context.calls.allocate_id(),
-            file_sizes: opened.files.iter().map(BlockReader::size_bytes).collect(),
+            file_sizes: opened.file_sizes.clone(),
             checkpoint: opened.checkpoint,
             is_receiver_redundant,
         };
         let transfer = Transfer {
             owner,
             files: opened.files,
+            file_sizes: opened.file_sizes,
             last_used_ms: context.now_ms(),
         };
         self.transfers.insert(offer.transfer_id, transfer);
@@ -94,12 +97,12 @@ impl Uploader {
     ) -> Option<()> {
         let transfer = self.transfers.get_mut(&transfer_id)?;
         transfer.last_used_ms = context.now_ms();
-        let file = transfer.files.get(file_index)?.clone();
-        let size_bytes = (file.size_bytes().checked_sub(offset)?)
+        let size_bytes = (transfer.file_sizes.get(file_index)?.checked_sub(offset)?)
             .min(max_bytes)
             .min(context.tuning.transfer_chunk_bytes);
         let range = FileRange {
-            file,
+            files: transfer.files.clone(),
+            file_index,
             offset,
             size_bytes,
         };
@@ -108,7 +111,7 @@ impl Uploader {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, replicas: &ReplicaSet) {
-        // An open handle would keep the sealed data of a closed epoch on disk.
+        // An open handle would keep the data of a removed replica on disk.
         let is_expired = |transfer: &Transfer| {
             context.now_ms() >= transfer.last_used_ms + IDLE_TIMEOUT_MS
                 || matches!(transfer.owner, FileOwner::Replica(group, _) if !replicas.contains_key(&group))
@@ -116,9 +119,8 @@ impl Uploader {
         let expired = self
             .transfers
             .extract_if(.., |_, transfer| is_expired(transfer));
-        let files: Vec<_> = expired.flat_map(|(_, transfer)| transfer.files).collect();
-        if !files.is_empty() {
-            context.start_job(Task::CloseFiles(files));
+        for (_, transfer) in Vec::from_iter(expired) {
+            context.start_job(Task::CloseFiles(transfer.files));
         }
     }
 }

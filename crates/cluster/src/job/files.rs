@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use asterism_protocol::Epoch;
 use asterism_shard::{ResultFile, ShardId, ShardQuery, ShardResponse};
-use asterism_storage::{BlockReader, BlockWriter, Disk, Result, StorageError};
+use asterism_storage::{BlockReader, BlockWriter, Disk, FileId, FileSet, Result, StorageError};
 use aws_lc_rs::digest;
 use bytes::Bytes;
 
@@ -77,9 +77,29 @@ pub(super) fn query_result(
     Ok((file.execute_query(query)?, file))
 }
 
+/// Keeps the files of an upload readable while later checkpoints replace them.
+#[derive(Clone)]
+pub(crate) enum UploadFiles {
+    /// For a result, and for the metadata, whose erasure must not wait for an upload.
+    Open(Vec<BlockReader>),
+    /// For a shard, which may have more files than the process can open.
+    Pinned(FileSet, Arc<[FileId]>),
+}
+
+impl UploadFiles {
+    pub(super) fn release_files(self) {
+        if let Self::Pinned(file_set, ids) = self
+            && let Err(error) = file_set.unpin_files(&ids)
+        {
+            tracing::warn!(%error, "cannot remove a file of an uploaded snapshot");
+        }
+    }
+}
+
 /// The files of an upload.
 pub(crate) struct OpenedFiles {
-    pub files: Vec<BlockReader>,
+    pub files: UploadFiles,
+    pub file_sizes: Vec<u64>,
     /// Present if the files are a snapshot.
     pub checkpoint: Option<Checkpoint>,
 }
@@ -89,36 +109,58 @@ fn read_required_manifest(disk: &dyn Disk, replica_directory: &Path) -> Result<C
         .ok_or_else(|| StorageError::corrupt(replica_directory, "the manifest is missing"))
 }
 
-pub(super) fn open_snapshot(disk: &dyn Disk, replica_directory: &Path) -> Result<OpenedFiles> {
+/// Pins the files in `file_set`, if there is one, and otherwise keeps them open.
+pub(super) fn open_snapshot(
+    disk: &dyn Disk,
+    replica_directory: &Path,
+    file_set: Option<FileSet>,
+) -> Result<OpenedFiles> {
     let checkpoint = read_required_manifest(disk, replica_directory)?;
     let paths = checkpoint.get_file_paths(replica_directory);
     let files = paths.iter().map(|path| BlockReader::open(disk, path));
+    let file_sizes = (files.clone().map(|file| Ok(file?.size_bytes()))).collect::<Result<_>>()?;
+    let files = match file_set {
+        Some(file_set) => {
+            file_set.pin_files(&checkpoint.files);
+            UploadFiles::Pinned(file_set, checkpoint.files.as_slice().into())
+        }
+        None => UploadFiles::Open(files.collect::<Result<_>>()?),
+    };
     Ok(OpenedFiles {
-        files: files.collect::<Result<_>>()?,
+        files,
+        file_sizes,
         checkpoint: Some(checkpoint),
     })
 }
 
 pub(super) fn open_result(disk: &dyn Disk, result: ResultId) -> Result<OpenedFiles> {
+    let file = BlockReader::open(disk, &layout::get_result_path(&result))?;
     Ok(OpenedFiles {
-        files: vec![BlockReader::open(disk, &layout::get_result_path(&result))?],
+        file_sizes: vec![file.size_bytes()],
+        files: UploadFiles::Open(vec![file]),
         checkpoint: None,
     })
 }
 
 pub(crate) struct FileRange {
-    pub file: BlockReader,
+    pub files: UploadFiles,
+    pub file_index: usize,
     pub offset: u64,
     pub size_bytes: u64,
 }
 
 impl FileRange {
-    /// Verifies the bytes as it reads them.
-    pub(super) fn read_chunk(&self) -> Result<Bytes> {
+    /// Verifies the bytes as it reads them. Returns `None` if a pinned file cannot be opened, since
+    /// a reopen of its replica may have removed it. The next [`open_snapshot`] finds real damage.
+    pub(super) fn read_chunk(&self) -> Result<Option<Bytes>> {
+        let file = match &self.files {
+            UploadFiles::Open(files) => Ok(files[self.file_index].clone()),
+            UploadFiles::Pinned(file_set, ids) => file_set.open_file(ids[self.file_index]),
+        };
+        let Ok(file) = file else { return Ok(None) };
         let mut chunk = Vec::new();
-        self.file
-            .read_into_vec(self.offset, self.size_bytes, &mut chunk)?;
-        Ok(chunk.into())
+        file.read_into_vec(self.offset, self.size_bytes, &mut chunk)?;
+        Ok(Some(chunk.into()))
     }
 }
 

@@ -11,10 +11,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use asterism_shard::{ResultFile, ShardQuery, ShardResponse};
-use asterism_storage::{BlockReader, Disk, Result, StorageError};
+use asterism_storage::{Disk, FileSet, Result, StorageError};
 use bytes::Bytes;
 pub(crate) use deletion::{DeletionProgress, DeletionStep};
-pub(crate) use files::{DownloadFiles, FileOwner, FileRange, OpenedFiles, ScrubStep, ScrubTarget};
+pub(crate) use files::{
+    DownloadFiles, FileOwner, FileRange, OpenedFiles, ScrubStep, ScrubTarget, UploadFiles,
+};
 use raft::GetEntriesContext;
 pub(crate) use worker::{
     Read, ReadQuery, Worker, WorkerInput, WorkerOutput, WorkerSource, write_initial_metadata,
@@ -85,11 +87,11 @@ pub(crate) enum Task {
         result: ResultId,
         is_closed: bool,
     },
-    OpenSnapshot(Caller, RaftGroupId, ReplicaId, PathBuf),
+    OpenSnapshot(Caller, RaftGroupId, ReplicaId, PathBuf, Option<FileSet>),
     OpenResult(Caller, ResultId),
     ReadChunk(Caller, FileOwner, FileRange),
-    /// Closing the last handle of a removed file frees its blocks, which may take long.
-    CloseFiles(Vec<BlockReader>),
+    /// Frees the blocks of the files that only this upload has kept, which may take long.
+    CloseFiles(UploadFiles),
     WriteChunk(u64, Box<DownloadFiles>, Bytes),
     PublishDownload(u64, ResultId, Box<DownloadFiles>),
     RemoveDownload(u64, Box<DownloadFiles>),
@@ -121,7 +123,7 @@ pub(crate) enum Outcome {
     EntriesFetched(EntryFetch, Result<BTreeMap<u64, Bytes>>),
     ResultQueried(Caller, ResultId, Result<(ShardResponse, Arc<ResultFile>)>),
     FilesOpened(Caller, FileOwner, Result<OpenedFiles>),
-    ChunkRead(Caller, FileOwner, Result<Bytes>),
+    ChunkRead(Caller, FileOwner, Result<Option<Bytes>>),
     ChunkWritten(u64, Box<DownloadFiles>, Result<()>),
     DownloadPublished(u64, Result<ResultId>),
     /// Has the files if their removal failed.
@@ -153,7 +155,7 @@ impl Job {
             Task::WriteLog(log, ..) => JobQueue::Log(*log),
             Task::SaveState(..) => JobQueue::State,
             Task::MeasureSpace => JobQueue::DiskSpace,
-            // On the replica's queue, no checkpoint can remove a file of a snapshot before it is open.
+            // On the replica's queue, no checkpoint can remove a file of a snapshot before it is pinned.
             Task::ReadManifest(group, ..)
             | Task::RunWorker(group, ..)
             | Task::DropWorker(group, _)
@@ -220,7 +222,10 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
         Task::RunWorker(group, id, source, input) => {
             Outcome::WorkerRan(group, id, source.run_worker(shared_disk, *input))
         }
-        Task::DropWorker(_, worker) => drop_value(worker),
+        Task::DropWorker(_, worker) => {
+            drop(worker);
+            Outcome::None
+        }
         Task::FetchEntries(fetch, entries) => {
             let read_entry = |entry: &StoredEntry| Ok((entry.position(), entry.read_data(disk)?));
             Outcome::EntriesFetched(fetch, entries.iter().map(read_entry).collect())
@@ -236,8 +241,8 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
             }
             Outcome::None
         }
-        Task::OpenSnapshot(caller, group, id, directory) => {
-            let opened = files::open_snapshot(disk, &directory);
+        Task::OpenSnapshot(caller, group, id, directory, file_set) => {
+            let opened = files::open_snapshot(disk, &directory, file_set);
             Outcome::FilesOpened(caller, FileOwner::Replica(group, id), opened)
         }
         Task::OpenResult(caller, result) => Outcome::FilesOpened(
@@ -248,7 +253,10 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
         Task::ReadChunk(caller, owner, range) => {
             Outcome::ChunkRead(caller, owner, range.read_chunk())
         }
-        Task::CloseFiles(files) => drop_value(files),
+        Task::CloseFiles(files) => {
+            files.release_files();
+            Outcome::None
+        }
         Task::WriteChunk(id, mut files, chunk) => {
             let result = files.write_chunk(disk, &chunk);
             Outcome::ChunkWritten(id, files, result)
@@ -277,9 +285,4 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
         },
         Task::AwaitCheckpoint(_, step, error) => Outcome::CheckpointAwaited(step, error),
     }
-}
-
-fn drop_value<T>(value: T) -> Outcome {
-    drop(value);
-    Outcome::None
 }

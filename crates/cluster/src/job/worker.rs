@@ -174,6 +174,11 @@ impl Worker {
         })
     }
 
+    /// Returns the files of a shard, or `None` for the metadata.
+    pub fn get_shard_files(&self) -> Option<FileSet> {
+        matches!(self.machine, Machine::Shard(..)).then(|| self.files.clone())
+    }
+
     /// After an error the worker is unusable.
     fn process_input(&mut self, disk: &dyn Disk, input: WorkerInput) -> Result<WorkerOutput> {
         let mut output = WorkerOutput::default();

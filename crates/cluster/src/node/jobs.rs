@@ -88,7 +88,9 @@ impl Node {
                 context.send_response(caller, Response::Failed(Unavailable::UnknownTransfer));
             }
             Outcome::ChunkRead(caller, owner, chunk) => {
-                self.send_file_response(caller, owner, chunk.map(Response::Chunk));
+                let unknown = Response::Failed(Unavailable::UnknownTransfer);
+                let response = chunk.map(|chunk| chunk.map_or(unknown, Response::Chunk));
+                self.send_file_response(caller, owner, response);
             }
             Outcome::ChunkWritten(id, files, result) => {
                 let targets = borrow_download_targets!(self);

@@ -247,6 +247,7 @@ impl Replica {
             retry_ms: context.now_ms() + REOPEN_DELAY_MS,
         };
         let (worker, output) = result?;
+        self.shard_files = worker.get_shard_files();
         self.apply_queue.worker = WorkerState::Idle(worker);
         self.apply_queue.is_open = true;
         self.apply_queue.applied_index = self.apply_queue.dispatched_index;

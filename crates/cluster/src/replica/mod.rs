@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use asterism_cluster_api::NodeId;
 use asterism_shard::{ShardIdentity, ShardProgress};
-use asterism_storage::{Result, StorageError};
+use asterism_storage::{FileSet, Result, StorageError};
 
 use consensus::Decision;
 use credit::{Credit, Throttle};
@@ -47,6 +47,8 @@ pub(crate) struct Replica {
     pub directory: PathBuf,
     /// The last durable checkpoint.
     pub checkpoint: Checkpoint,
+    /// The files of an open shard, which only a job may use.
+    pub shard_files: Option<FileSet>,
     is_reopen_requested: bool,
     idle_since_ms: Option<u64>,
     pub consensus: consensus::Consensus,
@@ -99,6 +101,7 @@ impl Replica {
         Ok(Self {
             group,
             id,
+            shard_files: None,
             is_reopen_requested: false,
             idle_since_ms: None,
             consensus: consensus::Consensus::new(group, id, raft, checkpoint.state.clone()),

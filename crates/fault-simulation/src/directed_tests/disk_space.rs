@@ -213,6 +213,36 @@ fn lagging_replica_catches_up_without_space_for_two_copies() {
     wait_for_replication(&mut simulation);
 }
 
+#[test]
+fn sender_of_a_snapshot_does_not_keep_each_file_open() {
+    let mut scenario = create_scenario(600, 1);
+    (scenario.shard_count, scenario.tuning.transfer_chunk_bytes) = (1, 1 << 20);
+    let mut simulation = start_cluster(scenario);
+    // Their rows take 50 files of 2 MiB.
+    for number in 0..400 {
+        submit_reports(&mut simulation, Some(number), Box::new(|_| {}));
+        simulation.run_for(200);
+    }
+    simulation.run_for(5000);
+    let count_open_files = |simulation: &Simulation| -> usize {
+        let senders = STORAGE_NODES[..2].iter();
+        senders
+            .map(|id| simulation.hosts[id].disk.count_open_files())
+            .sum()
+    };
+    let max_count = count_open_files(&simulation) + 10;
+    simulation.inject_empty_disk(NodeId(3), 100);
+    for _ in 0..100 {
+        simulation.run_for(100);
+        let open_count = count_open_files(&simulation);
+        assert!(
+            open_count <= max_count,
+            "open_count={open_count}, max_count={max_count}"
+        );
+    }
+    wait_for_replication(&mut simulation);
+}
+
 /// Repeats of one value lengthen the log, but do not enlarge the checkpoint.
 #[test]
 #[should_panic(expected = "expected that each shard tolerates a failure")]

@@ -34,6 +34,8 @@ struct DiskState {
     /// How often the files were copied one by one.
     copy_count: u64,
     mount_count: u64,
+    /// Each open file holds a clone.
+    handle_token: Arc<()>,
 }
 
 impl MemoryDisk {
@@ -140,6 +142,11 @@ impl MemoryDisk {
         self.state.lock().get_used_bytes()
     }
 
+    /// Returns the number of open file handles.
+    pub fn count_open_files(&self) -> usize {
+        Arc::strong_count(&self.state.lock().handle_token) - 1
+    }
+
     fn from_namespace(namespace: Namespace, rng: Xoshiro256PlusPlus) -> Self {
         let state = DiskState {
             namespace,
@@ -150,6 +157,7 @@ impl MemoryDisk {
             power_loss_count: 0,
             copy_count: 0,
             mount_count: 0,
+            handle_token: Arc::default(),
         };
         Self {
             state: Arc::new(Mutex::new(state)),
@@ -192,6 +200,7 @@ impl Disk for MemoryDisk {
             disk: self.clone(),
             inode: Arc::clone(state.namespace.get_file(path)?),
             power_loss_count: state.power_loss_count,
+            _handle_token: state.handle_token.clone(),
         }))
     }
 
@@ -319,6 +328,7 @@ struct MemoryFile {
     disk: MemoryDisk,
     inode: SharedInode,
     power_loss_count: u64,
+    _handle_token: Arc<()>,
 }
 
 impl MemoryFile {
