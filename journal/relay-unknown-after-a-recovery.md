@@ -1,11 +1,18 @@
-# A deletion is confirmed without a relay that a recovery has lost
+# A deletion was confirmed without a relay that a recovery had lost
 
 **Found by** seed 20039 of the relay simulation.
 
 **Symptom.** A relay joined, stored two epochs and went down. After `recover`, the cluster confirmed the deletion of both epochs, although that relay's disk had their files.
 
-**Cause.** By the seed's log, the surviving metadata was older than the relay's first report. The cluster waits only for the relays in its metadata.
+**Cause.** The surviving metadata was older than the relay's first report, and the cluster waits only for the relays in its metadata.
 
-**Fix.** None was tried. The relays that are up could name the peers that the cluster lacks.
+**Fix.** Each relay reports the peers in its stored directive. After a recovery, a peer without a record gets one, as a joining relay. Until that commit the directive keeps the name, so that no crash loses it.
+A relay that has not reported since the recovery may store any epoch of the lost history, so the deletion of each waits for its return or its forced removal.
 
-**Test.** `known_issue_deletion_is_confirmed_without_a_relay_that_a_recovery_has_lost` runs that seed, so a change of the simulation's schedule can make it pass without a fix.
+The operator's cluster directory was rejected as the source of the names, because another party runs the relays.
+
+**Tests.** `deletion_waits_for_a_relay_that_a_recovery_has_lost`.
+
+**Cost.** One field in a relay's request, and one in a node's report.
+
+**Limit.** A relay that neither a surviving node nor any relay that reports has ever heard of cannot be awaited. It deletes its files when it returns.

@@ -25,6 +25,9 @@ pub struct RelaySync {
     /// The [`RelayDirective::version`] that it has stored. It ignores every lower one.
     #[serde(default)]
     pub directive_version: u64,
+    /// The [`RelayDirective::peers`] that it has stored, which a recovery of the cluster may have lost.
+    #[serde(default)]
+    pub directive_peers: Vec<String>,
 }
 
 impl RelaySync {

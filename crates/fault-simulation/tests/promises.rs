@@ -73,10 +73,3 @@ fn three_hundred_epochs_leak_no_file_or_replica() {
     };
     assert!(run_scenario(&scenario).epoch_count >= 300);
 }
-
-/// In this seed, relay 83 joins after the surviving metadata was written, and is down at `recover`.
-#[test]
-#[should_panic(expected = "P4: relay-83 has files of")]
-fn known_issue_deletion_is_confirmed_without_a_relay_that_a_recovery_has_lost() {
-    run_scenario(&Scenario::from_seed_with_relays(20039));
-}

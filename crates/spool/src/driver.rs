@@ -128,6 +128,11 @@ impl Spool {
         self.read_state(|state, _| state.get_directive_version())
     }
 
+    /// See [`SpoolState::list_directive_peers`].
+    pub fn list_directive_peers(&self) -> Vec<String> {
+        self.read_state(|state, _| state.list_directive_peers())
+    }
+
     /// See [`SpoolState::has_receipt`].
     pub fn has_receipt(&self, receipt: Receipt) -> bool {
         self.0.machine.lock().state.has_receipt(receipt)

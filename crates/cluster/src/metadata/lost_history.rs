@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::controller::{create_epoch, iterate_due_epochs};
+use super::relays::plan_lost_relays;
 use super::{
     Change, Digest, EpochRecord, Metadata, Observations, Placement, ResultId, ShardRecord,
 };
@@ -94,14 +95,15 @@ pub(super) fn plan_lost_history(
     }
     // A relay stores an epoch only after its admission.
     let mut relays = observations.iterate_relays();
-    if !history.has_relays
-        && relays.any(|relay| {
-            !metadata.relays.contains_key(&relay.report.name)
-                && (relay.spool.as_ref()).is_some_and(|spool| !spool.stored_epochs.is_empty())
-        })
-    {
+    let has_unknown_spool = relays.any(|relay| {
+        !metadata.relays.contains_key(&relay.report.name)
+            && (relay.spool.as_ref()).is_some_and(|spool| !spool.stored_epochs.is_empty())
+    });
+    let lost_relays = plan_lost_relays(metadata, observations);
+    if !history.has_relays && (has_unknown_spool || !lost_relays.is_empty()) {
         changes.push(Change::History(HistoryChange::ConfirmRelays));
     }
+    changes.extend(lost_relays);
     let verified_ms = history.last_epoch.map_or(0, |last| schedule.start_ms(last));
     let last_epoch = history.last_epoch.unwrap_or(current_epoch);
     let missed_epochs = metadata.list_missed_epochs(last_epoch, time.confirmed_ms.max(verified_ms));
@@ -225,9 +227,12 @@ impl Metadata {
 
     /// Returns whether the lost history may have stored `epoch`, or its key, on `node`.
     pub(super) fn may_lost_node_store(&self, node: NodeId, epoch: Epoch) -> bool {
+        self.is_lost_node(node) && self.may_lost_history_store(epoch)
+    }
+
+    pub(super) fn may_lost_history_store(&self, epoch: Epoch) -> bool {
         self.lost_history.as_ref().is_some_and(|history| {
-            history.lost_nodes.contains(&node)
-                && epoch >= history.first_open_epoch
+            epoch >= history.first_open_epoch
                 && (history.last_epoch).is_none_or(|last| epoch.0 <= last.0.saturating_add(1))
         })
     }

@@ -378,6 +378,33 @@ fn recovery_from_metadata_older_than_the_first_relay_marks_the_next_epoch() {
     assert_eq!(marks, [true, true, false]);
 }
 
+#[test]
+fn deletion_waits_for_a_relay_that_a_recovery_has_lost() {
+    for does_relay_return in [true, false] {
+        let (data_loss, new_id) = (Some(DataLoss::NodeMajority), RelayId(40));
+        let mut simulation = start_fleet(60, 5, RelayScenario { data_loss, ..FLEET });
+        // The relay joins, confirms uploads and fails while the survivors are down.
+        simulation.schedule_event(2000, move |simulation| simulation.add_relay(new_id));
+        simulation.schedule_event(8000, Simulation::start_browsers);
+        simulation.schedule_event(20_000, move |simulation| {
+            simulation.get_relay_host(new_id).process = None
+        });
+        simulation.recover_from_survivor(25_000);
+        simulation.wait_for_first_close();
+        simulation.run_for(15_000);
+        let stored_epochs = simulation.relays.hosts[&new_id].list_stored_epochs();
+        assert!(stored_epochs.contains(&EPOCH));
+        let entry = simulation.fetch_status().unwrap().epochs.remove(0);
+        assert_eq!(entry.deletion, Deletion::Pending);
+        assert_eq!(entry.pending_relays, [new_id.to_string()]);
+        match does_relay_return {
+            true => simulation.start_relay(new_id),
+            false => simulation.replace_relay(new_id, true),
+        }
+        simulation.finish_relay_run();
+    }
+}
+
 /// Returns a fleet with confirmed uploads of [`EPOCH`], one of whose shards has lost every replica.
 fn stop_loaded_epoch() -> Simulation {
     let data_loss = Some(DataLoss::NodeMajority);

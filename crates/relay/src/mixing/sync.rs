@@ -109,6 +109,7 @@ impl Mixing {
             report,
             spool: self.spool.create_report(),
             directive_version: self.spool.get_directive_version(),
+            directive_peers: self.spool.list_directive_peers(),
         }
     }
 }

@@ -87,6 +87,12 @@ impl SpoolState {
         (self.context.record.membership.as_ref()).map_or(0, |membership| membership.version)
     }
 
+    /// Lists the peers in the directive in use.
+    pub fn list_directive_peers(&self) -> Vec<String> {
+        let memberships = self.context.record.membership.iter();
+        Vec::from_iter(memberships.flat_map(|membership| membership.peers.clone()))
+    }
+
     /// Returns the report for the cluster.
     pub fn create_report(&self, now: Now) -> SpoolReport {
         let (record, files) = (&self.context.record, &self.context.files);

@@ -19,7 +19,12 @@ impl Metadata {
 
     pub fn create_relay_directive(
         &self,
-        RelaySync { report, spool, .. }: &RelaySync,
+        RelaySync {
+            report,
+            spool,
+            directive_peers,
+            ..
+        }: &RelaySync,
         tracker: &RelayTracker,
         now_ms: u64,
     ) -> RelayDirective {
@@ -44,6 +49,8 @@ impl Metadata {
         // A relay that restarts would wait in vain to synchronize with a removed one.
         let peers = peers.filter(|&name| self.relays[name].is_peer());
         let get_idle_ms = |name| tracker.get_idle_ms(name, self.relays[name].disk_id, now_ms);
+        // The relay may have the only record of these, so it keeps them until they are committed.
+        let lost_peers = self.select_lost_relays(directive_peers);
         let ring = self.list_ring();
         let mut disk = tracker.get_disk_version(&report.name, spool.disk_id);
         if record.is_some_and(|record| record.has_former_disk && record.disk_id == spool.disk_id) {
@@ -71,7 +78,7 @@ impl Metadata {
             successors: iterate_successors(&ring, &report.name)
                 .map(str::to_owned)
                 .collect(),
-            peers: peers.clone().cloned().collect(),
+            peers: peers.clone().chain(lost_peers).cloned().collect(),
             peer_idle_ms: peers
                 .filter_map(|name| Some((name.clone(), get_idle_ms(name)?)))
                 .collect(),

@@ -18,6 +18,7 @@ use asterism_protocol::Epoch;
 pub(super) use drain::{Drain, plan_old_relay_counts};
 use serde::{Deserialize, Serialize};
 pub(super) use status::{can_upload, describe_relays, list_relay_causes};
+pub(super) use tracker::plan_lost_relays;
 pub(crate) use tracker::{RelayObservations, RelayTracker};
 
 use super::{Change, Metadata, Observations};
@@ -278,6 +279,16 @@ impl Metadata {
         }
     }
 
+    /// Selects the `peer_names` whose records a recovery has lost, up to [`MAX_RELAY_COUNT`] relays.
+    fn select_lost_relays<'a>(
+        &self,
+        peer_names: impl IntoIterator<Item = &'a String>,
+    ) -> impl Iterator<Item = &'a String> {
+        (peer_names.into_iter())
+            .filter(|&name| self.lost_history.is_some() && !self.relays.contains_key(name))
+            .take(MAX_RELAY_COUNT.saturating_sub(self.iterate_relays().count()))
+    }
+
     /// Reverses a removal. Any other relay joins with its first report.
     pub(super) fn add_relay(&mut self, name: &str) {
         let supports_v4 = self.supports_v4();
@@ -322,6 +333,9 @@ impl Metadata {
         }
         // An expiry confirms no deletion.
         let expired_through = self.expired_through.filter(|_| self.supports_v4());
+        let lost_epochs = Vec::from_iter(self.epochs.keys().copied().filter(|&epoch| {
+            self.is_closed_to_relays(epoch) && self.may_lost_history_store(epoch)
+        }));
         for (name, record) in &mut self.relays {
             (record.peers).retain(|_, epoch| open_epochs.range(..=*epoch).next().is_some());
             record.peers.extend(pairs.remove(name).unwrap_or_default());
@@ -330,7 +344,9 @@ impl Metadata {
                 RelayRole::Member if record.is_new || record.is_silent => {}
                 RelayRole::Member => stored.extend(&open_epochs),
                 RelayRole::Removed => stored.retain(|epoch| open_epochs.contains(epoch)),
-                RelayRole::Joining | RelayRole::Leaving => {}
+                // It has not reported since the recovery.
+                RelayRole::Joining => stored.extend(&lost_epochs),
+                RelayRole::Leaving => {}
             }
             stored.retain(|epoch| {
                 self.epochs.contains_key(epoch)

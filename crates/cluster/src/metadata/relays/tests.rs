@@ -51,7 +51,7 @@ impl Fixture {
                 drained_epochs: [EPOCH].into(),
                 ..SpoolReport::default()
             },
-            directive_version: 0,
+            ..RelaySync::default()
         })
     }
 

@@ -1,13 +1,13 @@
 //! What one node has heard from the relays. Each relay reports to every collector.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{Cause, RelayReport, RelayStatus};
 use asterism_envelope::{DiskVersion, RelayRole, RelaySync, SpoolReport};
 use serde::{Deserialize, Serialize};
 
 use super::directive::METRIC_COUNT_BITS;
-use super::{MAX_RELAY_COUNT, create_loss_cause};
+use super::{MAX_RELAY_COUNT, RelayChange, create_loss_cause};
 use crate::metadata::{Change, Metadata, Observations};
 use crate::recovery::Generation;
 
@@ -36,6 +36,7 @@ struct Entry {
     acceptance_time_ms: Option<u64>,
     /// When it last reported that it forwards its files.
     forwarding_time_ms: Option<u64>,
+    directive_peers: Vec<String>,
 }
 
 /// The part of a node's report that concerns the relays.
@@ -50,6 +51,9 @@ pub(crate) struct RelayObservations {
     longest_revision: u32,
     #[serde(default, with = "asterism_storage::since_v4")]
     directive_version: u64,
+    /// The union of the relays' [`RelaySync::directive_peers`].
+    #[serde(default, with = "asterism_storage::since_v4")]
+    peer_names: BTreeSet<String>,
 }
 
 impl RelayTracker {
@@ -59,7 +63,14 @@ impl RelayTracker {
 
     pub fn record_sync(&mut self, sync: RelaySync, now_ms: u64) {
         self.directive_version = self.directive_version.max(sync.directive_version);
+        let key = (sync.report.name.clone(), Some(sync.spool.disk_id));
         self.record_report(sync.report, Some(sync.spool), now_ms);
+        if let Some(entry) = self.entries.get_mut(&key) {
+            let is_valid =
+                |name: &String| (1..=RelaySync::MAX_NAME_SIZE_BYTES).contains(&name.len());
+            let names = sync.directive_peers.into_iter().filter(is_valid);
+            entry.directive_peers = names.take(MAX_RELAY_COUNT).collect();
+        }
     }
 
     pub fn record_report(
@@ -95,6 +106,7 @@ impl RelayTracker {
             time_ms: now_ms,
             acceptance_time_ms,
             forwarding_time_ms,
+            directive_peers: Vec::new(),
         };
         self.entries.insert(key, entry);
         if self.entries.len() > 2 * MAX_RELAY_COUNT
@@ -126,12 +138,15 @@ impl RelayTracker {
             role: RelayRole::Joining,
             spool: entry.spool.clone(),
         });
+        let peer_names = (self.entries.values()).flat_map(|entry| &entry.directive_peers);
+        let peer_names = BTreeSet::from_iter(peer_names).into_iter();
         RelayObservations {
             relays: relays.collect(),
             is_complete: self.is_complete(now_ms),
             expects_relays,
             longest_revision: self.longest_revision,
             directive_version: self.directive_version,
+            peer_names: peer_names.take(2 * MAX_RELAY_COUNT).cloned().collect(),
         }
     }
 
@@ -169,6 +184,15 @@ pub(super) fn plan_lost_metrics(
     let old_count = old_counts.max()?;
     (old_count > count.max(metadata.expected_metric_count))
         .then_some(Change::SetExpectedMetricCount(old_count))
+}
+
+/// Restores the records of the relays that only their peers remember after a recovery.
+pub(crate) fn plan_lost_relays(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
+    let reports = observations.nodes.values().filter_map(|node| node.report);
+    let names = BTreeSet::from_iter(reports.flat_map(|report| &report.health.relays.peer_names));
+    (metadata.select_lost_relays(names))
+        .map(|name| Change::Relay(name.clone(), RelayChange::SetRole(RelayRole::Joining)))
+        .collect()
 }
 
 /// A leader that can commit has the highest version of its history. So a relay with a higher one in
