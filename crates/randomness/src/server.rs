@@ -124,7 +124,9 @@ impl Server {
             Ok(())
         };
         tokio::try_join!(serve_admin, serve_clients, run_timers)?;
-        replica.lock().save_state()
+        let mut replica = replica.lock();
+        replica.save_timeout = None;
+        replica.save_state()
     }
 }
 

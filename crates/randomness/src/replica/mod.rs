@@ -8,12 +8,14 @@ mod state_file;
 #[cfg(test)]
 mod tests;
 
+use std::io;
 use std::ops::DerefMut;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use asterism_oprf::ServerKey;
 use asterism_protocol::{Epoch, EpochSchedule, KeysDocument};
-use asterism_storage::Disk;
+use asterism_storage::{Disk, StorageError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,7 @@ const FUTURE_KEY_COUNT: u32 = 4;
 /// A relay whose clock is ahead announces an epoch that much earlier.
 const MAX_RELAY_CLOCK_OFFSET_MS: u64 = 1000;
 const MAX_SAVE_INTERVAL_MS: u64 = 10_000;
+const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 const OPERATOR_CLOCK_TOLERANCE_MS: u64 = 60_000;
 /// Time for peers and collectors to learn a new key before its epoch starts.
 const MAX_RESEED_LEAD_MS: u64 = 60_000;
@@ -46,6 +49,17 @@ pub(crate) struct Replica {
     /// The file holds an ended seed, or lacks a chain.
     has_unsaved_keys: bool,
     has_seed_marker: bool,
+    /// A write that has timed out. No other starts until it has ended.
+    running_save: Option<RunningSave>,
+    /// `None` at the start and the shutdown, when no request waits.
+    pub save_timeout: Option<Duration>,
+}
+
+struct RunningSave {
+    result: mpsc::Receiver<Result<()>>,
+    start_time: Instant,
+    /// Whether the keys have changed since it started.
+    is_outdated: bool,
 }
 
 /// What one replica tells another. Release 0.3.0 omits the flags, which then decode as false.
@@ -155,10 +169,13 @@ impl Replica {
             keys: None,
             has_unsaved_keys: false,
             has_seed_marker,
+            running_save: None,
+            save_timeout: None,
         };
         if let Some(state) = state {
             replica.install_state(state)?;
         }
+        replica.save_timeout = Some(SAVE_TIMEOUT);
         Ok(replica)
     }
 
@@ -317,21 +334,56 @@ impl Replica {
         }
     }
 
+    /// Fails after `save_timeout`, because every request waits for it. The write continues, and a
+    /// later call takes its result.
     pub fn save_state(&mut self) -> Result<()> {
-        if let Some(Keys { state, .. }) = &mut self.keys {
-            state.confirmed_ms = self.clock.get_time().confirmed_ms;
-            state.peer_drift_ms = self.clock.get_peer_drift_ms();
-            state.has_started = true;
-            let result = state.save(&**self.disk.lock());
-            erase_stack();
-            result?;
-            if self.has_seed_marker {
-                remove_seed_marker(&**self.disk.lock())?;
-                self.has_seed_marker = false;
-            }
-            self.has_unsaved_keys = false;
+        let save = match self.running_save.take() {
+            Some(save) => save,
+            None => match self.start_save() {
+                Some(save) => save,
+                None => return Ok(()),
+            },
+        };
+        let timeout =
+            (self.save_timeout.unwrap_or(Duration::MAX)).saturating_sub(save.start_time.elapsed());
+        let Ok(result) = save.result.recv_timeout(timeout) else {
+            self.running_save = Some(save);
+            return Err(StorageError::io(STATE_FILE_NAME, io::ErrorKind::TimedOut.into()).into());
+        };
+        if save.is_outdated {
+            return self.save_state();
         }
+        result?;
+        (self.has_seed_marker, self.has_unsaved_keys) = (false, false);
         Ok(())
+    }
+
+    fn start_save(&mut self) -> Option<RunningSave> {
+        let state = &mut self.keys.as_mut()?.state;
+        state.confirmed_ms = self.clock.get_time().confirmed_ms;
+        state.peer_drift_ms = self.clock.get_peer_drift_ms();
+        state.has_started = true;
+        let (save, disk, has_seed_marker) = (
+            state.prepare_save(),
+            self.disk.clone(),
+            self.has_seed_marker,
+        );
+        erase_stack();
+        let (sender, result) = mpsc::channel();
+        std::thread::spawn(move || {
+            let disk = disk.lock();
+            let result = save(&**disk).map_err(RandomnessError::from);
+            erase_stack();
+            _ = sender.send(result.and_then(|()| match has_seed_marker {
+                true => Ok(remove_seed_marker(&**disk)?),
+                false => Ok(()),
+            }));
+        });
+        Some(RunningSave {
+            result,
+            start_time: Instant::now(),
+            is_outdated: false,
+        })
     }
 
     /// A crash before the next save only repeats the verification.
@@ -378,6 +430,9 @@ impl Replica {
         tracing::info!(epoch = %state.keyring.epoch(), seed_generation = state.keyring.generation(), "derived epoch key");
         self.keys = Some(Keys::new(state, self.get_agreed_epoch()));
         self.has_unsaved_keys = true;
+        if let Some(save) = &mut self.running_save {
+            save.is_outdated = true;
+        }
         self.save_state()
     }
 

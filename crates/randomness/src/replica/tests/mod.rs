@@ -370,3 +370,25 @@ fn periodic_write_holds_the_disk_but_not_the_replica() {
     }));
     assert_eq!(read_saved_ms(), start_ms + MAX_SAVE_INTERVAL_MS);
 }
+
+#[test]
+fn write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys() {
+    let mut simulation = Simulation::new(1, 0);
+    let disk = simulation.get_replica(0).disk.clone();
+    let hung_write = disk.lock();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        (0..2).for_each(|_| simulation.advance_time(WEEK_MS));
+        _ = sender.send(simulation);
+    });
+    let result = receiver.recv_timeout(std::time::Duration::from_secs(60));
+    let mut simulation = result.expect("the replica waits for the hung write");
+    let replica = simulation.get_replica(0);
+    assert_eq!(replica.get_key(Epoch(100)).err(), Some(KeyError::Unsaved));
+    drop(hung_write);
+    while replica.get_key(Epoch(102)).err() == Some(KeyError::Unsaved) {
+        Replica::save_state_if_due(&mut *replica);
+    }
+    let state = StoredState::load(&**disk.lock()).unwrap().unwrap();
+    assert_eq!(state.keyring.epoch(), Epoch(102));
+}

@@ -1,0 +1,13 @@
+# A randomness replica with a hung disk answered nothing
+
+**Found by** an independent, model-run test, and shown with real processes.
+
+**Symptom.** A replica's fsync hung across the end of an epoch. From then on its requests hung too, so a client without relays waited for its timeout before it tried the other replica.
+
+**Cause.** The write that destroys the ended key holds the lock that every request needs.
+
+**Fix.** The write runs on its own thread, and counts as failed after 5 s. The replica then answers 503 until the write has succeeded. If the keys have changed meanwhile, it writes again first.
+
+**Test.** `write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys` in `crates/randomness/src/replica/tests/mod.rs`.
+
+**Cost.** Requests still wait once, for up to 5 s. On a disk that needs longer for a write, `reseed` reports a failure.
