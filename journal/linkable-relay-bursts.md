@@ -16,5 +16,4 @@ That wait counts from the receipt, and lasts at least `max_delay`. Counting from
 
 **Cost.** After a correct step forward, a close can be up to `max_delay` late. If the unreachable owner had not delivered a file that it claimed to forward, its envelopes wait as long as a repeat.
 
-**What remains.** If that owner dies in the middle of the window, the holder sends the overdue part at once, and it consists of duplicates. The holder cannot tell them from the envelopes that were never sent,
-and delaying those would break the 10 minutes. `known_issue_takeover_in_a_partition_repeats_the_delivered_part_at_once` shows it.
+An owner that dies [in the middle of the window](takeover-within-the-window.md) needed a further fix.

@@ -1,14 +1,18 @@
-# A relay that restarts with its clock behind repeats the delay
+# A relay that restarted with its clock behind repeated the delay
 
-**Found by** the fault simulation, in seed 4214 with relays of commit 4e34d9f. It is not fixed, and was not shown with real processes.
+**Found by** the fault simulation, in seed 4214 with relays of commit 4e34d9f. It was not shown with real processes.
 
 **Symptom.** A relay restarted while its clock was wrong. With a `max_delay` of 64 s, a report was committed 92 s after its receipt, 8 s after the simulation's deadline.
 In seed 86404 of commit 2cfb8cc, the holder of a copy restarted with its clock 19 days behind, and then took the file over. A report was 0.8 s late.
 
-**Cause.** A spool file stores its window in Unix time. If its receipt is in the future, `add_file` starts the window again at that moment. In memory the window is monotonic,
-so a later correction of the clock does not shorten it. Each such restart can repeat the delay once.
+**Cause.** A spool file stores its window in Unix time. If its receipt was in the future, the window started again at that moment.
 
-**Why it is not fixed.** The relay cannot tell whether the clock was wrong at the receipt or at the restart. Following a step forward would release the envelopes of an upload together
-whenever that step is the error.
+**Fix.** The state file records for how long the relay has held each file, by its monotonic clock. A start counts at least that time as waited. No wall clock adds to it, so it cannot release an upload's envelopes together.
 
-**Tests.** `known_issue_restart_with_a_clock_behind_repeats_the_delay`, and its control `restart_with_a_correct_clock_continues_the_delay`.
+**Tests.** `restart_with_a_clock_behind_continues_the_delay` in the simulation. In `crates/spool/tests/spool/delay.rs`, `restarts_with_a_clock_behind_neither_repeat_nor_shorten_the_delay`
+and `age_by_a_clock_that_was_ahead_does_not_outlast_a_restart`.
+
+**Cost.** A few bytes per file at the end of the state file, which release 0.3.0 ignores.
+
+**What remains.** No correct clock has measured the downtime, so it is added to the delay, and more than 2 minutes can miss the promised 10. Following a later step forward would release the envelopes together
+whenever that step is the error. See `known_issue_restart_with_a_clock_behind_adds_the_downtime_to_the_delay`.

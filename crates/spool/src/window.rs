@@ -54,6 +54,20 @@ impl Window {
         }
     }
 
+    /// Returns the part from `now_ms` on, but at least a merge period, so that nothing is overdue.
+    pub fn restart_at(self, settings: &SpoolSettings, now_ms: i64) -> Self {
+        Self {
+            start_ms: self.start_ms.max(now_ms),
+            end_ms: self.end_ms.max(now_ms + settings.get_merge_period_ms()),
+            ..self
+        }
+    }
+
+    /// A receipt after `latest_ms` shows a wrong clock, which must not delay the envelopes.
+    pub fn limit_receipt_time(self, latest_ms: i64) -> Self {
+        self.shift_by(latest_ms.saturating_sub(self.received_ms).min(0))
+    }
+
     pub fn shift_by(self, offset_ms: i64) -> Self {
         Self {
             received_ms: self.received_ms.saturating_add(offset_ms),

@@ -209,6 +209,54 @@ fn boot_beside_the_empty_disk_of_the_only_neighbor_needs_a_collector_as_witness(
 }
 
 #[test]
+fn relay_that_was_down_is_no_witness_for_a_boot_beside_an_empty_disk() {
+    // The third relay returns before or after the boot.
+    for (downtime_ms, is_snapshot) in [(14_000, true), (30_000, true), (30_000, false)] {
+        let data_loss = is_snapshot.then_some(DataLoss::RelayDisks);
+        let mut simulation = start_fleet(50, 10, RelayScenario { data_loss, ..FLEET });
+        simulation.kill_relay(RELAYS[2], downtime_ms);
+        simulation.run_for(10_000);
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        assert!(simulation.run_sessions(30, 50) > 20);
+        if is_snapshot {
+            simulation.stop_nodes(1000);
+            let host = simulation.get_relay_host(RELAYS[1]);
+            (host.disk, host.has_lost_data) = (snapshot, true);
+        }
+        simulation.cut_relay_power(RELAYS[1], 2000);
+        simulation.erase_relay_disk(RELAYS[0], 2000);
+        let expected = Vec::from_iter(is_snapshot.then_some(EPOCH));
+        assert_eq!(simulation.finish_relay_run(), expected);
+    }
+}
+
+/// See `journal/moving-all-relays.md`.
+#[test]
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_move_of_two_neighboring_relays_at_once_marks_the_epoch() {
+    move_relay_directories(2);
+}
+
+#[test]
+fn move_of_one_relay_marks_nothing() {
+    move_relay_directories(1);
+}
+
+fn move_relay_directories(relay_count: usize) {
+    let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
+    for &id in &RELAYS[..relay_count] {
+        simulation.kill_relay(id, 2000);
+        let host = simulation.get_relay_host(id);
+        host.disk.renew_inodes();
+        host.has_lost_data = true;
+    }
+    simulation.wait_for_first_close();
+    assert_eq!(simulation.count_waiting_reports(), 0);
+    let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
+    assert!(!is_marked, "a complete epoch is marked");
+}
+
+#[test]
 #[should_panic(expected = "a complete epoch is marked")]
 fn known_issue_boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch() {
     let mut simulation = start_loaded_fleet(None);
@@ -776,9 +824,9 @@ fn restart_with_a_correct_clock_continues_the_delay() {
     restart_relays_with_clock_offset(0);
 }
 
-/// See `journal/relay-restart-with-a-slow-clock.md`.
 #[test]
-#[should_panic(expected = "expected that all reports are committed")]
-fn known_issue_restart_with_a_clock_behind_repeats_the_delay() {
-    restart_relays_with_clock_offset(-1000 * WEEK_S as i64);
+fn restart_with_a_clock_behind_continues_the_delay() {
+    for offset_ms in [-70_000, -1000 * WEEK_S as i64] {
+        restart_relays_with_clock_offset(offset_ms);
+    }
 }

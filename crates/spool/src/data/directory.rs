@@ -111,7 +111,7 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
     }))
 }
 
-fn parse_file_id(path: &Path) -> Option<FileId> {
+pub(crate) fn parse_file_id(path: &Path) -> Option<FileId> {
     let (digits, _) = path.file_name()?.to_str()?.split_once('-')?;
     Some(FileId {
         epoch: Epoch(digits.parse().ok()?),

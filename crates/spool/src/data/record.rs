@@ -8,7 +8,7 @@ use asterism_envelope::{DiskVersion, EnvelopeKey, RelayEpochState, RelayRole};
 use asterism_protocol::{Epoch, EpochSchedule};
 use asterism_storage::{Disk, StorageError, read_atomic, write_atomic};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::FilePrefix;
 use super::directory::ignore_missing_directory;
@@ -46,6 +46,21 @@ pub(crate) struct Progress {
     pub released: Vec<FilePrefix>,
     /// The directory has at least these envelopes, unless something else has removed some.
     pub stored: Vec<FilePrefix>,
+    /// One for each of `stored`. The file of release 0.3.0 ends before it, and that release ignores it.
+    #[serde(deserialize_with = "deserialize_details")]
+    pub details: Vec<FileDetails>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FileDetails {
+    /// For how long this relay has held the file, by its monotonic clock.
+    pub age_ms: i64,
+    /// The size at which a journal had the saved number of envelopes. `None` for a segment.
+    pub journal_bytes: Option<u64>,
+}
+
+fn deserialize_details<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<FileDetails>, D::Error> {
+    Ok(Vec::deserialize(input).unwrap_or_default())
 }
 
 /// The fields of the last directive.

@@ -57,7 +57,7 @@ impl Checkpoint {
             (self.is_saving, self.started_number) = (true, self.started_number + 1);
             self.started_ms = now_ms;
             let record = Box::new(context.record.clone());
-            let progress = context.files.create_progress(self.started_number);
+            let progress = context.files.create_progress(self.started_number, now_ms);
             context.run_timed_job(move |disk| {
                 // The record is not in the directory of the journals, which may be the only failure.
                 let result = (is_failing.then(|| sync_directory(disk)).transpose())

@@ -190,15 +190,15 @@ impl Context {
     pub fn add_file(&mut self, id: FileId, header: Header, state: FileState) -> &mut File {
         let (now_ms, is_repeat) = (self.now_ms(), header.pool.is_repeat);
         let window = match header.window {
-            // A receipt in the future shows a wrong clock, which must not delay the envelopes.
-            Some(window) => window.shift_by(
-                (-self.get_clock_offset_ms()).min(now_ms.saturating_sub(window.received_ms)),
-            ),
+            Some(window) => {
+                (window.shift_by(-self.get_clock_offset_ms())).limit_receipt_time(now_ms)
+            }
             None => Window::new(&self.settings, now_ms, is_repeat, false),
         };
         let file = File {
             is_segment: matches!(header.layout, Layout::Segment { .. }),
             is_repeat,
+            lacks_header: false,
             state,
             ownership: Ownership::Backup,
             is_locked: false,
@@ -209,6 +209,7 @@ impl Context {
             window,
             drawn_ms: i64::MIN,
             stored_ms: now_ms,
+            previous_age_ms: 0,
             envelope_count: header.count_envelopes().unwrap_or(0),
             released_count: 0,
             trimmed_count: 0,

@@ -93,12 +93,12 @@ pub(super) fn receive_segment(
         return Err(create_conflict());
     }
     let replaces_file = statuses.any(|(_, status)| status.held_count > 0);
-    // The start could not read its header, so the entry describes no segment.
-    if (context.files.get(id))
-        .is_some_and(|file| file.state == FileState::Damaged && !file.is_segment && !file.is_locked)
+    if let Some(file) = (context.files.get(id)).filter(|file| file.lacks_header && !file.is_locked)
     {
+        let (state, save_number) = (file.state, file.save_number);
         context.files.remove_file(id, context.now_ms());
-        context.add_file(id, decoder.header.clone(), FileState::Damaged);
+        let file = context.add_file(id, decoder.header.clone(), state);
+        file.save_number = save_number;
     }
     match context
         .files

@@ -6,7 +6,7 @@ use asterism_protocol::Epoch;
 
 use super::lease::Ownership;
 use super::peers::Peers;
-use crate::data::record::Progress;
+use crate::data::record::{FileDetails, Progress};
 use crate::data::{FileId, FilePrefix, FileRange};
 use crate::message::FileStatus;
 use crate::window::Window;
@@ -30,6 +30,8 @@ pub(super) struct Files {
 pub(super) struct File {
     pub is_segment: bool,
     pub is_repeat: bool,
+    /// Whether the start could not read its header, so that its layout, window and replicas are unknown.
+    pub lacks_header: bool,
     pub state: FileState,
     pub ownership: Ownership,
     /// Whether a job writes, replaces or copies the file. No other may start.
@@ -47,6 +49,8 @@ pub(super) struct File {
     pub drawn_ms: i64,
     /// When its oldest envelopes reached this process.
     pub stored_ms: i64,
+    /// For how long earlier processes have held it.
+    pub previous_age_ms: i64,
     /// The number of envelopes that are, or were, durable here.
     pub envelope_count: u32,
     /// The number of leading envelopes that need no delivery from this file.
@@ -377,7 +381,7 @@ impl Files {
         });
     }
 
-    pub fn create_progress(&mut self, save_number: u64) -> Progress {
+    pub fn create_progress(&mut self, save_number: u64, now_ms: i64) -> Progress {
         let to_prefix =
             |id, envelope_count| (envelope_count > 0).then_some(FilePrefix { id, envelope_count });
         let mut progress = Progress::default();
@@ -385,6 +389,11 @@ impl Files {
             progress.released.extend(to_prefix(id, file.released_count));
             if file.count_pending() > 0 {
                 progress.stored.extend(to_prefix(id, file.envelope_count));
+                let age_ms = file.previous_age_ms + now_ms - file.stored_ms;
+                progress.details.push(FileDetails {
+                    age_ms: age_ms.min(now_ms.saturating_sub(file.window.received_ms)),
+                    journal_bytes: (!file.is_segment).then_some(file.size_bytes),
+                });
                 file.save_number = Some(save_number);
             }
         }

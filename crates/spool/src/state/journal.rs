@@ -114,7 +114,6 @@ impl Journal {
         });
         self.local_write = WriteState::Running;
         let prefix = self.prefix;
-        context.files.set_size(prefix.id, self.encoder.size_bytes());
         context.run_timed_job(move |disk| {
             let result = append_journal(disk, prefix.id, offset, &pages);
             Output::JournalAppended { prefix, result }
@@ -123,6 +122,8 @@ impl Journal {
     }
 
     pub fn handle_local_write(&mut self, context: &mut Context, result: io::Result<()>) {
+        // A save must not record the new size with the previous number of envelopes.
+        context.files.set_size(self.id(), self.encoder.size_bytes());
         self.local_write = match result {
             Ok(()) => {
                 context.files[self.prefix.id].envelope_count = self.prefix.envelope_count;

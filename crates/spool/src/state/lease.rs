@@ -129,16 +129,18 @@ impl<'a> Arbiter<'a> {
         file.ownership == Ownership::Owner && self.decide_ownership(file) == Ownership::Owner
     }
 
-    /// Returns whether the owner of `file` stopped answering, but told the collectors that it forwards
-    /// until the end of the file's window. A relay that only cannot receive says so for a while too.
-    pub fn is_probably_delivered(&self, file: &File) -> bool {
-        self.contacts.iter().any(|&(index, _)| {
+    /// If the owner of `file` stopped answering before the end of its window, returns until when it told
+    /// the collectors that it forwards. A relay that only cannot receive says so for a while too.
+    pub fn find_unseen_delivery_ms(&self, file: &File) -> Option<i64> {
+        let times_ms = self.contacts.iter().filter_map(|&(index, _)| {
             let (peer, is_writer) = (&self.peers[index], file.replicas.first() == Some(&index));
-            (file.get_view(index).status).map_or(is_writer, |status| status.is_claimed)
+            ((file.get_view(index).status).map_or(is_writer, |status| status.is_claimed)
                 && peer.active_since_ms <= peer.answered_ms
                 && peer.active_ms - peer.answered_ms >= 2 * self.takeover_delay_ms
-                && (peer.answered_ms..=peer.active_ms).contains(&file.window.end_ms)
-        })
+                && peer.answered_ms <= file.window.end_ms)
+                .then_some(peer.active_ms)
+        });
+        times_ms.max()
     }
 
     pub fn decide_ownership(&self, file: &File) -> Ownership {

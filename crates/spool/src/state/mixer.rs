@@ -344,10 +344,12 @@ fn merge_windows(context: &Context, pool: Pool, ids: &[FileId]) -> Window {
     {
         window.end_deferral(&context.settings, pool.is_repeat, context.now_ms());
     }
-    // A journal that became a repeat at a takeover starts only then.
-    if pool.is_repeat && files.clone().all(|file| !file.window.is_deferred) {
+    // A takeover may have moved the window of a journal.
+    if files.clone().all(|file| !file.window.is_deferred) {
         let start_times_ms = files.clone().map(|file| file.window.start_ms);
         window.start_ms = window.start_ms.max(start_times_ms.fold(i64::MAX, i64::min));
+        let end_times_ms = files.clone().map(|file| file.window.end_ms);
+        window.end_ms = window.end_ms.max(end_times_ms.fold(i64::MAX, i64::min));
     }
     // A large segment is not worth a rewrite, so it need not wait for further journals.
     let size_bytes: u64 = files.map(|file| file.size_bytes).sum();

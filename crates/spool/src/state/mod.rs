@@ -266,15 +266,23 @@ impl SpoolState {
             // Its duplicates would link the reports of an upload, as those of a client's retry do.
             if file.ownership == Ownership::Backup
                 && ownership != Ownership::Backup
-                && arbiter.is_probably_delivered(file)
+                && let Some(delivery_ms) = arbiter.find_unseen_delivery_ms(file)
             {
-                file.is_repeat = true;
-                file.window = file.window.convert_to_repeat(&context.settings, now_ms);
+                if delivery_ms >= file.window.end_ms {
+                    file.is_repeat = true;
+                    file.window = file.window.convert_to_repeat(&context.settings, now_ms);
+                } else {
+                    file.window = file.window.restart_at(&context.settings, now_ms);
+                }
             }
             if ownership == Ownership::Owner && file.ownership != ownership {
                 file.drawn_ms = file
                     .window
                     .estimate_departure_ms(file.released_count, file.envelope_count);
+                // The released envelopes took no part of the new window.
+                if arbiter.find_unseen_delivery_ms(file).is_some() {
+                    file.drawn_ms = now_ms;
+                }
                 if file.state == FileState::Open {
                     file.state = FileState::Complete;
                 }

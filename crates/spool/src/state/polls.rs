@@ -101,6 +101,9 @@ pub(super) fn handle_response(
     response: Option<PollResponse>,
 ) {
     let now_ms = context.now_ms();
+    // A further start must still see that this neighbor has another disk.
+    let keeps_disk_id =
+        context.peers.neighbors().len() > 1 && find_only_witness(context) == Some(peer_index);
     let peer = &mut context.peers[peer_index];
     peer.next_poll_ms = Some(sent_ms + context.settings.get_poll_interval_ms());
     peer.is_responsive = Some(response.is_some());
@@ -124,13 +127,18 @@ pub(super) fn handle_response(
         .record
         .peer_disks
         .entry(peer.name.clone())
-        .or_default();
-    if !known_disk.is_after(response.status.disk) {
+        .or_insert(response.status.disk);
+    let is_same_disk = known_disk.disk_id == response.status.disk.disk_id;
+    if (is_same_disk || !keeps_disk_id) && !known_disk.is_after(response.status.disk) {
         *known_disk = response.status.disk;
     }
     let own_disk = response.sender_disk;
     peer.record_answer(response, sent_ms, now_ms);
-    context.check_disk_version(own_disk, u64::MAX);
+    let max_lag = match can_witness(context, &context.peers[peer_index]) {
+        true => u64::MAX,
+        false => 0,
+    };
+    context.check_disk_version(own_disk, max_lag);
 }
 
 /// Returns whether the peers can rely on this relay's answers about its files.
@@ -151,11 +159,29 @@ pub(super) fn is_disk_checked(context: &Context) -> bool {
             && !lacks_witness(context))
 }
 
-/// Returns whether the disk may be old, and the only neighbor has lost its record of that disk.
+/// Returns false if `peer` was down at the disk's last save. Later uploads with another neighbor then
+/// left no trace on it.
+fn can_witness(context: &Context, peer: &Peer) -> bool {
+    context.peers.neighbors().len() == 1 || !context.record.outage_ids.contains_key(&peer.name)
+}
+
+/// If the disk may be old and only one neighbor can witness it, returns the index of that neighbor.
+fn find_only_witness(context: &Context) -> Option<usize> {
+    let is_unwitnessed = context.unwitnessed_version.is_some() && !context.record.is_synchronized;
+    let mut indexes = (context.peers.neighbors().iter().copied())
+        .filter(|&index| is_unwitnessed && can_witness(context, &context.peers[index]));
+    indexes.next().filter(|_| indexes.next().is_none())
+}
+
+/// Returns whether that neighbor has lost its record of the disk.
 pub(super) fn lacks_witness(context: &Context) -> bool {
-    context.unwitnessed_version.is_some()
-        && !context.record.is_synchronized
-        && matches!(*context.peers.neighbors(), [index] if context.peers[index].status.is_ready)
+    find_only_witness(context).is_some_and(|index| {
+        let Peer { name, status, .. } = &context.peers[index];
+        // Among several neighbors, one without a record may only have joined recently.
+        let has_other_disk = (context.record.peer_disks.get(name))
+            .is_some_and(|disk| disk.disk_id != status.disk.disk_id);
+        status.is_ready && (has_other_disk || context.peers.neighbors().len() == 1)
+    })
 }
 
 /// Counts such a disk as old once every running collector has had the time to answer.

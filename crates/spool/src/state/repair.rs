@@ -139,6 +139,9 @@ impl Repair {
     ) {
         (context.files[id].is_locked, self.is_verifying) = (false, false);
         match result {
+            Ok(()) if context.files[id].lacks_header => {
+                context.handle_read_error(id, &ReadError::Damaged)
+            }
             Ok(()) => context.files.complete_segment(id, context.now_ms()),
             Err(error) => context.handle_read_error(id, &error),
         }

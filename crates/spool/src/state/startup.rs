@@ -1,11 +1,13 @@
 //! Restores the state of an earlier process, and decides how far it can be trusted.
 
+use std::collections::BTreeMap;
+
 use asterism_storage::{Disk, StorageError};
 
 use super::context::Context;
 use super::files::FileState;
 use super::receipts::Receipts;
-use crate::data::directory::{FailedFiles, erase_path, load_files, overwrite_key};
+use crate::data::directory::{FailedFiles, erase_path, load_files, overwrite_key, parse_file_id};
 use crate::data::journal::Tail;
 use crate::data::record::{Origin, Record};
 use crate::data::{FileId, FilePrefix, Layout, Pool};
@@ -33,9 +35,17 @@ pub(super) fn load_context(
     for &epoch in &context.receipts.stored_epochs {
         context.record.epochs.entry(epoch).or_default();
     }
+    let saved_files = progress.stored.iter().zip(&progress.details);
+    let saved_files = BTreeMap::from_iter(saved_files.map(|saved| (saved.0.id, saved)));
+    // Only this number can show that a peer has all envelopes of a damaged file.
+    let find_envelope_count = |id, size_bytes| {
+        let (prefix, details) = saved_files.get(&id)?;
+        let is_current = (details.journal_bytes).is_none_or(|bytes| bytes == size_bytes);
+        is_current.then_some(prefix.envelope_count)
+    };
     let FailedFiles {
-        damaged_paths,
-        unreadable_ids,
+        mut damaged_paths,
+        mut unreadable_ids,
     } = load_files(disk, |loaded| {
         let state = match loaded.header.layout {
             Layout::Segment { .. } => FileState::Unverified,
@@ -43,19 +53,43 @@ pub(super) fn load_context(
         };
         let file = context.add_file(loaded.id, loaded.header, state);
         (file.envelope_count, file.trimmed_count) = (loaded.envelope_count, loaded.trimmed_count);
+        if let Some((_, details)) = saved_files.get(&loaded.id) {
+            file.previous_age_ms = details.age_ms;
+            file.window = file.window.limit_receipt_time(now_ms - details.age_ms);
+        }
+        match find_envelope_count(loaded.id, loaded.size_bytes) {
+            Some(count) if loaded.tail == Tail::Damaged => {
+                (file.state, file.envelope_count) =
+                    (FileState::Unreadable { since_ms: now_ms }, count)
+            }
+            _ => worst_tail = worst_tail.max(loaded.tail),
+        }
         context.files.set_size(loaded.id, loaded.size_bytes);
         progress.released.push(FilePrefix {
             id: loaded.id,
             envelope_count: loaded.trimmed_count,
         });
-        worst_tail = worst_tail.max(loaded.tail);
         if loaded.tail == Tail::Damaged {
             tracing::error!(file = %loaded.id, "a spool file is damaged; a peer's copy replaces it");
             context.files.damaged_file_total += 1;
         }
     })?;
+    let mut add_replaceable_file = |id: FileId| {
+        let size_bytes = disk.open_file(&id.to_path()).ok()?.get_size().ok()?;
+        let count = find_envelope_count(id, size_bytes)?;
+        let state = FileState::Unreadable { since_ms: now_ms };
+        add_unreadable_file(&mut context, id, state, count);
+        context.files.set_size(id, size_bytes);
+        Some(())
+    };
+    damaged_paths.retain(|path| {
+        parse_file_id(path)
+            .and_then(&mut add_replaceable_file)
+            .is_none()
+    });
+    unreadable_ids.retain(|&id| add_replaceable_file(id).is_none());
     for &id in &unreadable_ids {
-        add_unreadable_file(&mut context, id);
+        add_unreadable_file(&mut context, id, FileState::Damaged, UNKNOWN_ENVELOPE_COUNT);
     }
     for prefix in progress.released {
         context.files.record_release(prefix, now_ms, now_ms);
@@ -70,8 +104,9 @@ pub(super) fn load_context(
     let is_same_origin = origins.is_some_and(|(old, new)| new.is_same_as(old, disk));
     let is_other_directory = origins.is_some_and(|(old, new)| old.anchor_inode != new.anchor_inode);
     record.origin = origin.or(record.origin.take());
-    let is_missing_files = (progress.stored.iter())
-        .any(|saved| context.files.describe_file(saved.id).held_count < saved.envelope_count);
+    let is_missing_files = progress.stored.iter().any(|saved| {
+        (context.files.get(saved.id)).is_none_or(|file| file.envelope_count < saved.envelope_count)
+    });
     if is_missing_files {
         tracing::error!("spool files are missing or truncated; the peers' copies replace them");
     }
@@ -99,7 +134,8 @@ pub(super) fn load_context(
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new
     // `disk_id` is saved, so that no crash hides them. Their keys must not outlast their epochs.
-    let is_saved = record.save(disk, &context.files.create_progress(0)).is_ok();
+    let progress = context.files.create_progress(0, now_ms);
+    let is_saved = record.save(disk, &progress).is_ok();
     let destroy_key = if is_saved { erase_path } else { overwrite_key };
     for path in damaged_paths {
         tracing::error!(path = %path.display(), "a spool file is damaged; a peer's copy replaces it");
@@ -112,16 +148,16 @@ pub(super) fn load_context(
     Ok(context)
 }
 
-/// Keeps a file without a known header as a damaged one, so that it stays until it is replaced.
-fn add_unreadable_file(context: &mut Context, id: FileId) {
-    tracing::error!(file = %id, "a spool file is unreadable; a peer's copy replaces it");
+/// Keeps a file without a known header until it is replaced.
+fn add_unreadable_file(context: &mut Context, id: FileId, state: FileState, envelope_count: u32) {
+    tracing::error!(file = %id, "a spool file is damaged or unreadable; a peer's copy replaces it");
     let pool = Pool {
         epoch: id.epoch,
         is_repeat: false,
     };
     let window = Window::new(&context.settings, context.now_ms(), false, false);
     let (_, header) = context.create_header(pool, window);
-    let file = context.add_file(id, header, FileState::Damaged);
-    file.envelope_count = UNKNOWN_ENVELOPE_COUNT;
+    let file = context.add_file(id, header, state);
+    (file.lacks_header, file.envelope_count) = (true, envelope_count);
     context.files.damaged_file_total += 1;
 }

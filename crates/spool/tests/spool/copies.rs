@@ -246,7 +246,9 @@ fn relay_with_an_unreadable_file_starts_and_gets_a_new_copy() {
         };
         world.relays[1].disk.fail_reads(&path).unwrap();
         world.restart_relay(1);
-        world.wait_until(5000, |world| world.get_report(1).is_synchronized);
+        world.wait_until(5000, |world| {
+            world.get_report(1).is_synchronized && world.get_state(1).is_caught_up()
+        });
         world.kill_relay(0);
         world.run_for(DELAY_MS);
         world.count_duplicates();
@@ -420,9 +422,91 @@ fn damage_that_a_peer_repairs_beside_a_dead_relay_is_no_lost_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the disk counts as lost")]
-fn known_issue_damaged_header_beside_a_dead_relay_counts_as_a_lost_disk() {
+fn damaged_header_beside_a_dead_relay_is_no_lost_disk() {
     check_repair_beside_a_dead_relay(20);
+}
+
+#[test]
+fn damaged_file_that_a_peer_delivers_beside_a_dead_relay_is_no_lost_disk() {
+    // The file is a journal or a segment, and the peer delivers it after or before the start.
+    for (age_ms, downtime_ms) in [(1500, 0), (1500, 2 * DELAY_MS), (3500, 2 * DELAY_MS)] {
+        for (index, offset_bytes) in [(0, 20), (0, 500), (1, 20), (1, 500)] {
+            let mut world = World::start();
+            (0..2).for_each(|number| world.send_uploads(0, number..number + 1));
+            world.run_for(age_ms);
+            check_delivery_beside_a_dead_relay(world, index, offset_bytes, downtime_ms);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the disk counts as lost")]
+fn known_issue_damaged_file_of_the_last_second_counts_as_a_lost_disk() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..1);
+    check_delivery_beside_a_dead_relay(world, 0, 500, 0);
+}
+
+fn check_delivery_beside_a_dead_relay(
+    mut world: World,
+    index: usize,
+    damage_offset_bytes: u64,
+    downtime_ms: u64,
+) {
+    let disk_id = world.get_report(index).disk_id;
+    world.kill_relay(2);
+    world.kill_relay(index);
+    let (disk, path) = (&world.relays[index].disk, &world.list_files(index)[0]);
+    disk.flip_bit(path, 8 * damage_offset_bytes).unwrap();
+    world.run_for(downtime_ms);
+    world.restart_relay(index);
+    world.run_for(2 * DELAY_MS);
+    assert_eq!(world.get_status(index).damaged_file_total, 1);
+    assert_eq!((world.count_duplicates(), world.count_files()), (0, 0));
+    let report = world.get_report(index);
+    assert_eq!(report.disk_id, disk_id, "the disk counts as lost");
+}
+
+#[test]
+fn damage_at_a_start_is_a_loss_if_the_other_copy_is_damaged_or_erased() {
+    for (age_ms, offset_bytes) in [(1500, 20), (1500, 500), (3500, 20)] {
+        for is_erased in [false, true] {
+            let mut world = World::start();
+            world.send_uploads(0, 0..1);
+            world.run_for(age_ms);
+            for index in 0..2 {
+                let (disk, path) = (&world.relays[index].disk, &world.list_files(index)[0]);
+                disk.flip_bit(path, 8 * offset_bytes).unwrap();
+                // A second start must not forget the damage.
+                (0..2).for_each(|_| world.restart_relay(index));
+            }
+            if is_erased {
+                world.replace_disk(1, MemoryDisk::new(0));
+            }
+            world.run_for(DELAY_MS);
+            assert_eq!((world.has_double_loss, world.count_files()), (true, 0));
+        }
+    }
+}
+
+#[test]
+fn copy_of_the_saved_part_does_not_replace_a_damaged_journal_that_has_grown() {
+    for offset_bytes in [20, 500, 4096 + 500] {
+        let mut world = World::start();
+        let disk_id = world.get_report(0).disk_id;
+        world.send_uploads(0, 0..1);
+        // Only relay 2 gets the second commit.
+        world.relays[1].disk.set_sync_failure(true);
+        world.run_for(1200);
+        world.send_uploads(0, 1..2);
+        world.kill_relay(2);
+        world.relays[1].disk.set_sync_failure(false);
+        let (disk, path) = (&world.relays[0].disk, &world.list_files(0)[0]);
+        disk.flip_bit(path, 8 * offset_bytes).unwrap();
+        world.restart_relay(0);
+        world.run_for(DELAY_MS);
+        assert_ne!(world.get_report(0).disk_id, disk_id);
+    }
 }
 
 fn check_repair_beside_a_dead_relay(damage_offset_bytes: u64) {

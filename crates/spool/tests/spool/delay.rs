@@ -293,3 +293,48 @@ fn known_issue_retry_at_another_relay_behind_one_name_is_not_recognized() {
     world.run_for(21 * DELAY_MS);
     assert_eq!(world.count_duplicates(), 0, "the retry is stored again");
 }
+
+#[test]
+fn restarts_with_a_clock_behind_neither_repeat_nor_shorten_the_delay() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..50);
+    let deadline_ms = world.now_ms + DELAY_MS;
+    for _ in 0..2 {
+        world.run_for(DELAY_MS / 4);
+        world.relays[0].clock_offset_ms = -WEEK_MS;
+        world.restart_relay(0);
+    }
+    world.run_for(DELAY_MS / 4);
+    assert!((220..320).contains(&world.deliveries.len()));
+    world.run_until(deadline_ms + 3000);
+    world.count_duplicates();
+}
+
+#[test]
+fn age_by_a_clock_that_was_ahead_does_not_outlast_a_restart() {
+    let mut world = World::start_with(1, 2, create_settings());
+    world.relays[1].clock_offset_ms = WEEK_MS;
+    world.send_uploads(0, 0..50);
+    world.run_for(4000);
+    world.kill_relay(0);
+    world.relays[1].clock_offset_ms = 0;
+    world.restart_relay(1);
+    world.run_for(DELAY_MS / 2);
+    assert!((160..280).contains(&world.deliveries.len()));
+}
+
+/// See `journal/relay-restart-with-a-slow-clock.md`.
+#[test]
+#[should_panic(expected = "is incomplete")]
+fn known_issue_restart_with_a_clock_behind_adds_the_downtime_to_the_delay() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..50);
+    let deadline_ms = world.now_ms + DELAY_MS * 10 / 8;
+    world.run_for(DELAY_MS / 4);
+    world.kill_relay(0);
+    world.run_for(DELAY_MS / 2);
+    world.relays[0].clock_offset_ms = -WEEK_MS;
+    world.restart_relay(0);
+    world.run_until(deadline_ms);
+    world.count_duplicates();
+}

@@ -268,23 +268,29 @@ fn file_that_a_partitioned_relay_has_delivered_is_taken_over_as_a_repeat() {
 }
 
 #[test]
-#[should_panic(expected = "duplicates within 100 ms")]
-fn known_issue_takeover_in_a_partition_repeats_the_delivered_part_at_once() {
-    let mut world = World::start();
-    world.send_uploads(0, 0..10);
-    world.run_for(6000);
-    world.isolate_relay(0);
-    world.run_for(DELAY_MS / 2);
-    world.kill_relay(0);
-    let delivered = world.deliveries.clone();
-    world.run_for(21 * DELAY_MS);
-    let duplicates = (world.deliveries[delivered.len()..].iter())
-        .filter(|delivery| delivered.iter().any(|first| first.id == delivery.id));
-    let times_ms = Vec::from_iter(duplicates.map(|delivery| delivery.time_ms));
-    assert!(
-        times_ms.windows(20).all(|burst| burst[19] - burst[0] > 100),
-        "20 duplicates within 100 ms"
-    );
+fn takeover_in_a_partition_spreads_the_delivered_part_and_keeps_the_deadline() {
+    // The holders have the journal or the segment, and take over within the window or after it.
+    for partition_ms in [500, 6000] {
+        for failure_ms in [DELAY_MS / 2 + 6000, DELAY_MS - 1500] {
+            let mut world = World::start();
+            world.send_uploads(0, 0..10);
+            let start_ms = world.now_ms;
+            world.run_for(partition_ms);
+            world.isolate_relay(0);
+            world.run_until(start_ms + failure_ms);
+            world.kill_relay(0);
+            let delivered = world.deliveries.clone();
+            world.run_until(start_ms + DELAY_MS * 10 / 8);
+            assert!(world.count_duplicates() >= 20);
+            let duplicates = (world.deliveries[delivered.len()..].iter())
+                .filter(|delivery| delivered.iter().any(|first| first.id == delivery.id));
+            let times_ms = Vec::from_iter(duplicates.map(|delivery| delivery.time_ms));
+            assert!(
+                times_ms.windows(20).all(|burst| burst[19] - burst[0] > 100),
+                "20 duplicates within 100 ms: partition_ms={partition_ms}, failure_ms={failure_ms}"
+            );
+        }
+    }
 }
 
 #[test]
