@@ -211,12 +211,32 @@ fn boot_beside_the_empty_disk_of_the_only_neighbor_needs_a_collector_as_witness(
 #[test]
 fn relay_that_was_down_is_no_witness_for_a_boot_beside_an_empty_disk() {
     // The third relay returns before or after the boot.
-    for (downtime_ms, is_snapshot) in [(14_000, true), (30_000, true), (30_000, false)] {
+    for (downtime_ms, is_snapshot, is_torn) in [
+        (14_000, true, false),
+        (30_000, true, false),
+        (14_000, true, true),
+        (30_000, false, false),
+    ] {
         let data_loss = is_snapshot.then_some(DataLoss::RelayDisks);
         let mut simulation = start_fleet(50, 10, RelayScenario { data_loss, ..FLEET });
         simulation.kill_relay(RELAYS[2], downtime_ms);
-        simulation.run_for(10_000);
+        simulation.run_for(9500);
+        for client in 1000..1010 {
+            simulation.start_session(client, vec![(0, vec!["x".into(); 2])], 2000);
+        }
+        simulation.run_until("the relay has a journal", 3000, |simulation| {
+            let disk = &simulation.relays.hosts[&RELAYS[1]].disk;
+            !disk.list_files("spool".as_ref()).unwrap().is_empty()
+        });
         let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        if is_torn {
+            let path = snapshot.list_files("spool".as_ref()).unwrap().remove(0);
+            let journal = snapshot.open_file(&path).unwrap();
+            journal
+                .set_size(journal.get_size().unwrap() + 4096)
+                .unwrap();
+            journal.sync().unwrap();
+        }
         assert!(simulation.run_sessions(30, 50) > 20);
         if is_snapshot {
             simulation.stop_nodes(1000);

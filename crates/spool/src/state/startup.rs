@@ -118,7 +118,8 @@ pub(super) fn load_context(
         || !damaged_paths.is_empty()
         || !unreadable_ids.is_empty();
     if worst_tail == Tail::Torn {
-        record.outage_ids.clear();
+        // They no longer match the cluster's, but still show which neighbors are no witnesses.
+        (record.outage_ids.values_mut()).for_each(|id| *id = id.wrapping_add(1));
     }
     if worst_tail == Tail::Torn || !is_same_origin {
         (record.is_synchronized, record.membership) = (false, None);
