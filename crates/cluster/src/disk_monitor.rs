@@ -163,6 +163,11 @@ impl DiskMonitor {
         self.get_usable_bytes() >= self.reserve_bytes / 2
     }
 
+    /// Returns whether an early checkpoint of `size_bytes` would leave a quarter of the reserve.
+    pub fn has_checkpoint_space(&self, size_bytes: u64) -> bool {
+        self.has_space() && self.get_usable_bytes() >= size_bytes + self.reserve_bytes / 4
+    }
+
     /// Returns the backlog that the shards of an epoch may have in all, so that it fits into the
     /// upper half of the reserve after the intake has stopped.
     pub fn get_backlog_limit_bytes(&self) -> u64 {

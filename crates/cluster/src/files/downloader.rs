@@ -315,7 +315,7 @@ impl Downloader {
             // Another leader may have sent the missing entries meanwhile.
             (Some(replica), Some(checkpoint)) if checkpoint.index > replica.commit_index() => {
                 replica.snapshot = SnapshotState::Downloaded(checkpoint);
-                replica.update_activity(false);
+                replica.suspend_activity();
             }
             _ => self.abort_download(context, download),
         }

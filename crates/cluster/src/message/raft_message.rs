@@ -35,6 +35,12 @@ impl RaftMessage {
         self.message_type == MessageType::MsgAppend.value()
     }
 
+    /// Returns whether this is an append whose entries are all committed already.
+    pub fn is_catch_up(&self) -> bool {
+        let committed_count = self.commit.saturating_sub(self.index);
+        self.is_append() && (1..=committed_count).contains(&(self.entries.len() as u64))
+    }
+
     /// Returns false if processing the message could give power to a leader whose log ends before
     /// `required_tail`, as the receiver's does.
     pub fn preserves_log(&self, required_tail: LogTail) -> bool {

@@ -39,6 +39,7 @@ impl Node {
             },
             Outcome::SpaceMeasured { available_bytes } => {
                 self.disk.finish_measurement(available_bytes);
+                self.replicas.request_early_checkpoint(&self.disk);
             }
             Outcome::ReserveResized(result) => self.disk.finish_resize(result),
             Outcome::ManifestRead(group, disk_id, id, manifest) => {

@@ -84,7 +84,11 @@ impl Node {
                     sender,
                     group,
                     &message,
-                ) && let Some(replica) = self.replicas.get_mut(&group)
+                ) && (!message.is_catch_up()
+                    || self
+                        .replicas
+                        .has_catch_up_space(&self.context, &self.disk, group))
+                    && let Some(replica) = self.replicas.get_mut(&group)
                     && let Err(error) = replica.handle_raft_message(message)
                 {
                     let (context, state) = (&mut self.context, &mut self.state);

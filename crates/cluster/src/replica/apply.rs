@@ -161,12 +161,11 @@ impl Replica {
             blocks_erasure || self.checkpoint.index < self.apply_queue.min_checkpoint_index;
         let checkpoint = (is_required || has_disk_space && self.is_checkpoint_due(context, log))
             .then(|| self.plan_checkpoint());
+        let has_full_job = self.has_committed_backlog(context, 0);
         let apply_queue = &mut self.apply_queue;
         let first_index = apply_queue.dispatched_index + 1;
-        let committed_bytes = store.get_bytes_after(apply_queue.dispatched_index)
-            - store.get_bytes_after(apply_queue.committed_index);
         let is_due = apply_queue.apply_trigger_index >= first_index
-            || committed_bytes >= MAX_JOB_BYTES.min(context.tuning.get_apply_limit_bytes())
+            || has_full_job
             || self.requests.has_read(apply_queue.committed_index)
             || checkpoint.is_some()
             || apply_queue.needs_maintenance;
@@ -196,8 +195,36 @@ impl Replica {
         })
     }
 
-    fn is_checkpoint_due(&self, context: &Context, log: &SharedLog) -> bool {
+    /// Returns whether the committed entries that wait for a job have `min_bytes`, and fill one.
+    pub(super) fn has_committed_backlog(&self, context: &Context, min_bytes: u64) -> bool {
         let store = self.consensus.raft.log();
+        let committed_bytes = store
+            .get_bytes_after(self.apply_queue.dispatched_index)
+            .saturating_sub(store.get_bytes_after(self.apply_queue.committed_index));
+        committed_bytes >= min_bytes.max(MAX_JOB_BYTES.min(context.tuning.get_apply_limit_bytes()))
+    }
+
+    /// Returns the size of the entries that were applied since the checkpoint.
+    pub(super) fn get_applied_bytes(&self) -> u64 {
+        let store = self.consensus.raft.log();
+        store.get_bytes_after(self.checkpoint.index) - self.get_unapplied_bytes()
+    }
+
+    /// Returns how much of `log` the entries that were applied since the checkpoint keep alive.
+    pub(super) fn get_retained_bytes(&self, log: &SharedLog) -> u64 {
+        (self
+            .consensus
+            .get_retained_bytes(log, self.checkpoint.index))
+        .filter(|_| self.get_applied_bytes() > 0)
+        .unwrap_or(0)
+    }
+
+    /// The replica must have applied an entry since its checkpoint.
+    pub(super) fn request_checkpoint(&mut self) {
+        self.apply_queue.min_checkpoint_index = self.checkpoint.index + 1;
+    }
+
+    fn is_checkpoint_due(&self, context: &Context, log: &SharedLog) -> bool {
         let backlog_bytes = self.progress.backlog_bytes;
         let mut interval_bytes = (context.tuning.checkpoint_interval_bytes)
             .max(LOG_BYTES_PER_BACKLOG_BYTE * backlog_bytes.min(context.tuning.backlog_limit_bytes))
@@ -210,12 +237,8 @@ impl Replica {
             let phase = (3 * u64::from(shard.0) + 11 * u64::from(context.node_id.0)) % 32;
             interval_bytes -= interval_bytes / 64 * phase;
         }
-        let applied_bytes =
-            store.get_bytes_after(self.checkpoint.index) - self.get_unapplied_bytes();
-        let oldest = store
-            .get_entry(self.checkpoint.index + 1)
-            .filter(|_| applied_bytes > 0);
-        let retained_bytes = oldest.map_or(0, |entry| log.end_position() - entry.position());
+        let (applied_bytes, retained_bytes) =
+            (self.get_applied_bytes(), self.get_retained_bytes(log));
         // A replica that is far behind also retains old segments, but must not checkpoint per job.
         let is_low_traffic = self.get_unapplied_bytes() < applied_bytes;
         applied_bytes >= interval_bytes

@@ -34,6 +34,8 @@ pub(crate) struct Consensus {
     pub(super) state: GroupState,
     /// False while the replica cannot persist or apply. It then acts as if its node were down.
     pub(super) is_active: bool,
+    /// True while the replica is inactive only for lack of disk space. It still frees its log.
+    pub(super) is_paused: bool,
     /// True while a job is overdue. The replica then takes no leadership by a transfer.
     pub(super) is_stalled: bool,
     pub(super) is_fetching: bool,
@@ -84,6 +86,7 @@ impl Consensus {
             raft,
             state,
             is_active: false,
+            is_paused: false,
             is_stalled: false,
             is_fetching: false,
             last_successor: None,
@@ -237,7 +240,7 @@ impl Consensus {
             self.handle_ready(context, log, &mut handle_decision);
             self.release_persisted(context, log);
         }
-        if self.is_active && self.raft.log().needs_record(log) {
+        if (self.is_active || self.is_paused) && self.raft.log().needs_record(log) {
             self.raft.append_record(log, &[]);
         }
         if (self.deferred).is_hedge_due(self.raft.commit_index(), context.now_ms()) {

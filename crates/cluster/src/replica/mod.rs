@@ -175,15 +175,21 @@ impl Replica {
     }
 
     /// Activates or suspends the replica. `is_allowed` is false while its disk cannot take writes.
-    pub fn update_activity(&mut self, is_allowed: bool) {
-        let is_active = is_allowed
+    pub fn update_activity(&mut self, is_allowed: bool, should_pause: bool) {
+        let is_operable = is_allowed
             && self.apply_queue.is_open()
             && !self.needs_reopen()
             && self.recovery.is_none();
+        let is_active = is_operable && !should_pause;
+        self.consensus.is_paused = is_operable && should_pause;
         if self.consensus.is_active && !is_active {
             self.consensus.raft.step_down();
         }
         self.consensus.is_active = is_active;
+    }
+
+    pub fn suspend_activity(&mut self) {
+        self.update_activity(false, false);
     }
 
     pub fn handle_raft_message(&mut self, message: RaftMessage) -> Result<()> {

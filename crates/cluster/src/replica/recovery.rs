@@ -94,7 +94,7 @@ impl Replica {
         if self.recovery.is_none() && !self.needs_reopen() {
             self.recovery = Some(Recovery::Withdrawn);
             self.snapshot = SnapshotState::Unneeded;
-            self.update_activity(false);
+            self.suspend_activity();
         }
         None
     }

@@ -245,8 +245,7 @@ fn sender_of_a_snapshot_does_not_keep_each_file_open() {
 
 /// Repeats of one value lengthen the log, but do not enlarge the checkpoint.
 #[test]
-#[should_panic(expected = "expected that each shard tolerates a failure")]
-fn known_issue_lagging_replica_stalls_without_space_for_the_log_that_it_missed() {
+fn lagging_replica_catches_up_without_space_for_the_log_that_it_missed() {
     let mut simulation = start_cluster(Scenario {
         shard_count: 1,
         tuning: Tuning {

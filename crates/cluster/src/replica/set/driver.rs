@@ -31,7 +31,7 @@ impl ReplicaSet {
             };
             for (group, replica) in self.replicas.range_mut(log_id.groups()) {
                 let is_paused = disk.should_pause_shards() && *group != RaftGroupId::Metadata;
-                replica.update_activity(log.is_writable(now_ms) && !is_paused);
+                replica.update_activity(log.is_writable(now_ms), is_paused);
                 has_leadership_changed |= replica.poll_consensus(context, log);
                 replica.poll_worker(context, log, disk.has_space());
                 replica.consensus.poll_fetch(context);
@@ -92,7 +92,11 @@ impl ReplicaSet {
             {
                 disk.record_failure(context.now_ms());
             }
-            if self.tick_replica(context, sync, peers, group) {
+            if self.tick_replica(context, sync, peers, group)
+                || self
+                    .get(&group)
+                    .is_some_and(|replica| replica.consensus.is_paused)
+            {
                 self.truncate_log(context, peers, group, disk.get_spare_bytes());
             }
             self.recover_replica(context, state, sync, group);

@@ -5,7 +5,7 @@ use asterism_cluster_api::{NodeId, Unavailable};
 use super::ReplicaSet;
 use crate::context::Context;
 use crate::disk_monitor::{DiskMonitor, ReplicaDemand};
-use crate::ids::RaftGroupId;
+use crate::ids::{LogId, RaftGroupId};
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::Replica;
@@ -72,6 +72,49 @@ impl ReplicaSet {
             self.remove_replica(context, state, group);
             self.reconcile_replicas(context, state, sync);
         }
+    }
+
+    /// Shortens a log that exceeds the spare space. A checkpoint uses space before it frees any, so
+    /// each measurement of the free space permits only one call.
+    pub fn request_early_checkpoint(&mut self, disk: &DiskMonitor) {
+        let group =
+            (self.logs.keys()).find_map(|&log_id| self.select_early_checkpoint(disk, log_id));
+        if let Some(Ok(replica)) = group.map(|group| self.wake_replica(group)) {
+            replica.request_checkpoint();
+        }
+    }
+
+    /// Returns the shard with the oldest entry of `log_id`, if it retains more than the spare space
+    /// and its checkpoint fits.
+    fn select_early_checkpoint(&self, disk: &DiskMonitor, log_id: LogId) -> Option<RaftGroupId> {
+        let log = self.get_log(log_id).filter(|_| log_id != LogId::Metadata)?;
+        let (&group, replica) = (self.range(log_id.groups()))
+            .filter(|(_, replica)| replica.is_active() || replica.consensus.is_paused)
+            .max_by_key(|(_, replica)| replica.get_retained_bytes(log))?;
+        let backlog_bytes = replica.progress.backlog_bytes;
+        let min_bytes = (disk.get_spare_bytes().max(log.segment_bytes())).max(backlog_bytes);
+        let is_due = replica.get_retained_bytes(log) > min_bytes
+            && disk.has_checkpoint_space(replica.get_applied_bytes() + backlog_bytes);
+        is_due.then_some(group)
+    }
+
+    /// Returns whether the follower of `group` has space for more of the log that it has missed,
+    /// which may arrive much faster than checkpoints free it. The leader repeats a dropped append.
+    pub fn has_catch_up_space(
+        &self,
+        context: &Context,
+        disk: &DiskMonitor,
+        group: RaftGroupId,
+    ) -> bool {
+        // In a full cluster, the close may need this replica.
+        let is_optional = group != RaftGroupId::Metadata && !disk.is_cluster_full();
+        let Some(replica) = self.get(&group).filter(|_| is_optional) else {
+            return true;
+        };
+        let shard_count = self.range(group.log_id().groups()).count() as u64;
+        !disk.is_low()
+            && self.select_early_checkpoint(disk, group.log_id()).is_none()
+            && !replica.has_committed_backlog(context, disk.get_backlog_limit_bytes() / shard_count)
     }
 
     /// Checks that the disks have space for the backlog of `group`. Each shard has an equal part,
