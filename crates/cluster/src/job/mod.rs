@@ -59,6 +59,8 @@ pub enum JobQueue {
     State,
     /// Measures the free space.
     DiskSpace,
+    /// Resizes the reserve file.
+    Reserve,
     /// Reads and writes files in transfer.
     Transfer,
     /// Queries result files, on one of a few queues.
@@ -172,8 +174,8 @@ impl Job {
             | Task::WriteChunk(..)
             | Task::PublishDownload(..)
             | Task::RemoveDownload(..) => JobQueue::Transfer,
-            Task::ResizeReserve { .. }
-            | Task::CloseFiles(_)
+            Task::ResizeReserve { .. } => JobQueue::Reserve,
+            Task::CloseFiles(_)
             | Task::ListDirectories(_)
             | Task::EraseObsoleteFiles
             | Task::DeletePart(_) => JobQueue::Deletion,

@@ -291,6 +291,15 @@ fn known_issue_reveal_of_a_group_that_exceeds_the_free_space_blocks_the_close() 
 
 #[test]
 fn epoch_closes_after_another_program_has_filled_the_disks() {
+    close_on_filled_disks(|_| 0);
+}
+
+#[test]
+fn hung_deletion_does_not_block_the_release_of_the_reserve_file() {
+    close_on_filled_disks(|queue| 600_000 * u64::from(queue == JobQueue::Deletion));
+}
+
+fn close_on_filled_disks(get_job_delay_ms: fn(JobQueue) -> u64) {
     let mut simulation = start_cluster(create_scenario(60, 1));
     for number in 0..10 {
         let outcome = publish_value(&mut simulation, number);
@@ -299,6 +308,7 @@ fn epoch_closes_after_another_program_has_filled_the_disks() {
     simulation.run_for(10_000);
     for id in STORAGE_NODES {
         set_free_bytes(&simulation, id, 0);
+        simulation.get_host_mut(id).get_job_delay_ms = get_job_delay_ms;
     }
     wait_for_close(&mut simulation);
 }
