@@ -74,7 +74,7 @@ impl ResultStore {
         self.stored.iter().copied()
     }
 
-    /// The files that [`Self::add_result`] restores once the scrub has read them whole.
+    /// The files that [`Self::record_verification`] restores once the scrub has read them whole.
     pub fn unreadable_results(&self) -> &BTreeSet<ResultId> {
         &self.unreadable_results
     }
@@ -111,8 +111,10 @@ impl ResultStore {
         sync: &MetadataSync,
         result: ResultId,
     ) {
-        if self.unreadable_results.contains(&result) {
-            self.add_result(context, state, sync, result);
+        if self.unreadable_results.remove(&result) {
+            // No replica has written it, so it stays a found or a discarded file.
+            self.stored.insert(result);
+            self.reconcile_results(context, state, sync);
         } else if self.unverified_results.remove(&result)
             && (sync.metadata()).is_some_and(|metadata| metadata.has_lost_close(result.epoch))
         {
@@ -259,6 +261,7 @@ impl ResultStore {
 
     fn remove_result(&mut self, context: &mut Context, state: &StateFile, result: ResultId) {
         self.forget_result(result);
+        self.discarded_results.remove(&result);
         let is_closed = state.current.tombstone.contains(result.epoch);
         context.start_job(Task::RemoveResult { result, is_closed });
     }
@@ -271,7 +274,6 @@ impl ResultStore {
     /// Returns whether the file was stored.
     fn forget_result(&mut self, result: ResultId) -> bool {
         self.open_files.retain(|(other, _)| *other != result);
-        self.discarded_results.remove(&result);
         self.unverified_results.remove(&result);
         self.stored.remove(&result)
     }

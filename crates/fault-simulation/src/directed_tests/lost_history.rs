@@ -167,6 +167,28 @@ fn truncated_backup_replaces_no_result_file() {
 }
 
 #[test]
+fn restored_result_files_take_effect_after_a_transient_read_error() {
+    let mut simulation = start_cluster(1, 3, 100);
+    simulation.run_for(90_000);
+    simulation.stop_survivors_until(simulation.now_ms + 14_000);
+    let backup = simulation.back_up_results(VICTIMS[0]);
+    simulation.lose_victims();
+    simulation.wait_for_closed_state(Epoch(0));
+    simulation.run_for(3000);
+    let incomplete_rows = simulation.read_epoch_rows(Epoch(0));
+    simulation.restore_results(SURVIVOR, &backup);
+    let disk = simulation.hosts[&SURVIVOR].disk.clone();
+    (backup.iter()).for_each(|(path, _)| disk.fail_reads(path).unwrap());
+    simulation.run_for(15_000);
+    (backup.iter()).for_each(|(path, _)| disk.restore_reads(path).unwrap());
+    simulation.run_for(30_000);
+    let health = simulation.fetch_status().unwrap().health;
+    assert_eq!(health.find_cause(CauseCode::ResultDiverged), None);
+    assert!(backup.iter().all(|(path, _)| disk.open_file(path).is_ok()));
+    assert_ne!(simulation.read_epoch_rows(Epoch(0)), incomplete_rows);
+}
+
+#[test]
 fn epoch_whose_close_is_lost_takes_no_late_report() {
     let mut simulation = start_cluster(1, 3, 600);
     simulation.stop_faults();
