@@ -6,11 +6,14 @@
 
 **Cause.** A drain lowers the reserve to 2/9 of `disk_reserve_mib`, by default 227 MiB. Below that, the cluster refused a batch of any size.
 
-**Fix.** If the cluster is below its reserve when a drain starts, the fraction applies to the space that is free then, but to at least an eighth of the reserve. By default a drain thus stops at no less than 28 MiB.
+**Fix.** If the cluster is below its reserve when a drain starts, the fraction applies to the space that is free then, but to at least an eighth of the reserve.
 
-**Not fixed.** With less than that, or if the disks fill during the drain, the close still waits for space or for `force-close`. Nothing is lost meanwhile. Releasing the `reserve` file for the drain was
-rejected without a trial: the backlog or the other program could take the only space in which a forced close can write its results.
+That did not help on completely full disks, or if they filled during the drain. Releasing the whole `reserve` file would let the backlog take the only space in which a forced close can write its results.
+With relays, the file therefore has a separate part for the drain, by default 32 MiB. A node releases it when a drain has less than 1/24 of the reserve, and the drain then stops at 7 MiB.
 
-**Tests.** `epoch_drains_into_an_eighth_of_the_reserve`, and `known_issue_epoch_with_relays_closes_on_completely_full_disks`.
+With real processes, default settings and completely full volumes, an epoch with a backlog of 3 MiB closed with all 2,364 reports. Before, it stayed open.
+Of 80 MiB, 24,102 of 59,708 reports fitted, and `force-close` still worked. Such a backlog waits at the relays until space is freed, as does one whose space the other program takes again.
 
-**Cost.** Such a drain leaves less space for the reveals that it causes. A node that restarts during a drain starts from the space that is left.
+**Tests.** `epoch_drains_into_an_eighth_of_the_reserve`, `epoch_with_relays_closes_on_completely_full_disks` and `epoch_closes_although_the_disks_fill_during_its_drain`.
+
+**Cost.** With relays, each storage node allocates another 1/32 of the reserve. Such a drain leaves less space for the reveals that it causes. A node that restarts during a drain starts from the space that is left.

@@ -25,6 +25,9 @@ const DRAIN_RESERVE_FRACTION: (u64, u64) = (2, 9);
 /// If the cluster has less than its reserve when a drain starts, that fraction applies to the free
 /// space instead, but to no less than the reserve divided by this.
 const MIN_DRAIN_BASE_DIVISOR: u64 = 8;
+/// A drain with less than the reserve divided by this uses the drain space of the reserve file. An
+/// epoch above its share would otherwise stop there, even with the smallest base.
+const DRAIN_RELEASE_DIVISOR: u64 = 3 * MIN_DRAIN_BASE_DIVISOR;
 /// A sealed report enters the logs of two shards, a checkpoint's backlog and the sealed store.
 const WRITE_AMPLIFICATION: u64 = 4;
 /// Disks of equal size fill together, so a node waits this long for the pings that show it.
@@ -42,6 +45,7 @@ pub(crate) struct DiskMonitor {
     reserve_bytes: u64,
     /// The usable space before the current drain or close, if the cluster was full then.
     drain_start_bytes: Option<u64>,
+    is_drain_space_released: bool,
     /// The last measurement of the free space, unless it has failed or the next one hangs.
     measured_bytes: Option<u64>,
     /// The size of the log writes that `measured_bytes` may not include.
@@ -83,6 +87,7 @@ impl DiskMonitor {
         Self {
             reserve_bytes,
             drain_start_bytes: Some(available_bytes),
+            is_drain_space_released: false,
             measured_bytes: Some(available_bytes),
             unmeasured_bytes: 0,
             measurement_start: None,
@@ -234,11 +239,23 @@ impl DiskMonitor {
         let is_closing = has_epoch(|record| record.state == EpochState::Closing);
         let configured_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
         if is_closing || has_epoch(|record| record.drain.is_some()) {
-            let base_bytes = (self.drain_start_bytes.unwrap_or(configured_bytes))
-                .clamp(configured_bytes / MIN_DRAIN_BASE_DIVISOR, configured_bytes);
+            let min_base_bytes = configured_bytes / MIN_DRAIN_BASE_DIVISOR;
+            // The released space alone must not end the release.
+            let threshold_bytes = match self.is_drain_space_released {
+                true => min_base_bytes,
+                false if is_closing => 0,
+                false => configured_bytes / DRAIN_RELEASE_DIVISOR,
+            };
+            self.is_drain_space_released = self.get_usable_bytes() < threshold_bytes;
+            let base_bytes = match self.is_drain_space_released {
+                true => self.reserve_file.base_bytes(),
+                false => (self.drain_start_bytes.unwrap_or(configured_bytes))
+                    .clamp(min_base_bytes, configured_bytes),
+            };
             self.reserve_bytes = base_bytes / DRAIN_RESERVE_FRACTION.1 * DRAIN_RESERVE_FRACTION.0;
         } else {
             self.reserve_bytes = configured_bytes;
+            self.is_drain_space_released = false;
             if sync.metadata().is_some() {
                 self.drain_start_bytes = self.is_cluster_full.then(|| self.get_usable_bytes());
             }
@@ -248,6 +265,10 @@ impl DiskMonitor {
             available_bytes: self.available_bytes(),
             unwritten_result_bytes: demand.unwritten_result_bytes,
             is_closing,
+            holds_drain_space: !self.is_drain_space_released
+                && sync
+                    .metadata()
+                    .is_some_and(|metadata| !metadata.relays.is_empty()),
             may_shrink: sync.is_ready(),
             is_needed: demand.has_replicas
                 || (sync.metadata())

@@ -1,7 +1,8 @@
 //! A file whose blocks the node releases after another program has filled the disk.
 //!
 //! It has a base size for the logs and the node state, and grows with the result files that the open
-//! epochs will need.
+//! epochs will need. With relays it has the base size once more, so that their backlog cannot take the
+//! space of the close.
 
 use crate::context::Context;
 use crate::job::Task;
@@ -14,6 +15,8 @@ const REMAINDER_DIVISOR: u64 = 8;
 pub(crate) struct ReserveFile {
     size_bytes: u64,
     base_bytes: u64,
+    /// The part that is held for the relays' backlog.
+    drain_bytes: u64,
     is_resizing: bool,
 }
 
@@ -22,6 +25,8 @@ pub(crate) struct ReserveInputs {
     pub available_bytes: u64,
     pub unwritten_result_bytes: u64,
     pub is_closing: bool,
+    /// Whether to hold space for the relays' backlog.
+    pub holds_drain_space: bool,
     /// False while `unwritten_result_bytes` may lack some replicas.
     pub may_shrink: bool,
     /// Whether the node has replicas or epoch keys, whose deletion needs writes.
@@ -33,13 +38,19 @@ impl ReserveFile {
         Self {
             size_bytes,
             base_bytes: disk_reserve_bytes / BASE_DIVISOR,
+            drain_bytes: 0,
             is_resizing: false,
         }
     }
 
     /// Returns the space that is allocated for result files.
     pub fn get_result_bytes(&self) -> u64 {
-        self.size_bytes.saturating_sub(self.base_bytes)
+        self.size_bytes
+            .saturating_sub(self.base_bytes + self.drain_bytes)
+    }
+
+    pub fn base_bytes(&self) -> u64 {
+        self.base_bytes
     }
 
     pub fn get_remainder_bytes(&self) -> u64 {
@@ -51,7 +62,8 @@ impl ReserveFile {
         let result_bytes = (inputs.unwritten_result_bytes)
             .checked_next_multiple_of(remainder_bytes)
             .unwrap_or(0);
-        let full_bytes = base_bytes + result_bytes;
+        self.drain_bytes = base_bytes * u64::from(inputs.holds_drain_space);
+        let full_bytes = base_bytes + self.drain_bytes + result_bytes;
         // A close must keep the space that it has released.
         let growth_limit_bytes = match inputs.is_closing {
             true => base_bytes,

@@ -712,12 +712,16 @@ fn deliveries_from_full_or_failing_disks_are_not_taken_for_lost_files() {
     }
 }
 
-/// Another program leaves `free_bytes` of the nodes' reserve of 8 MiB, while the relays hold reports.
-fn close_on_filled_disks(free_bytes: u64) {
-    let mut simulation = start_loaded_fleet(None);
+fn fill_disks(simulation: &Simulation, free_bytes: u64) {
     for host in simulation.hosts.values() {
         (host.disk).set_capacity(Some(host.disk.get_used_bytes() + free_bytes));
     }
+}
+
+/// Another program leaves `free_bytes` of the nodes' reserve of 8 MiB, while the relays hold reports.
+fn close_on_filled_disks(free_bytes: u64) {
+    let mut simulation = start_loaded_fleet(None);
+    fill_disks(&simulation, free_bytes);
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);
     assert!(!simulation.is_incomplete(EPOCH));
@@ -729,9 +733,21 @@ fn epoch_drains_into_an_eighth_of_the_reserve() {
 }
 
 #[test]
-#[should_panic(expected = "expected that the epoch is closed")]
-fn known_issue_epoch_with_relays_closes_on_completely_full_disks() {
+fn epoch_with_relays_closes_on_completely_full_disks() {
     close_on_filled_disks(0);
+}
+
+#[test]
+fn epoch_closes_although_the_disks_fill_during_its_drain() {
+    let mut simulation = start_loaded_fleet(None);
+    for id in RELAYS {
+        simulation.kill_relay(id, 80_000);
+    }
+    simulation.run_for(70_000);
+    fill_disks(&simulation, 0);
+    simulation.wait_for_first_close();
+    assert_eq!(simulation.count_waiting_reports(), 0);
+    assert!(!simulation.is_incomplete(EPOCH));
 }
 
 #[test]
