@@ -1,6 +1,6 @@
-# A directory that moves during a rebuild marks a complete epoch
+# A directory that moved during a rebuild marked a complete epoch
 
-**Found by** the fault simulation, in seeds 10495, 13390 and 14568 of commit 2cfb8cc. It is not fixed, and was not shown with real processes.
+**Found by** the fault simulation, in seeds 10495, 13390 and 14568 of commit 2cfb8cc. It was not shown with real processes.
 
 **Symptom.** One of three nodes discarded a damaged replica. Before its rebuild had finished, a second node stopped, and started on a moved directory.
 That node raised `old_disk_voted` and marked the shard's epoch incomplete. Every acknowledged report was counted.
@@ -9,8 +9,15 @@ That node raised `old_disk_voted` and marked the shard's epoch incomplete. Every
 An old copy could lack entries that only those two had, and a moved directory has the same signs as an old copy.
 The simulation exempts this mark only if faults overlap. These seeds inject one at a time, but a node is ready while it rebuilds a shard, so the next fault can start.
 
-**Why it is not fixed.** Without the mark, the same sequence with an old copy would lose reports silently.
-A possible fix, not tried, is to omit the mark if the third node has heard the moved disk's last run until its end, and the copy has the logs of its last ping.
-Entries after that ping remain in doubt, so a stopping node would have to send its final log positions.
+**Fix.** A witness without its replica can still bound what it has acknowledged. It remembers the end of each log that its process has removed. What it lost before that process started
+is covered if it has heard the other node since, because each ping has that node's log positions, and a copy with lower ones is rejected.
+So the witness counts as intact if a voter has a log as recent as the removed one, and either the copy knows the removed identity or the witness has heard such a ping. The copy then supports only a leader with that log.
 
-**Tests.** `known_issue_move_during_the_rebuild_of_a_witness_marks_a_complete_epoch`, and its control `restart_during_the_rebuild_of_a_witness_marks_no_epoch`.
+The third node's evidence was rejected: it cannot tell two simultaneous crashes from a partition behind which the two continued.
+
+**Tests.** `move_during_the_rebuild_of_a_witness_marks_no_epoch` and `move_during_the_rebuild_of_an_empty_disk_marks_no_epoch`.
+`old_copy_beside_a_discarded_replica_marks_its_epoch` and `copy_whose_witness_returns_with_an_empty_disk_marks_its_epoch` show that a real loss is still marked.
+
+**Cost.** None in the formats.
+
+**Limit.** The epochs are still marked if no node has the evidence: the witness lost its log, or restarted after discarding it, while the moved node was down. The same holds if the removed log was longer than every voter's.

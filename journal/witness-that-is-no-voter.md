@@ -7,13 +7,11 @@
 **Cause.** A witness reports the logs of only those replicas that know themselves to be voters, and [a missing log counted as a lost replica](copy-without-a-witness.md).
 In two seeds the witness did not know of its promotion yet. In the third, the copy did not know of the witness's removal.
 
-**Fix.** The witness reports its other replicas separately, with their identities. One counts as intact if the copy knows that identity as a voter, and its log ends no later than the log
-that the copy requires of a leader anyway. So no entry can be forgotten, and no wait is added.
+**Fix.** The witness reports its other replicas separately, with their identities. One counts as intact if the copy knows that identity as a voter, and its log ends no later than that of a voter.
+The copy supports only a leader with that log, so no entry can be forgotten. A voter that was replaced while the copy was down (seed 10249 of commit 95d895a) reports [the log that it has removed](move-during-a-rebuild.md).
 
-**Tests.** `witness_that_is_no_longer_a_voter_has_not_lost_its_replica`. The three seeds pass at that commit with the fix.
+**Tests.** `witness_that_is_no_longer_a_voter_has_not_lost_its_replica` and `moved_node_takes_no_replaced_voter_for_a_lost_witness`.
 
 **Cost.** One more field in the pings of release 0.3.1.
 
-**Limit.** The epochs are still marked if such a witness has a longer log than that, or runs an earlier release. It is never elected, so a wait for its entries might not end.
-A voter that was replaced while the copy was down counts as lost too, if the group has no leader when the copy starts (seed 10249 of commit 95d895a).
-The test is `known_issue_moved_node_takes_a_replaced_voter_for_a_lost_witness`.
+**Limit.** The epochs are still marked if such a witness has a longer log than every voter, or runs an earlier release. It is never elected, so a wait for its entries might not end.

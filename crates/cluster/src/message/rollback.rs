@@ -45,7 +45,8 @@ pub(crate) struct Evidence {
     pub is_check_exact: bool,
     /// The nodes that cannot have been alone with the receiver when its last run ended.
     pub excluded_witnesses: BTreeSet<NodeId>,
-    /// The replicas that `log_tails` omits, because they do not know themselves to be voters.
+    /// The replicas that `log_tails` omits, because they do not know themselves to be voters, or
+    /// the sender's process has removed them.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub non_voter_logs: BTreeMap<RaftGroupId, (ReplicaId, LogTail)>,
 }

@@ -122,6 +122,9 @@ impl RollbackDetector {
         state.rollback.risk = RollbackRisk::None;
         state.rollback.unwitnessed_starts.clear();
         scope.state.request_save();
+        self.peer_runs
+            .values_mut()
+            .for_each(PeerRun::forget_trusted_ping);
         *self = Self {
             boot_id: context.rng.random(),
             peer_runs: std::mem::take(&mut self.peer_runs),

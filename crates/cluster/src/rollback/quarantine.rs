@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{Cause, CauseCode, NodeId};
 use asterism_protocol::Epoch;
+use asterism_storage::FormatVersion;
 
 use super::{RollbackDetector, RollbackScope};
 use crate::ids::{DiskId, RaftGroupId, ReplicaId};
@@ -50,6 +51,13 @@ pub(super) struct PeerRun {
     down_tick_count: u64,
     /// The disk and the time of its last ping outside a quarantine, and the nodes that were down then.
     last_trusted_ping: Option<(DiskId, u64, BTreeSet<NodeId>)>,
+}
+
+impl PeerRun {
+    /// Must follow the loss of the peer's recorded log positions.
+    pub fn forget_trusted_ping(&mut self) {
+        self.last_trusted_ping = None;
+    }
 }
 
 /// How far a replica may take part in its group.
@@ -239,10 +247,13 @@ impl RollbackDetector {
             return Participation::None;
         }
         let has_wait_ended = self.quarantine.has_timed_out || self.quarantine.is_accepted;
-        let (own_tail, required_tail) = (
-            self.get_log_tail(scope, group),
-            self.get_required_tail(group),
-        );
+        let own_tail = self.get_log_tail(scope, group);
+        let highest_tail = self.get_highest_tail(group).max(own_tail);
+        // A former voter is never elected, so a leader must have its entries, if any voter does.
+        let required_tail = (members.voters.iter())
+            .filter_map(|&node| Some(scope.get_evidence(node)?.non_voter_logs.get(&group)?.1))
+            .map(|tail| tail.min(highest_tail))
+            .fold(self.get_required_tail(group), LogTail::max);
         let mut participation = Participation::Full;
         let mut lost_nodes = BTreeSet::new();
         // A leader shows that the group has a majority that this copy is not needed for.
@@ -251,7 +262,7 @@ impl RollbackDetector {
         {
             let mut awaited_nodes = missing_nodes.clone();
             for node in &(&members.voters & &members.holders) - &missing_nodes {
-                match scope.has_lost_replica(node, group, own_tail.max(required_tail)) {
+                match scope.has_lost_replica(node, group, highest_tail) {
                     Some(true) => _ = lost_nodes.insert(node),
                     Some(false) => {}
                     None => _ = awaited_nodes.insert(node),
@@ -274,7 +285,7 @@ impl RollbackDetector {
             }
         }
         // After the wait, all that the voters have is known, so a witness can compare its log.
-        let known_tail = has_wait_ended.then(|| self.get_highest_tail(group).max(own_tail));
+        let known_tail = has_wait_ended.then_some(highest_tail);
         let can_vote = self.quarantine.has_received_message || !scope.is_quarantined();
         // Witnesses that have lost their replicas cannot return, so only the mark remains.
         let is_unverified = members.is_quorum(&lost_nodes)
@@ -371,7 +382,8 @@ impl RollbackDetector {
         if run.boot_id != boot_id {
             (run.boot_id, run.first_ping_ms) = (boot_id, now_ms);
         }
-        if !ping.rollback.is_quarantined {
+        if !ping.rollback.is_quarantined && scope.get_peer_disk_mut(sender, ping.disk_id).is_some()
+        {
             let peers = scope.peers.addresses().keys().copied();
             let down_nodes = peers.filter(|&node| !scope.peers.is_up(node, now_ms));
             run.last_trusted_ping = Some((ping.disk_id, now_ms, down_nodes.collect()));
@@ -397,13 +409,18 @@ impl RollbackDetector {
     ) -> Option<Evidence> {
         let (ping, _) = scope.peers.get_last_ping(receiver)?;
         ping.rollback.is_quarantined.then_some(())?;
-        let mut evidence = Evidence::default();
+        let mut evidence = Evidence {
+            non_voter_logs: scope.replicas.removed_logs().clone(),
+            ..Evidence::default()
+        };
         for &group in scope.state.current.replicas.keys() {
             let tail = self.get_log_tail(scope, group);
             match scope.replicas.get(&group) {
                 // A learner can be ahead of every voter, and is never elected.
                 Some(replica) if replica.is_active() && !replica.voters().contains(&replica.id) => {
-                    evidence.non_voter_logs.insert(group, (replica.id, tail));
+                    let entry = evidence.non_voter_logs.entry(group);
+                    let (_, highest_tail) = entry.or_insert((replica.id, tail));
+                    *highest_tail = tail.max(*highest_tail);
                 }
                 _ => _ = evidence.log_tails.insert(group, tail),
             }
@@ -441,26 +458,35 @@ impl RollbackScope<'_> {
         self.state.current.rollback.risk != RollbackRisk::None
     }
 
+    fn get_evidence(&self, node: NodeId) -> Option<&Evidence> {
+        self.peers.get_last_ping(node)?.0.rollback.evidence.as_ref()
+    }
+
     /// Returns whether `witness` has lost its replica of `group`, and so what it could show, or
-    /// `None` while it has yet to start that replica. This node supports only a leader whose log
-    /// reaches `preserved_tail`.
+    /// `None` while it has yet to start that replica. `highest_tail` is the most recent log of a voter.
     fn has_lost_replica(
         &self,
         witness: NodeId,
         group: RaftGroupId,
-        preserved_tail: LogTail,
+        highest_tail: LogTail,
     ) -> Option<bool> {
         let (ping, _) = self.peers.get_last_ping(witness)?;
         // Release 0.1 sends no evidence.
         let Some(evidence) = &ping.rollback.evidence else {
             return Some(false);
         };
-        // A voter may have missed its promotion, or this node its removal. It is never elected, so
-        // its entries after `preserved_tail` count as lost.
-        if let Some((id, tail)) = evidence.non_voter_logs.get(&group)
-            && (self.replicas.get(&group)).is_some_and(|replica| replica.voters().contains(id))
-            && *tail > LogTail::default()
-            && *tail <= preserved_tail
+        // The witness may have missed its promotion, or have been removed or rebuilt. It is never
+        // elected, so its entries after `highest_tail` count as lost.
+        let log = evidence.non_voter_logs.get(&group);
+        let is_known_voter = log.is_some_and(|(id, tail)| {
+            (self.replicas.get(&group)).is_some_and(|replica| replica.voters().contains(id))
+                && *tail > LogTail::default()
+        });
+        // An exact check has compared this disk with a ping that is later than every entry which
+        // the witness lost before its process started.
+        if (is_known_voter
+            || evidence.is_check_exact && self.peers.get_version(witness) >= FormatVersion::V4)
+            && log.is_none_or(|&(_, tail)| tail <= highest_tail)
         {
             return Some(false);
         }

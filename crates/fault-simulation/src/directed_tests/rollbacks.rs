@@ -676,8 +676,7 @@ fn known_issue_shard_that_shrinks_just_after_a_second_failure_loses_its_majority
 
 /// See `journal/witness-that-is-no-voter.md`.
 #[test]
-#[should_panic(expected = "an intact disk raises old_disk_voted")]
-fn known_issue_moved_node_takes_a_replaced_voter_for_a_lost_witness() {
+fn moved_node_takes_no_replaced_voter_for_a_lost_witness() {
     let mut simulation = start_without_readers(Scenario {
         storage_node_count: 4,
         replication_factor: Some(3),
@@ -698,6 +697,24 @@ fn known_issue_moved_node_takes_a_replaced_voter_for_a_lost_witness() {
     );
 }
 
+fn discard_replica_of_witness(simulation: &mut Simulation, timeout_ms: u64) {
+    simulation.inject_crash(WITNESS, 100);
+    simulation.faults.damaged_nodes.push(WITNESS);
+    let directory = Path::new("epochs/0/0000000000000000/shard-0-0001000000000000");
+    for _ in 0..100 {
+        let disk = &simulation.hosts[&WITNESS].disk;
+        disk.flip_random_bit(directory).unwrap();
+    }
+    simulation.run_until(
+        "the witness discards its replica",
+        timeout_ms,
+        |simulation| {
+            let process = simulation.hosts[&WITNESS].process.as_ref();
+            process.is_some_and(|process| process.node.collect_gauges().repair_count > 0)
+        },
+    );
+}
+
 /// Damages the witness's replica of a shard, and restarts node 2 with `restart_node` before the
 /// rebuild. Checks that every acknowledged report counts, and then that no epoch is marked.
 fn restart_beside_damaged_replica(restart_node: fn(&mut Simulation, NodeId, u64)) {
@@ -707,17 +724,7 @@ fn restart_beside_damaged_replica(restart_node: fn(&mut Simulation, NodeId, u64)
     });
     simulation.run_for(20_000);
     restart_node(&mut simulation, RESTORED_NODE, 5000);
-    simulation.inject_crash(WITNESS, 100);
-    simulation.faults.damaged_nodes.push(WITNESS);
-    let directory = Path::new("epochs/0/0000000000000000/shard-0-0001000000000000");
-    for _ in 0..100 {
-        let disk = &simulation.hosts[&WITNESS].disk;
-        disk.flip_random_bit(directory).unwrap();
-    }
-    simulation.run_until("the witness discards its replica", 4000, |simulation| {
-        let process = simulation.hosts[&WITNESS].process.as_ref();
-        process.is_some_and(|process| process.node.collect_gauges().repair_count > 0)
-    });
+    discard_replica_of_witness(&mut simulation, 4000);
     simulation.run_for(20_000);
     simulation.stop_faults();
     simulation.verify_final_state();
@@ -737,7 +744,51 @@ fn restart_during_the_rebuild_of_a_witness_marks_no_epoch() {
 
 /// See `journal/move-during-a-rebuild.md`.
 #[test]
-#[should_panic(expected = "an intact disk raises old_disk_voted")]
-fn known_issue_move_during_the_rebuild_of_a_witness_marks_a_complete_epoch() {
+fn move_during_the_rebuild_of_a_witness_marks_no_epoch() {
     restart_beside_damaged_replica(Simulation::inject_moved_directory);
+}
+
+/// The witness has an empty disk, and hears node 2 before its rebuild can finish.
+#[test]
+fn move_during_the_rebuild_of_an_empty_disk_marks_no_epoch() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    simulation.run_for(20_000);
+    simulation.inject_empty_disk(WITNESS, 100);
+    simulation.inject_pause(LAGGING_NODE, 5000);
+    simulation.run_for(3000);
+    simulation.inject_moved_directory(RESTORED_NODE, 5000);
+    simulation.run_for(20_000);
+    finish_without_loss(simulation);
+}
+
+/// The witness has saved no later log position of node 2, so only its discarded log shows the loss.
+#[test]
+fn old_copy_beside_a_discarded_replica_marks_its_epoch() {
+    let mut simulation = start_without_readers(Scenario {
+        shard_count: 1,
+        ..create_outage_scenario(60)
+    });
+    simulation.run_for(20_000);
+    for id in [LAGGING_NODE, COLLECTOR] {
+        simulation.inject_crash(id, 3100);
+    }
+    let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
+    let state_path = Path::new("node-state");
+    let file = simulation.hosts[&WITNESS]
+        .disk
+        .open_file(state_path)
+        .unwrap();
+    let mut old_state = vec![0; file.get_size().unwrap() as usize];
+    file.read_at(0, &mut old_state).unwrap();
+    let lost_ms = simulation.now_ms..simulation.now_ms + 3100;
+    simulation.run_for(3000);
+    simulation.replace_disk(RESTORED_NODE, old_disk, 10_000);
+    let file = simulation.hosts[&WITNESS]
+        .disk
+        .create_file(state_path)
+        .unwrap();
+    file.write_at(0, &old_state).unwrap();
+    discard_replica_of_witness(&mut simulation, 9000);
+    simulation.run_for(20_000);
+    finish_with_fork(simulation, lost_ms);
 }

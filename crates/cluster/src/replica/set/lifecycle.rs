@@ -10,7 +10,7 @@ use crate::context::{Context, Signal};
 use crate::ids::{LogId, RaftGroupId, ReplicaId};
 use crate::job::Task;
 use crate::layout;
-use crate::log::{RaftLog, SharedLog};
+use crate::log::{LogTail, RaftLog, SharedLog};
 use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
 use crate::node_state::{NodeState, ReplicaRecord};
@@ -79,6 +79,7 @@ impl ReplicaSet {
         self.logs.retain(
             |log, _| !matches!(log, LogId::Epoch(epoch) if state.tombstone.contains(*epoch)),
         );
+        (self.removed_logs).retain(|&group, _| metadata.is_live(group));
         file.request_save();
     }
 
@@ -89,12 +90,25 @@ impl ReplicaSet {
         group: RaftGroupId,
     ) {
         if let Some(mut replica) = self.replicas.remove(&group) {
+            self.record_removed_log(group, replica.id, replica.get_log_tail());
             replica.stop(context);
+        } else if let Some(record) = state.current.replicas.get(&group)
+            && let Some(log) = self.recovered_logs.get(&(group, record.id))
+        {
+            self.record_removed_log(group, record.id, log.summarize().tail);
         }
         state.current.replicas.remove(&group);
         state.request_save();
         self.recovered_logs.retain(|(other, _), _| *other != group);
         context.send_signal(Signal::ReplicaRemoved(group));
+    }
+
+    fn record_removed_log(&mut self, group: RaftGroupId, id: ReplicaId, tail: LogTail) {
+        // An empty log may have ended in a checkpoint that is unreadable.
+        if tail > LogTail::default() {
+            let (_, removed_tail) = self.removed_logs.entry(group).or_insert((id, tail));
+            *removed_tail = tail.max(*removed_tail);
+        }
     }
 
     /// Drops every replica and log of a disk that the node has abandoned.
@@ -104,6 +118,7 @@ impl ReplicaSet {
         }
         self.logs.clear();
         self.recovered_logs.clear();
+        self.removed_logs.clear();
     }
 
     /// Replaces a replica whose data is damaged by an empty one with a new identity.
@@ -226,8 +241,10 @@ impl ReplicaSet {
             .replicas
             .remove(&group)
             .expect("the caller found the replica");
-        self.replicas
-            .insert(group, replica.reopen(context, manifest)?);
+        let (id, tail) = (replica.id, replica.get_log_tail());
+        let replica = (replica.reopen(context, manifest))
+            .inspect_err(|_| self.record_removed_log(group, id, tail))?;
+        self.replicas.insert(group, replica);
         self.wake_log(group.log_id());
         Ok(())
     }
@@ -265,6 +282,7 @@ impl ReplicaSet {
             manifest.unwrap_or_else(|| Checkpoint::new_initial(&record.initial_voters));
         let log = self.recovered_logs.remove(&(group, record.id));
         let log = log.unwrap_or_else(|| RaftLog::new(group, record.id));
+        let tail = log.summarize().tail;
         let replica = Replica::new(
             group,
             record.id,
@@ -273,7 +291,8 @@ impl ReplicaSet {
             checkpoint,
             log,
             &context.tuning,
-        )?;
+        )
+        .inspect_err(|_| self.record_removed_log(group, record.id, tail))?;
         self.replicas.insert(group, replica);
         Ok(())
     }

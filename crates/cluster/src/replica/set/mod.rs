@@ -14,8 +14,8 @@ use std::ops::Deref;
 use asterism_cluster_api::{NodeId, Unavailable};
 
 use super::Replica;
-use crate::ids::{LogId, LogPositions, RaftGroupId};
-use crate::log::{RecoveredLogs, SharedLog};
+use crate::ids::{LogId, LogPositions, RaftGroupId, ReplicaId};
+use crate::log::{LogTail, RecoveredLogs, SharedLog};
 use crate::recovery::Generation;
 
 /// Other components read it as a map of the running replicas. Only its methods add or remove one.
@@ -26,6 +26,9 @@ pub(crate) struct ReplicaSet {
     recovered_logs: RecoveredLogs,
     /// The groups whose manifest a job is reading, for a start or a reopen.
     manifest_reads: BTreeSet<RaftGroupId>,
+    /// By group, the first identity and the most recent log of the replicas that this process has
+    /// removed. They bound what the node can have acknowledged.
+    removed_logs: BTreeMap<RaftGroupId, (ReplicaId, LogTail)>,
     activity: activity::Activity,
 }
 
@@ -44,6 +47,7 @@ impl ReplicaSet {
             logs,
             recovered_logs,
             manifest_reads: BTreeSet::new(),
+            removed_logs: BTreeMap::new(),
             activity: Default::default(),
         }
     }
@@ -54,6 +58,10 @@ impl ReplicaSet {
 
     pub fn get_log(&self, log: LogId) -> Option<&SharedLog> {
         self.logs.get(&log)
+    }
+
+    pub fn removed_logs(&self) -> &BTreeMap<RaftGroupId, (ReplicaId, LogTail)> {
+        &self.removed_logs
     }
 
     pub fn iterate_logs(&self) -> impl Iterator<Item = (LogId, &SharedLog)> {
