@@ -14,6 +14,7 @@ use raft::eraftpb::ConfChangeType;
 use super::consensus::Consensus;
 use crate::context::Context;
 use crate::ids::ReplicaId;
+use crate::log::EntryKind;
 use crate::message::{Message, ReplicaProgress};
 use crate::metadata::Placement;
 use crate::time::Interval;
@@ -34,6 +35,8 @@ pub(crate) struct Membership {
     leadership_interval: Interval,
     /// Since when a voter has applied the log faster than this leader.
     slow_since_ms: Option<u64>,
+    /// A term and a placement's version, and an entry that this leader has appended after both began.
+    probe: Option<((u64, u64), u64)>,
 }
 
 impl Membership {
@@ -129,7 +132,7 @@ impl Membership {
 
     fn plan_membership_change(
         &mut self,
-        consensus: &Consensus,
+        consensus: &mut Consensus,
         placement: &Placement,
         get_absent_id: impl Fn(NodeId) -> Option<ReplicaId>,
     ) -> Option<(ConfChangeType, ReplicaId)> {
@@ -171,14 +174,35 @@ impl Membership {
         }
         let retiring = voters.iter().filter(|voter| !is_assigned(voter));
         let &removed_voter = retiring.min_by_key(|&&voter| consensus.is_follower_current(voter))?;
-        // The remaining voters must be able to commit without the one that leaves.
-        let remaining = voters.iter().filter(|&&voter| voter != removed_voter);
-        let current_count = remaining
-            .filter(|&&voter| consensus.is_follower_current(voter))
-            .count();
         (assigned_count == placement.replicas.len()
-            && current_count >= raft::majority(voters.len() - 1))
+            && self.can_commit_without(consensus, placement, removed_voter))
         .then_some((ConfChangeType::RemoveNode, removed_voter))
+    }
+
+    /// Returns whether the other voters have a majority. A follower that has just failed still counts
+    /// as current, so each must acknowledge an entry that is later than `placement`.
+    fn can_commit_without(
+        &mut self,
+        consensus: &mut Consensus,
+        placement: &Placement,
+        removed_voter: ReplicaId,
+    ) -> bool {
+        let key = (consensus.raft.term(), placement.version);
+        if self.probe.is_none_or(|(probe_key, _)| probe_key != key) {
+            let index = consensus.propose_entry(EntryKind::Empty, Default::default());
+            self.probe = index.map(|index| (key, index));
+        }
+        let Some((_, probe_index)) = self.probe else {
+            return false;
+        };
+        let is_live = |&&voter: &&ReplicaId| {
+            voter != removed_voter
+                && consensus.is_follower_current(voter)
+                && (consensus.raft.get_member(voter))
+                    .is_some_and(|progress| progress.matched_index >= probe_index)
+        };
+        let voters = &consensus.state.voters;
+        voters.iter().filter(is_live).count() >= raft::majority(voters.len() - 1)
     }
 
     /// Transfers the leadership to a voter that applies the log faster. A leader's backlog limits

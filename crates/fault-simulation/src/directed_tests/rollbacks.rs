@@ -662,8 +662,7 @@ fn known_issue_moved_majority_with_an_empty_reserved_voter_waits_for_the_fifth_n
 
 /// See `journal/shrinking-after-a-failure.md`.
 #[test]
-#[should_panic(expected = "expected that each shard has a leader")]
-fn known_issue_shard_that_shrinks_just_after_a_second_failure_loses_its_majority() {
+fn shard_that_shrinks_just_after_a_second_failure_keeps_its_majority() {
     // The leader resets the activity of its followers periodically, so the phase matters.
     for delay_ms in (6000..7000).step_by(200) {
         let mut simulation = start_without_fifth_node(5, 10 * MINUTE_MS);
