@@ -185,6 +185,9 @@ impl StoredNode {
         is_damage: &dyn Fn(&StorageError) -> bool,
     ) -> Result<(), StorageError> {
         let (state, mut logs) = (&mut self.state, Vec::new());
+        let epochs = state.replicas.keys().filter_map(|group| group.epoch());
+        (self.epochs)
+            .extend(epochs.filter(|&epoch| state.get_own_position(LogId::Epoch(epoch)) > 0));
         for &epoch in &self.epochs {
             if disk
                 .open_file(&layout::get_closed_marker_path(epoch))
@@ -204,6 +207,19 @@ impl StoredNode {
                 segment_bytes,
                 &mut self.recovered_logs,
             );
+            // Without its sync marker, a destroyed log looks empty. The peers would take that for a
+            // rollback of the whole disk.
+            let saved_position = state.get_own_position(log_id);
+            let result = result.and_then(|log| {
+                let mut replicas = self.recovered_logs.keys();
+                if log.end_position() < saved_position
+                    && replicas.all(|(group, _)| group.log_id() != log_id)
+                {
+                    let reason = format!("the log is empty, expected position {saved_position}");
+                    return Err(StorageError::corrupt(&directory, reason));
+                }
+                Ok(log)
+            });
             let log = match result {
                 Err(error) if is_damage(&error) => {
                     tracing::error!(%error, "a log is damaged; rebuilding its replicas from peers");
@@ -211,7 +227,13 @@ impl StoredNode {
                     // The identities must be gone before the evidence is.
                     state.replicas.retain(|group, _| group.log_id() != log_id);
                     state.write_file(disk)?;
-                    replace_damaged_log(disk, directory, segment_bytes, self.boot_id)?
+                    replace_damaged_log(
+                        disk,
+                        directory,
+                        segment_bytes,
+                        saved_position,
+                        self.boot_id,
+                    )?
                 }
                 result => result?,
             };

@@ -76,14 +76,17 @@ pub(crate) fn replace_damaged_log(
     disk: &dyn Disk,
     directory: PathBuf,
     segment_bytes: u64,
+    saved_position: u64,
     suffix: u64,
 ) -> Result<SharedLog> {
     let last_position = list_segments(disk, &directory)?
         .back()
-        .map_or(0, |last| last.start_position);
+        .map_or(0, |last| last.start_position)
+        .max(saved_position);
     let segment = Segment::new(&directory, last_position + REPLACED_LOG_GAP_BYTES);
     let damaged_directory = directory.with_extension(format!("damaged-{suffix:016x}"));
     let replace_files = || {
+        disk.create_directory(&directory)?;
         let names = disk.list_directory(&directory)?;
         disk.create_file(&segment.path)?;
         rewrite_tail(disk, &segment.path, 0, SEGMENT_HEADER)?;

@@ -12,7 +12,7 @@ pub(crate) use origin::update_origin;
 use serde::{Deserialize, Serialize};
 
 use self::origin::Origin;
-use crate::ids::{DiskId, LogPositions, RaftGroupId, ReplicaId};
+use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::layout::NODE_STATE_FILE;
 use crate::message::{RollbackRisk, UnwitnessedStart};
 use crate::metadata::Tombstone;
@@ -36,7 +36,7 @@ pub(crate) struct NodeState {
     pub replicas: BTreeMap<RaftGroupId, ReplicaRecord>,
     /// The addresses of all members, this node included.
     pub addresses: BTreeMap<NodeId, String>,
-    /// What this node has seen of the disks of the others, newest last.
+    /// What this node has seen of the disks of the others, newest last, and of its own.
     pub peer_disks: BTreeMap<NodeId, Vec<PeerDisk>>,
     /// The last known `Metadata::cluster_version`.
     #[serde(default, with = "asterism_storage::since_v2")]
@@ -139,6 +139,25 @@ impl NodeState {
             *seen = position.max(*seen);
         }
         true
+    }
+
+    pub fn record_own_positions(&mut self, log_positions: LogPositions) {
+        let disk = PeerDisk {
+            disk_id: self.disk_id,
+            boot_id: 0,
+            log_positions,
+            starts: PeerStarts::default(),
+        };
+        self.peer_disks.insert(self.node_id, vec![disk]);
+    }
+
+    /// Returns a position that `log` has reached on this disk, or 0 if no replica depends on it.
+    pub fn get_own_position(&self, log: LogId) -> u64 {
+        let has_replicas = self.replicas.range(log.groups()).next().is_some();
+        let mut disks = self.peer_disks.get(&self.node_id).into_iter().flatten();
+        let disk = disks.find(|disk| disk.disk_id == self.disk_id && has_replicas);
+        disk.and_then(|disk| disk.log_positions.get(&log).copied())
+            .unwrap_or(0)
     }
 
     pub fn read_file(disk: &dyn Disk) -> Result<Option<Self>> {

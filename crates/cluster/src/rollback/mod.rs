@@ -103,6 +103,7 @@ impl RollbackDetector {
         self.is_verified = self.is_verified
             || self.tick_count > CHECK_TIMEOUT_TICKS
             || scope.peers.have_all_verified(self.boot_id);
+        (scope.state.current).record_own_positions(scope.replicas.get_log_positions());
         self.tick_quarantine(scope);
         self.prune_rollback_record(scope);
     }

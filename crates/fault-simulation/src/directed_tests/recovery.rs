@@ -466,3 +466,32 @@ fn result_file_of_a_replica_that_the_recovery_replaced_is_no_divergence() {
     let health = simulation.fetch_status().unwrap().health;
     assert_eq!(health.find_cause(CauseCode::ResultDiverged), None);
 }
+
+#[test]
+fn destroyed_metadata_directory_on_a_majority_costs_no_shard() {
+    fn overwrite_files(disk: &dyn Disk, byte: u8) {
+        for path in disk.list_files(Path::new("metadata")).unwrap() {
+            let file = disk.open_file(&path).unwrap();
+            let content = vec![byte; file.get_size().unwrap() as usize];
+            file.write_at(0, &content).unwrap();
+        }
+    }
+    let faults: [fn(&dyn Disk); 3] = [
+        |disk| overwrite_files(disk, 0xa5),
+        |disk| overwrite_files(disk, 0),
+        |disk| disk.remove_directory(Path::new("metadata")).unwrap(),
+    ];
+    faults.into_par_iter().for_each(|destroy_directory| {
+        let mut simulation = start_cluster(0, 3, 60);
+        for id in VICTIMS {
+            simulation.inject_crash(id, 100);
+            simulation.faults.damaged_nodes.push(id);
+            destroy_directory(&simulation.hosts[&id].disk);
+        }
+        simulation.run_for(OUTAGE_MS);
+        simulation.run_recovery(SURVIVOR, &[]);
+        simulation.run_for(5000);
+        assert!(!simulation.is_incomplete(EPOCH));
+        simulation.finish_after_next_epoch();
+    });
+}

@@ -594,6 +594,23 @@ fn restart_after_the_replacement_of_a_damaged_log_is_no_rollback() {
 
 #[test]
 fn log_that_is_lost_after_an_unwitnessed_start_is_no_fork() {
+    damage_log_after_unwitnessed_start(|disk, directory| disk.remove_directory(directory).unwrap());
+}
+
+/// Only the witnesses can detect this damage.
+#[test]
+fn log_that_is_truncated_after_an_unwitnessed_start_is_no_fork() {
+    damage_log_after_unwitnessed_start(|disk, directory| {
+        let paths = disk.list_files(directory).unwrap();
+        for path in &paths[1..] {
+            disk.remove_file(path).unwrap();
+        }
+        let file = disk.open_file(&paths[0]).unwrap();
+        file.set_size(file.get_size().unwrap() / 4).unwrap();
+    });
+}
+
+fn damage_log_after_unwitnessed_start(damage_log: fn(&dyn Disk, &Path)) {
     let mut simulation = start_without_readers(create_outage_scenario(100));
     simulation.run_for(5000);
     simulation.inject_crash(WITNESS, 12_000);
@@ -602,7 +619,7 @@ fn log_that_is_lost_after_an_unwitnessed_start_is_no_fork() {
     simulation.inject_crash(LAGGING_NODE, 6000);
     simulation.inject_crash(COLLECTOR, 6000);
     let disk = simulation.hosts[&RESTORED_NODE].disk.create_deep_copy();
-    disk.remove_directory(Path::new(LOG_DIRECTORY)).unwrap();
+    damage_log(&disk, Path::new(LOG_DIRECTORY));
     simulation.replace_disk(RESTORED_NODE, disk, 100);
     simulation.run_for(10_000);
     finish_without_loss(simulation);
