@@ -594,32 +594,43 @@ fn restart_after_the_replacement_of_a_damaged_log_is_no_rollback() {
 
 #[test]
 fn log_that_is_lost_after_an_unwitnessed_start_is_no_fork() {
-    damage_log_after_unwitnessed_start(|disk, directory| disk.remove_directory(directory).unwrap());
+    remove_log_after_unwitnessed_start(false);
 }
 
 /// Only the witnesses can detect this damage.
 #[test]
-fn log_that_is_truncated_after_an_unwitnessed_start_is_no_fork() {
-    damage_log_after_unwitnessed_start(|disk, directory| {
-        let paths = disk.list_files(directory).unwrap();
-        for path in &paths[1..] {
-            disk.remove_file(path).unwrap();
-        }
-        let file = disk.open_file(&paths[0]).unwrap();
-        file.set_size(file.get_size().unwrap() / 4).unwrap();
-    });
+fn log_that_is_rolled_back_after_an_unwitnessed_start_is_no_fork() {
+    remove_log_after_unwitnessed_start(true);
 }
 
-fn damage_log_after_unwitnessed_start(damage_log: fn(&dyn Disk, &Path)) {
+fn copy_file(source: &dyn Disk, destination: &dyn Disk, path: &Path) {
+    let file = source.open_file(path).unwrap();
+    let mut content = vec![0; file.get_size().unwrap() as usize];
+    file.read_at(0, &mut content).unwrap();
+    let file = destination.create_file(path).unwrap();
+    file.write_at(0, &content).unwrap();
+}
+
+fn remove_log_after_unwitnessed_start(is_old_log_restored: bool) {
     let mut simulation = start_without_readers(create_outage_scenario(100));
-    simulation.run_for(5000);
+    simulation.run_for(2000);
+    let old_disk =
+        is_old_log_restored.then(|| simulation.hosts[&RESTORED_NODE].disk.create_deep_copy());
+    simulation.run_for(3000);
     simulation.inject_crash(WITNESS, 12_000);
     simulation.inject_crash(RESTORED_NODE, 100);
     simulation.run_for(10_000);
     simulation.inject_crash(LAGGING_NODE, 6000);
     simulation.inject_crash(COLLECTOR, 6000);
     let disk = simulation.hosts[&RESTORED_NODE].disk.create_deep_copy();
-    damage_log(&disk, Path::new(LOG_DIRECTORY));
+    let directory = Path::new(LOG_DIRECTORY);
+    disk.remove_directory(directory).unwrap();
+    if let Some(old_disk) = old_disk {
+        disk.create_directory(directory).unwrap();
+        for path in old_disk.list_files(directory).unwrap() {
+            copy_file(&old_disk, &disk, &path);
+        }
+    }
     simulation.replace_disk(RESTORED_NODE, disk, 100);
     simulation.run_for(10_000);
     finish_without_loss(simulation);
@@ -788,21 +799,12 @@ fn old_copy_beside_a_discarded_replica_marks_its_epoch() {
         simulation.inject_crash(id, 3100);
     }
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
-    let state_path = Path::new("node-state");
-    let file = simulation.hosts[&WITNESS]
-        .disk
-        .open_file(state_path)
-        .unwrap();
-    let mut old_state = vec![0; file.get_size().unwrap() as usize];
-    file.read_at(0, &mut old_state).unwrap();
+    let witness_disk = simulation.hosts[&WITNESS].disk.create_deep_copy();
     let lost_ms = simulation.now_ms..simulation.now_ms + 3100;
     simulation.run_for(3000);
     simulation.replace_disk(RESTORED_NODE, old_disk, 10_000);
-    let file = simulation.hosts[&WITNESS]
-        .disk
-        .create_file(state_path)
-        .unwrap();
-    file.write_at(0, &old_state).unwrap();
+    let disk = &simulation.hosts[&WITNESS].disk;
+    copy_file(&witness_disk, disk, Path::new("node-state"));
     discard_replica_of_witness(&mut simulation, 9000);
     simulation.run_for(20_000);
     finish_with_fork(simulation, lost_ms);
