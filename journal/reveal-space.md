@@ -7,8 +7,10 @@ closed only after they had grown. No report was lost.
 
 **Cause.** A reveal writes each inner layer to a log and to a sealed store, and frees the outer group only at its end. No limit of the intake counts that space.
 
-**Open.** One fix was tried: a checkpoint every 8 MiB, and checkpoints and compactions on a low disk too, so that the logs and the outer group are freed sooner.
-It lowered the use before the reveal from about 505 to 330 MiB of 640, but the reveal still filled the volumes. These were considered, and not built:
+**Open.** The first attempt was a checkpoint every 8 MiB, and checkpoints and compactions on a low disk too, so that the logs and the outer group are freed sooner.
+It lowered the use before the reveal from about 505 to 330 MiB of 640, but the reveal still filled the volumes.
+The second counted a group from the chunk that completed its threshold, so that the inner group is revealed before most of it is stored. The test below still failed,
+even with [early checkpoints](catch-up-without-space-for-the-log.md), and no order helps if the inner values stay sealed. These were considered, and not built:
 
 | Option | Flaw |
 |---|---|
