@@ -90,6 +90,14 @@ tests:
             exp_annotations: { summary: "A certificate of a expires within 30 days." }
   - interval: 1m
     input_series:
+      - { series: 'asterism_randomness_key_fingerprint{job="asterism-randomness",instance="a"}', values: 5x9 }
+      - { series: 'asterism_randomness_key_fingerprint{job="asterism-randomness",instance="b"}', values: 0x9 }
+      - { series: 'asterism_randomness_serving{job="asterism-randomness",instance="b"}', values: 0x9 }
+    alert_rule_test:
+      - { alertname: AsterismKeyDisagreement, eval_time: 9m }
+  - interval: 1m
+    input_series:
+      - { series: 'asterism_randomness_serving{job="asterism-randomness",instance="b"}', values: 1x99 }
       - { series: 'asterism_randomness_key_fingerprint{job="asterism-randomness",instance="a"}', values: 5x99 }
       - { series: 'asterism_randomness_key_fingerprint{job="asterism-randomness",instance="b"}', values: 5x9 6x99 }
     alert_rule_test:

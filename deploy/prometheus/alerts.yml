@@ -51,8 +51,8 @@ groups:
     rules:
       - alert: AsterismKeyDisagreement
         expr: >-
-          max by (job) (asterism_randomness_key_fingerprint)
-          != min by (job) (asterism_randomness_key_fingerprint)
+          max by (job) (asterism_randomness_key_fingerprint unless asterism_randomness_serving == 0)
+          != min by (job) (asterism_randomness_key_fingerprint unless asterism_randomness_serving == 0)
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The randomness replicas have different keys." }
