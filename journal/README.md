@@ -203,6 +203,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Uploads that wait longer than 10 minutes](simulator-repeats.md)
 - [A backlog never crossed a slow link](slow-relay-link.md)
 - [One collector throttled every relay](stalled-collector.md)
+- [`status` said that clients can upload while no relay had a configuration](status-without-a-configuration.md)
 - [Two relays started on each other's volumes](swapped-relay-volumes.md)
 - [An error while reading a relay's origin counted as a lost disk](unreadable-relay-origin.md)
 - [A snapshot beside an empty disk lost reports without a mark](unwitnessed-relay-disk.md)

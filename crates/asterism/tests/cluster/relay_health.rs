@@ -94,3 +94,33 @@ async fn verdict_names_the_backlog_while_the_cluster_commits_nothing() {
     }
     cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
 }
+
+#[tokio::test]
+async fn verdict_names_an_unusable_signing_key_and_relays_without_a_configuration() {
+    let mut cluster = TestCluster::start("--nodes 1 --randomness-nodes 1 --relays 2").await;
+    cluster.wait_for_relays(&[1, 2]).await;
+    let wait_for_key_cause = async |cluster: &TestCluster, expected: bool| {
+        let has_cause = async || {
+            let causes = cluster.get_field("/v1/status", "/health/causes").await;
+            Some((causes.as_array()?.iter()).any(|cause| cause["code"] == "signing_key_unusable"))
+        };
+        wait_until_equal("signing_key_unusable", has_cause, Some(expected)).await;
+    };
+    let key_path = "node-1/signing-key.toml";
+    let original = cluster.directory.read_file(key_path);
+    cluster.directory.write_file(key_path, "");
+    // The relays' cached documents would otherwise last until the end of the next epoch.
+    cluster.kill_processes(&["relay-1", "relay-2"]).await;
+    for name in ["relay-1", "relay-2"] {
+        let path = format!("{name}/data/configuration");
+        std::fs::remove_file(cluster.directory.get_path(&path)).unwrap();
+        cluster.start_process(name);
+    }
+    (cluster.wait_for_field("/v1/status", "/can_upload", false)).await;
+    (cluster.wait_for_relay_causes(&["no_relay", "relay_unhealthy"])).await;
+    wait_for_key_cause(&cluster, true).await;
+
+    cluster.directory.write_file(key_path, &original);
+    wait_for_key_cause(&cluster, false).await;
+    (cluster.wait_for_field("/v1/status", "/can_upload", true)).await;
+}

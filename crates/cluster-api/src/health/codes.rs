@@ -124,6 +124,9 @@ define_codes! {
          replication factor. The replicas then move by themselves.";
     IntakeRefused = "intake_refused", Warning Condition,
         "Clear the other causes. If there is none, add storage nodes. Clients retry meanwhile.";
+    SigningKeyUnusable = "signing_key_unusable", Warning Condition,
+        "Copy signing-key.toml to the node again. While no collector can sign, relays get no \
+         configuration for new metrics and epochs.";
     RelaySilent = "relay_silent", Warning Condition,
         "Have the relay operator start or remove the relay. If it runs, its /healthz and its log \
          say why no collector accepts it.";

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use asterism_cluster_api::Refusal;
+use asterism_cluster_api::{Cause, CauseCode, Refusal};
 use asterism_envelope::{
     BatchQuery, DeliveryResult, MAX_SIGNATURE_COUNT, RelayReport, RelaySync, SigningKey,
     TIME_HEADER, VERDICT_HEADER, VerificationKey,
@@ -119,9 +119,16 @@ impl Collector {
         // rotation needs no restart.
         let path = self.context.config.signing_key_path.clone();
         let load_keys = move || load_signing_keys(&path);
-        let Ok(Ok(signing_keys)) = self.context.runtime.spawn_blocking(load_keys).await else {
-            return Err(Rejection::NoSigningKey);
-        };
+        let result = self.context.runtime.spawn_blocking(load_keys).await;
+        let signing_keys = result.ok().and_then(Result::ok);
+        if sender == Sender::Relay {
+            // The relays' cached documents hide the failure until the end of the next epoch.
+            let message = "A collector cannot load the file of collector.signing_key_path";
+            let cause = (signing_keys.is_none())
+                .then(|| Cause::new(CauseCode::SigningKeyUnusable, message));
+            (self.context.cluster).report_causes("signing_key", Vec::from_iter(cause));
+        }
+        let signing_keys = signing_keys.ok_or(Rejection::NoSigningKey)?;
         let time = self.context.cluster.fetch_time().await;
         let time = time.ok_or(Refusal::NotReady)?;
         let configuration = self

@@ -105,9 +105,12 @@ impl Mixing {
             token_fingerprint: upstream.compute_token_fingerprint().unwrap_or_default(),
             ..RelayReport::default()
         };
+        let mut spool = self.spool.create_report();
+        // A client needs the configuration before it can upload.
+        spool.accepts_uploads &= self.serve_configuration().is_ok();
         RelaySync {
             report,
-            spool: self.spool.create_report(),
+            spool,
             directive_version: self.spool.get_directive_version(),
             directive_peers: self.spool.list_directive_peers(),
         }
