@@ -6,10 +6,12 @@
 
 **Cause.** A node [marks its list of epochs as stale](epoch-names-at-an-isolated-node.md) only once it has noticed that it reaches no leader.
 
-**Fix.** Unless the next close in the list is in the future by the command's clock, the command asks a second node, and continues at the one with the later close.
+**Fix.** The node resolves `last-closed` and lists the epochs after a linearizable read of the metadata. It does so for `current` while a rollover or a close is due.
+If the read fails while one is due, the list is stale. Concurrent requests share a read, and a node starts at most one per tick.
 
-The fix is partial. A direct request for `/v1/epochs/last-closed`, or a command whose two nodes have both missed the close, gets the earlier epoch until the node has caught up or noticed the missing leader. The node's view does not distinguish a missed close from a delayed one, and the query service has no linearizable read of the epochs.
+A first fix made the commands ask a second node. It left the API wrong, and is removed.
 
-**Tests.** `last_closed_epoch_is_resolved_if_one_node_has_missed_its_close`. `known_issue_resumed_node_resolves_last_closed_to_an_earlier_epoch` shows the view with which a node resumes, not the route, whose answer depends on timing.
+**Tests.** `node_that_has_missed_a_close_resolves_last_closed_to_no_earlier_epoch` for the routes, and `fetched_view_has_the_close_that_the_node_has_missed` for the read.
 
-**Cost.** One more request while a close is due, or with a token for closed epochs only. It takes 2 s if the second node is paused.
+**Cost.** These requests take a round trip to the metadata leader and up to 50 ms more, or 2 s at a node that has not noticed a partition.
+A node without a majority still relies on its own clock to tell that no close is due.

@@ -88,6 +88,10 @@ pub trait Cluster: Send + Sync + 'static {
     /// metadata group. A view that has reached it has every metric that was registered before the call.
     async fn fetch_revision(&self) -> Option<u32>;
 
+    /// Returns the view after a linearizable read of the metadata, or `None` without a majority of the
+    /// metadata group. It has every change that was committed before the call.
+    async fn fetch_view(&self) -> Option<Arc<ClusterView>>;
+
     /// Returns the time, or `None` if the node has stopped. It sends no request.
     async fn fetch_time(&self) -> Option<TimeReading>;
 

@@ -57,6 +57,8 @@ pub enum Event {
     ExecuteCommand(AdminCommand, Reply<Result<(), AdminError>>),
     /// See [`asterism_cluster_api::Cluster::fetch_revision`].
     FetchRevision(Reply<Option<u32>>),
+    /// See [`asterism_cluster_api::Cluster::fetch_view`].
+    FetchView(Reply<Option<Arc<ClusterView>>>),
     /// See [`asterism_cluster_api::Cluster::fetch_time`].
     FetchTime(Reply<TimeReading>),
     /// See [`asterism_cluster_api::Cluster::fetch_status`].

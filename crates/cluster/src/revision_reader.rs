@@ -1,6 +1,11 @@
-//! Linearizable reads of the metrics' revision, which show a collector whether its view is current.
+//! Linearizable reads of the metrics' revision, which show a collector whether its view is current,
+//! and of the whole metadata, which make the view current.
 //!
 //! A caller is answered only by a read that started after its call. Concurrent callers share one.
+
+use std::sync::Arc;
+
+use asterism_cluster_api::ClusterView;
 
 use crate::calls::Continuation;
 use crate::context::Context;
@@ -11,12 +16,16 @@ use crate::time::Interval;
 use crate::tuning::TICK_INTERVAL_MS;
 use crate::version::Versioned;
 
+type ViewReply = Reply<Option<Arc<ClusterView>>>;
+
 #[derive(Default)]
 pub(crate) struct RevisionReader {
     /// The callers of the next read.
     queued_replies: Vec<Reply<Option<u32>>>,
     /// The callers of the read in progress.
     active_replies: Vec<Reply<Option<u32>>>,
+    queued_view_replies: Vec<ViewReply>,
+    active_view_replies: Vec<ViewReply>,
     interval: Interval,
 }
 
@@ -25,21 +34,38 @@ impl RevisionReader {
         self.queued_replies.push(reply);
     }
 
+    pub fn queue_view_reply(&mut self, reply: ViewReply) {
+        self.queued_view_replies.push(reply);
+    }
+
+    /// Returns the callers that await the view after the read that has just ended.
+    pub fn take_view_replies(&mut self) -> Vec<ViewReply> {
+        std::mem::take(&mut self.active_view_replies)
+    }
+
     /// Starts at most one read per tick, so that no sender can overload the metadata leader.
     pub fn poll_read(&mut self, context: &mut Context, sync: &MetadataSync) {
-        if self.queued_replies.is_empty()
+        if self.queued_replies.is_empty() && self.queued_view_replies.is_empty()
+            || !self.active_view_replies.is_empty()
             || !self.active_replies.is_empty()
             || !self.interval.poll_due(context.now_ms(), TICK_INTERVAL_MS)
         {
             return;
         }
         self.active_replies = std::mem::take(&mut self.queued_replies);
+        self.active_view_replies = std::mem::take(&mut self.queued_view_replies);
         let request = match sync.metadata().map(|metadata| metadata.cluster_version) {
+            Some(_) if !self.active_view_replies.is_empty() => Request::ReadMetadata,
             Some(version) if Request::ReadRevision.is_supported_by(version) => {
                 Request::ReadRevision
             }
             Some(_) => Request::ReadMetadata,
-            None => return self.finish_read(None),
+            None => {
+                for reply in self.take_view_replies() {
+                    reply(None);
+                }
+                return self.finish_read(None);
+            }
         };
         context.call_with_retries(request, Continuation::Revision);
     }

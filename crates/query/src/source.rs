@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use asterism_cluster_api::{
     Cluster, ClusterView, EpochState, EpochView, NodeFault, ReadError, Unavailable,
@@ -10,9 +10,12 @@ use asterism_cluster_api::{
 use asterism_protocol::{Epoch, Metric, Mode};
 use asterism_shard::{MetricCounters, RowPage, ShardCounters, ShardId, ShardQuery, ShardResponse};
 use futures::future::try_join_all;
+use tokio::time::timeout;
 
 use crate::documents::{EpochDocument, EpochList, EpochSummary, MetricReports, ReportCounts};
 use crate::error::QueryError;
+
+const METADATA_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An epoch as this node saw it before the read started.
 #[derive(Clone)]
@@ -33,7 +36,14 @@ pub struct MetricSource {
 
 impl EpochSource {
     pub fn open(cluster: &Arc<dyn Cluster>, epoch: Epoch) -> Result<Self, QueryError> {
-        let view = get_ready_view(cluster.as_ref())?;
+        Self::open_in_view(cluster, get_ready_view(cluster.as_ref())?, epoch)
+    }
+
+    pub fn open_in_view(
+        cluster: &Arc<dyn Cluster>,
+        view: Arc<ClusterView>,
+        epoch: Epoch,
+    ) -> Result<Self, QueryError> {
         let epoch_view = view
             .epochs
             .get(&epoch)
@@ -227,26 +237,35 @@ pub fn list_epochs(view: &ClusterView) -> Vec<EpochSummary> {
         .collect()
 }
 
-/// Only a rollover or a close can outdate the list, so it stays valid without a leader until one is due.
-pub fn build_epoch_list(view: &ClusterView) -> EpochList {
-    let epochs = list_epochs(view);
-    let unclosed = epochs
-        .iter()
-        .filter(|summary| summary.state != EpochState::Closed);
+/// Returns whether the epochs of `view` should have changed by this node's clock.
+pub fn is_epoch_change_due(view: &ClusterView) -> bool {
     let rollover_ms = view.settings.schedule.end_ms(view.current_epoch);
-    let expiry_ms = unclosed
+    let expiry_ms = (list_epochs(view).iter())
+        .filter(|summary| summary.state != EpochState::Closed)
         .map(|summary| summary.close_ms)
         .fold(rollover_ms, u64::min);
-    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let is_isolated = matches!(
-        view.health.operator_fault,
-        Some(NodeFault::NoLeader(None) | NodeFault::Unresponsive)
-    );
-    EpochList {
+    expiry_ms <= UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Returns the epochs by a linearizable read, and their view. Only a rollover or a close can outdate
+/// the list, so without a majority this node's list is valid until one is due.
+pub async fn fetch_epoch_list(
+    cluster: &dyn Cluster,
+) -> Result<(EpochList, Arc<ClusterView>), QueryError> {
+    let fetched_view = match get_ready_view(cluster)?.health.operator_fault {
+        Some(NodeFault::NoLeader(None) | NodeFault::Unresponsive) => None,
+        _ => (timeout(METADATA_READ_TIMEOUT, cluster.fetch_view()).await).unwrap_or(None),
+    };
+    let (view, is_confirmed) = match fetched_view {
+        Some(view) if view.is_ready => (view, true),
+        _ => (get_ready_view(cluster)?, false),
+    };
+    let list = EpochList {
         current_epoch: view.current_epoch,
-        epochs,
-        is_stale: is_isolated && expiry_ms <= now_ms,
-    }
+        epochs: list_epochs(&view),
+        is_stale: !is_confirmed && is_epoch_change_due(&view),
+    };
+    Ok((list, view))
 }
 
 /// Returns the closed epochs that have not expired, ascending.

@@ -326,7 +326,12 @@ impl Node {
                 self.sync
                     .finish_fetch(known_version, metadata_result.is_ok());
             }
-            Continuation::Revision => self.revisions.handle_response(&response),
+            Continuation::Revision => {
+                self.revisions.handle_response(&response);
+                for reply in self.revisions.take_view_replies() {
+                    reply(metadata_result.is_ok().then(|| self.create_view().into()));
+                }
+            }
             Continuation::ReadShard(epoch, shard, reply) => {
                 self.recovery
                     .observe_read(&self.state, epoch, shard, &response);

@@ -206,6 +206,7 @@ impl Node {
                 None => requests::start_command(context, command, reply),
             },
             Event::FetchRevision(reply) => self.revisions.queue_reply(reply),
+            Event::FetchView(reply) => self.revisions.queue_view_reply(reply),
             Event::FetchTime(reply) => reply(self.create_inspector().read_time()),
             Event::FetchStatus(reply) => {
                 requests::start_status_read(context, &self.sync, &self.peers, reply)

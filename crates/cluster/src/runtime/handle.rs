@@ -133,6 +133,10 @@ impl Cluster for ClusterHandle {
         self.call_node(Event::FetchRevision).await?
     }
 
+    async fn fetch_view(&self) -> Option<Arc<ClusterView>> {
+        self.call_node(Event::FetchView).await?
+    }
+
     async fn fetch_time(&self) -> Option<TimeReading> {
         self.call_node(Event::FetchTime).await
     }

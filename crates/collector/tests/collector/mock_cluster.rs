@@ -146,6 +146,10 @@ impl<S: Shards> Cluster for MockCluster<S> {
         Some(self.get_view().revision + (*self.revision_lag.read())?)
     }
 
+    async fn fetch_view(&self) -> Option<Arc<ClusterView>> {
+        panic!("a collector must not fetch the whole metadata")
+    }
+
     async fn fetch_time(&self) -> Option<TimeReading> {
         let start_ms = self.get_view().settings.schedule.start_ms(EPOCH);
         Some(TimeReading {

@@ -88,19 +88,20 @@ fn clock_step_changes_neither_the_slot_nor_the_intake() {
     }
 }
 
-/// The operator API resolves `last-closed` from any view that has no fault.
 #[test]
-#[should_panic(expected = "the view lacks the close, but has no fault")]
-fn known_issue_resumed_node_resolves_last_closed_to_an_earlier_epoch() {
-    let (mut simulation, id) = (start_cluster(), NodeId(1));
-    let epoch = simulation.get_view(id).current_epoch;
-    simulation.inject_pause(id, 600_000);
+fn fetched_view_has_the_close_that_the_node_has_missed() {
+    let mut simulation = start_cluster();
+    let close_ms = simulation.scenario.schedule.close_ms(Epoch(0));
+    simulation.run_for(close_ms - 1000 - simulation.now_ms);
+    simulation.block_links(NODE, 60_000, [1.0; 2]);
+    let is_closed = |simulation: &Simulation, id| {
+        simulation.get_view(id).epochs[&Epoch(0)].state == EpochState::Closed
+    };
     simulation.run_until("the epoch is closed", 500_000, |simulation| {
-        simulation.get_view(NodeId(2)).epochs[&epoch].state == EpochState::Closed
+        is_closed(simulation, NodeId(2))
     });
-    let view = simulation.get_view(id);
-    assert!(
-        view.epochs[&epoch].state == EpochState::Closed || view.health.operator_fault.is_some(),
-        "the view lacks the close, but has no fault"
-    );
+    assert!(simulation.call_node(NODE, Event::FetchView).is_none());
+    assert!(!is_closed(&simulation, NODE));
+    let view = (0..100).find_map(|_| simulation.call_node(NODE, Event::FetchView));
+    assert_eq!(view.unwrap().epochs[&Epoch(0)].state, EpochState::Closed);
 }

@@ -15,7 +15,9 @@ use serde::de::DeserializeOwned;
 use super::Services;
 use crate::TokenScope;
 use crate::documents::EpochSelector;
-use crate::source::{EpochSource, MetricSource, build_epoch_list, get_ready_view};
+use crate::source::{
+    EpochSource, MetricSource, fetch_epoch_list, get_ready_view, is_epoch_change_due,
+};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 
@@ -151,7 +153,7 @@ impl FromRequestParts<Arc<Services>> for EpochSource {
     ) -> Result<Self, Problem> {
         let Segments::<String>(epoch) = Segments::from_request_parts(parts, services).await?;
         get_scope(parts).check_all_metrics()?;
-        open_epoch(services, &epoch, get_scope(parts))
+        open_epoch(services, &epoch, get_scope(parts)).await
     }
 }
 
@@ -166,7 +168,9 @@ impl FromRequestParts<Arc<Services>> for MetricSource {
             Segments::from_request_parts(parts, services).await?;
         // This check comes first, so that the status does not disclose whether the metric exists.
         get_scope(parts).check_metric(&name)?;
-        Ok(open_epoch(services, &epoch, get_scope(parts))?.select_metric(&name)?)
+        Ok(open_epoch(services, &epoch, get_scope(parts))
+            .await?
+            .select_metric(&name)?)
     }
 }
 
@@ -189,7 +193,7 @@ fn get_scope(parts: &Parts) -> &TokenScope {
     scope.expect("authorize_request has added the scope")
 }
 
-fn open_epoch(
+async fn open_epoch(
     services: &Services,
     segment: &str,
     scope: &TokenScope,
@@ -197,12 +201,19 @@ fn open_epoch(
     let selector: EpochSelector = (segment.parse())
         .map_err(|error| build_bad_request(format!("epoch is {segment:?}, {error}")))?;
     let view = get_ready_view(services.cluster.as_ref())?;
-    let list = build_epoch_list(&view);
-    let epoch = (selector.find_epoch(&list)).map_err(|detail| match list.is_stale {
-        true => Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).with_retry_after(1),
-        false => Problem::new(StatusCode::NOT_FOUND, detail),
-    })?;
-    let source = EpochSource::open(&services.cluster, epoch)?;
+    let (epoch, view) = match selector {
+        EpochSelector::Number(epoch) => (epoch, view),
+        EpochSelector::Current if !is_epoch_change_due(&view) => (view.current_epoch, view),
+        EpochSelector::Current | EpochSelector::LastClosed => {
+            let (list, view) = fetch_epoch_list(services.cluster.as_ref()).await?;
+            let epoch = (selector.find_epoch(&list)).map_err(|detail| match list.is_stale {
+                true => Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).with_retry_after(1),
+                false => Problem::new(StatusCode::NOT_FOUND, detail),
+            })?;
+            (epoch, view)
+        }
+    };
+    let source = EpochSource::open_in_view(&services.cluster, view, epoch)?;
     scope.check_epoch(&source.summary)?;
     Ok(source)
 }

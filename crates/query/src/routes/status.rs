@@ -12,7 +12,7 @@ use super::ServiceState;
 use crate::TokenScope;
 use crate::documents::{EpochDocument, EpochList, MetricDocument, MetricList};
 use crate::health::fetch_status;
-use crate::source::{EpochSource, MetricSource, build_epoch_list, get_ready_view};
+use crate::source::{EpochSource, MetricSource, fetch_epoch_list, get_ready_view};
 
 pub async fn get_health(State(services): ServiceState) -> Result<&'static str, Problem> {
     match get_ready_view(services.cluster.as_ref())?
@@ -78,8 +78,7 @@ pub async fn get_epochs(
     State(services): ServiceState,
     scope: TokenScope,
 ) -> Result<Json<EpochList>, Problem> {
-    let view = get_ready_view(services.cluster.as_ref())?;
-    let mut list = build_epoch_list(&view);
+    let (mut list, _) = fetch_epoch_list(services.cluster.as_ref()).await?;
     list.epochs
         .retain(|summary| scope.check_epoch(summary).is_ok());
     Ok(Json(list))

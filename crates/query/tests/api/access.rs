@@ -6,6 +6,7 @@ use asterism_cluster_api::{
     AdminCommand, AdminError, EpochState, Member, NodeCommand, NodeFault, NodeId, Unavailable,
 };
 use asterism_protocol::{Attribute, Epoch, EpochSchedule, Metric};
+use asterism_query::documents::{EpochList, EpochSelector};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -353,6 +354,31 @@ async fn registration_keeps_the_active_definitions_below_the_response_limit_of_c
     let retired_metrics = [0, 1].map(|index| (create_metric(index).id(), Epoch(0)));
     (fixture.cluster).update_view(|view| view.retired_metrics = retired_metrics.into());
     assert_eq!(apply_metrics(&[0, fitting_count + 1]).await.status(), 204);
+}
+
+#[tokio::test]
+async fn node_that_has_missed_a_close_resolves_last_closed_to_no_earlier_epoch() {
+    let fixture = Fixture::start().await;
+    let cluster = &fixture.cluster;
+    cluster.set_epoch_state(EPOCH - 2, EpochState::Closed);
+    let miss_close = || {
+        cluster.set_epoch_state(EPOCH - 1, EpochState::Grace);
+        *cluster.missed_close.lock() = Some(EPOCH - 1);
+    };
+    miss_close();
+    let document: Value = fixture.get_json("/v1/epochs/last-closed").await;
+    assert_eq!(document["epoch"], EPOCH - 1);
+
+    miss_close();
+    let list: EpochList = fixture.get_json("/v1/epochs").await;
+    let epoch = EpochSelector::LastClosed.find_epoch(&list).unwrap();
+    assert_eq!(epoch.0, EPOCH - 1);
+
+    miss_close();
+    cluster.is_partitioned.store(true, SeqCst);
+    let response = fixture.send_get("/v1/epochs/last-closed").await;
+    assert_eq!(response.status(), 503);
+    fixture.get_text(&format!("/v1/epochs/{}", EPOCH - 2)).await;
 }
 
 #[tokio::test]

@@ -35,6 +35,10 @@ pub struct MemoryCluster {
     pub accepted_count: AtomicUsize,
     /// Reads fail once `read_count` reaches this.
     pub read_limit: AtomicUsize,
+    /// Linearizable reads of the metadata hang.
+    pub is_partitioned: AtomicBool,
+    /// The epoch whose close only a linearizable read adds to the view.
+    pub missed_close: Mutex<Option<u32>>,
 }
 
 impl MemoryCluster {
@@ -79,6 +83,8 @@ impl MemoryCluster {
             read_count: 0.into(),
             accepted_count: 10.into(),
             read_limit: usize::MAX.into(),
+            is_partitioned: false.into(),
+            missed_close: Mutex::default(),
         }
     }
 
@@ -228,6 +234,16 @@ impl Cluster for MemoryCluster {
 
     async fn fetch_revision(&self) -> Option<u32> {
         panic!("the operator listener must not fetch the revision")
+    }
+
+    async fn fetch_view(&self) -> Option<Arc<ClusterView>> {
+        if self.is_partitioned.load(SeqCst) {
+            return std::future::pending().await;
+        }
+        if let Some(epoch) = self.missed_close.lock().take() {
+            self.set_epoch_state(epoch, EpochState::Closed);
+        }
+        Some(self.get_view())
     }
 
     async fn fetch_time(&self) -> Option<asterism_cluster_api::TimeReading> {
