@@ -1,7 +1,7 @@
 /** Tabs, IndexedDB and cross-origin requests in Chromium. */
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
@@ -15,7 +15,7 @@ import {
 } from "./harness/browser.js";
 import { retryAssertion, startCluster } from "./harness/cluster.js";
 import type { PageSettings } from "./harness/page.js";
-import { RELEASED_DATA_DIRECTORY } from "./harness/processes.js";
+import { createTemporaryDirectory, RELEASED_DATA_DIRECTORY } from "./harness/processes.js";
 
 test("one profile in Chromium", async (context) => {
   const cluster = await startCluster(context);
@@ -83,6 +83,26 @@ test("one profile in Chromium", async (context) => {
       });
       assert.deepEqual([acknowledgedCount, await countPending(tab)], [0, 1]);
     }
+  });
+
+  await context.test("a database that Chromium recreates after damage is lost", async () => {
+    const directory = createTemporaryDirectory();
+    const listErrorCodes = async () => {
+      const profile = await chromium.launchPersistentContext(directory, LAUNCH_OPTIONS);
+      try {
+        const tab = await profile.newPage();
+        await tab.goto(buildUrl(cluster.clientOptions));
+        return await tab.evaluate(() => clientPromise.then(() => errorCodes));
+      } finally {
+        await profile.close();
+      }
+    };
+    assert.deepEqual(await listErrorCodes(), []);
+    const paths = await readdir(directory, { recursive: true });
+    const path = paths.find((path) => path.endsWith(join(".indexeddb.leveldb", "CURRENT")));
+    assert.ok(path, "the profile has no LevelDB directory for IndexedDB");
+    await writeFile(join(directory, path), "");
+    assert.deepEqual(await listErrorCodes(), ["state_lost"]);
   });
 
   await context.test("a database of release 0.1.0 opens whole", async () => {

@@ -28,8 +28,11 @@ export class IndexedDbStore implements StateStore {
     transform?: (state: string | undefined) => string,
   ): Promise<string | undefined> {
     const opening = indexedDB.open(this.databaseName, DATABASE_VERSION);
-    opening.onupgradeneeded = () =>
-      opening.result.createObjectStore(OBJECT_STORE_NAME).put(true, NEW_STORE_KEY);
+    opening.onupgradeneeded = (event: IDBVersionChangeEvent & { dataLoss?: string }) => {
+      const objectStore = opening.result.createObjectStore(OBJECT_STORE_NAME);
+      // Chromium deletes a damaged database, and reports that only in `dataLoss`.
+      if (event.dataLoss !== "total") objectStore.put(true, NEW_STORE_KEY);
+    };
     const database = await waitForRequest(opening);
     try {
       // With the default durability, a power loss could undo a secret whose share was already sent.
