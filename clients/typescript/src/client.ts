@@ -53,8 +53,8 @@ export class Client {
       this.config.onDrop({ metricName, reason: "metric_retired" });
       return;
     }
-    const nowMs = this.config.readUnixMs();
-    await this.changeState((state) => state.pushMeasurement(metric, encodedValues, nowMs));
+    await this.stored.saveMeasurement(metric, encodedValues, this.config.readUnixMs());
+    this.announceChange();
   }
 
   /**

@@ -87,9 +87,11 @@ export class State {
    */
   applyOptOut(optOut: OptOut): void {
     if ((this.data.enableCount ?? 0) <= optOut.enableCount) this.disable();
-    this.data.entries = this.data.entries.filter(
-      (entry) => isSealed(entry) || !optOut.entryIds.has(entry.id),
-    );
+    this.removeUnsealedEntries(optOut.entryIds);
+  }
+
+  removeUnsealedEntries(ids: ReadonlySet<string>): void {
+    this.data.entries = this.data.entries.filter((entry) => isSealed(entry) || !ids.has(entry.id));
   }
 
   /** Excludes the entries that only a client with other metrics or another schedule can send. */
@@ -97,8 +99,9 @@ export class State {
     return this.data.entries.filter((entry) => this.hasSchedule(entry) && this.findMetric(entry));
   }
 
-  pushMeasurement(metric: Metric, values: string[], nowMs: number): void {
-    if (this.data.isDisabled) return;
+  /** Returns the ID of the new entry, or `undefined` if the client is disabled. */
+  pushMeasurement(metric: Metric, values: string[], nowMs: number): string | undefined {
+    if (this.data.isDisabled) return undefined;
     const { maxPendingCount } = this.config;
     const isFull = () =>
       this.listPendingEntries().filter(({ metricId }) => metricId === metric.id).length >=
@@ -111,8 +114,9 @@ export class State {
       );
     }
     if (this.config.hasSessionBudget) observeActivity(this.getSessionBudget(), this.config, nowMs);
+    const id = bytesToHex(randomBytes(12));
     this.data.entries.push({
-      id: bytesToHex(randomBytes(12)),
+      id,
       metricId: metric.id,
       metricName: metric.name,
       numbering: this.numbering,
@@ -122,6 +126,7 @@ export class State {
       uptimeMs: metric.mode === "all_values" ? undefined : performance.now(),
       values,
     });
+    return id;
   }
 
   /** Whether a measurement, or the erasure of used secrets, depends on the current epoch. */

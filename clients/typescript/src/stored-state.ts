@@ -4,6 +4,7 @@ import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Config } from "./config.js";
 import { ClientError, convertError } from "./errors.js";
 import { hashParts } from "./protocol/encoding.js";
+import type { Metric } from "./protocol/metric.js";
 import {
   createStateData,
   migrateVersion1,
@@ -23,8 +24,24 @@ export class StoredState {
    * If the store was unreadable too, `optOut` is absent until the next read.
    */
   private unsaved?: { optOut?: OptOut };
+  /** The entries whose write has failed. The store may have them until an update is durable. */
+  private readonly retractedIds = new Set<string>();
 
   constructor(private readonly config: Config) {}
+
+  /** A write can fail after it has taken effect, so a rejection retracts the measurement. */
+  async saveMeasurement(metric: Metric, values: string[], nowMs: number): Promise<void> {
+    let id: string | undefined;
+    try {
+      await this.updateState((state) => (id = state.pushMeasurement(metric, values, nowMs)));
+    } catch (error) {
+      if (id !== undefined) {
+        this.retractedIds.add(id);
+        await this.updateState(() => undefined).catch(() => undefined);
+      }
+      throw error;
+    }
+  }
 
   async saveOptOut(): Promise<void> {
     let optOut: OptOut | undefined;
@@ -56,12 +73,14 @@ export class StoredState {
     let state!: State;
     let isLost!: boolean;
     let applied: typeof this.unsaved;
+    let removedIds: string[] = [];
     try {
       await this.config.store.updateState((text) => {
         const decoded = decodeState(text, this.config);
         const data = decoded ?? createStateData(true);
         isLost = !decoded;
         applied = this.unsaved;
+        removedIds = [...this.retractedIds];
         state = this.createState(data);
         output = applyTransition(state);
         const json = JSON.stringify(data);
@@ -71,6 +90,7 @@ export class StoredState {
       throw convertError("store", "cannot update the client's state", error);
     }
     if (this.unsaved === applied) this.unsaved = undefined;
+    for (const id of removedIds) this.retractedIds.delete(id);
     if (isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
     for (const drop of state.drops) this.config.onDrop(drop);
     return output;
@@ -78,6 +98,7 @@ export class StoredState {
 
   private createState(data: StateData): State {
     const state = new State(data, this.config);
+    state.removeUnsealedEntries(this.retractedIds);
     if (this.unsaved) state.applyOptOut((this.unsaved.optOut ??= state.createOptOut()));
     return state;
   }

@@ -1,7 +1,7 @@
 /** Crashes, rollbacks, damage and concurrent use of the client's state. */
 
 import assert from "node:assert/strict";
-import { readdir, stat, writeFile } from "node:fs/promises";
+import { mkdir, readdir, rmdir, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -25,6 +25,34 @@ test("a crash at any write neither loses nor repeats a report", async () => {
     await mock.drainClient(await mock.openClient());
     assert.deepEqual(mock.listShareFlags(), [true, false]);
   }
+});
+
+test("the retry of a record that fails after its write counts once", async () => {
+  const [mock, directory] = [new Mock(), createTemporaryDirectory()];
+  const client = await mock.openClient({ store: new FileStore(directory) });
+  // The removal of obsolete files fails for a directory.
+  const obstaclePath = join(directory, "state.temporary-directory");
+  await mkdir(obstaclePath);
+  await assert.rejects(client.record("m0", ["es"]), { code: "store" });
+  await rmdir(obstaclePath);
+  const restarted = await mock.openClient({ store: new FileStore(directory) });
+  await restarted.record("m0", ["es"]);
+  await mock.drainClient(restarted);
+  assert.deepEqual(mock.listEpochs(), [100]);
+});
+
+test("a rejected record is not sent if its retraction fails too", async () => {
+  const mock = new Mock();
+  const client = await mock.openClient();
+  const updateState = mock.updateState.bind(mock);
+  mock.remainingWriteCount = 1;
+  mock.updateState = (transform) =>
+    updateState(transform).then(() => Promise.reject(new Error("fsync failed")));
+  await assert.rejects(client.record("m0", ["es"]), { code: "store", message: /fsync/ });
+  Object.assign(mock, { updateState, remainingWriteCount: Infinity });
+  await client.record("m0", ["es"]);
+  await mock.drainClient(client);
+  assert.deepEqual(mock.listEpochs(), [100]);
 });
 
 test("a restored backup repeats the same share", async () => {
