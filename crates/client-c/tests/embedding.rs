@@ -70,6 +70,32 @@ fn failed_save_yields_a_failure() {
 }
 
 #[test]
+fn call_during_the_backoff_of_a_failed_save_starts_a_save() {
+    let _guard = TEST_LOCK.lock();
+    let client = open_client();
+    record_value(client, "es-MX");
+    let fail_save = |now_ms| {
+        assert_eq!(asterism_poll_action(client, now_ms).kind, Kind::SaveState);
+        asterism_handle_save_result(client, false, now_ms);
+        assert_eq!(asterism_poll_action(client, now_ms).kind, Kind::Failed);
+        asterism_request_flush(client);
+        assert_eq!(asterism_poll_action(client, now_ms).kind, Kind::Wait);
+    };
+    for hour in 0..10 {
+        fail_save(NOW_MS + hour * 3_600_000);
+    }
+    let now_ms = NOW_MS + 9 * 3_600_000 + 1000;
+    // Only the flush has shortened the backoff.
+    fail_save(now_ms);
+    record_value(client, "cy-GB");
+    fail_save(now_ms);
+    for is_enabled in [false, true] {
+        asterism_set_enabled(client, is_enabled);
+        fail_save(now_ms);
+    }
+}
+
+#[test]
 fn value_of_an_earlier_epoch_is_dropped_and_the_new_one_is_not() {
     let _guard = TEST_LOCK.lock();
     for metric_name in ["single", "private"] {

@@ -226,6 +226,7 @@ impl ClientCore {
             (partition.get_session_budget()).observe_activity(&self.config.schedule, now_ms);
         }
         self.mixing.observe_measurement(now_ms);
+        self.timers.cancel_save_delay();
         Ok(())
     }
 
@@ -238,8 +239,11 @@ impl ClientCore {
     }
 
     /// Uploads the pending measurements without waiting for more, as before a shutdown. Without
-    /// mixing relays it has no effect, because the delays there keep the reports unlinkable.
+    /// mixing relays it only retries a failed save, because the delays there keep the reports unlinkable.
     pub fn request_flush(&mut self) {
+        /// Without it, an application that flushes before each poll would never get [`Action::Wait`].
+        const SAVE_RETRY_DELAY_MS: u64 = 1000;
+        self.timers.limit_save_delay(SAVE_RETRY_DELAY_MS);
         self.mixing.request_flush();
     }
 
@@ -261,6 +265,7 @@ impl ClientCore {
     /// number and public key of the latest epoch remain, which prevents a second share in it.
     pub fn disable(&mut self) {
         self.state.is_enabled = false;
+        self.timers.cancel_save_delay();
         self.state.erase_partitions();
         self.drops.clear();
         self.cancel_requests();
@@ -270,6 +275,7 @@ impl ClientCore {
     /// Resumes collection. If the client had a secret in this epoch, measurements wait for the next.
     pub fn enable(&mut self) {
         self.state.is_enabled = true;
+        self.timers.cancel_save_delay();
     }
 
     /// Returns whether collection is enabled, as it is in a new store.

@@ -27,6 +27,7 @@ pub(super) struct Timers {
     pub earliest_rollover_ms: u64,
     preparation: Backoff,
     save: Backoff,
+    failed_save_ms: u64,
     reports: BTreeMap<MetricId, Backoff>,
 }
 
@@ -48,6 +49,7 @@ impl Timers {
             earliest_rollover_ms: 0,
             preparation: Backoff::default(),
             save: Backoff::default(),
+            failed_save_ms: 0,
             reports: BTreeMap::new(),
         }
     }
@@ -126,10 +128,21 @@ impl Timers {
         (self.save.due_ms > now_ms).then(|| Duration::from_millis(self.save.due_ms - now_ms))
     }
 
+    /// The application may exit after its next poll, so its changes do not wait for the backoff.
+    pub fn cancel_save_delay(&mut self) {
+        self.save.due_ms = 0;
+    }
+
+    /// Ends the backoff at most `max_delay_ms` after the failed save.
+    pub fn limit_save_delay(&mut self, max_delay_ms: u64) {
+        self.save.due_ms = (self.save.due_ms).min(self.failed_save_ms.saturating_add(max_delay_ms));
+    }
+
     pub fn finish_save(&mut self, is_saved: bool, now_ms: u64, generator: &mut Generator) {
         if is_saved {
             self.save = Backoff::default();
         } else {
+            self.failed_save_ms = now_ms;
             (self.save).extend_delay(Duration::ZERO, self.max_interval, now_ms, generator);
         }
     }
