@@ -539,3 +539,21 @@ async fn write_client_fixture() {
     client.record("m0", &VALUES).unwrap();
     client.record("m0", &["0-7d", "fr"]).unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn hedged_evaluations_at_hanging_replicas_do_not_starve_an_upload() {
+    for replica_count in 2..=5 {
+        let (relays, mut config) = (MockRelays::new(), create_relay_config());
+        let urls = (0..replica_count).map(|index| format!("https://randomness-{index}.invalid"));
+        config.randomness_urls = urls.collect();
+        let client = relays.open_client(config, &MemoryStore::default());
+        client.record("m0", &VALUES).unwrap();
+        client.flush().await;
+        relays.lock().faults = [("evaluate", Fault::Frozen); 1000].into();
+        // Only the second measurement needs an evaluation.
+        client.record("m0", &VALUES).unwrap();
+        client.record("m0", &["a", "b"]).unwrap();
+        timeout(40 * SECOND, client.flush()).await.unwrap_err();
+        assert_eq!(client.count_pending(), 1, "replica_count={replica_count}");
+    }
+}

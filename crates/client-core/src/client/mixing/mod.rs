@@ -28,6 +28,8 @@ use crate::{
 };
 
 const MAX_SESSION_MS: u64 = 600_000;
+/// An older evaluation is not hedged, because overlapping hedges would keep the uploads waiting.
+const MAX_HEDGED_AGE_MS: u64 = 10_000;
 /// These backoffs outlast the `max_delay` for which a relay keeps its list of metrics.
 const MAX_REGISTRATION_RETRY_COUNT: u32 = 12;
 
@@ -267,6 +269,9 @@ impl ClientCore {
         let (pool, delay_ms) = match request.step {
             Step::Configuration => (&self.mixing.relays, CONFIGURATION_HEDGE_MS),
             Step::Time if !self.mixing.session.as_ref()?.time.allows_hedge() => return None,
+            Step::Preparation(_) if now_ms.saturating_sub(request.start_ms) > MAX_HEDGED_AGE_MS => {
+                return None;
+            }
             Step::Time | Step::Preparation(PreparationStep::Evaluation(..)) => {
                 (&self.mixing.replicas, EVALUATION_HEDGE_MS)
             }
