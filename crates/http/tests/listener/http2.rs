@@ -1,5 +1,7 @@
 //! The limits of HTTP/2 connections and of their streams.
 
+use std::time::Duration;
+
 use asterism_http::{Connection, OCTET_STREAM, Problem, Request, ServerLimits, build_response};
 use bytes::Bytes;
 use h2::SendStream;
@@ -198,6 +200,27 @@ async fn ended_streams_count_toward_the_memory_limit() {
         }
         server.wait_for_metric("memory_limit").await;
         assert_eq!(clients[9].echo_body(vec![1]).await.unwrap(), [1]);
+    }
+}
+
+#[tokio::test]
+async fn resets_of_a_long_lived_connection_do_not_add_up_to_the_memory_limit() {
+    let limits = ServerLimits {
+        request_memory_bytes: 1 << 20,
+        idle_timeout: Duration::from_secs(3600),
+        ..ServerLimits::default()
+    };
+    let server = start_server(limits, Default::default());
+    let client = Client::connect(&server, DEFAULT_WINDOW_BYTES).await;
+    for _ in 0..20 {
+        for _ in 0..50 {
+            let (response, _stream) = client.open_stream("/missing", false).await;
+            assert_eq!(response.await.unwrap().status(), 404);
+        }
+        assert_eq!(client.echo_body(vec![1]).await.unwrap(), [1]);
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(60)).await;
+        tokio::time::resume();
     }
 }
 

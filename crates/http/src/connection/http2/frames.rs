@@ -5,9 +5,11 @@
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
 
 const FRAME_HEADER_BYTES: usize = 9;
 const HEADERS: u8 = 1;
@@ -19,13 +21,17 @@ const END_HEADERS_FLAG: u8 = 4;
 const BLOCKED_OUTPUT_BYTES: usize = 128 << 10;
 /// The fields that h2 has decoded from an incomplete head.
 const DECODED_HEAD_BYTES: usize = 32 << 10;
+/// Twice the time for which h2 keeps a stream that it has reset, to ignore late frames.
+const RESET_WINDOW: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct FrameCounts {
     /// The size of the frames of a head that awaits another one.
     incomplete_head_bytes: Option<usize>,
-    /// h2 keeps each stream that it resets for seconds, to ignore late frames.
-    reset_count: usize,
+    /// The resets of the previous and of the current window.
+    reset_counts: [usize; 2],
+    reset_window_start: Option<Instant>,
+    peak_reset_count: usize,
     /// The frames that have arrived since a write blocked. Each may have queued an answer.
     blocked_frame_count: Option<usize>,
     peak_blocked_frame_count: usize,
@@ -41,7 +47,7 @@ impl FrameCounts {
 
     /// Returns the most streams that h2 can have stored without a running request.
     pub fn estimate_stream_count(&self) -> usize {
-        self.reset_count + self.peak_blocked_frame_count
+        self.peak_reset_count + self.peak_blocked_frame_count
     }
 
     fn record_input(&mut self, header: FrameHeader) {
@@ -54,6 +60,16 @@ impl FrameCounts {
             *count += 1;
             self.peak_blocked_frame_count = self.peak_blocked_frame_count.max(*count);
         }
+    }
+
+    fn record_reset(&mut self, now: Instant) {
+        let age = now - *self.reset_window_start.get_or_insert(now);
+        if age >= RESET_WINDOW {
+            self.reset_counts = [self.reset_counts[1], 0];
+            self.reset_window_start = Some(now);
+        }
+        self.reset_counts[1] += 1;
+        self.peak_reset_count = self.peak_reset_count.max(self.reset_counts.iter().sum());
     }
 
     fn record_write(&mut self, is_blocked: bool) {
@@ -150,7 +166,9 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for ScannedStream<'_, T> {
         match result {
             Poll::Ready(Ok(size_bytes)) => {
                 self.output.scan_bytes(&buffer[..size_bytes], |header| {
-                    counts.reset_count += usize::from(header.kind == RST_STREAM);
+                    if header.kind == RST_STREAM {
+                        counts.record_reset(Instant::now());
+                    }
                 })
             }
             _ => counts.record_write(true),
