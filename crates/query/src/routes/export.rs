@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ServiceState;
-use super::parameters::{Parameters, build_bad_request};
+use super::parameters::{Parameters, build_bad_request, validate_prefix};
 use super::values::{take_search, take_selection};
 use crate::TokenScope;
 use crate::export::{Breakdown, ExportFormat, ExportOptions, Labels, start_export};
@@ -43,6 +43,10 @@ pub async fn get_export(
     let mut options = take_options(&mut parameters, source.metric().attributes())?;
     let allows_incomplete = parameters.take_value("allow_incomplete")?.unwrap_or(false);
     parameters.refuse_remaining()?;
+    let prefix = breakdown_query
+        .as_ref()
+        .map_or(&options.prefix, |(selection, _)| &selection.prefix);
+    validate_prefix(&services, &source, prefix).await?;
     let summary = source.epoch.summary;
     if summary.is_incomplete && !allows_incomplete {
         let detail = format!(

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use asterism_http::{Problem, StatusCode, read_body};
 use asterism_protocol::Attribute;
+use asterism_shard::row_key;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
@@ -15,6 +16,8 @@ use serde::de::DeserializeOwned;
 use super::Services;
 use crate::TokenScope;
 use crate::documents::EpochSelector;
+use crate::error::QueryError;
+use crate::scan::sum_rows;
 use crate::source::{
     EpochSource, MetricSource, fetch_epoch_list, get_ready_view, is_epoch_change_due,
 };
@@ -23,6 +26,29 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 
 pub fn build_bad_request(detail: impl Into<String>) -> Problem {
     Problem::new(StatusCode::BAD_REQUEST, detail)
+}
+
+/// Like [`validate_value`], but accepts a published value, which modified clients can make any text.
+pub async fn validate_prefix(
+    services: &Services,
+    source: &MetricSource,
+    prefix: &[String],
+) -> Result<(), Problem> {
+    for (index, value) in prefix.iter().enumerate() {
+        if let Err(problem) = validate_value("prefix", &source.metric().attributes()[index], value)
+        {
+            let keys =
+                row_key::build_descendant_range(source.metric_index, index + 1, &prefix[..=index]);
+            let epoch = source.epoch.clone();
+            let scan = services
+                .rankings
+                .scan_pool
+                .spawn_scan(move || sum_rows(&epoch, keys))
+                .await?;
+            scan.await.map_err(QueryError::from)??.ok_or(problem)?;
+        }
+    }
+    Ok(())
 }
 
 /// A numeric attribute's values are bucket labels, so any other text would look like an unpublished value.
@@ -93,9 +119,6 @@ impl Parameters {
                 "parameter prefix has {} values, expected at most {max_count} for this metric",
                 prefix.len()
             )));
-        }
-        for (attribute, value) in attributes.iter().zip(&prefix) {
-            validate_value("prefix", attribute, value)?;
         }
         Ok(prefix)
     }

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::parameters::{Parameters, build_bad_request, validate_value};
+use super::parameters::{Parameters, build_bad_request, validate_prefix, validate_value};
 use super::values::{take_max_age, take_selection};
 use super::{ServiceState, Services};
 use crate::TokenScope;
@@ -38,6 +38,7 @@ pub async fn get_trend(
     let values = parameters.take_list("value");
     let allows_unavailable = parameters.take_value("allow_unavailable")?.unwrap_or(false);
     parameters.refuse_remaining()?;
+    validate_prefix(&services, &source, &selection.prefix).await?;
     if !(1..=MAX_TREND_VALUE_COUNT).contains(&values.len()) {
         return Err(build_bad_request(format!(
             "parameter value has {} values, expected 1 to {MAX_TREND_VALUE_COUNT}",

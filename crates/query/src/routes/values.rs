@@ -7,7 +7,7 @@ use asterism_protocol::Metric;
 use axum::Json;
 use axum::extract::State;
 
-use super::parameters::{Parameters, build_bad_request};
+use super::parameters::{Parameters, build_bad_request, validate_prefix};
 use super::{ServiceState, Services};
 use crate::TokenScope;
 use crate::documents::{ValueCount, ValuesPage};
@@ -88,6 +88,7 @@ async fn read_page(
             .map(|cursor| cursor.snapshot_version),
     };
     parameters.refuse_remaining()?;
+    validate_prefix(services, &request.source, &request.selection.prefix).await?;
     if let Some(cursor) = &request.cursor
         && cursor.query_digest != Cursor::digest_query(&request.source, &request.selection)
     {

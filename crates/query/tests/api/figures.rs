@@ -521,6 +521,10 @@ async fn number_in_place_of_a_bucket_label_is_refused() {
     }
     for route in [
         "trend?value=published",
+        "values?prefix=published",
+        "breakdown?prefix=published&attribute=version",
+        "trend?prefix=published&value=44",
+        "export?prefix=published",
         "trend?value=[40,50)&value=<0&value=>=100",
         "trend?prefix=[40,50)&value=44",
         "trend?attribute=version&value=44",
