@@ -117,7 +117,12 @@ impl CsvFile {
         );
         for delimiter in DELIMITERS.map(char::from) {
             let has_outer_delimiter = |cells: &Vec<String>| {
-                let text = cells.concat();
+                // A cell such as `|a|` has these characters as part of its text.
+                let text = String::from_iter(cells.iter().map(|cell| {
+                    let inner = cell.trim().strip_prefix(delimiter);
+                    let inner = inner.and_then(|inner| inner.strip_suffix(delimiter));
+                    inner.filter(|inner| !is_blank(inner)).unwrap_or(cell)
+                }));
                 text.trim().trim_matches(delimiter) != text.trim()
             };
             ensure!(

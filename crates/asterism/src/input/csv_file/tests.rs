@@ -27,6 +27,8 @@ fn saved_variants_give_the_same_rows() {
         "Weekly export,,\n,,\nlocale,note,client-id,\né,x,1,\nb,y,2,\n",
         "client_id, \"locale\"\n1, é \n2, \"b\"\n",
         "client_id,locale,\n1,é,x\n2,b,x\n",
+        "client_id,locale,|tags|\n1,é,|x|\n2,b,|x|y|\n",
+        "|tags|,client_id,locale\n|x|,1,é\n|x|y|,2,b\n",
         "client_id|locale\r1|é\rclient_id|locale\r2|b\r",
     ];
     for contents in variants.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
