@@ -34,8 +34,8 @@ export class Client {
    */
   static async open(options: ClientOptions): Promise<Client> {
     const client = new Client(resolveConfig(options));
-    // Saves a new, migrated or damaged state in the current format.
-    await client.stored.updateState(() => undefined);
+    // This also saves a new, migrated or damaged state in the current format.
+    await client.stored.updateState((state) => state.resumeDrops());
     return client;
   }
 

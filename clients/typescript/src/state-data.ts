@@ -1,5 +1,7 @@
 /** The persistent state as it is stored in JSON. Byte strings are hexadecimal. */
 
+import type { DroppedMeasurement } from "./config.js";
+
 export interface StateData {
   /**
    * The pinned epochs of each schedule that a collector has confirmed, by `Schedule.numbering`.
@@ -17,6 +19,8 @@ export interface StateData {
   activeStandbyKey?: string;
   /** By `Config.budgetKey`. Releases up to 0.3.0 had one for each `Schedule.numbering`. */
   sessionBudgets?: Partial<Record<string, SessionBudget>>;
+  /** The drops of each update, by a random ID, until `onDrop` has received them. */
+  unreportedDrops?: Record<string, DroppedMeasurement[]>;
 }
 
 /** All times are on the local clock. Its errors affect the predictions, but not the count. */

@@ -65,6 +65,7 @@ export class State {
     this.data.isDisabled = true;
     this.data.entries = [];
     delete this.data.sessionBudgets;
+    delete this.data.unreportedDrops;
     for (const epochs of Object.values(this.data.epochsByNumbering)) {
       epochs?.splice(0, epochs.length - 1);
       delete epochs?.[0].secrets;
@@ -74,6 +75,19 @@ export class State {
   enable(): void {
     this.data.isDisabled = false;
     this.data.enableCount = (this.data.enableCount ?? 0) + 1;
+  }
+
+  /** Adds to `drops` those that an earlier process may not have reported. */
+  resumeDrops(): void {
+    for (const drop of Object.values(this.data.unreportedDrops ?? {}).flat()) this.drops.push(drop);
+    delete this.data.unreportedDrops;
+  }
+
+  forgetDrops(updateId: string): void {
+    const others = Object.entries(this.data.unreportedDrops ?? {}).filter(
+      ([id]) => id !== updateId,
+    );
+    this.data.unreportedDrops = others.length > 0 ? Object.fromEntries(others) : undefined;
   }
 
   createOptOut(): OptOut {

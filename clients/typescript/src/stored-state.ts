@@ -1,6 +1,6 @@
 /** Transactions on the state, and its stored format `VERSION:SHA256:JSON`. */
 
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Config } from "./config.js";
 import { ClientError, convertError } from "./errors.js";
 import { hashParts } from "./protocol/encoding.js";
@@ -74,6 +74,7 @@ export class StoredState {
     let isLost!: boolean;
     let applied: typeof this.unsaved;
     let removedIds: string[] = [];
+    const updateId = bytesToHex(randomBytes(8));
     try {
       await this.config.store.updateState((text) => {
         const decoded = decodeState(text, this.config);
@@ -83,6 +84,7 @@ export class StoredState {
         removedIds = [...this.retractedIds];
         state = this.createState(data);
         output = applyTransition(state);
+        if (state.drops.length > 0) (data.unreportedDrops ??= {})[updateId] = state.drops;
         const json = JSON.stringify(data);
         return `${STATE_VERSION}:${computeChecksum(STATE_VERSION, json)}:${json}`;
       });
@@ -93,6 +95,9 @@ export class StoredState {
     for (const id of removedIds) this.retractedIds.delete(id);
     if (isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
     for (const drop of state.drops) this.config.onDrop(drop);
+    // After a failure, the next start repeats these drops.
+    if (state.drops.length > 0)
+      await this.updateState((next) => next.forgetDrops(updateId)).catch(() => undefined);
     return output;
   }
 

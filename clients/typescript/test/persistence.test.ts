@@ -55,6 +55,19 @@ test("a rejected record is not sent if its retraction fails too", async () => {
   assert.deepEqual(mock.listEpochs(), [100]);
 });
 
+test("a drop is reported at the next start after a crash in its write", async () => {
+  const mock = new Mock();
+  await (await mock.openClient()).record("m0", ["es"]);
+  mock.trueMs += 30 * DAY_MS;
+  let stateAtCrash: string | undefined;
+  await mock.drainClient(await mock.openClient({ onDrop: () => (stateAtCrash = mock.state) }));
+  await mock.openClient();
+  assert.deepEqual(mock.drops, []);
+  mock.state = stateAtCrash;
+  for (let index = 0; index < 2; index++) await mock.openClient();
+  assert.deepEqual(mock.drops, [{ metricName: "m0", reason: "expired" }]);
+});
+
 test("a restored backup repeats the same share", async () => {
   const mock = new Mock();
   await mock.deliverValue("de");
