@@ -207,6 +207,24 @@ async fn relay_with_a_slow_clock_moves_no_measurement_to_the_previous_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replica_that_answers_after_two_seconds_overrules_a_relay_with_a_slow_clock() {
+    let (relays, mut config) = (MockRelays::new(), create_relay_config());
+    let urls = (0..2).map(|index| format!("https://randomness-{index}.invalid"));
+    config.randomness_urls = urls.collect();
+    let client = relays.open_client(config, &MemoryStore::default());
+    client.record("m0", &FIRST_VALUES).unwrap();
+    client.flush().await;
+    sleep(6 * DAY + 20 * SECOND).await;
+    relays.lock().configuration_ms = Some(EpochSchedule::default().start_ms(Epoch(101)) - 1);
+    relays.lock().faults = [("/keys", Fault::Frozen), ("/keys", Fault::Slow)].into();
+    client.record("m0", &FIRST_VALUES).unwrap();
+    timeout(60 * SECOND, client.flush()).await.ok();
+    relays.lock().configuration_ms = None;
+    timeout(DAY, client.flush()).await.unwrap();
+    assert_eq!(relays.mock.list_epochs(), [100, 101]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn local_clock_in_the_next_epoch_blocks_no_session() {
     for fault in [None, Some(Fault::Frozen), Some(Fault::FailedHandshake)] {
         let relays = MockRelays::new();
