@@ -80,7 +80,9 @@ impl Gateways {
         }
         let next_step = match needs_restart {
             true => "Restart one relay at a time, and wait until its /healthz answers 200.",
-            false => "They need no restart.",
+            false => {
+                "They need a restart only if they have had none since relay.gateway_urls last changed."
+            }
         };
         eprintln!("Updated each relay-N. Copy its files to relays on other machines. {next_step}");
         Ok(())
