@@ -84,6 +84,8 @@ export interface Entry {
   recordedMs: number;
   /** An epoch that had started at the recording: the pinned one, or one that was verified later. */
   recordedEpoch?: number;
+  /** The client that recorded it has a session budget, so it may be deferred. */
+  isDeferrable?: boolean;
   /** That of the client that recorded it. */
   instanceId?: number;
   /** For a metric with one value per epoch, that client's `performance.now()` at the recording. */

@@ -136,6 +136,7 @@ export class State {
       numbering: this.numbering,
       recordedMs: nowMs,
       recordedEpoch: this.getPinnedEpoch(),
+      isDeferrable: this.config.hasSessionBudget,
       instanceId: this.config.instanceId,
       uptimeMs: metric.mode === "all_values" ? undefined : performance.now(),
       values,
@@ -495,7 +496,7 @@ export class State {
     const schedule = parseNumbering(entry.numbering ?? this.numbering);
     // The client had already had a session in the epoch of the recording.
     const isDeferred =
-      this.config.hasSessionBudget &&
+      (entry.isDeferrable === true || this.config.hasSessionBudget) &&
       schedule.getEpoch(entry.recordedMs) <= (entry.recordedEpoch ?? -1);
     const maxAgeMs = schedule.lengthS * 1000 * (isDeferred ? DEFERRED_EPOCH_COUNT : 1);
     return entry.epoch === undefined && (this.getAgeMs(entry) ?? 0) > maxAgeMs;

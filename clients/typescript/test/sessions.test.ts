@@ -79,6 +79,16 @@ test("only a deferred measurement is kept for five epochs", async () => {
   }
 });
 
+test("a page without a session budget keeps another page's deferred measurement", async () => {
+  const mock = new MockRelays();
+  const client = await mock.openClient(OPTIONS);
+  await mock.deliverValue("es", client);
+  await client.record("m0", ["es"]);
+  mock.trueMs += 8 * DAY_MS;
+  await (await mock.openClient({ maxSendDelayMs: 0, metrics: METRICS.slice(1) })).processPending();
+  assert.equal((await client.processPending()).acknowledgedCount, 1);
+});
+
 test("an epoch has 8 sessions, however often the application records and restarts", async () => {
   for (const isRestarting of [false, true]) {
     const mock = Object.assign(new MockRelays(), { trueMs: SCHEDULE.getStartMs(100) });

@@ -164,7 +164,8 @@ impl State {
     pub fn expire_inactive_partitions(&mut self, now_ms: u64, drops: &mut Drops) {
         for (numbering, partition) in &mut self.inactive {
             partition.expire_secrets(now_ms);
-            partition.expire_measurements(*numbering, false, None, now_ms, drops);
+            let has_budget = partition.session_budget.is_some();
+            partition.expire_measurements(*numbering, has_budget, None, now_ms, drops);
         }
         self.inactive.retain(|_, partition| !partition.is_empty());
     }

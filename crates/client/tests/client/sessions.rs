@@ -108,6 +108,23 @@ async fn only_a_deferred_measurement_is_kept_for_five_epochs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn client_with_another_schedule_keeps_a_deferred_measurement() {
+    let (relays, store) = (MockRelays::new(), MemoryStore::default());
+    let client = relays.open_client(create_relay_config(), &store);
+    client.record("m0", &VALUES).unwrap();
+    run_session(&client, 10 * SECOND).await;
+    client.record("m0", &VALUES).unwrap();
+    drop(client);
+    sleep(8 * DAY).await;
+    let mut other_config = create_relay_config();
+    other_config.schedule.length_s *= 2;
+    for config in [other_config, create_relay_config()] {
+        run_session(&relays.open_client(config, &store), 10 * SECOND).await;
+    }
+    assert_eq!(relays.mock.list_epochs(), [100, 101]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn epoch_has_8_sessions_however_often_the_application_records_and_restarts() {
     for (run_minutes, error_hours) in [(20, 0), (10_080, 0), (20, 77), (10_080, -1000)] {
         let (relays, store) = (MockRelays::new(), MemoryStore::default());
