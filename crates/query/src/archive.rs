@@ -2,6 +2,7 @@
 //!
 //! An epoch is `EPOCH/METRIC.FORMAT` for each metric, then `EPOCH/manifest.json`. Each object
 //! appears atomically and has the same content on every node, so nodes need no coordination.
+//! If `EPOCH/` has results that an incomplete epoch lacks, that epoch is in `EPOCH/_remaining/`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use asterism_protocol::Metric;
-use futures::TryStreamExt;
+use aws_lc_rs::digest;
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
@@ -27,6 +30,8 @@ use crate::{ArchiveConfig, ExportFormat, S3Config};
 
 const MANIFEST_VERSION: u32 = 1;
 const MANIFEST_NAME: &str = "manifest.json";
+/// Readers of Parquet datasets skip a directory whose name starts with an underscore.
+const REMAINING_DIRECTORY: &str = "_remaining";
 /// An empty object that tests the permissions.
 const PROBE_NAME: &str = ".access-check";
 const CONCURRENT_PART_COUNT: usize = 2;
@@ -36,6 +41,15 @@ pub struct Archive {
     store: Arc<dyn ObjectStore>,
     format: ExportFormat,
     scan_pool: ScanPool,
+}
+
+/// What a directory of the archive holds, relative to the cluster's results of an epoch.
+enum DirectoryState {
+    NoManifest,
+    Outdated,
+    Current,
+    /// It has results that the incomplete epoch lacks, and may be their only copy.
+    HasOtherResults,
 }
 
 /// The part of a manifest that every version has.
@@ -97,8 +111,7 @@ impl Archive {
         })
     }
 
-    /// Fails unless a file can be written. A node calls it at its start for a directory, but not for
-    /// S3, whose outage must not stop the node.
+    /// Fails unless a file can be written.
     pub async fn check_write_access(&self) -> Result<()> {
         let path = Path::from(PROBE_NAME);
         self.store.put(&path, "".into()).await?;
@@ -110,12 +123,26 @@ impl Archive {
     /// Returns once the archive holds all of the closed epoch, writing it unless it already does.
     pub async fn store_epoch(&self, source: &EpochSource) -> Result<()> {
         let epoch = source.read_document().await?;
-        if self.contains_epoch(source, &epoch).await? {
-            return Ok(());
+        let mut directory = Path::from(source.summary.epoch.to_string());
+        // After a recovery, the archive may have the smaller of an epoch's two closes.
+        let has_two_closes = source.restored_shard_count.is_some();
+        let mut state =
+            (self.compare_directory(&directory, source, &epoch, has_two_closes)).await?;
+        if let DirectoryState::HasOtherResults = state {
+            // Those may be another cluster's, so they do not replace the results of this one.
+            directory = build_path(&directory, REMAINING_DIRECTORY);
+            state = (self.compare_directory(&directory, source, &epoch, true)).await?;
+        }
+        match state {
+            DirectoryState::Current | DirectoryState::HasOtherResults => return Ok(()),
+            DirectoryState::NoManifest if epoch.summary.is_incomplete => {
+                self.check_unlisted_files(&directory, source).await?;
+            }
+            DirectoryState::NoManifest | DirectoryState::Outdated => {}
         }
         let mut files = Vec::new();
         for metric_source in source.list_metrics() {
-            files.push(self.store_metric(metric_source).await?);
+            files.push(self.store_metric(&directory, metric_source).await?);
         }
         let manifest = serde_json::to_vec_pretty(&Manifest {
             version: MANIFEST_VERSION,
@@ -124,17 +151,44 @@ impl Archive {
             files,
         })?;
         self.store
-            .put(&build_path(source, MANIFEST_NAME), manifest.into())
+            .put(&build_path(&directory, MANIFEST_NAME), manifest.into())
             .await?;
-        tracing::info!(epoch = source.summary.epoch.0, "archived the epoch");
+        tracing::info!(epoch = source.summary.epoch.0, %directory, "archived the epoch");
         Ok(())
     }
 
-    /// Returns whether the manifest is up to date and each of its files has the listed size.
-    async fn contains_epoch(&self, source: &EpochSource, expected: &EpochDocument) -> Result<bool> {
-        let path = build_path(source, MANIFEST_NAME);
+    /// Fails if a write to `directory` would change a file. Without a manifest, nothing shows whether
+    /// that file has results that the cluster has lost.
+    async fn check_unlisted_files(&self, directory: &Path, source: &EpochSource) -> Result<()> {
+        for source in source.list_metrics() {
+            let path = build_path(directory, &self.format_file_name(source.metric()));
+            if self.find_size(&path).await?.is_none() {
+                continue;
+            }
+            let archived = hash_chunks(self.store.get(&path).await?.into_stream()).await?;
+            let chunks =
+                start_export(&self.scan_pool, source, self.create_export_options()).await?;
+            ensure!(
+                archived.as_ref() == hash_chunks(chunks).await?.as_ref(),
+                "{path} has no manifest, and may have results that the cluster has lost; restore \
+                 {MANIFEST_NAME}, or move the epoch's files away to archive the remaining results"
+            );
+        }
+        Ok(())
+    }
+
+    /// Compares the manifest with `expected`, and each of its files with the listed size. Lower totals
+    /// in the manifest are an error unless `may_have_grown` is set.
+    async fn compare_directory(
+        &self,
+        directory: &Path,
+        source: &EpochSource,
+        expected: &EpochDocument,
+        may_have_grown: bool,
+    ) -> Result<DirectoryState> {
+        let path = build_path(directory, MANIFEST_NAME);
         if self.find_size(&path).await?.is_none() {
-            return Ok(false);
+            return Ok(DirectoryState::NoManifest);
         }
         let bytes = (async { self.store.get(&path).await?.bytes().await }.await)
             .with_context(|| format!("{path} exists, but cannot be read"))?;
@@ -146,7 +200,7 @@ impl Archive {
             "{path} has version {version}, expected {MANIFEST_VERSION}"
         );
         let manifest: Manifest = serde_json::from_slice(&bytes).with_context(describe_damage)?;
-        let damaged_path = self.find_damaged_file(source, &manifest.files).await?;
+        let damaged_path = self.find_damaged_file(directory, &manifest.files).await?;
         let mut archived = manifest.epoch;
         if archived.summary.is_incomplete {
             // Release 0.3.0 archived the counter of a stopped epoch instead of this sum.
@@ -161,7 +215,7 @@ impl Archive {
                 || self.has_lost_metric(source, &manifest.files).await?)
         {
             return match damaged_path {
-                None => Ok(true),
+                None => Ok(DirectoryState::HasOtherResults),
                 Some(damaged_path) => bail!(
                     "{damaged_path} is missing or has another size, and the cluster has lost \
                      results that {path} lists; restore the file, or move the epoch's files away \
@@ -171,16 +225,17 @@ impl Archive {
         }
         // An epoch can become incomplete after its close. Another node may know that first.
         let was_incomplete = std::mem::replace(&mut archived.summary.is_incomplete, is_incomplete);
-        // After a recovery, the archive may have the smaller of an epoch's two closes.
-        let has_two_closes = source.restored_shard_count.is_some();
-        if has_two_closes && archived.summary == expected.summary && archived != *expected {
-            return Ok(false);
+        if may_have_grown && archived.summary == expected.summary && archived != *expected {
+            return Ok(DirectoryState::Outdated);
         }
         ensure!(
             archived == *expected,
             "{path} describes other results; each cluster needs its own archive location"
         );
-        Ok(manifest.has_labels && (was_incomplete || !is_incomplete) && damaged_path.is_none())
+        match manifest.has_labels && (was_incomplete || !is_incomplete) && damaged_path.is_none() {
+            true => Ok(DirectoryState::Current),
+            false => Ok(DirectoryState::Outdated),
+        }
     }
 
     /// Returns whether one of `files` has reports that `source` lacks. The epoch's totals may not show
@@ -217,6 +272,10 @@ impl Archive {
         Ok(size_bytes)
     }
 
+    fn format_file_name(&self, metric: &Metric) -> String {
+        format!("{}.{}", metric.name(), self.format.extension())
+    }
+
     fn create_export_options(&self) -> ExportOptions {
         ExportOptions {
             has_label_columns: true,
@@ -226,11 +285,11 @@ impl Archive {
 
     async fn find_damaged_file(
         &self,
-        source: &EpochSource,
+        directory: &Path,
         files: &[ArchivedFile],
     ) -> Result<Option<Path>> {
         for file in files {
-            let path = build_path(source, &file.name);
+            let path = build_path(directory, &file.name);
             if self.find_size(&path).await? != Some(file.size_bytes) {
                 return Ok(Some(path));
             }
@@ -258,10 +317,10 @@ impl Archive {
         }
     }
 
-    async fn store_metric(&self, source: MetricSource) -> Result<ArchivedFile> {
+    async fn store_metric(&self, directory: &Path, source: MetricSource) -> Result<ArchivedFile> {
         let metric = source.metric().clone();
-        let name = format!("{}.{}", metric.name(), self.format.extension());
-        let mut writer = BufWriter::new(self.store.clone(), build_path(&source.epoch, &name))
+        let name = self.format_file_name(&metric);
+        let mut writer = BufWriter::new(self.store.clone(), build_path(directory, &name))
             .with_max_concurrency(CONCURRENT_PART_COUNT);
         let reports = source.read_reports().await?;
         let options = self.create_export_options();
@@ -289,8 +348,18 @@ impl Archive {
     }
 }
 
-fn build_path(source: &EpochSource, name: &str) -> Path {
-    Path::from_iter([source.summary.epoch.to_string().as_str(), name])
+fn build_path(directory: &Path, name: &str) -> Path {
+    Path::from_iter(directory.parts().chain([name.into()]))
+}
+
+async fn hash_chunks<E>(
+    mut chunks: impl Stream<Item = Result<Bytes, E>> + Unpin,
+) -> Result<digest::Digest, E> {
+    let mut context = digest::Context::new(&digest::SHA256);
+    while let Some(chunk) = chunks.try_next().await? {
+        context.update(&chunk);
+    }
+    Ok(context.finish())
 }
 
 async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {

@@ -45,6 +45,7 @@ pub struct Retention {
 struct Progress {
     archived: BTreeSet<(Epoch, ResultVersion)>,
     is_failing: bool,
+    is_directory_unwritable: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -74,16 +75,11 @@ impl Retention {
             "operator.retention_epochs would delete results that may be in no archive; set \
              operator.archive on this node, or operator.allow_unarchived_expiry = true"
         );
-        if let Some(archive) = &config.archive {
-            let store = Archive::open(archive).await?;
-            if let Some(directory) = &archive.directory {
-                store.check_write_access().await.with_context(|| {
-                    format!(
-                        "cannot write to operator.archive.directory {}",
-                        directory.display()
-                    )
-                })?;
-            }
+        // Invalid settings stop the node, but an outage of the directory or of S3 must not.
+        if let Some(archive) = &config.archive
+            && (archive.directory.is_none() || archive.s3.is_some())
+        {
+            Archive::open(archive).await?;
         }
         Ok(Self {
             cluster,
@@ -115,8 +111,27 @@ impl Retention {
         };
         tokio::select! {
             () = report_closes => {}
-            () = self.apply_settings() => {}
+            _ = async { tokio::join!(self.apply_settings(), self.probe_directory()) } => {}
         }
+    }
+
+    /// Reports `archive_failing` until the directory has accepted a write, so that a wrong path or
+    /// permission shows before the next close.
+    async fn probe_directory(&self) {
+        let Some(config) = &self.archive else { return };
+        let Some(directory) = &config.directory else {
+            return;
+        };
+        let check_access = async || Archive::open(config).await?.check_write_access().await;
+        let mut retry_delay = MIN_RETRY_DELAY;
+        while let Err(error) = check_access().await {
+            let path = directory.display();
+            tracing::warn!("cannot write to operator.archive.directory {path}: {error:#}");
+            self.update_progress(|progress| progress.is_directory_unwritable = true);
+            tokio::time::sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+        }
+        self.update_progress(|progress| progress.is_directory_unwritable = false);
     }
 
     async fn apply_settings(&self) {
@@ -206,11 +221,12 @@ impl Retention {
         versions.retain(|version| !progress.archived.contains(version));
         let epochs = Vec::from_iter(versions.into_iter().map(|(epoch, _)| epoch));
         self.pending_epoch_count.set(epochs.len() as i64);
-        let cause = match progress.is_failing {
+        let cause = match progress.is_failing || progress.is_directory_unwritable {
             true => Cause::new(CauseCode::ArchiveFailing, "A node fails to archive results"),
             false => Cause::new(CauseCode::ArchivePending, "A node is archiving results"),
         };
-        let causes = (!epochs.is_empty()).then(|| cause.with_epochs(epochs));
+        let has_cause = !epochs.is_empty() || progress.is_directory_unwritable;
+        let causes = has_cause.then(|| cause.with_epochs(epochs));
         self.cluster
             .report_causes(ARCHIVE_SERVICE, Vec::from_iter(causes));
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use asterism_cluster_api::{AdminCommand, EpochState};
+use asterism_cluster_api::{AdminCommand, CauseCode, EpochState};
 use asterism_protocol::{Attribute, Epoch, Metric};
 use parquet::file::reader::SerializedFileReader;
 use reqwest::{Method, Response};
@@ -30,6 +30,14 @@ async fn close_and_archive_epoch(fixture: &Fixture, epoch: u32) {
         .path()
         .join(format!("archive/{epoch}/manifest.json"));
     wait_until(async || path.exists()).await;
+}
+
+fn close_incomplete_epoch(fixture: &Fixture, epoch: u32) {
+    fixture.cluster.set_epoch_state(epoch, EpochState::Open);
+    fixture.cluster.update_view(|view| {
+        let record = view.epochs.get_mut(&Epoch(epoch)).unwrap();
+        (record.state, record.is_incomplete) = (EpochState::Closed, true);
+    });
 }
 
 pub async fn expire_results(fixture: &Fixture, epoch: u32) -> Response {
@@ -194,18 +202,79 @@ async fn unexpected_manifest_is_kept_and_prevents_expiry() {
 }
 
 #[tokio::test]
-async fn unwritable_directory_is_an_error_at_the_start() {
-    let directory = tempfile::tempdir().unwrap();
-    // Permission bits do not stop root, but a directory in the place of the written file does.
-    fs::create_dir(directory.path().join(".access-check")).unwrap();
-    let result = Fixture::start_with(&["a"], 1, |config| {
-        config.archive = serde_json::from_value(json!({"directory": directory.path()})).unwrap();
+async fn unwritable_directory_is_a_warning_until_it_is_repaired() {
+    // Permission bits do not stop root, but a file or directory with a needed name does.
+    for blocking_path in ["archive", "archive/.access-check/file"] {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, path) = (root.path().join("archive"), root.path().join(blocking_path));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "").unwrap();
+        let fixture = Fixture::start_with(&["a"], 1, |config| {
+            config.archive = serde_json::from_value(json!({"directory": directory})).unwrap();
+        });
+        let fixture = fixture.await.unwrap();
+        let has_warning = || {
+            let causes = fixture.cluster.causes.lock();
+            (causes.iter()).any(|cause| cause.has_code(CauseCode::ArchiveFailing))
+        };
+        wait_until(async || has_warning()).await;
+        fs::rename(&directory, root.path().join("moved")).unwrap();
+        wait_until(async || !has_warning()).await;
+    }
+}
+
+#[tokio::test]
+async fn incomplete_epoch_is_archived_beside_the_larger_one_of_another_cluster() {
+    let other_fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&other_fixture, 5).await;
+    let directory = other_fixture.directory.path().join("archive");
+    let fixture = Fixture::start_with(&["a", "b", "c"], 2, |config| {
+        config.archive = serde_json::from_value(json!({"directory": directory})).unwrap();
     });
-    let error = result.await.err().unwrap().to_string();
-    assert!(
-        error.contains("cannot write to operator.archive.directory"),
-        "{error}"
-    );
+    let fixture = fixture.await.unwrap();
+    fixture.cluster.add_row(5, 0, &["y"], (50, 60));
+    close_incomplete_epoch(&fixture, 5);
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    for (path, value, counts) in [
+        ("5/usage.parquet", "x", (50, 71)),
+        ("5/_remaining/usage.parquet", "y", (50, 60)),
+    ] {
+        let rows = parse_parquet(fs::read(directory.join(path)).expect(path).into());
+        assert_eq!(rows, [(vec![value.to_owned()], counts)]);
+    }
+}
+
+#[tokio::test]
+async fn incomplete_epoch_does_not_overwrite_files_whose_manifest_is_deleted() {
+    let fixture = start_with_archive(None).await;
+    fixture.cluster.add_row(5, 2, &["y"], (50, 60));
+    close_and_archive_epoch(&fixture, 5).await;
+    let directory = fixture.directory.path().join("archive/5");
+    let path = directory.join("usage.parquet");
+    let expected = fs::read(&path).unwrap();
+    fs::remove_file(directory.join("manifest.json")).unwrap();
+    fixture.cluster.update_view(|view| {
+        let record = view.epochs.get_mut(&Epoch(5)).unwrap();
+        (record.is_incomplete, record.shard_count) = (true, 2);
+    });
+    let response = expire_results(&fixture, 5).await;
+    assert!(fs::read(&path).unwrap() == expected);
+    assert_problem(response, 409, "5/usage.parquet has no manifest").await;
+
+    fs::rename(&directory, directory.with_file_name("moved")).unwrap();
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+}
+
+#[tokio::test]
+async fn interrupted_write_of_an_incomplete_epoch_is_repeated() {
+    let fixture = start_with_archive(None).await;
+    close_incomplete_epoch(&fixture, 5);
+    let path = fixture.directory.path().join("archive/5/manifest.json");
+    wait_until(async || path.exists()).await;
+    fs::remove_file(&path).unwrap();
+    fs::remove_file(path.with_file_name("unused.parquet")).unwrap();
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    assert!(path.exists());
 }
 
 #[tokio::test]
