@@ -12,6 +12,9 @@ use reqwest::{Method, StatusCode};
 
 use super::DirectoryArgument;
 use super::check_stop::check_stop;
+use crate::config::Config;
+use crate::files::{read_json_file, write_json_file};
+use crate::input::read_toml;
 use crate::operator_client::OperatorClient;
 use crate::setup::{
     Endpoint, Host, NodePlan, NodeRole, NodeTemplate, PortAllocator, layout, publish_gateways,
@@ -127,38 +130,91 @@ async fn accept_disk(directory: &Path, id: NodeId, is_confirmed: bool) -> Result
 async fn add_node(arguments: AddArguments) -> Result<()> {
     let directory = &arguments.cluster.directory;
     let mut file = ClusterFile::load(directory)?;
-    let template = NodeTemplate::load(directory)?;
     let client = OperatorClient::load(directory)?;
     let status = client.get_status().await?;
-    let members: Vec<_> = status.nodes.into_iter().map(|node| node.member).collect();
-    let plan = NodePlan {
-        id: status.next_node_id,
-        role: arguments.role,
-        endpoint: allocate_endpoint(&arguments, &file, &members)?,
-        zone: arguments.zone.unwrap_or_default(),
+    let pending_plan = find_pending_plan(&arguments, &file, &status)?;
+    let is_first_attempt = pending_plan.is_none();
+    let plan = match pending_plan {
+        Some(plan) => plan,
+        None => write_new_node(&arguments, &file, &status)?,
     };
     let (id, node_directory) = (plan.id, layout::get_node_directory(directory, plan.id));
-    let node_path = node_directory.display();
-    ensure!(
-        !node_directory.exists(),
-        "{node_path} already exists; delete it if `status` does not list node {id}"
-    );
-    template.write_node(directory, &plan, &members)?;
     match client.send_json(Method::POST, "/v1/nodes", &plan.to_member()).await {
-        Err(error) if error.is::<StatusError>() => {
+        Err(error) if error.is::<StatusError>() && is_first_attempt => {
             fs::remove_dir_all(&node_directory)?;
             return Err(error);
         }
-        result => result.with_context(|| format!("node {id} may or may not be registered; if `status` lists it, start it from {node_path}"))?,
+        result => result.with_context(|| format!("node {id} may or may not be registered; repeat this command with the same arguments"))?,
     }
     plan.add_urls(&mut file);
     save_cluster_file(directory, &file)?;
     publish_gateways(directory)?;
+    fs::remove_file(node_directory.join(layout::PENDING_MEMBER_FILE))?;
     print_line(format_args!(
         "Added node {id}. Start it on {} with: asterism serve --config {}",
         plan.endpoint.host,
         node_directory.join(layout::CONFIG_FILE).display()
     ))
+}
+
+/// Returns the node of an unfinished `node add` with the same host, zone and role.
+fn find_pending_plan(
+    arguments: &AddArguments,
+    file: &ClusterFile,
+    status: &ClusterStatus,
+) -> Result<Option<NodePlan>> {
+    for node_directory in layout::list_node_directories(&arguments.cluster.directory)? {
+        let path = node_directory.join(layout::PENDING_MEMBER_FILE);
+        if !path.exists() {
+            continue;
+        }
+        let member: Member = read_json_file(&path, layout::PENDING_MEMBER_FILE)?;
+        let mut plan = NodePlan::from_member(&member)
+            .with_context(|| format!("peer_address in {} is invalid", path.display()))?;
+        plan.endpoint.has_tls = file.ca_certificate.is_some() || !plan.endpoint.is_loopback();
+        let config: Config = read_toml(&node_directory.join(layout::CONFIG_FILE))?;
+        if config.collector.is_none() {
+            plan.role = NodeRole::Storage;
+        }
+        let is_removed = plan.id < status.next_node_id && find_member(status, plan.id).is_none();
+        if !is_removed
+            && plan.role == arguments.role
+            && plan.zone == arguments.zone.as_deref().unwrap_or_default()
+            && (arguments.host.as_ref()).map_or(plan.endpoint.is_loopback(), |host| {
+                *host == plan.endpoint.host
+            })
+        {
+            return Ok(Some(plan));
+        }
+    }
+    Ok(None)
+}
+
+fn write_new_node(
+    arguments: &AddArguments,
+    file: &ClusterFile,
+    status: &ClusterStatus,
+) -> Result<NodePlan> {
+    let directory = &arguments.cluster.directory;
+    let template = NodeTemplate::load(directory)?;
+    let members = Vec::from_iter(status.nodes.iter().map(|node| node.member.clone()));
+    let plan = NodePlan {
+        id: status.next_node_id,
+        role: arguments.role,
+        endpoint: allocate_endpoint(arguments, file, &members)?,
+        zone: arguments.zone.clone().unwrap_or_default(),
+    };
+    let node_directory = layout::get_node_directory(directory, plan.id);
+    ensure!(
+        !node_directory.exists(),
+        "{} already exists; delete it if `status` does not list node {}",
+        node_directory.display(),
+        plan.id
+    );
+    template.write_node(directory, &plan, &members)?;
+    let path = node_directory.join(layout::PENDING_MEMBER_FILE);
+    write_json_file(&path, &plan.to_member())?;
+    Ok(plan)
 }
 
 fn allocate_endpoint(

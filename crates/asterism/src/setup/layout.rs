@@ -30,6 +30,8 @@ pub const SUBMIT_DIRECTORY: &str = "submit";
 pub const SUBMIT_MARKER_FILE: &str = "submit.marker";
 
 pub const CONFIG_FILE: &str = "config.toml";
+/// Holds a node's `Member` until `node add` has registered it and recorded its URLs.
+pub const PENDING_MEMBER_FILE: &str = "pending-member.json";
 pub const LOG_FILE: &str = "serve.log";
 /// A certificate and its private key share one file, so that one rename replaces both.
 pub const IDENTITY_FILE: &str = "identity.pem";

@@ -79,14 +79,16 @@ impl NodePlan {
     }
 
     pub fn add_urls(&self, cluster: &mut ClusterFile) {
+        let add_url = |urls: &mut Vec<String>, port_offset| {
+            let url = self.endpoint.with_port_offset(port_offset).format_url();
+            if !urls.contains(&url) {
+                urls.push(url);
+            }
+        };
         if self.role != NodeRole::Storage {
-            cluster.collector_urls.push(self.endpoint.format_url());
+            add_url(&mut cluster.collector_urls, 0);
         }
-        cluster.operator_urls.push(
-            self.endpoint
-                .with_port_offset(OPERATOR_PORT_OFFSET)
-                .format_url(),
-        );
+        add_url(&mut cluster.operator_urls, OPERATOR_PORT_OFFSET);
     }
 }
 

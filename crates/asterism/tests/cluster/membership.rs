@@ -1,5 +1,8 @@
 //! `node add`, `node remove` and nodes with one role.
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
 use crate::harness::{Fleet, TestCluster, build_rows, wait_until_equal};
 
 #[tokio::test]
@@ -184,4 +187,64 @@ async fn recover_removes_only_the_urls_of_the_lost_nodes() {
     let new_file = cluster.load_file();
     assert_eq!(new_file.collector_urls, file.collector_urls[..1]);
     assert_eq!(new_file.operator_urls, file.operator_urls[..1]);
+}
+
+#[tokio::test]
+async fn repeated_node_add_completes_an_addition_that_was_not_recorded() {
+    let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1 --relays 0").await;
+    let directory = &cluster.directory;
+    let original_file = directory.read_file("cluster.json");
+    let node_url = cluster.load_file().operator_urls.remove(0);
+    let proxy_url = start_proxy_without_post_responses(&node_url).await;
+    directory.write_file(
+        "cluster.json",
+        &original_file.replace(&node_url, &proxy_url),
+    );
+    let line = "node add --role collector";
+    (directory.assert_failure(line, "may or may not be registered")).await;
+    (cluster.wait_for_field("/v1/status", "/nodes/1/member/id", 2)).await;
+
+    directory.write_file("cluster.json", &original_file);
+    for node_count in [2, 3] {
+        let output = directory.run_command(line).await;
+        assert!(
+            output.contains(&format!("Added node {node_count}.")),
+            "{output}"
+        );
+        let file = cluster.load_file();
+        assert_eq!(file.collector_urls.len(), node_count);
+        assert_eq!(file.operator_urls.len(), node_count);
+    }
+}
+
+/// Returns the URL of a proxy that closes a connection instead of forwarding the response to a POST.
+async fn start_proxy_without_post_responses(node_url: &str) -> String {
+    async fn forward_connection(mut client: TcpStream, address: String) -> std::io::Result<()> {
+        let mut node = TcpStream::connect(address).await?;
+        let (mut request, mut response, mut is_post) = ([0; 4096], [0; 4096], false);
+        loop {
+            tokio::select! {
+                size = client.read(&mut request) => match size? {
+                    0 => return Ok(()),
+                    size => {
+                        is_post |= request.starts_with(b"POST");
+                        node.write_all(&request[..size]).await?;
+                    }
+                },
+                size = node.read(&mut response) => match size? {
+                    size if size == 0 || is_post => return Ok(()),
+                    size => client.write_all(&response[..size]).await?,
+                },
+            }
+        }
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let address = node_url.trim_start_matches("http://").to_owned();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(forward_connection(client, address.clone()));
+        }
+    });
+    url
 }

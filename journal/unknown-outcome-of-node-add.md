@@ -1,0 +1,13 @@
+# `node add` could not be repeated
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Symptom.** The metadata group lost its majority during `node add`, and committed the entry later. The node never reached `cluster.json` or the relays, and a second `node add` created another node.
+
+**Cause.** The command recorded the URLs only after a successful response, and kept no record of the attempt.
+
+**Fix.** `node-N/pending-member.json` exists from before the request until the URLs are recorded. A `node add` with the same host, zone and role completes that node.
+
+**Test.** `repeated_node_add_completes_an_addition_that_was_not_recorded`.
+
+**Cost.** One temporary file.
