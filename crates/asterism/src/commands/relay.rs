@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use asterism_cluster_api::{RelayRole, RelayStatus};
 use asterism_deployment::{ClusterFile, get_response_status};
 use asterism_relay::{MixingConfig, RelayConfig, RelayError};
 use clap::{Args, Subcommand, value_parser};
@@ -269,6 +270,9 @@ async fn remove_member(directory: &Path, name: &str, is_forced: bool) -> Result<
         OperatorClient::load(directory)?,
         format!("/v1/relays/{name}"),
     );
+    if !is_forced {
+        check_remaining_relays(&client.get_status().await?.relays, name)?;
+    }
     let add_query = |request: RequestBuilder| request.query(&[("force", is_forced)]);
     client
         .send_request(Method::DELETE, &path, add_query)
@@ -281,6 +285,20 @@ async fn remove_member(directory: &Path, name: &str, is_forced: bool) -> Result<
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     print_line(format_args!("Removed {name}. Stop it, and erase its disk."))
+}
+
+/// Fails if the removal of `name` would leave a relay without a peer, which confirms no upload.
+fn check_remaining_relays(relays: &[RelayStatus], name: &str) -> Result<()> {
+    // A relay of release 0.2 is always `Joining`.
+    let is_active =
+        |relay: &&RelayStatus| matches!(relay.role, RelayRole::Member | RelayRole::Joining);
+    let names = Vec::from_iter((relays.iter().filter(is_active)).map(|relay| &*relay.report.name));
+    ensure!(
+        names.len() > 2 || !names.contains(&name),
+        "add a relay before removing this one, and start it: the relay count would be {}, expected at least 2, because each upload is stored on two",
+        names.len() - 1
+    );
+    Ok(())
 }
 
 fn parse_relay_name(text: &str) -> Result<String, RelayError> {

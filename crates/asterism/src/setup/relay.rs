@@ -46,6 +46,9 @@ pub struct RelayService {
     /// Absent if the relays use plain HTTP.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_certificate: Option<String>,
+    /// The cluster refuses the name of a removed relay, so an added one gets a higher number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    max_removed_number: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,6 +98,7 @@ impl RelayService {
         let service = Self {
             relays: Vec::from_iter((1..).zip(endpoints).map(RelayEntry::new)),
             public_urls: Vec::new(),
+            max_removed_number: None,
             ca_certificate: (authority.as_ref())
                 .map(|authority| authority.certificate_pem().to_owned()),
         };
@@ -225,7 +229,7 @@ impl RelayService {
         let template_directory = layout::get_relay_directory(directory, self.relays[0].number);
         let settings: Config = read_toml(&template_directory.join(layout::CONFIG_FILE))?;
         let last_number = self.relays.iter().map(|relay| relay.number).max();
-        let number = (last_number.unwrap_or(0) + 1..)
+        let number = (last_number.max(self.max_removed_number).unwrap_or(0) + 1..)
             .find(|&number| !layout::get_relay_directory(directory, number).exists())
             .expect("the range is unbounded");
         self.relays.push(RelayEntry::new((number, endpoint)));
@@ -254,6 +258,7 @@ impl RelayService {
 
     pub fn remove_relay(&mut self, directory: &Path, number: usize) -> Result<()> {
         self.relays.retain(|relay| relay.number != number);
+        self.max_removed_number = self.max_removed_number.max(Some(number));
         self.write_peer_urls(directory)?;
         retire_config(&layout::get_relay_directory(directory, number))
     }

@@ -357,3 +357,27 @@ async fn added_server_keeps_the_listener_settings_and_the_volume_of_the_others()
         assert!(!text.contains("/volume"), "{text}");
     }
 }
+
+#[tokio::test]
+async fn clusters_operator_cannot_remove_one_of_the_last_two_relays() {
+    let cluster = start_separate_relays().await;
+    let directory = &cluster.directory;
+    cluster.wait_for_relays(&[1, 2, 3]).await;
+    directory.run_command("relay remove 3").await;
+    (directory.assert_failure("relay remove 2", "add a relay before")).await;
+    cluster.wait_for_relays(&[1, 2]).await;
+    directory.run_command("relay remove 3").await;
+    directory.run_command("relay remove 2 --force").await;
+}
+
+#[tokio::test]
+async fn added_relay_does_not_get_the_name_of_a_removed_one() {
+    let directory = TestDirectory::new();
+    directory.initialize_cluster("--relays 3").await;
+    // Without this file, the directory is that of a separate relay operator.
+    std::fs::remove_file(directory.get_path("cluster.json")).unwrap();
+    directory.run_command("relay remove 3").await;
+    std::fs::remove_dir_all(directory.get_path("relay-3")).unwrap();
+    let output = directory.run_command("relay add").await;
+    assert!(output.contains("Added relay-4."), "{output}");
+}
