@@ -250,6 +250,64 @@ fn relay_that_was_down_is_no_witness_for_a_boot_beside_an_empty_disk() {
     }
 }
 
+#[test]
+fn restart_without_a_boot_beside_an_empty_disk_needs_a_collector_as_witness() {
+    for (relay_count, is_snapshot, downtime_ms) in [
+        (2, true, 2000),
+        (3, true, 12_000),
+        (2, false, 2000),
+        (3, false, 12_000),
+    ] {
+        let relays = RelayScenario {
+            relay_count,
+            data_loss: is_snapshot.then_some(DataLoss::RelayDisks),
+            ..FLEET
+        };
+        let mut simulation = start_fleet(50, 10, relays);
+        if relay_count == 3 {
+            simulation.kill_relay(RELAYS[2], 20_000);
+        }
+        simulation.run_for(10_000);
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        assert!(simulation.run_sessions(30, 50) > 20);
+        if is_snapshot {
+            simulation.stop_nodes(1000);
+            let host = simulation.get_relay_host(RELAYS[1]);
+            (host.disk, host.has_lost_data) = (snapshot, true);
+        }
+        simulation.kill_relay(RELAYS[1], 2000);
+        // Its first reports fail, so no later one may replace the version that the collectors know.
+        simulation.block_relay_links(RELAYS[1], 6000, |other| {
+            [f64::from(matches!(other, Address::Node(_))); 2]
+        });
+        simulation.erase_relay_disk(RELAYS[0], downtime_ms);
+        let expected = Vec::from_iter(is_snapshot.then_some(EPOCH));
+        assert_eq!(simulation.finish_relay_run(), expected);
+    }
+}
+
+/// See `journal/relay-rollback-without-a-boot.md`.
+#[test]
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() {
+    let relays = RelayScenario {
+        relay_count: 2,
+        data_loss: Some(DataLoss::RelayDisks),
+        ..FLEET
+    };
+    let mut simulation = start_fleet(50, 10, relays);
+    assert_eq!(simulation.run_sessions(30, 50), 30);
+    simulation.stop_nodes(1000);
+    // The disk is intact. This only permits its new ID.
+    simulation.get_relay_host(RELAYS[1]).has_lost_data = true;
+    simulation.kill_relay(RELAYS[1], 2000);
+    simulation.erase_relay_disk(RELAYS[0], 2000);
+    simulation.wait_for_first_close();
+    assert_eq!(simulation.count_waiting_reports(), 0);
+    let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
+    assert!(!is_marked, "a complete epoch is marked");
+}
+
 /// See `journal/moving-all-relays.md`.
 #[test]
 #[should_panic(expected = "a complete epoch is marked")]

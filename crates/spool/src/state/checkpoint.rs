@@ -52,7 +52,8 @@ impl Checkpoint {
         if can_write && (is_due || has_changed || is_failing) {
             if is_due {
                 self.next_save_ms = now_ms + SAVE_INTERVAL_MS;
-                context.record.disk.version += u64::from(super::polls::is_disk_checked(context));
+                context.record.disk.version +=
+                    u64::from(super::polls::may_advance_version(context));
             }
             (self.is_saving, self.started_number) = (true, self.started_number + 1);
             self.started_ms = now_ms;

@@ -35,6 +35,9 @@ pub(super) struct Context {
     pub saved_disk_version: u64,
     /// The version of a disk that may be old, until a witness confirms it. It is not published.
     pub unwitnessed_version: Option<u64>,
+    /// After a start without a boot, the index of the only neighbor that was running before it, until
+    /// that one answers with the same disk or the version is witnessed.
+    pub restart_witness_index: Option<usize>,
     /// From the latest directive, and true until the first.
     pub has_unrestored_epochs: bool,
     pub files: Files,
@@ -79,6 +82,7 @@ impl Context {
             record,
             saved_disk_version: 0,
             unwitnessed_version: None,
+            restart_witness_index: None,
             has_unrestored_epochs: true,
             files: Files::default(),
             receipts: Receipts::default(),
@@ -272,6 +276,7 @@ impl Context {
         self.unwitnessed_version.take_if(|&mut version| {
             (version.saturating_sub(max_lag).max(1)..=version).contains(&disk.version)
         });
+        (self.restart_witness_index).take_if(|_| self.unwitnessed_version.is_none());
         if disk.is_after(self.record.disk) {
             tracing::error!(
                 "the spool is an old copy; the peers' copies replace the missing files"
@@ -286,7 +291,7 @@ impl Context {
         (self.record.disk.disk_id, self.instance_id) = self.rng.random();
         (self.record.is_synchronized, self.record.membership) = (false, None);
         self.record.outage_ids.clear();
-        self.unwitnessed_version = None;
+        (self.unwitnessed_version, self.restart_witness_index) = (None, None);
     }
 
     pub fn fork_rng(&mut self) -> StdRng {

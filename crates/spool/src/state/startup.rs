@@ -131,6 +131,13 @@ pub(super) fn load_context(
     let record = &context.record;
     if let Some(membership) = &record.membership {
         context.peers.apply_membership(membership, now_ms);
+        // Some rollbacks leave the origin unchanged.
+        let mut names =
+            (membership.peers.iter()).filter(|&name| !record.outage_ids.contains_key(name));
+        if let (true, Some(name), None) = (record.is_synchronized, names.next(), names.next()) {
+            context.restart_witness_index = context.peers.find_neighbor(name);
+            context.unwitnessed_version = Some(record.disk.version);
+        }
     }
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new

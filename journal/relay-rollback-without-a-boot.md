@@ -1,0 +1,16 @@
+# A rollback without a boot needed no witness
+
+**Found by** a new run of the script for [a snapshot beside an empty disk](unwitnessed-relay-disk.md).
+
+**Symptom.** The same: 50 of 110 confirmed reports, without a mark. The snapshot was restored without a new mount of the volume.
+
+**Cause.** Only a boot needed a witness, and [a new mount namespace](restart-in-a-mount-namespace.md) no longer counts as one.
+
+**Fix.** After any start with only one running neighbor, the disk counts as old if that neighbor returns with another disk, and neither it nor a collector knows one of the last versions.
+The relay stays synchronized until then, so it still confirms uploads during an outage of the cluster.
+
+**Test.** `restart_without_a_boot_beside_an_empty_disk_needs_a_collector_as_witness` in `crates/fault-simulation/src/directed_tests/receipts.rs`.
+
+**Cost.** While only two relays run, a restart of one and of all collectors, together with the loss of the other's disk, marks the open epochs, even if they are complete:
+`known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`. So does a relay that had reached no collector before its restart.
+Such a rollback still goes unmarked if the epoch closes, or the relay starts again, before that neighbor returns.
