@@ -146,8 +146,7 @@ impl StoredNode {
         context: &mut Context,
         is_last_attempt: bool,
     ) -> Result<Self, NodeError> {
-        let root = Path::new("");
-        let inventory = Inventory::read_directory(disk, root).with_path(root)?;
+        let inventory = Inventory::read_disk(disk)?;
         let is_readable = |path: &PathBuf| {
             let result = disk.open_file(path);
             result.is_ok_and(|file| file.read_at(0, &mut [0]).is_ok())
@@ -159,7 +158,7 @@ impl StoredNode {
                     && error.get_unreadable_range().is_some()
                     && inventory.files.iter().any(is_readable)
         };
-        inventory.isolate_strays(disk).with_path(root)?;
+        inventory.isolate_strays(disk)?;
         let reserve_file = disk.open_file(Path::new(layout::RESERVE_FILE));
         let mut stored = Self {
             boot_id: context.rng.random(),

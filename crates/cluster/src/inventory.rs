@@ -3,10 +3,10 @@
 //! The node never opens a stray entry. It deletes one only together with a directory of its own,
 //! where it may be a copy of sealed data, and logs its path then.
 
-use std::io::{ErrorKind, Result};
+use std::io::{Error, ErrorKind, Result};
 use std::path::{Path, PathBuf};
 
-use asterism_storage::Disk;
+use asterism_storage::{Disk, StorageError};
 
 use crate::layout::{EntryType, get_entry_type};
 
@@ -20,16 +20,31 @@ pub(crate) struct Inventory {
 impl Inventory {
     pub fn read_directory(disk: &dyn Disk, directory: &Path) -> Result<Self> {
         let mut inventory = Self::default();
-        inventory.add_entry(disk, directory)?;
+        inventory
+            .add_entry(disk, directory)
+            .map_err(|(_, error)| error)?;
         Ok(inventory)
     }
 
-    fn add_entry(&mut self, disk: &dyn Disk, entry: &Path) -> Result<()> {
+    /// Reads the whole disk. The error names the directory that cannot be listed.
+    pub fn read_disk(disk: &dyn Disk) -> std::result::Result<Self, StorageError> {
+        let mut inventory = Self::default();
+        let result = inventory.add_entry(disk, Path::new(""));
+        result.map_err(|(path, error)| StorageError::io(path, error))?;
+        Ok(inventory)
+    }
+
+    fn add_entry(
+        &mut self,
+        disk: &dyn Disk,
+        entry: &Path,
+    ) -> std::result::Result<(), (PathBuf, Error)> {
         if get_entry_type(entry) == Some(EntryType::File) {
             self.files.push(entry.into());
             return Ok(());
         }
-        for name in disk.list_directory(entry)? {
+        let names = disk.list_directory(entry);
+        for name in names.map_err(|error| (entry.to_owned(), error))? {
             let path = entry.join(name);
             if get_entry_type(&path).is_some_and(|expected| may_have_type(disk, &path, expected)) {
                 self.add_entry(disk, &path)?;
@@ -41,7 +56,7 @@ impl Inventory {
     }
 
     /// Logs each stray entry, and renames those whose names the node needs.
-    pub fn isolate_strays(&self, disk: &dyn Disk) -> Result<()> {
+    pub fn isolate_strays(&self, disk: &dyn Disk) -> std::result::Result<(), StorageError> {
         for path in &self.strays {
             if get_entry_type(path).is_none() {
                 tracing::warn!(path = %path.display(), "ignoring a stray entry in the data directory");
@@ -52,7 +67,7 @@ impl Inventory {
                 new_path.add_extension("stray");
             }
             tracing::warn!(new_path = %new_path.display(), "renaming a stray entry whose name the node needs");
-            disk.rename(path, &new_path)?;
+            (disk.rename(path, &new_path)).map_err(|error| StorageError::io(path, error))?;
         }
         Ok(())
     }

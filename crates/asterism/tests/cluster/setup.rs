@@ -158,3 +158,15 @@ async fn init_refuses_definitions_above_the_response_limit_of_clients() {
     std::fs::write(directory.get_path("wide.toml"), String::from_iter(tables)).unwrap();
     (directory.assert_failure("init --directory out --metrics wide.toml", "bytes of JSON")).await;
 }
+
+#[tokio::test]
+async fn failed_start_names_the_directory_that_cannot_be_listed() {
+    let directory = TestDirectory::new();
+    directory.initialize_cluster("--relays 0").await;
+    let results_directory = directory.get_path("node-1/data/results");
+    std::fs::create_dir_all(&results_directory).unwrap();
+    // Permission bits do not stop root, but a symbolic link to itself does.
+    std::os::unix::fs::symlink("0", results_directory.join("0")).unwrap();
+    let line = "serve --config node-1/config.toml";
+    (directory.assert_failure(line, "I/O error on results/0:")).await;
+}
