@@ -54,7 +54,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     query.extend(arguments.cursor.map(|cursor| ("cursor", cursor)));
     let page: ValuesPage = client.get_json(&path, &query).await?;
     if arguments.json {
-        return print_json(&page);
+        print_json(&page)?;
     }
     ensure!(
         !page.is_reordered,
@@ -62,6 +62,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
          have that list, so some would be on no page; start again without --cursor, with a higher \
          --limit, or use `asterism export`"
     );
+    if arguments.json {
+        return Ok(());
+    }
 
     let histogram = page
         .histogram

@@ -181,5 +181,7 @@ async fn query_fails_if_the_list_of_its_cursor_was_reordered() {
     // The restart empties the node's cache of lists.
     cluster.kill_processes(&["node-1"]).await;
     cluster.start_missing_processes().await;
-    (cluster.directory.assert_failure(&command, "reordered")).await;
+    for command in [format!("{command} --json"), command] {
+        (cluster.directory.assert_failure(&command, "reordered")).await;
+    }
 }

@@ -150,7 +150,7 @@ fn is_formula(value: &str) -> bool {
     };
     let operators = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
     !is_negative_number
-        && (value.starts_with(['\t', '\r'])
+        && (value.trim_start_matches('\'').starts_with(['\t', '\r'])
             || value.trim_start_matches(is_skipped).starts_with(operators))
 }
 
@@ -192,6 +192,24 @@ mod tests {
     fn formula_after_a_quote_is_escaped() {
         // The quote is doubled, and a split at semicolons reads `""=1+1` as the cell `=1+1`.
         assert_eq!(escape_formulas("a;\"=1+1;"), "a;'\"=1+1;");
+    }
+
+    #[test]
+    fn distinct_values_remain_distinct() {
+        let mut originals = std::collections::HashMap::new();
+        let mut values = vec![String::new()];
+        for _ in 0..4 {
+            let append_characters = |value| {
+                "'\"\t\r\n;=-1x"
+                    .chars()
+                    .map(move |last| format!("{value}{last}"))
+            };
+            values = values.iter().flat_map(append_characters).collect();
+            for value in &values {
+                let other = originals.insert(escape_formulas(value).into_owned(), value.clone());
+                assert_eq!(other, None, "{value:?}");
+            }
+        }
     }
 
     #[test]
