@@ -17,6 +17,8 @@ use crate::tuning::HEARTBEAT_TICKS;
 
 /// Elections start after 1 to 2 s without a leader.
 pub(super) const ELECTION_TICKS: Range<usize> = 20..40;
+/// A vote takes two fsyncs in sequence, so the timeout doubles with each failed election, up to this factor.
+const MAX_ELECTION_BACKOFF: usize = 16;
 /// With the message size, this bounds what a follower's catch-up reads from disk at once.
 pub(super) const MAX_INFLIGHT_MESSAGE_COUNT: usize = 32;
 /// The minimum time between two appends that exceed a follower's window.
@@ -26,6 +28,8 @@ const RETRANSMISSION_TICKS: u32 = 10;
 pub(super) struct RaftGroup {
     node: RawNode<RaftLog>,
     election_timeout_ticks: usize,
+    /// The last term with a known leader, or that of the start.
+    last_leader_term: u64,
     /// By follower, the ticks until a heartbeat response may cause another append.
     retransmission_ticks: BTreeMap<u64, u32>,
 }
@@ -51,7 +55,7 @@ impl RaftGroup {
     ) -> raft::Result<Self> {
         let config = raft::Config {
             election_tick: ELECTION_TICKS.start,
-            max_election_tick: ELECTION_TICKS.end,
+            max_election_tick: ELECTION_TICKS.end * MAX_ELECTION_BACKOFF,
             heartbeat_tick: HEARTBEAT_TICKS as usize,
             applied: applied_index,
             max_size_per_msg: max_message_bytes,
@@ -63,8 +67,10 @@ impl RaftGroup {
             ..raft::Config::new(id.0)
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let node = RawNode::new(&config, log, &logger)?;
         Ok(Self {
-            node: RawNode::new(&config, log, &logger)?,
+            last_leader_term: node.raft.term,
+            node,
             election_timeout_ticks: 0,
             retransmission_ticks: BTreeMap::new(),
         })
@@ -116,7 +122,16 @@ impl RaftGroup {
         if raft.election_elapsed == 0 || self.election_timeout_ticks == 0 {
             self.election_timeout_ticks = rng.random_range(ELECTION_TICKS);
         }
-        raft.set_randomized_election_timeout(self.election_timeout_ticks);
+        if raft.leader_id != raft::INVALID_ID {
+            self.last_leader_term = raft.term;
+        }
+        // A pre-vote needs no fsync, and only one that reaches a majority starts a term.
+        let failure_count = match raft.state {
+            StateRole::PreCandidate => 0,
+            _ => (raft.term - self.last_leader_term).saturating_sub(1),
+        };
+        let exponent = failure_count.min(MAX_ELECTION_BACKOFF.ilog2().into());
+        raft.set_randomized_election_timeout(self.election_timeout_ticks << exponent);
         if may_elect {
             self.node.tick();
         }

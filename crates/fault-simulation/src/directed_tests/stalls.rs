@@ -1,11 +1,11 @@
 //! Jobs that do not end, on nodes that still send heartbeats.
 
 use asterism_cluster::{JobQueue, RaftGroupId};
-use asterism_cluster_api::{ClusterStatus, NodeFault, NodeId};
+use asterism_cluster_api::{ClusterStatus, EpochState, NodeFault, NodeId};
 
 use super::create_scenario;
 use crate::simulation::Simulation;
-use crate::start_simulation;
+use crate::{Profile, Scenario, start_simulation};
 
 fn list_leaders(status: &ClusterStatus) -> Vec<Option<NodeId>> {
     let shards = status.epochs[0].shards.iter();
@@ -50,5 +50,26 @@ fn stall_of_every_replica_moves_no_leadership_and_blames_no_disk() {
         let status = simulation.fetch_status().unwrap();
         assert_eq!(list_leaders(&status), expected);
         assert!(status.nodes.iter().all(|node| !node.is_disk_failing));
+    }
+}
+
+#[test]
+fn elections_complete_with_a_slow_fsync_in_every_majority() {
+    for slow_nodes in [&[2][..], &[1, 2, 3]] {
+        let mut simulation = Simulation::new(Scenario {
+            profile: Profile::Overlapping,
+            ..create_scenario(120, 1)
+        });
+        simulation.run_for(10_000);
+        if slow_nodes.len() == 1 {
+            simulation.inject_crash(NodeId(3), 1_000_000);
+        }
+        for &id in slow_nodes {
+            simulation.get_host_mut(NodeId(id)).get_job_delay_ms =
+                |queue| 2100 * u64::from(matches!(queue, JobQueue::Log(_)));
+        }
+        simulation.wait_for_status("epoch 1 is closed", 360_000, |status| {
+            (status.epochs.get(1)).is_some_and(|entry| entry.state == EpochState::Closed)
+        });
     }
 }
