@@ -27,6 +27,7 @@ impl Versioned for Message {
         match self {
             Self::Request(_, request) => request.get_required_version(),
             Self::Response(_, response) => response.get_required_version(),
+            Self::LinkProbe { .. } => FormatVersion::V4,
             Self::Ping(_)
             | Self::Forward { .. }
             | Self::Raft(..)

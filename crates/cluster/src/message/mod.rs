@@ -153,6 +153,11 @@ pub(crate) enum Message {
     },
     Request(u64, Request),
     Response(u64, Response),
+    /// Measures the round trip behind bulk data. `sent_ms` is on the clock of the requester.
+    LinkProbe {
+        sent_ms: u64,
+        is_reply: bool,
+    },
 }
 
 impl Message {
@@ -167,6 +172,7 @@ impl Message {
             Self::Batch { .. } | Self::Request(_, Request::Intake { .. }) => TrafficClass::Bulk,
             // The same exchange cuts a batch for the opposite channel, and they share its frame.
             Self::BatchAcknowledgement { .. } => TrafficClass::Bulk,
+            Self::LinkProbe { .. } => TrafficClass::Bulk,
             Self::Response(_, Response::Shard(_) | Response::Chunk(_) | Response::Recovery(_)) => {
                 TrafficClass::Transfer
             }
@@ -231,6 +237,9 @@ pub(crate) struct Ping {
     /// As in `report`, which only the members of the metadata group get.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub confirmed_ms: u64,
+    /// See [`crate::peers::PeerTable::slow_link_count`].
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub slow_link_count: u16,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

@@ -96,6 +96,9 @@ impl Node {
                         .rebuild_replica(context, state, &self.sync, group, &error);
                 }
             }
+            Message::LinkProbe { sent_ms, is_reply } => {
+                (self.peers).handle_link_probe(&mut self.context, sender, sent_ms, is_reply);
+            }
             Message::Join(group, id) => {
                 if let Some(replica) = self.replicas.get_mut(&group) {
                     replica.membership.handle_join(id);

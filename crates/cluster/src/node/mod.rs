@@ -291,6 +291,9 @@ impl Node {
                 .publish_addresses(context, &self.state.current.addresses);
             self.announce_leaderships();
         }
+        if let Some(metadata) = self.sync.metadata().filter(|_| !self.replicas.is_empty()) {
+            self.peers.poll_link_probes(&mut self.context, metadata);
+        }
         self.rollback.handle_tick(borrow_rollback_scope!(self));
         self.start_replicas();
         let context = &mut self.context;

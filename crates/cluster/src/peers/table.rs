@@ -8,9 +8,9 @@ use rand::{rngs::StdRng, seq::IteratorRandom};
 
 use crate::context::Context;
 use crate::event::Action;
-use crate::ids::{DiskId, RaftGroupId};
-use crate::message::{Ping, ReplicaProgress, RollbackCheck};
-use crate::metadata::Placement;
+use crate::ids::{DiskId, RaftGroupId, ReplicaId};
+use crate::message::{Message, Ping, ReplicaProgress, RollbackCheck};
+use crate::metadata::{Metadata, Placement};
 use crate::time::Interval;
 
 /// Each node sends about this many pings a second, within the bounds on the interval.
@@ -18,6 +18,10 @@ const PING_RATE_PER_S: u64 = 100;
 const PING_INTERVAL_MS: (u64, u64) = (250, 2000);
 /// A peer is down after two ping intervals and this margin.
 const PING_TIMEOUT_MARGIN_MS: u64 = 1000;
+const LINK_PROBE_INTERVAL_MS: u64 = 5000;
+const LINK_PROBE_TIMEOUT_MS: u64 = 10_000;
+/// A link is slow after this many probes without a reply in time.
+const MAX_UNANSWERED_PROBE_COUNT: u32 = 6;
 
 pub(crate) struct PeerTable {
     node_id: NodeId,
@@ -31,6 +35,8 @@ pub(crate) struct PeerTable {
     ping_interval: Interval,
     min_ping_interval_ms: u64,
     due_pings: BTreeSet<NodeId>,
+    link_probe_interval: Interval,
+    slow_link_count: u16,
 }
 
 #[derive(Default)]
@@ -47,6 +53,8 @@ struct Peer {
     verified_boot_id: Option<u64>,
     /// The protocol version that the peer's last frame showed.
     version: Option<FormatVersion>,
+    /// The link probes since the last reply in time, or since the peer was down.
+    unanswered_probe_count: u32,
 }
 
 impl PeerTable {
@@ -60,6 +68,8 @@ impl PeerTable {
             ping_interval: Interval::default(),
             min_ping_interval_ms: 0,
             due_pings: BTreeSet::new(),
+            link_probe_interval: Interval::default(),
+            slow_link_count: 0,
         }
     }
 
@@ -307,6 +317,66 @@ impl PeerTable {
 
     pub fn take_due_pings(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.due_pings)
+    }
+}
+
+/// Pings have their own connection, so only probes show that a link delays the bulk data.
+impl PeerTable {
+    pub fn poll_link_probes(&mut self, context: &mut Context, metadata: &Metadata) {
+        let now_ms = context.now_ms();
+        if !(self.link_probe_interval).poll_due(now_ms, LINK_PROBE_INTERVAL_MS) {
+            return;
+        }
+        self.slow_link_count = 0;
+        for node in metadata
+            .iterate_storage_nodes()
+            .map(|record| record.member.id)
+        {
+            let can_reply = self.get_ping(node, now_ms).is_some()
+                && self.get_version(node) >= FormatVersion::V4;
+            let Some(peer) = self.nodes.get_mut(&node) else {
+                continue;
+            };
+            let count = &mut peer.unanswered_probe_count;
+            *count = if can_reply {
+                count.saturating_add(1)
+            } else {
+                0
+            };
+            self.slow_link_count += u16::from(*count > MAX_UNANSWERED_PROBE_COUNT);
+            if can_reply {
+                let (sent_ms, is_reply) = (now_ms, false);
+                context.send_message(node, Message::LinkProbe { sent_ms, is_reply });
+            }
+        }
+    }
+
+    pub fn handle_link_probe(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        sent_ms: u64,
+        is_reply: bool,
+    ) {
+        if !is_reply {
+            let is_reply = true;
+            context.send_message(sender, Message::LinkProbe { sent_ms, is_reply });
+        } else if context.now_ms().saturating_sub(sent_ms) < LINK_PROBE_TIMEOUT_MS {
+            self.nodes.entry(sender).or_default().unanswered_probe_count = 0;
+        }
+    }
+
+    /// The number of storage nodes that are up, but whose replies to probes are late.
+    pub fn slow_link_count(&self) -> u16 {
+        self.slow_link_count
+    }
+
+    /// Returns whether a majority of `voters` is up and has fewer slow links than this node. One
+    /// slow link may be the fault of its other end, and a congestion of all links is nobody's.
+    pub fn has_faster_majority(&self, voters: &[ReplicaId], now_ms: u64) -> bool {
+        let pings = (voters.iter()).filter_map(|voter| self.get_ping(voter.node(), now_ms));
+        let faster = pings.filter(|(ping, _)| ping.slow_link_count < self.slow_link_count);
+        self.slow_link_count > 1 && faster.count() >= raft::majority(voters.len())
     }
 }
 

@@ -30,6 +30,8 @@ pub(super) struct RaftGroup {
     election_timeout_ticks: usize,
     /// The last term with a known leader, or that of the start.
     last_leader_term: u64,
+    /// The remaining ticks in which this member starts no election.
+    campaign_delay_ticks: usize,
     /// By follower, the ticks until a heartbeat response may cause another append.
     retransmission_ticks: BTreeMap<u64, u32>,
 }
@@ -72,6 +74,7 @@ impl RaftGroup {
             last_leader_term: node.raft.term,
             node,
             election_timeout_ticks: 0,
+            campaign_delay_ticks: 0,
             retransmission_ticks: BTreeMap::new(),
         })
     }
@@ -132,7 +135,8 @@ impl RaftGroup {
         };
         let exponent = failure_count.min(MAX_ELECTION_BACKOFF.ilog2().into());
         raft.set_randomized_election_timeout(self.election_timeout_ticks << exponent);
-        if may_elect {
+        self.campaign_delay_ticks = self.campaign_delay_ticks.saturating_sub(1);
+        if may_elect && (self.campaign_delay_ticks == 0 || self.leader().is_some()) {
             self.node.tick();
         }
     }
@@ -154,6 +158,12 @@ impl RaftGroup {
 
     pub fn transfer_leadership(&mut self, successor: ReplicaId) {
         self.node.transfer_leader(successor.0);
+    }
+
+    /// Lets the others elect a leader. Unlike a transfer, this needs no follower that has caught up.
+    pub fn yield_leadership(&mut self) {
+        self.step_down();
+        self.campaign_delay_ticks = 3 * ELECTION_TICKS.end;
     }
 
     pub fn step_down(&mut self) {

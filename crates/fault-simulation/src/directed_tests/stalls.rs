@@ -73,3 +73,39 @@ fn elections_complete_with_a_slow_fsync_in_every_majority() {
         });
     }
 }
+
+/// Returns the leaders before and after 90 s in which `slow_nodes` receive bulk data at 1 kB/s.
+fn limit_links(slow_nodes: &[u16]) -> [Vec<Option<NodeId>>; 2] {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(600, 1)
+    });
+    simulation.run_for(10_000);
+    simulation.start_clients();
+    let old_leaders = list_leaders(&simulation.fetch_status().unwrap());
+    let limits = slow_nodes.iter().map(|&id| (NodeId(id), 1));
+    simulation.network.bytes_per_ms.extend(limits);
+    (0..8).for_each(|_| simulation.send_new_reports());
+    simulation.run_for(90_000);
+    [
+        old_leaders,
+        list_leaders(&simulation.fetch_status().unwrap()),
+    ]
+}
+
+#[test]
+fn node_with_a_slow_link_leads_no_group() {
+    let [old_leaders, leaders] = limit_links(&[1]);
+    let slow_leader = Some(NodeId(1));
+    assert!(old_leaders.contains(&slow_leader));
+    assert!(
+        !leaders.contains(&slow_leader) && !leaders.contains(&None),
+        "{leaders:?}"
+    );
+}
+
+#[test]
+fn congestion_of_every_link_leaves_each_group_a_leader() {
+    let [_, leaders] = limit_links(&[1, 2, 3, 4]);
+    assert!(!leaders.contains(&None), "{leaders:?}");
+}

@@ -141,6 +141,15 @@ impl ReplicaSet {
             &replica.snapshot,
             replica.apply_queue.applied_index,
         );
+        if peers.has_faster_majority(replica.voters(), context.now_ms()) {
+            replica
+                .membership
+                .postpone_leadership_request(context.now_ms());
+            if replica.is_leader() {
+                tracing::warn!(%group, "stepping down, because the links to the peers are slow");
+                replica.consensus.raft.yield_leadership();
+            }
+        }
         if !replica.is_leader() {
             let known_leader = peers.find_leader(group, context.now_ms());
             let may_lead = sync.is_ready() && !context.is_stopping;

@@ -1,0 +1,16 @@
+# A node with a slow link kept its shards
+
+**Found by** an independent, model-run test of the nodes.
+
+**Symptom.** The peer traffic of one of three nodes was limited to 2 Mbit/s, under 2,000 reports per second. The other two acknowledged a value's 50 reports, and it was unpublished 610 s later.
+
+**Cause.** Heartbeats have their own connection, so the node kept leading its shards, and every channel to them crossed its link.
+
+**Fix.** Storage nodes probe each other on the bulk connection every 5 s. A link is slow after 30 s without a reply within 10 s. A node with two or more slow links steps down in each group
+whose majority has fewer, and does not request the leadership meanwhile. A transfer would wait for a follower to catch up over that link, so the node lets the others elect.
+
+**Tests.** `node_with_a_slow_link_leads_no_group` and `congestion_of_every_link_leaves_each_group_a_leader`.
+
+**Cost.** One message type and one field in the pings of release 0.3.1. Each group that the node led has no leader for 1 to 2 s.
+
+**Limit.** A single slow link moves no leadership, because neither end knows whose fault it is.
