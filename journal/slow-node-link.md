@@ -9,7 +9,9 @@
 **Fix.** Storage nodes probe each other on the bulk connection every 5 s. A link is slow after 30 s without a reply within 10 s. A node with two or more slow links steps down in each group
 whose majority has fewer, and does not request the leadership meanwhile. A transfer would wait for a follower to catch up over that link, so the node lets the others elect.
 
-**Tests.** `node_with_a_slow_link_leads_no_group` and `congestion_of_every_link_leaves_each_group_a_leader`.
+Two leaders without a common neighbor stalled their channels and the close in the same way, because a frame has at most one forwarder. So a node also steps down after 30 s without a route to a node that others hear.
+
+**Tests.** `node_with_a_slow_link_leads_no_group`, `epoch_closes_although_two_leaders_have_no_common_neighbor` and `congestion_of_every_link_leaves_each_group_a_leader`.
 
 **Cost.** One message type and one field in the pings of release 0.3.1. Each group that the node led has no leader for 1 to 2 s.
 

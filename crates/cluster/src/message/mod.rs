@@ -237,9 +237,9 @@ pub(crate) struct Ping {
     /// As in `report`, which only the members of the metadata group get.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub confirmed_ms: u64,
-    /// See [`crate::peers::PeerTable::slow_link_count`].
+    /// See [`crate::peers::PeerTable::link_penalty`].
     #[serde(default, with = "asterism_storage::since_v4")]
-    pub slow_link_count: u16,
+    pub link_penalty: u16,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

@@ -36,7 +36,7 @@ pub(crate) struct PeerTable {
     min_ping_interval_ms: u64,
     due_pings: BTreeSet<NodeId>,
     link_probe_interval: Interval,
-    slow_link_count: u16,
+    link_penalty: u16,
 }
 
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl PeerTable {
             min_ping_interval_ms: 0,
             due_pings: BTreeSet::new(),
             link_probe_interval: Interval::default(),
-            slow_link_count: 0,
+            link_penalty: 0,
         }
     }
 
@@ -327,23 +327,31 @@ impl PeerTable {
         if !(self.link_probe_interval).poll_due(now_ms, LINK_PROBE_INTERVAL_MS) {
             return;
         }
-        self.slow_link_count = 0;
+        self.link_penalty = 0;
         for node in metadata
             .iterate_storage_nodes()
             .map(|record| record.member.id)
         {
+            // Another node hears it, but no single forwarder connects the two.
+            let is_unroutable = !self.is_up(node, now_ms)
+                && (self
+                    .iterate_nodes()
+                    .filter_map(|other| self.get_ping(other, now_ms)))
+                .any(|(ping, _)| !ping.unreachable_peers.contains(&node));
             let can_reply = self.get_ping(node, now_ms).is_some()
                 && self.get_version(node) >= FormatVersion::V4;
             let Some(peer) = self.nodes.get_mut(&node) else {
                 continue;
             };
             let count = &mut peer.unanswered_probe_count;
-            *count = if can_reply {
+            *count = if can_reply || is_unroutable {
                 count.saturating_add(1)
             } else {
                 0
             };
-            self.slow_link_count += u16::from(*count > MAX_UNANSWERED_PROBE_COUNT);
+            if *count > MAX_UNANSWERED_PROBE_COUNT {
+                self.link_penalty += 1 + u16::from(is_unroutable);
+            }
             if can_reply {
                 let (sent_ms, is_reply) = (now_ms, false);
                 context.send_message(node, Message::LinkProbe { sent_ms, is_reply });
@@ -366,17 +374,17 @@ impl PeerTable {
         }
     }
 
-    /// The number of storage nodes that are up, but whose replies to probes are late.
-    pub fn slow_link_count(&self) -> u16 {
-        self.slow_link_count
+    /// Counts 1 for each storage node whose replies to probes are late, and 2 for each without a route.
+    pub fn link_penalty(&self) -> u16 {
+        self.link_penalty
     }
 
-    /// Returns whether a majority of `voters` is up and has fewer slow links than this node. One
+    /// Returns whether a majority of `voters` is up and has a lower penalty than this node. One
     /// slow link may be the fault of its other end, and a congestion of all links is nobody's.
     pub fn has_faster_majority(&self, voters: &[ReplicaId], now_ms: u64) -> bool {
         let pings = (voters.iter()).filter_map(|voter| self.get_ping(voter.node(), now_ms));
-        let faster = pings.filter(|(ping, _)| ping.slow_link_count < self.slow_link_count);
-        self.slow_link_count > 1 && faster.count() >= raft::majority(voters.len())
+        let faster = pings.filter(|(ping, _)| ping.link_penalty < self.link_penalty);
+        self.link_penalty > 1 && faster.count() >= raft::majority(voters.len())
     }
 }
 

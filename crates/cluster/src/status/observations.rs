@@ -40,7 +40,7 @@ impl Inspector<'_> {
             unreachable_peers: self.peers.list_unreachable_peers(self.now_ms()),
             led_groups: self.replicas.list_led_groups(),
             generations: self.replicas.list_generations(),
-            slow_link_count: self.peers.slow_link_count(),
+            link_penalty: self.peers.link_penalty(),
             report: None,
             rollback: Default::default(),
         };

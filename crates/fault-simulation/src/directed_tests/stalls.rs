@@ -109,3 +109,25 @@ fn congestion_of_every_link_leaves_each_group_a_leader() {
     let [_, leaders] = limit_links(&[1, 2, 3, 4]);
     assert!(!leaders.contains(&None), "{leaders:?}");
 }
+
+/// Node 2 reaches only node 3, and node 5 only node 4.
+#[test]
+fn epoch_closes_although_two_leaders_have_no_common_neighbor() {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        storage_node_count: 5,
+        shard_count: 5,
+        ..create_scenario(60, 1)
+    });
+    simulation.start_clients();
+    simulation.run_for(10_000);
+    for (node, neighbor) in [(NodeId(2), NodeId(3)), (NodeId(5), NodeId(4))] {
+        for other in (1..=6).map(NodeId).filter(|&other| other != neighbor) {
+            let links = [(node, other), (other, node)];
+            (simulation.network.blocked_until_ms).extend(links.map(|link| (link, u64::MAX)));
+        }
+    }
+    simulation.wait_for_status("epoch 1 is closed", 180_000, |status| {
+        (status.epochs.get(1)).is_some_and(|entry| entry.state == EpochState::Closed)
+    });
+}

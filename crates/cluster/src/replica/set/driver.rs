@@ -146,7 +146,7 @@ impl ReplicaSet {
                 .membership
                 .postpone_leadership_request(context.now_ms());
             if replica.is_leader() {
-                tracing::warn!(%group, "stepping down, because the links to the peers are slow");
+                tracing::warn!(%group, "stepping down, because the links to the peers are slow or broken");
                 replica.consensus.raft.yield_leadership();
             }
         }
