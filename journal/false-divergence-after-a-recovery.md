@@ -11,3 +11,6 @@
 **Test.** `result_file_of_a_replica_that_the_recovery_replaced_is_no_divergence`.
 
 **Cost.** A real divergence in a marked epoch goes unreported if its node restarts before the incident commits.
+
+**A regression.** `diverged_replica_first_disputes_the_close_and_then_is_an_incident` failed under another schedule: the diverged node restarted before its incident was committed, and its own
+`undecodable_data` had marked the epoch. That mark now excuses no file. In an epoch with another mark, such a restart still loses the incident, although the majority's results are served.

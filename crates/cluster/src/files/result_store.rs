@@ -211,6 +211,7 @@ impl ResultStore {
         (self.found_results.contains(&result) || self.discarded_results.contains(&result))
             && (metadata.epochs.get(&result.epoch))
                 .is_some_and(|record| record.has_lost_reports || record.is_incomplete)
+            && !metadata.has_undecodable_data(result.epoch)
     }
 
     fn is_obsolete(&self, metadata: &Metadata, node_id: NodeId, result: ResultId) -> bool {

@@ -41,6 +41,14 @@ impl Metadata {
             .any(|incident| incident.cause.has_code(code))
     }
 
+    /// Returns whether a replica has skipped committed data of `epoch`.
+    pub fn has_undecodable_data(&self, epoch: Epoch) -> bool {
+        let mut causes = self.incidents.iter().map(|incident| &incident.cause);
+        causes.any(|cause| {
+            cause.has_code(CauseCode::UndecodableData) && cause.epochs.contains(&epoch)
+        })
+    }
+
     pub(super) fn iterate_open_incidents(&self) -> impl Iterator<Item = &Cause> {
         let incidents = self.incidents.iter();
         incidents
