@@ -13,6 +13,12 @@ Its final `accepted` differed from `counted + sealed + invalid`, and the command
 a tally has only sums, so nothing tells a retry from a new report. A second set of shards could take new reports, but only the larger of the two counts of a row would be safe to publish. That would acknowledge
 reports that change no count, which is worse than refusing them.
 
+The reports on the relays have the same problem, and no rule can count them exactly. Take a report whose batch is unanswered, and two runs. In one, the lost ID shard had committed it, and its increment is in a tally.
+In the other it never arrived, and the increment is that of a direct client with the same value. The surviving disks are equal, so counting it is a duplicate in one run, and refusing it a loss in the other.
+A duplicate is worse, because the mark promises lower bounds. Batches that were never sent do not help, since a client may have repeated their upload at another relay.
+
+Reports whose ID shard has survived could count in principle. That needs channels and row numbers that restart beside frozen shards, which is a new format of every shard. It was not built.
+
 **Tests.** `stopped_epoch_is_closed_neither_to_clients_nor_to_relays`, `epoch_that_a_recovery_has_stopped_is_refused_and_kept_until_its_close`, `totals_of_an_incomplete_epoch_add_up_once_it_is_closed`, and
 `known_issue_stopped_epoch_counts_the_reports_that_relays_have_confirmed`.
 
