@@ -1,8 +1,9 @@
 //! What a collector concludes while its metadata or its clock differs from the majority's.
 
 use asterism_cluster::{Event, Reply};
-use asterism_cluster_api::{AdminCommand, ClusterView, EpochState, NodeId, Refusal};
+use asterism_cluster_api::{AdminCommand, ClusterView, EpochState, NodeId, ReadError, Refusal};
 use asterism_protocol::{Epoch, Metric};
+use asterism_shard::{ShardId, ShardQuery};
 
 use super::create_scenario;
 use crate::simulation::Simulation;
@@ -104,4 +105,18 @@ fn fetched_view_has_the_close_that_the_node_has_missed() {
     assert!(!is_closed(&simulation, NODE));
     let view = (0..100).find_map(|_| simulation.call_node(NODE, Event::FetchView));
     assert_eq!(view.unwrap().epochs[&Epoch(0)].state, EpochState::Closed);
+}
+
+#[test]
+fn epoch_that_a_node_has_missed_is_unavailable_there() {
+    let mut simulation = start_cluster();
+    simulation.block_links(NODE, 70_000, [1.0; 2]);
+    simulation.run_for(60_000);
+    let result = simulation.call_node(NODE, |reply| Event::ReadShard {
+        epoch: Epoch(2),
+        shard: ShardId(0),
+        query: ShardQuery::Counters,
+        reply,
+    });
+    assert!(matches!(result, Err(ReadError::Unavailable { .. })));
 }
