@@ -236,6 +236,10 @@ async fn remove_relay(directory: &Path, name: &str, is_forced: bool) -> Result<(
         return remove_member(directory, name, is_forced).await;
     }
     let mut service = RelayService::load_own(directory)?;
+    // A recovery can undo the cluster's step of an earlier removal.
+    if has_cluster && service.find_number(name).is_none() {
+        return remove_member(directory, name, is_forced).await;
+    }
     let number = service.check_removal(name)?;
     match has_cluster {
         true => match remove_member(directory, name, is_forced).await {

@@ -248,12 +248,17 @@ impl RelayService {
         self.write_peer_urls(directory).map(|()| number)
     }
 
+    pub fn find_number(&self, name: &str) -> Option<usize> {
+        let relay = self.relays.iter().find(|relay| relay.format_name() == name);
+        relay.map(|relay| relay.number)
+    }
+
     /// Returns the number of the relay `name`, unless too few would remain without it.
     pub fn check_removal(&self, name: &str) -> Result<usize> {
-        let relay = self.relays.iter().find(|relay| relay.format_name() == name);
-        let relay = relay.with_context(|| format!("relays.json has no {name}"))?;
+        let number =
+            (self.find_number(name)).with_context(|| format!("relays.json has no {name}"))?;
         check_relay_count(self.relays.len() - 1).context("add a relay before removing this one")?;
-        Ok(relay.number)
+        Ok(number)
     }
 
     pub fn remove_relay(&mut self, directory: &Path, number: usize) -> Result<()> {

@@ -207,3 +207,20 @@ async fn relay_that_never_started_can_be_removed() {
         expected_config
     );
 }
+
+#[tokio::test]
+async fn relay_that_only_the_cluster_lists_can_be_removed() {
+    let mut cluster = TestCluster::start(ONE_NODE).await;
+    cluster.wait_for_relays(&[1, 2, 3]).await;
+    cluster.kill_processes(&["relay-3"]).await;
+    // The cluster does not learn of this removal, as if a recovery had lost it.
+    let directory = &cluster.directory;
+    let cluster_file = directory.read_file("cluster.json");
+    std::fs::remove_file(directory.get_path("cluster.json")).unwrap();
+    directory.run_command("relay remove 3").await;
+    directory.write_file("cluster.json", &cluster_file);
+
+    directory.run_command("relay remove 3 --force").await;
+    cluster.wait_for_relays(&[1, 2]).await;
+    (directory.assert_failure("relay remove 9", "is not a member")).await;
+}

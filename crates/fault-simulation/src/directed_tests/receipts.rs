@@ -504,25 +504,46 @@ fn recovery_from_metadata_older_than_the_first_relay_marks_the_next_epoch() {
     assert_eq!(marks, [true, true, false]);
 }
 
+/// Relay `id` joins, confirms uploads and fails while the survivors of a recovery are down.
+fn assert_deletion_waits_after_a_recovery(simulation: &mut Simulation, id: RelayId) {
+    simulation.schedule_event(2000, move |simulation| simulation.add_relay(id));
+    simulation.schedule_event(8000, Simulation::start_browsers);
+    simulation.schedule_event(20_000, move |simulation| {
+        simulation.get_relay_host(id).process = None
+    });
+    simulation.recover_from_survivor(25_000);
+    simulation.wait_for_first_close();
+    simulation.run_for(15_000);
+    let stored_epochs = simulation.relays.hosts[&id].list_stored_epochs();
+    assert!(stored_epochs.contains(&EPOCH));
+    let entry = simulation.fetch_status().unwrap().epochs.remove(0);
+    assert_eq!(entry.deletion, Deletion::Pending);
+    assert_eq!(entry.pending_relays, [id.to_string()]);
+}
+
+#[test]
+#[should_panic(expected = "relay-30 has files of {Epoch(0)}, whose deletion is confirmed")]
+fn known_issue_deletion_is_confirmed_without_a_relay_whose_readmission_is_lost() {
+    let (data_loss, id) = (Some(DataLoss::NodeMajority), RELAYS[2]);
+    let mut simulation = start_fleet(60, 5, RelayScenario { data_loss, ..FLEET });
+    let (name, is_forced) = (id.to_string(), false);
+    simulation.execute_command(AdminCommand::RemoveRelay { name, is_forced }, |_| {});
+    simulation.run_until("the relay is removed", 10_000, |simulation| {
+        (simulation.fetch_status()).is_some_and(|status| status.relays.len() == 2)
+    });
+    simulation.relays.hosts.remove(&id);
+    simulation.schedule_event(1000, move |simulation| {
+        simulation.execute_command(AdminCommand::AddRelay(id.to_string()), |_| {})
+    });
+    assert_deletion_waits_after_a_recovery(&mut simulation, id);
+}
+
 #[test]
 fn deletion_waits_for_a_relay_that_a_recovery_has_lost() {
     for does_relay_return in [true, false] {
         let (data_loss, new_id) = (Some(DataLoss::NodeMajority), RelayId(40));
         let mut simulation = start_fleet(60, 5, RelayScenario { data_loss, ..FLEET });
-        // The relay joins, confirms uploads and fails while the survivors are down.
-        simulation.schedule_event(2000, move |simulation| simulation.add_relay(new_id));
-        simulation.schedule_event(8000, Simulation::start_browsers);
-        simulation.schedule_event(20_000, move |simulation| {
-            simulation.get_relay_host(new_id).process = None
-        });
-        simulation.recover_from_survivor(25_000);
-        simulation.wait_for_first_close();
-        simulation.run_for(15_000);
-        let stored_epochs = simulation.relays.hosts[&new_id].list_stored_epochs();
-        assert!(stored_epochs.contains(&EPOCH));
-        let entry = simulation.fetch_status().unwrap().epochs.remove(0);
-        assert_eq!(entry.deletion, Deletion::Pending);
-        assert_eq!(entry.pending_relays, [new_id.to_string()]);
+        assert_deletion_waits_after_a_recovery(&mut simulation, new_id);
         match does_relay_return {
             true => simulation.start_relay(new_id),
             false => simulation.replace_relay(new_id, true),
