@@ -14,7 +14,7 @@ The rule covers shards with no former holder. It does not cover the metadata gro
 
 **Cost.** It needs cluster version 4. After a boot, such a new replica waits up to 8 minutes for witnesses that are down, as other voters do.
 
-**A regression.** An independent, model-run test found a wait that this fix added. Until the new voter had caught up, a [copied disk](copy-without-a-witness.md) took it for a witness that had lost its replica.
-So if the directories of four of five nodes moved in that time, and the other node was down, those shards waited for it. An empty replica with the reserved identity that the copy knows now counts as intact.
-It could be an old copy too, but so could any witness with a log: the protocol does not detect two old copies whose other witnesses are all down.
-The test is `moved_majority_with_an_empty_reserved_voter_serves_without_the_fifth_node`.
+**Limit.** An independent, model-run test found a wait that this fix adds. Until the new voter has caught up, a [copied disk](copy-without-a-witness.md) does not count it as a witness.
+So if the directories of four of five nodes move in that time, and the other node is down, those shards wait for it or for `node accept-disk`. The wait remains, because an old copy
+that has created the reserved identity again is just as empty. The test is `known_issue_moved_majority_with_an_empty_reserved_voter_waits_for_the_fifth_node`.
+Commit 4d17e7b counted the empty voter as a witness, which ended the wait. It was reverted, because two old copies could then lose reports without a mark.

@@ -478,10 +478,9 @@ impl RollbackScope<'_> {
         // The witness may have missed its promotion, or have been removed or rebuilt. It is never
         // elected, so its entries after `highest_tail` count as lost.
         let log = evidence.non_voter_logs.get(&group);
-        // Only a reserved identity becomes a voter before it has a log.
         let is_known_voter = log.is_some_and(|(id, tail)| {
             (self.replicas.get(&group)).is_some_and(|replica| replica.voters().contains(id))
-                && (*tail > LogTail::default() || id.is_reserved())
+                && *tail > LogTail::default()
         });
         // An exact check has compared this disk with a ping that is later than every entry which
         // the witness lost before its process started.
