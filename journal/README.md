@@ -137,21 +137,26 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 ### Clients and `submit`
 
 - [Without relays, the delays of one metric's reports added up](accumulating-delays.md)
+- [A damaged IndexedDB made one client count twice](chromium-recreates-a-damaged-database.md)
 - [A backward clock step cancelled a flush](clock-step-and-flush.md)
 - [A test counted more connections on a slow disk](connection-count-on-a-slow-disk.md)
+- [A valid CSV file with bars around a column was refused](csv-column-between-bars.md)
 - [Concatenated, sorted and truncated CSV files were misread](csv-misreads.md)
 - [Sorted and concatenated CSV files were still misread](csv-rows-above-the-header.md)
 - [Summary rows became clients, and surplus fields shifted values](csv-summary-rows-and-surplus-fields.md)
 - [A store whose first open met a full disk counted as lost](first-open-on-a-full-disk.md)
 - [A flush slept for up to an hour](flush-and-concurrent-record.md)
 - [A forwarded 410 was retried without a backoff](forwarded-410-loop.md)
+- [Hedged evaluations kept a ready upload waiting](hedged-evaluations-starve-uploads.md)
 - [A held report left while its key still existed](held-report-and-live-key.md)
 - [A measurement reached another cluster that shared the store](measurement-for-another-cluster.md)
 - [A failed opt-out undid another tab's later opt-in](opt-out-after-a-later-opt-in.md)
+- [A page with `maxSendDelayMs` expired another page's deferred measurement](page-expires-a-deferred-measurement.md)
 - [One TypeScript page took all the sessions of another](pages-with-different-metrics.md)
 - [`process_pending` never sent if each pass had its own process](pass-per-process.md)
 - [The client told the application whether it was in a secret sample](private-sample-disclosure.md)
 - [A relay's slow clock moved measurements to the previous epoch](relay-clock-behind-at-the-rollover.md)
+- [The C client did not save an opt-out during the backoff of a failed save](save-backoff-delays-an-opt-out.md)
 - [A wrong clock moved a single value to the next epoch](single-value-and-wrong-clocks.md)
 - [A single value after an epoch's last session is dropped](single-value-at-exit.md)
 - [A slow clock dropped an epoch's first single value](single-value-under-an-old-announcement.md)
@@ -166,12 +171,16 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`submit` called refused rows acknowledged](submit-unacknowledged-rows.md)
 - [Hanging replicas blocked a client whose relays forward evaluations](time-request-to-hanging-replicas.md)
 - [A forward clock step expires a new TypeScript measurement](typescript-forward-clock-step.md)
+- [A kill made the TypeScript client drop measurements without `onDrop`](typescript-kill-loses-drop-notifications.md)
 - [An interrupted opt-out in the TypeScript client](typescript-opt-out.md)
+- [The retry of a rejected TypeScript `record` counted twice](typescript-record-rejects-after-its-write.md)
 - [The stricter CSV checks refused valid files](valid-csv-files-refused.md)
 
 ### Randomness and clocks
 
 - [Replacing `replica.key` revoked nothing](forwarding-token-revocation.md)
+- [A randomness replica with a hung disk answered nothing](hung-randomness-disk.md)
+- [A replica without a key raised the alert for different keys](key-alert-without-a-key.md)
 - [The cluster committed a key that a reseed had replaced](missed-reseed.md)
 - [Nodes with clocks ahead closed an epoch early](node-clocks-ahead.md)
 - [One replica's wrong clock moved single values between epochs](published-replica-time.md)
@@ -190,11 +199,15 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Adding or removing relays marked a complete epoch](joining-relays.md)
 - [Two ways to postpone a takeover](late-takeover.md)
 - [Two faults made one upload arrive at once](linkable-relay-bursts.md)
+- [Moving two relays at once marks a complete epoch](moving-all-relays.md)
 - [Expired receipts returned after their epoch's deletion](receipts-after-a-power-loss.md)
 - [A relay on a slow link kept its files](relay-behind-its-schedule.md)
+- [Damage that a start found counted as a lost disk](relay-damage-at-a-start.md)
 - [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
 - [Receipts outlived the deletion of their epoch](relay-receipts-after-deletion.md)
 - [A relay that restarts with its clock behind repeats the delay](relay-restart-with-a-slow-clock.md)
+- [A rollback without a boot needed no witness](relay-rollback-without-a-boot.md)
+- [A relay that was down counted as the witness of a snapshot](relay-witness-that-was-down.md)
 - [Relays ignored the cluster after an old copy of a disk had voted](relays-after-a-rollback.md)
 - [`relay remove` could not undo `relay add`](removing-a-relay-that-never-joined.md)
 - [A repaired file counted as a lost disk](repaired-relay-damage.md)
@@ -205,6 +218,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [One collector throttled every relay](stalled-collector.md)
 - [`status` said that clients can upload while no relay had a configuration](status-without-a-configuration.md)
 - [Two relays started on each other's volumes](swapped-relay-volumes.md)
+- [A takeover after a partition sent the delivered part at once](takeover-within-the-window.md)
 - [An error while reading a relay's origin counted as a lost disk](unreadable-relay-origin.md)
 - [A snapshot beside an empty disk lost reports without a mark](unwitnessed-relay-disk.md)
 - [The upgrade from 0.3 counted as a boot](upgrade-counted-as-boot.md)
@@ -218,9 +232,13 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [An old copy of a disk voted after a timeout](copy-without-a-witness.md)
 - [A delayed ping of an earlier start was taken for a fork](delayed-ping-of-an-earlier-start.md)
 - [An expiry hid a pending deletion](deletions-of-expired-epochs.md)
+- [A destroyed log cost all replicas of its node](destroyed-log.md)
 - [With relays, an epoch did not close on disks that another program had filled](drain-on-filled-disks.md)
+- [No election completed with a slow fsync](election-with-a-slow-fsync.md)
+- [A node that was cut off denied an epoch that had started](epoch-unknown-to-a-stale-node.md)
 - [One file that could not be removed stopped all deletions](failed-unlink.md)
 - [A shard that grew without its fifth node tolerated only one more failure](growth-without-a-node.md)
+- [The resets of a long-lived HTTP/2 connection added up to the memory limit](http2-resets-add-up.md)
 - [`/healthz` stayed 200 while the consensus thread hung](hung-consensus-thread.md)
 - [A leader with a hung job kept leading](hung-leader-job.md)
 - [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
@@ -235,6 +253,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A bad sector was retried forever](persistent-read-errors.md)
 - [A rebuild needed space for two copies](rebuild-space.md)
 - [A report was accepted after the grace period](reports-after-the-grace-period.md)
+- [A hung deletion blocked the release of the reserve file](reserve-behind-a-deletion.md)
 - [A node deleted restored result files](restored-result-files.md)
 - [Results that exceeded the reserve file blocked the close](result-space.md)
 - [Invalid shares in one metric delayed another's value](retries-by-metric.md)
@@ -242,8 +261,11 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A rolling restart refused reports on a loaded machine](rolling-restart-refusals.md)
 - [Lowering the replication factor just after a failure stops shards](shrinking-after-a-failure.md)
 - [Shrinking a group with two nodes down stopped the epochs](shrinking-groups.md)
+- [A node with a slow link kept its shards](slow-node-link.md)
+- [A snapshot's sender kept every file open](snapshot-descriptors.md)
 - [A stale collector discarded confirmed reports](stale-collector.md)
 - [A node that missed the cluster's growth never voted](stale-voter.md)
+- [A failed start named no path](start-error-without-a-path.md)
 - [`node check-stop` approved stops that lost a majority](stop-check.md)
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
 - [A transient read error hid a result file until the next start](transient-result-errors.md)
@@ -269,23 +291,30 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A lost majority returned and acknowledged reports](returning-majority.md)
 - [An epoch that a recovery stopped passed as closed](stopped-epoch.md)
 - [A recovery left epochs with lost reports unmarked](unmarked-recovery.md)
+- [A transient read error turned a restored result file into a divergence](unreadable-restored-result.md)
 - [`recover --lost-node` removed the survivors' URLs](urls-of-the-survivors.md)
 
 ### Queries and archives
 
+- [Two values had the same text in a CSV export](csv-escape-collision.md)
 - [A cursor selected an older list](cursor-of-an-older-list.md)
 - [The dashboard made false statements](dashboard-statements.md)
+- [Deleting an invalid manifest overwrote a complete archive](deleted-manifest.md)
 - [A sum over rows was shown as a lower bound of clients](distinct-clients-of-a-breakdown.md)
 - [An isolated node resolved `current` and `last-closed` to earlier epochs](epoch-names-at-an-isolated-node.md)
 - [An expiry or an overwrite lost archived results](expiry-and-archives.md)
 - [A failed export emptied the target of a symbolic link](export-through-a-link.md)
 - [A failing archive went unnoticed](failing-archive.md)
+- [An incomplete epoch expired without being archived](incomplete-epoch-in-a-shared-archive.md)
 - [A resumed node resolved `last-closed` to an earlier epoch](last-closed-at-a-resumed-node.md)
 - [A metric's total fell during a reveal](metric-total-during-a-reveal.md)
 - [A metric was "not collected" while relays had its reports](not-collected-in-the-grace-period.md)
 - [A trend of a number had a share of 0%](number-in-place-of-a-bucket.md)
+- [A published value was refused as a prefix](published-prefix-is-refused.md)
 - [Quantile intervals excluded the truth without a metric's total](quantiles-without-a-total.md)
 - [A trend of a range that is no bucket had a share of 0%](range-in-place-of-a-bucket.md)
+- [A read-only archive directory stopped the nodes](read-only-archive.md)
+- [`query --json` succeeded for a reordered page](reordered-page-as-json.md)
 - [The search missed equivalent spellings](search-folding.md)
 - [An exported breakdown did not say that it was a lower bound](summed-exports.md)
 - [Reads of a metric's totals stopped the counting](totals-without-a-scan.md)
@@ -299,7 +328,11 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
 - [`plan`'s likely range missed the truth](plan-range.md)
 - [Two demos or benchmarks selected the same ports](ports-of-concurrent-demos.md)
+- [`relay remove` could leave one relay](removal-of-the-last-relays.md)
+- [`relay remove` refused a relay whose removal a recovery had undone](repeated-relay-removal.md)
+- [`relay add` reused a removed relay's name](reused-relay-name.md)
 - [An added server lacked files and settings of the others](settings-of-an-added-server.md)
 - [Many wide metrics made the configuration too large for clients](size-of-the-definitions.md)
 - [Standby keys that were used out of order stopped clients](standby-key-order.md)
+- [`node add` could not be repeated](unknown-outcome-of-node-add.md)
 - [One zone could stop the cluster after an accepted change](zone-check.md)
