@@ -2,13 +2,13 @@
 
 use std::collections::HashSet;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use asterism_cluster_api::ClusterStatus;
+use asterism_cluster_api::{ClusterStatus, EpochState};
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas, send_request};
 use asterism_protocol::Metric;
-use asterism_query::documents::{EpochList, MetricList};
+use asterism_query::documents::{EpochList, EpochSelector, MetricList};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -84,6 +84,29 @@ impl OperatorClient {
             self.prefer_next_node();
             sleep(STALE_LIST_DELAY).await;
         }
+    }
+
+    /// A node of release 0.3.0, or an isolated one whose clock is behind, does not mark `list` as stale.
+    /// So a second node is asked unless the next close is in the future. The node with the later close
+    /// gets the next request.
+    pub async fn confirm_last_close(&self, list: EpochList) -> EpochList {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let unclosed = (list.epochs.iter()).find(|summary| summary.state != EpochState::Closed);
+        if list.is_stale || unclosed.is_some_and(|summary| now_ms < summary.close_ms) {
+            return list;
+        }
+        let find_last_closed = |list: &EpochList| EpochSelector::LastClosed.find_epoch(list).ok();
+        let first_url = self.preferred_url();
+        self.prefer_next_node();
+        if let Ok(second_list) = self.get_json("/v1/epochs", &[]).await
+            && find_last_closed(&second_list) > find_last_closed(&list)
+        {
+            return second_list;
+        }
+        while self.preferred_url() != first_url {
+            self.prefer_next_node();
+        }
+        list
     }
 
     pub async fn list_metrics(&self) -> Result<MetricList> {

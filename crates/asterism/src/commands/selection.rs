@@ -54,6 +54,72 @@ pub async fn resolve_epoch(client: &OperatorClient, selector: EpochSelector) -> 
     if let EpochSelector::Number(epoch) = selector {
         return Ok(epoch);
     }
-    let list = client.list_epochs().await?;
+    let mut list = client.list_epochs().await?;
+    if let EpochSelector::LastClosed = selector {
+        list = client.confirm_last_close(list).await;
+    }
     selector.find_epoch(&list).map_err(Error::msg)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use asterism_cluster_api::EpochState;
+    use asterism_deployment::ClusterFile;
+    use asterism_query::documents::{EpochList, EpochSummary};
+
+    use super::*;
+
+    /// Returns the URL of a mock node. Epochs 0 to 2 are due to close.
+    fn serve_epoch_list(closed_count: u32) -> String {
+        let epochs = (0..=3).map(|epoch| EpochSummary {
+            epoch: Epoch(epoch),
+            state: match epoch < closed_count {
+                true => EpochState::Closed,
+                false => EpochState::Grace,
+            },
+            is_incomplete: false,
+            start_ms: 0,
+            end_ms: 0,
+            close_ms: if epoch < 3 { 0 } else { u64::MAX },
+        });
+        let list = EpochList {
+            current_epoch: Epoch(3),
+            epochs: epochs.collect(),
+            is_stale: false,
+        };
+        let body = serde_json::to_string(&list).unwrap();
+        let response = format!("HTTP/1.0 200 OK\r\n\r\n{body}");
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().map(Result::unwrap) {
+                let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                if lines.any(|line| line.is_empty()) {
+                    stream.write_all(response.as_bytes()).ok();
+                }
+            }
+        });
+        url
+    }
+
+    #[tokio::test]
+    async fn last_closed_epoch_is_resolved_if_one_node_has_missed_its_close() {
+        for closed_counts in [[2, 3], [0, 3], [3, 2]] {
+            let urls = closed_counts.map(serve_epoch_list);
+            let cluster = ClusterFile {
+                operator_urls: urls.to_vec(),
+                ..ClusterFile::default()
+            };
+            let client = OperatorClient::new(cluster).unwrap();
+            let epoch = resolve_epoch(&client, EpochSelector::LastClosed).await;
+            assert_eq!(epoch.unwrap(), Epoch(2));
+            assert_eq!(
+                client.preferred_url(),
+                urls[usize::from(closed_counts[1] == 3)]
+            );
+        }
+    }
 }
