@@ -7,7 +7,8 @@
 **Cause.** The write that destroys the ended key holds the lock that every request needs.
 
 **Fix.** The write runs on its own thread, and counts as failed after 5 s. The replica then answers 503 until the write has succeeded. If the keys have changed meanwhile, it writes again first.
+No request waits for the retries. At first they did, so in a second test an fsync that failed after 6 s blocked requests for 70 of 76 s.
 
-**Test.** `write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys` in `crates/randomness/src/replica/tests/mod.rs`.
+**Tests.** `write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys` and `retry_of_a_write_that_has_timed_out_and_failed_blocks_no_request` in `crates/randomness/src/replica/tests/mod.rs`.
 
-**Cost.** Requests still wait once, for up to 5 s. On a disk that needs longer for a write, `reseed` reports a failure.
+**Cost.** Requests still wait once, for up to 5 s, and for each write that fails sooner. On a disk that needs longer for a write, `reseed` reports a failure.
