@@ -7,8 +7,9 @@
 **Cause.** Chromium deletes a damaged database instead of returning its bytes. `IndexedDbStore` took the recreated database for a new store, so the client created a second secret in the epoch.
 
 **Fix.** A database whose `upgradeneeded` event has `dataLoss: "total"` holds a lost state. The client reports `state_lost`, and waits for the next epoch.
-The field is Chromium's. A deletion that a browser does not report cannot be told from cleared site data.
+Chromium sets the field only for the first database that the origin opens, so a second test counted a client twice on a page with a database of its own.
+The store therefore also creates an empty cache after its first write. A new database beside that marker holds a lost state too.
 
-**Test.** "a database that Chromium recreates after damage is lost" in `browser-store.test.ts`.
+**Test.** "a database that Chromium recreates after damage is lost" in `browser-store.test.ts`, with and without another database.
 
-**Cost.** None.
+**Cost.** One call of the Cache API per page load. The marker needs a secure context, and the application can delete it. After `indexedDB.deleteDatabase`, reporting resumes in the next epoch.

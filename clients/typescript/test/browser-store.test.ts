@@ -1,7 +1,7 @@
 /** Tabs, IndexedDB and cross-origin requests in Chromium. */
 
 import assert from "node:assert/strict";
-import { readdir, readFile, writeFile } from "node:fs/promises";
+import { readdir, readFile, truncate, unlink, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
@@ -85,24 +85,69 @@ test("one profile in Chromium", async (context) => {
     }
   });
 
-  await context.test("a database that Chromium recreates after damage is lost", async () => {
+  const visitPage = async <T>(directory: string, url: string, evaluate: () => Promise<T>) => {
+    const profile = await chromium.launchPersistentContext(directory, LAUNCH_OPTIONS);
+    try {
+      const tab = await profile.newPage();
+      // Chromium reports the deletion of an origin's databases only to the first one that is opened.
+      if (new URL(url).search) await tab.addInitScript('indexedDB.open("application")');
+      await tab.goto(url);
+      return await tab.evaluate(evaluate);
+    } finally {
+      await profile.close();
+    }
+  };
+  const pageUrl = buildUrl(cluster.clientOptions);
+  const listErrorCodes = (directory: string, url = pageUrl) =>
+    visitPage(directory, url, () => clientPromise.then(() => errorCodes));
+
+  for (const [suffix, url] of [
+    ["", pageUrl],
+    [", if the page opens another first", pageUrl.replace("#", "?second-database#")],
+  ])
+    await context.test(
+      `a database that Chromium recreates after damage is lost${suffix}`,
+      async () => {
+        const directory = createTemporaryDirectory();
+        assert.deepEqual(await listErrorCodes(directory, url), []);
+        const paths = await readdir(directory, { recursive: true });
+        const path = paths.find((path) => path.endsWith(join(".indexeddb.leveldb", "CURRENT")));
+        assert.ok(path, "the profile has no LevelDB directory for IndexedDB");
+        // Without the marker, `dataLoss` is the only evidence.
+        if (url === pageUrl)
+          await visitPage(directory, url, () =>
+            clientPromise.then(() => caches.delete("asterism-store:asterism")),
+          );
+        await writeFile(join(directory, path), "");
+        assert.deepEqual(await listErrorCodes(directory, url), ["state_lost"]);
+      },
+    );
+
+  /** Returns a profile's directory. Chromium stores a value of over 64 KiB in a blob file. */
+  const createDamagedProfile = async (damageFile: (path: string) => Promise<void>) => {
     const directory = createTemporaryDirectory();
-    const listErrorCodes = async () => {
-      const profile = await chromium.launchPersistentContext(directory, LAUNCH_OPTIONS);
-      try {
-        const tab = await profile.newPage();
-        await tab.goto(buildUrl(cluster.clientOptions));
-        return await tab.evaluate(() => clientPromise.then(() => errorCodes));
-      } finally {
-        await profile.close();
-      }
-    };
-    assert.deepEqual(await listErrorCodes(), []);
-    const paths = await readdir(directory, { recursive: true });
-    const path = paths.find((path) => path.endsWith(join(".indexeddb.leveldb", "CURRENT")));
-    assert.ok(path, "the profile has no LevelDB directory for IndexedDB");
-    await writeFile(join(directory, path), "");
-    assert.deepEqual(await listErrorCodes(), ["state_lost"]);
+    await visitPage(directory, pageUrl, async () => {
+      await clientPromise;
+      await store.updateState(() =>
+        Array.from({ length: 10_000 }, () => crypto.randomUUID()).join(),
+      );
+    });
+    const entries = await readdir(directory, { recursive: true, withFileTypes: true });
+    const blob = entries.find(
+      (entry) => entry.isFile() && entry.parentPath.includes(".indexeddb.blob"),
+    );
+    assert.ok(blob, "the profile has no blob file");
+    await damageFile(join(blob.parentPath, blob.name));
+    return directory;
+  };
+
+  await context.test("a state whose blob file is missing is lost", async () => {
+    assert.deepEqual(await listErrorCodes(await createDamagedProfile(unlink)), ["state_lost"]);
+  });
+
+  await context.test("known_issue_truncated_blob_file_blocks_the_store", async () => {
+    const directory = await createDamagedProfile(truncate);
+    await assert.rejects(listErrorCodes(directory), /cannot update the client's state/);
   });
 
   await context.test("a database of release 0.1.0 opens whole", async () => {
