@@ -35,7 +35,10 @@ export class Client {
   static async open(options: ClientOptions): Promise<Client> {
     const client = new Client(resolveConfig(options));
     // This also saves a new, migrated or damaged state in the current format.
-    await client.stored.updateState((state) => state.resumeDrops());
+    await client.stored.updateState((state) => {
+      state.resumeDrops();
+      state.resumeLoss();
+    });
     return client;
   }
 

@@ -21,6 +21,8 @@ export interface StateData {
   sessionBudgets?: Partial<Record<string, SessionBudget>>;
   /** The drops of each update, by a random ID, until `onDrop` has received them. */
   unreportedDrops?: Record<string, DroppedMeasurement[]>;
+  /** Set from the write that replaces a lost state until `onError` has received `state_lost`. */
+  hasUnreportedLoss?: boolean;
 }
 
 /** All times are on the local clock. Its errors affect the predictions, but not the count. */

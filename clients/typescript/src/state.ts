@@ -47,6 +47,8 @@ export interface OptOut {
 export class State {
   /** The application is told of these once the transition is durable. */
   readonly drops: DroppedMeasurement[] = [];
+  /** Whether this update must report `state_lost`. */
+  isLost = false;
   private readonly numbering: string;
 
   constructor(
@@ -81,6 +83,16 @@ export class State {
   resumeDrops(): void {
     for (const drop of Object.values(this.data.unreportedDrops ?? {}).flat()) this.drops.push(drop);
     delete this.data.unreportedDrops;
+  }
+
+  resumeLoss(): void {
+    this.isLost = this.data.hasUnreportedLoss ?? false;
+  }
+
+  /** Also clears `isLost`, so that a store that loses every write causes no endless recursion. */
+  forgetLoss(): void {
+    this.isLost = false;
+    delete this.data.hasUnreportedLoss;
   }
 
   forgetDrops(updateId: string): void {

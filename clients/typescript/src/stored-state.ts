@@ -71,7 +71,6 @@ export class StoredState {
   async updateState<T>(applyTransition: (state: State) => T): Promise<T> {
     let output!: T;
     let state!: State;
-    let isLost!: boolean;
     let applied: typeof this.unsaved;
     let removedIds: string[] = [];
     const updateId = bytesToHex(randomBytes(8));
@@ -79,10 +78,10 @@ export class StoredState {
       await this.config.store.updateState((text) => {
         const decoded = decodeState(text, this.config);
         const data = decoded ?? createStateData(true);
-        isLost = !decoded;
         applied = this.unsaved;
         removedIds = [...this.retractedIds];
         state = this.createState(data);
+        if (!decoded) state.isLost = data.hasUnreportedLoss = true;
         output = applyTransition(state);
         if (state.drops.length > 0) (data.unreportedDrops ??= {})[updateId] = state.drops;
         const json = JSON.stringify(data);
@@ -93,9 +92,10 @@ export class StoredState {
     }
     if (this.unsaved === applied) this.unsaved = undefined;
     for (const id of removedIds) this.retractedIds.delete(id);
-    if (isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
+    if (state.isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
     for (const drop of state.drops) this.config.onDrop(drop);
-    // After a failure, the next start repeats these drops.
+    // After a failure, the next start repeats these notifications.
+    if (state.isLost) await this.updateState((next) => next.forgetLoss()).catch(() => undefined);
     if (state.drops.length > 0)
       await this.updateState((next) => next.forgetDrops(updateId)).catch(() => undefined);
     return output;

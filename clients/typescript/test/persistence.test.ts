@@ -68,6 +68,19 @@ test("a drop is reported at the next start after a crash in its write", async ()
   assert.deepEqual(mock.drops, [{ metricName: "m0", reason: "expired" }]);
 });
 
+test("a lost state is reported at the next start after a crash in its write", async () => {
+  const mock = Object.assign(new Mock(), { state: "" });
+  let stateAtCrash = "";
+  await mock.openClient({ onError: () => (stateAtCrash = mock.state) });
+  const codes: string[] = [];
+  await mock.openClient({ onError: ({ code }) => codes.push(code) });
+  assert.equal(codes.length, 0);
+  mock.state = stateAtCrash;
+  for (let index = 0; index < 2; index++)
+    await mock.openClient({ onError: ({ code }) => codes.push(code) });
+  assert.deepEqual(codes, ["state_lost"]);
+});
+
 test("a restored backup repeats the same share", async () => {
   const mock = new Mock();
   await mock.deliverValue("de");
