@@ -6,8 +6,8 @@
 
 **Cause.** A session starts an upload only with no request in flight. Each timeout started a hedge beside the remaining request, until every replica's backoff exceeded the timeout.
 
-**Fix.** An evaluation that is over 10 s old is not hedged.
+**Fix.** An evaluation that is over 15 s old is not hedged. The first limit, 10 s, ended before a hedge's connect timeout, so in a model-run test a healthy third replica was asked after 30 s instead of 11 s.
 
-**Test.** `hedged_evaluations_at_hanging_replicas_do_not_starve_an_upload`.
+**Tests.** `hedged_evaluations_at_hanging_replicas_do_not_starve_an_upload` and `third_replica_is_asked_after_the_connect_timeout_of_a_hedge`.
 
 **Cost.** If two replicas hang, the third is asked 1 s later.

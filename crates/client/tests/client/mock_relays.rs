@@ -61,6 +61,8 @@ pub enum Fault {
     Slow,
     /// No answer until the transport's timeout.
     Frozen,
+    /// No connection until the transport's connect timeout.
+    Unreachable,
     /// A configuration that another key signed.
     ForgedConfiguration,
     /// The configuration of the previous epoch.
@@ -201,6 +203,10 @@ impl Transport for MockRelays {
             Some(Fault::Status(status)) => build_response(status, Vec::new()),
             Some(Fault::Refusal(status)) => build_refusal(status),
             Some(Fault::FailedHandshake) => return Err(ConnectError("reset".into()).into()),
+            Some(Fault::Unreachable) => {
+                tokio::time::sleep(Duration::from_secs(10)).await;
+                return Err(ConnectError("timeout".into()).into());
+            }
             Some(Fault::Frozen) => {
                 tokio::time::sleep(Duration::from_secs(30)).await;
                 return Err("timeout".into());

@@ -557,3 +557,18 @@ async fn hedged_evaluations_at_hanging_replicas_do_not_starve_an_upload() {
         assert_eq!(client.count_pending(), 1, "replica_count={replica_count}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn third_replica_is_asked_after_the_connect_timeout_of_a_hedge() {
+    let (relays, mut config) = (MockRelays::new(), create_relay_config());
+    let urls = (0..3).map(|index| format!("https://randomness-{index}.invalid"));
+    config.randomness_urls = urls.collect();
+    let client = relays.open_client(config, &MemoryStore::default());
+    relays.lock().faults = [
+        ("evaluate", Fault::Frozen),
+        ("evaluate", Fault::Unreachable),
+    ]
+    .into();
+    client.record("m0", &VALUES).unwrap();
+    timeout(15 * SECOND, client.flush()).await.unwrap();
+}

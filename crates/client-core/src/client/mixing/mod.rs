@@ -29,7 +29,8 @@ use crate::{
 
 const MAX_SESSION_MS: u64 = 600_000;
 /// An older evaluation is not hedged, because overlapping hedges would keep the uploads waiting.
-const MAX_HEDGED_AGE_MS: u64 = 10_000;
+/// It exceeds the age at which a first hedge reaches its connect timeout.
+const MAX_HEDGED_AGE_MS: u64 = 15_000;
 /// These backoffs outlast the `max_delay` for which a relay keeps its list of metrics.
 const MAX_REGISTRATION_RETRY_COUNT: u32 = 12;
 
