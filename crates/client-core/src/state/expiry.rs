@@ -25,6 +25,9 @@ impl Partition {
         now_ms: u64,
         drops: &mut Drops,
     ) {
+        // An earlier run may have had a budget.
+        let has_session_budget = has_session_budget
+            || (self.session_budget.as_ref()).is_some_and(|budget| budget.has_counted_session());
         self.drop_entries(DropReason::Expired, drops, |entry| {
             let Some(age_ms) = entry.get_age_ms(numbering, now_ms) else {
                 if !entry.is_restored_single_value {

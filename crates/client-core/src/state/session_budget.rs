@@ -56,6 +56,10 @@ impl SessionBudget {
         (self.session_ms <= now_ms).then(|| self.next_session_ms.clone())
     }
 
+    pub fn has_counted_session(&self) -> bool {
+        self.epoch.is_some()
+    }
+
     pub fn is_exhausted(&self, epoch: Epoch) -> bool {
         self.epoch == Some(epoch) && self.session_count == SESSIONS_PER_EPOCH
     }

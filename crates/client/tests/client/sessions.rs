@@ -125,6 +125,33 @@ async fn client_with_another_schedule_keeps_a_deferred_measurement() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn client_with_max_send_delay_keeps_only_a_deferred_measurement() {
+    let create_prompt_config = || {
+        let mut config = create_relay_config();
+        config.max_send_delay = SECOND;
+        config
+    };
+    for (config, expected_epochs) in [
+        (create_relay_config(), &[100, 101][..]),
+        (create_prompt_config(), &[100]),
+    ] {
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        let client = relays.open_client(config, &store);
+        client.record("m0", &VALUES).unwrap();
+        run_session(&client, 10 * SECOND).await;
+        client.record("m0", &VALUES).unwrap();
+        drop(client);
+        sleep(8 * DAY).await;
+        run_session(
+            &relays.open_client(create_prompt_config(), &store),
+            10 * SECOND,
+        )
+        .await;
+        assert_eq!(relays.mock.list_epochs(), expected_epochs);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn epoch_has_8_sessions_however_often_the_application_records_and_restarts() {
     for (run_minutes, error_hours) in [(20, 0), (10_080, 0), (20, 77), (10_080, -1000)] {
         let (relays, store) = (MockRelays::new(), MemoryStore::default());
