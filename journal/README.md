@@ -322,6 +322,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Commands and setup
 
+- [A server that failed to start sometimes aborted](abort-at-exit.md)
 - [The checker rejected a configuration with a retired metric](checker-retired-metrics.md)
 - [`up` stopped the cluster after its terminal had closed](closed-terminal.md)
 - [Imports accepted files with which no client could report](import-checks.md)

@@ -26,22 +26,22 @@ mod setup;
 mod terminal;
 
 use std::io;
-use std::process::ExitCode;
 
 use clap::Parser;
 
-fn main() -> ExitCode {
+fn main() {
     let command = commands::Command::parse();
     process::configure_allocator();
     process::reserve_descriptors();
-    match commands::run_command(command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,
+    let status = match commands::run_command(command) {
+        Ok(()) => 0,
+        Err(error) if is_broken_pipe(&error) => 1,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            1
         }
-    }
+    };
+    process::exit_process(status)
 }
 
 /// Returns whether the reader of standard output, such as `head`, has exited.

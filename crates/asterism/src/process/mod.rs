@@ -1,11 +1,13 @@
-//! The operating system's settings for this process: memory, descriptors, core dumps and signals.
+//! The operating system's settings for this process: memory, descriptors, core dumps, signals and exit.
 
 mod allocator;
 mod core_dumps;
 mod descriptors;
+mod exit;
 mod signals;
 
 pub use allocator::{configure_allocator, disable_huge_pages};
 pub use core_dumps::disable_core_dumps;
 pub use descriptors::reserve_descriptors;
+pub use exit::exit_process;
 pub use signals::{ignore_hangup, wait_for_termination};

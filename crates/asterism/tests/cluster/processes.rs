@@ -146,3 +146,16 @@ async fn demo_verifies_a_closed_epoch_and_removes_its_files() {
         [directory.get_path("metrics.toml")]
     );
 }
+
+/// The destructor of AWS-LC aborts the process if another thread uses its generator meanwhile.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[tokio::test]
+async fn exit_runs_no_library_destructors() {
+    let directory = TestDirectory::new();
+    let mut command = directory.build_command("serve --config missing.toml");
+    let output = command.env("LD_DEBUG", "libs").output().await.unwrap();
+    let trace = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(trace.contains("calling init"), "{trace}");
+    assert!(!trace.contains("calling fini"), "{trace}");
+}
