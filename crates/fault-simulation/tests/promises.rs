@@ -73,3 +73,9 @@ fn three_hundred_epochs_leak_no_file_or_replica() {
     };
     assert!(run_scenario(&scenario).epoch_count >= 300);
 }
+
+/// The seed that found `journal/relay-unknown-after-a-recovery.md`.
+#[test]
+fn promises_hold_in_relay_seed_20039() {
+    run_scenario(&Scenario::from_seed_with_relays(20039));
+}

@@ -144,6 +144,8 @@ async fn add_node(arguments: AddArguments) -> Result<()> {
             fs::remove_dir_all(&node_directory)?;
             return Err(error);
         }
+        // The first request may still be committed, so the directory stays.
+        Err(error) if error.is::<StatusError>() => return Err(error),
         result => result.with_context(|| format!("node {id} may or may not be registered; repeat this command with the same arguments"))?,
     }
     plan.add_urls(&mut file);
@@ -184,6 +186,11 @@ fn find_pending_plan(
                 *host == plan.endpoint.host
             })
         {
+            let (id, port) = (plan.id, plan.endpoint.port);
+            ensure!(
+                arguments.base_port <= Some(port),
+                "the unfinished addition of node {id} has port {port}; repeat it without --base-port"
+            );
             return Ok(Some(plan));
         }
     }

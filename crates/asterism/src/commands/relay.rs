@@ -39,9 +39,8 @@ pub enum Arguments {
     Remove {
         #[command(flatten)]
         relay: NameArguments,
-        /// Do not wait for the relay, because its disk is lost or erased.
-        #[arg(long)]
-        force: bool,
+        #[command(flatten)]
+        options: RemovalOptions,
     },
     /// For the cluster's operator: let a relay join under the name of a removed one.
     Readmit(NameArguments),
@@ -55,6 +54,16 @@ pub enum Arguments {
     },
     /// Make clients send their evaluations to the randomness service themselves.
     DisableForwarding(DirectoryArgument),
+}
+
+#[derive(Args, Clone, Copy)]
+pub struct RemovalOptions {
+    /// Do not wait for the relay, because its disk is lost or erased.
+    #[arg(long)]
+    force: bool,
+    /// Let the cluster keep fewer than two running relays, which stops all uploads.
+    #[arg(long)]
+    allow_single_relay: bool,
 }
 
 #[derive(Args)]
@@ -140,8 +149,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Arguments::Add(AddArguments { service, host }) => {
             add_relay(&service.directory, host.as_ref())
         }
-        Arguments::Remove { relay, force } => {
-            remove_relay(&relay.target.directory, &relay.name, force).await
+        Arguments::Remove { relay, options } => {
+            remove_relay(&relay.target.directory, &relay.name, options).await
         }
         Arguments::Readmit(NameArguments { target, name }) => {
             let client = OperatorClient::load(&target.directory)?;
@@ -230,19 +239,19 @@ fn add_relay(directory: &Path, host: Option<&Host>) -> Result<()> {
 }
 
 /// Each party that has files in `directory` does its step.
-async fn remove_relay(directory: &Path, name: &str, is_forced: bool) -> Result<()> {
+async fn remove_relay(directory: &Path, name: &str, options: RemovalOptions) -> Result<()> {
     let has_cluster = directory.join(ClusterFile::FILE_NAME).exists();
     if has_cluster && layout::list_relay_directories(directory)?.is_empty() {
-        return remove_member(directory, name, is_forced).await;
+        return remove_member(directory, name, options).await;
     }
     let mut service = RelayService::load_own(directory)?;
     // A recovery can undo the cluster's step of an earlier removal.
     if has_cluster && service.find_number(name).is_none() {
-        return remove_member(directory, name, is_forced).await;
+        return remove_member(directory, name, options).await;
     }
     let number = service.check_removal(name)?;
     match has_cluster {
-        true => match remove_member(directory, name, is_forced).await {
+        true => match remove_member(directory, name, options).await {
             Err(error) if has_never_joined(directory, name, &error).await? => print_line(
                 format_args!("Removed {name}, which has never joined the cluster."),
             )?,
@@ -269,15 +278,15 @@ async fn has_never_joined(directory: &Path, name: &str, error: &anyhow::Error) -
     Ok((status.relays.iter()).all(|relay| relay.report.name != name))
 }
 
-async fn remove_member(directory: &Path, name: &str, is_forced: bool) -> Result<()> {
+async fn remove_member(directory: &Path, name: &str, options: RemovalOptions) -> Result<()> {
     let (client, path) = (
         OperatorClient::load(directory)?,
         format!("/v1/relays/{name}"),
     );
-    if !is_forced {
+    if !options.force && !options.allow_single_relay {
         check_remaining_relays(&client.get_status().await?.relays, name)?;
     }
-    let add_query = |request: RequestBuilder| request.query(&[("force", is_forced)]);
+    let add_query = |request: RequestBuilder| request.query(&[("force", options.force)]);
     client
         .send_request(Method::DELETE, &path, add_query)
         .await?;
@@ -296,11 +305,19 @@ fn check_remaining_relays(relays: &[RelayStatus], name: &str) -> Result<()> {
     // A relay of release 0.2 is always `Joining`.
     let is_active =
         |relay: &&RelayStatus| matches!(relay.role, RelayRole::Member | RelayRole::Joining);
-    let names = Vec::from_iter((relays.iter().filter(is_active)).map(|relay| &*relay.report.name));
+    let active_relays = relays.iter().filter(is_active);
+    let Some(removed) = (active_relays.clone()).find(|relay| relay.report.name == name) else {
+        return Ok(());
+    };
+    // The removal of a relay that is down stops no running one.
+    let relay_count = active_relays
+        .filter(|relay| relay.is_up || !removed.is_up)
+        .count()
+        - 1;
     ensure!(
-        names.len() > 2 || !names.contains(&name),
-        "add a relay before removing this one, and start it: the relay count would be {}, expected at least 2, because each upload is stored on two",
-        names.len() - 1
+        relay_count >= 2,
+        "add a relay before removing this one, and start it: the relay count would be {relay_count}, expected at least 2 \
+         that run, because each upload is stored on two; to stop the uploads, add --allow-single-relay"
     );
     Ok(())
 }

@@ -205,6 +205,8 @@ async fn repeated_node_add_completes_an_addition_that_was_not_recorded() {
     (cluster.wait_for_field("/v1/status", "/nodes/1/member/id", 2)).await;
 
     directory.write_file("cluster.json", &original_file);
+    let other_line = format!("{line} --base-port {}", directory.base_port + 90);
+    (directory.assert_failure(&other_line, "unfinished addition")).await;
     for node_count in [2, 3] {
         let output = directory.run_command(line).await;
         assert!(

@@ -371,6 +371,17 @@ async fn clusters_operator_cannot_remove_one_of_the_last_two_relays() {
 }
 
 #[tokio::test]
+async fn removal_that_stops_the_uploads_needs_no_force() {
+    let mut cluster = start_separate_relays().await;
+    cluster.wait_for_relays(&[1, 2, 3]).await;
+    cluster.kill_processes(&["partner/relay-3"]).await;
+    (cluster.wait_for_field("/v1/status", "/relays/2/is_up", false)).await;
+    let directory = &cluster.directory;
+    (directory.assert_failure("relay remove 2", "--allow-single-relay")).await;
+    (directory.run_command("relay remove 2 --allow-single-relay")).await;
+}
+
+#[tokio::test]
 async fn added_relay_does_not_get_the_name_of_a_removed_one() {
     let directory = TestDirectory::new();
     directory.initialize_cluster("--relays 3").await;
