@@ -16,4 +16,5 @@ Without that, a second model-run test exported the earlier epoch from an isolate
 `last_closed_epoch_is_resolved_if_one_node_has_missed_its_close` covers the commands.
 
 **Cost.** These requests take a round trip to the metadata leader and up to 50 ms more, or 2 s at a node that has not noticed a partition.
-A node without a majority still relies on its own clock to tell that no close is due. A command sends one more request while a close is due, or with a token for closed epochs only.
+A node without a majority still relies on its own clock to tell that no close is due (`known_issue_isolated_node_with_a_clock_behind_resolves_last_closed`).
+Refusing instead would make `last-closed` unavailable in every outage. A command sends one more request while a close is due, or with a token for closed epochs only.

@@ -76,6 +76,8 @@ pub struct EpochView {
     /// Present if a recovery may have lost the epoch's close: the number of shards whose results
     /// are those of that close. The results of a closed epoch change when it grows.
     pub restored_shard_count: Option<u16>,
+    /// The number of a closed epoch's shards that read as empty. A forced close can raise it later.
+    pub lost_shard_count: u16,
 }
 
 impl EpochView {

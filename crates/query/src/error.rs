@@ -14,7 +14,9 @@ pub enum QueryError {
     Unavailable(#[from] Unavailable),
     #[error("metric {0:?} is not registered")]
     UnknownMetric(String),
-    #[error("epoch {0} became incomplete, or its results were restored, during the read")]
+    #[error(
+        "epoch {0} became incomplete, or its results were discarded or restored, during the read"
+    )]
     ForceClosed(Epoch),
     #[error("this node is running its limit of {0} concurrent scans")]
     TooManyScans(usize),

@@ -25,6 +25,7 @@ pub struct EpochSource {
     pub summary: EpochSummary,
     pub shard_count: u16,
     pub restored_shard_count: Option<u16>,
+    pub lost_shard_count: u16,
 }
 
 /// One metric of an [`EpochSource`].
@@ -53,6 +54,7 @@ impl EpochSource {
             summary: summarize_epoch(&view, epoch, epoch_view),
             shard_count: epoch_view.shard_count,
             restored_shard_count: epoch_view.restored_shard_count,
+            lost_shard_count: epoch_view.lost_shard_count,
             view,
         })
     }
@@ -155,6 +157,8 @@ impl EpochSource {
         let current = Self::open(&self.cluster, self.summary.epoch)?;
         if current.summary.is_incomplete != self.summary.is_incomplete
             || current.restored_shard_count != self.restored_shard_count
+            || (self.summary.state == EpochState::Closed
+                && current.lost_shard_count != self.lost_shard_count)
         {
             return Err(QueryError::ForceClosed(self.summary.epoch));
         }

@@ -104,8 +104,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         eprintln!("{ROW_SUM_DEFINITION}");
     }
     if let Some(reports) = page.metric_reports {
+        let sign = if page.is_incomplete { "≥" } else { "" };
         eprintln!(
-            "The metric has {} accepted reports: {} counted, {} sealed at the first attribute, {} invalid.",
+            "The metric has {sign}{} accepted reports: {sign}{} counted, {sign}{} sealed at the first attribute, {sign}{} invalid.",
             reports.accepted, reports.counted, reports.sealed, reports.invalid
         );
     }

@@ -70,6 +70,10 @@ async fn close_without_the_relays_is_incomplete_for_good() {
     wait_for_epoch(&cluster, epoch, expected).await;
     let line = format!("export --epoch {epoch} --metric {METRIC_NAME}");
     cluster.directory.assert_failure(&line, "incomplete").await;
+    let line = format!("query --epoch {epoch} --metric {METRIC_NAME}");
+    let output = cluster.directory.build_command(&line).output().await;
+    let stderr = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(stderr.contains("≥0 accepted reports: ≥0"), "{stderr}");
 }
 
 #[tokio::test]

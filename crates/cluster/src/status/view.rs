@@ -29,6 +29,11 @@ impl Inspector<'_> {
                     is_stopped: record.is_incomplete,
                     restored_shard_count: (record.lost_close.as_ref())
                         .map(|close| close.restored_shards.len() as u16),
+                    lost_shard_count: (record.shards.iter())
+                        .filter(|shard| {
+                            record.state == EpochState::Closed && shard.digest.is_none()
+                        })
+                        .count() as u16,
                 };
                 (epoch, view)
             });
@@ -43,6 +48,7 @@ impl Inspector<'_> {
                 is_draining: false,
                 is_stopped: false,
                 restored_shard_count: None,
+                lost_shard_count: 0,
             };
             (epoch, view)
         });

@@ -55,6 +55,7 @@ impl<S> MockCluster<S> {
             is_draining: false,
             is_stopped: false,
             restored_shard_count: None,
+            lost_shard_count: 0,
             has_metric_counters: true,
         });
         let view = ClusterView {

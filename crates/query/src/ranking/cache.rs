@@ -36,8 +36,9 @@ pub(super) struct CacheKey {
     epoch: Epoch,
     /// It can become true after the close.
     is_incomplete: bool,
-    /// It can grow after the close.
+    /// Both counts can grow after the close.
     restored_shard_count: Option<u16>,
+    lost_shard_count: u16,
     metric_index: u32,
     pub selection: Selection,
 }
@@ -77,6 +78,7 @@ impl RankingCache {
             epoch,
             is_incomplete,
             restored_shard_count: source.epoch.restored_shard_count,
+            lost_shard_count: source.epoch.lost_shard_count,
             metric_index: source.metric_index,
             selection: selection.clone(),
         };

@@ -382,6 +382,27 @@ async fn node_that_has_missed_a_close_resolves_last_closed_to_no_earlier_epoch()
 }
 
 #[tokio::test]
+#[should_panic(expected = "the node resolves last-closed")]
+async fn known_issue_isolated_node_with_a_clock_behind_resolves_last_closed() {
+    let fixture = Fixture::start().await;
+    let cluster = &fixture.cluster;
+    cluster.set_epoch_state(EPOCH - 2, EpochState::Closed);
+    cluster.set_epoch_state(EPOCH - 1, EpochState::Grace);
+    *cluster.missed_close.lock() = Some(EPOCH - 1);
+    cluster.is_partitioned.store(true, SeqCst);
+    // By this node's clock, the grace period has just started.
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    cluster.update_view(|view| {
+        view.settings.schedule = EpochSchedule {
+            origin_s: now_s - 7 * u64::from(EPOCH) * 86_400,
+            ..EpochSchedule::default()
+        };
+    });
+    let response = fixture.send_get("/v1/epochs/last-closed").await;
+    assert_ne!(response.status(), 200, "the node resolves last-closed");
+}
+
+#[tokio::test]
 async fn node_without_a_leader_resolves_no_epoch_name_after_a_rollover_or_a_close() {
     let fixture = Fixture::start().await;
     fixture

@@ -310,6 +310,17 @@ async fn restored_results_of_a_lost_close_replace_the_archived_and_cached_ones()
 }
 
 #[tokio::test]
+async fn loss_of_a_result_file_in_an_incomplete_epoch_replaces_the_cached_values() {
+    let fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&fixture, 5).await;
+    fixture.cluster.mark_incomplete(5);
+    let path = "/v1/epochs/5/metrics/usage/values";
+    assert!(fixture.get_text(path).await.contains(r#""reports":71"#));
+    fixture.cluster.discard_results(5);
+    assert!(fixture.get_text(path).await.contains(r#""values":[]"#));
+}
+
+#[tokio::test]
 async fn archive_keeps_the_results_that_the_cluster_has_lost() {
     let fixture = start_with_archive(None).await;
     close_and_archive_epoch(&fixture, 5).await;

@@ -101,12 +101,21 @@ impl MemoryCluster {
             is_draining: false,
             is_stopped: false,
             restored_shard_count: None,
+            lost_shard_count: 0,
             has_metric_counters: false,
         };
         self.update_view(|view| {
             view.epochs.insert(Epoch(epoch), epoch_view);
             view.current_epoch = view.current_epoch.max(Epoch(epoch));
             view.next_epoch = Epoch(view.current_epoch.0 + 1);
+        });
+    }
+
+    pub fn discard_results(&self, epoch: u32) {
+        let epoch = Epoch(epoch);
+        self.rows.lock().retain(|key, _| key.0 != epoch);
+        self.update_view(|view| {
+            view.epochs.get_mut(&epoch).unwrap().lost_shard_count = self.shard_count
         });
     }
 
