@@ -286,6 +286,110 @@ fn restart_without_a_boot_beside_an_empty_disk_needs_a_collector_as_witness() {
     }
 }
 
+/// Returns a fleet in which only the first two relays have run for 10 s. A third returns 10 s later.
+fn start_two_running_relays(relay_count: u8) -> Simulation {
+    let relays = RelayScenario {
+        relay_count,
+        data_loss: Some(DataLoss::RelayDisks),
+        ..FLEET
+    };
+    let mut simulation = start_fleet(60, 10, relays);
+    if relay_count == 3 {
+        simulation.kill_relay(RELAYS[2], 20_000);
+    }
+    simulation.run_for(10_000);
+    simulation
+}
+
+impl Simulation {
+    /// Confirms uploads, and restarts the nodes and the second relay, the latter on `snapshot`.
+    fn roll_back_uploads(&mut self, snapshot: MemoryDisk, is_boot: bool) {
+        assert!(self.run_sessions(30, 50) > 20);
+        self.stop_nodes(1000);
+        let host = self.get_relay_host(RELAYS[1]);
+        (host.disk, host.has_lost_data) = (snapshot, true);
+        match is_boot {
+            true => self.cut_relay_power(RELAYS[1], 6000),
+            false => self.kill_relay(RELAYS[1], 6000),
+        }
+    }
+}
+
+#[test]
+fn further_start_is_no_witness_of_a_snapshot() {
+    for (relay_count, is_boot) in [(2, true), (3, true), (2, false), (3, false)] {
+        let mut simulation = start_two_running_relays(relay_count);
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        simulation.roll_back_uploads(snapshot, is_boot);
+        simulation.erase_relay_disk(RELAYS[0], 25_000);
+        simulation.run_for(18_000);
+        simulation.kill_relay(RELAYS[1], 1000);
+        assert_eq!(simulation.finish_relay_run(), [EPOCH]);
+    }
+}
+
+/// Takes the snapshot after all relays have stopped `interval_ms` apart. The third stays down until
+/// the rollback, at which the first loses its disk.
+fn restore_snapshot_of_stopped_fleet(interval_ms: u64, is_boot: bool) -> Simulation {
+    let data_loss = Some(DataLoss::RelayDisks);
+    let mut simulation = start_fleet(60, 10, RelayScenario { data_loss, ..FLEET });
+    simulation.run_for(3000);
+    for index in [2, 0, 1] {
+        simulation.run_for(interval_ms);
+        simulation.get_relay_host(RELAYS[index]).process = None;
+    }
+    let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+    simulation.start_relay(RELAYS[0]);
+    simulation.start_relay(RELAYS[1]);
+    simulation.run_for(10_000);
+    simulation.roll_back_uploads(snapshot, is_boot);
+    simulation.erase_relay_disk(RELAYS[0], 6000);
+    simulation.start_relay(RELAYS[2]);
+    simulation
+}
+
+#[test]
+fn relay_that_was_down_since_a_snapshot_is_no_witness() {
+    for (interval_ms, is_boot) in [(0, true), (5000, true), (0, false), (5000, false)] {
+        let simulation = restore_snapshot_of_stopped_fleet(interval_ms, is_boot);
+        assert_eq!(simulation.finish_relay_run(), [EPOCH]);
+    }
+}
+
+#[test]
+fn only_neighbor_that_boots_later_with_its_disk_is_a_witness() {
+    for downtime_ms in [15_000, 15_300, 15_600] {
+        let mut simulation = start_two_running_relays(2);
+        assert_eq!(simulation.run_sessions(30, 50), 30);
+        simulation.stop_nodes(1000);
+        simulation.cut_relay_power(RELAYS[0], downtime_ms);
+        simulation.cut_relay_power(RELAYS[1], 2000);
+        assert_eq!(simulation.finish_relay_run(), []);
+    }
+}
+
+/// See `journal/relay-witness-across-starts.md`.
+#[test]
+#[should_panic(expected = "P1: epoch 0 is not marked incomplete")]
+fn known_issue_snapshot_of_a_stopped_fleet_is_not_marked_if_the_first_directive_is_lost() {
+    let mut simulation = restore_snapshot_of_stopped_fleet(0, true);
+    simulation.block_relay_links(RELAYS[1], 12_000, |other| {
+        [0.0, f64::from(matches!(other, Address::Node(_)))]
+    });
+    simulation.finish_relay_run();
+}
+
+/// See `journal/relay-rollback-without-a-boot.md`.
+#[test]
+#[should_panic(expected = "P1: epoch 0 is not marked incomplete")]
+fn known_issue_rollback_without_a_boot_is_not_marked_while_the_only_neighbor_is_down() {
+    let mut simulation = start_two_running_relays(2);
+    let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+    simulation.roll_back_uploads(snapshot, false);
+    simulation.erase_relay_disk(RELAYS[0], 5 * MINUTE_MS);
+    simulation.finish_relay_run();
+}
+
 /// See `journal/relay-rollback-without-a-boot.md`.
 #[test]
 #[should_panic(expected = "a complete epoch is marked")]

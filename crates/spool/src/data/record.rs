@@ -38,7 +38,14 @@ pub(crate) struct Record {
     pub schedule: Option<EpochSchedule>,
     pub revision: u32,
     pub epochs: BTreeMap<Epoch, EpochRecord>,
+    /// For each neighbor that is the only witness of a start, the disk's version at that start.
+    #[serde(skip)]
+    pub unwitnessed_versions: BTreeMap<String, u64>,
 }
+
+/// [`Record::unwitnessed_versions`], which follows [`Progress`] so that release 0.3.0 ignores it.
+#[derive(Default, Deserialize)]
+struct Trailer(#[serde(deserialize_with = "deserialize_or_default")] BTreeMap<String, u64>);
 
 /// The counts that change too often to be saved at once.
 #[derive(Default, Serialize, Deserialize)]
@@ -47,7 +54,7 @@ pub(crate) struct Progress {
     /// The directory has at least these envelopes, unless something else has removed some.
     pub stored: Vec<FilePrefix>,
     /// One for each of `stored`. The file of release 0.3.0 ends before it, and that release ignores it.
-    #[serde(deserialize_with = "deserialize_details")]
+    #[serde(deserialize_with = "deserialize_or_default")]
     pub details: Vec<FileDetails>,
 }
 
@@ -59,8 +66,10 @@ pub(crate) struct FileDetails {
     pub journal_bytes: Option<u64>,
 }
 
-fn deserialize_details<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<FileDetails>, D::Error> {
-    Ok(Vec::deserialize(input).unwrap_or_default())
+fn deserialize_or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    input: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 /// The fields of the last directive.
@@ -131,8 +140,9 @@ impl Record {
     /// Returns the record and the progress. A damaged file is like that of a new disk,
     /// because the cluster and the peers can replace its content.
     pub fn load(disk: &dyn Disk) -> Result<(Self, Progress), StorageError> {
-        let (record, mut progress): (Self, Progress) =
+        let (mut record, mut progress, trailer): (Self, Progress, Trailer) =
             read_or_default(disk, FILE_NAME, FORMAT_VERSION)?;
+        record.unwitnessed_versions = trailer.0;
         if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
             progress.stored.clear();
         }
@@ -155,7 +165,8 @@ impl Record {
     }
 
     pub fn save(&self, disk: &dyn Disk, progress: &Progress) -> io::Result<()> {
-        let payload = postcard::to_stdvec(&(self, progress)).expect("a record has an encoding");
+        let payload = postcard::to_stdvec(&(self, progress, &self.unwitnessed_versions))
+            .expect("a record has an encoding");
         write_atomic(disk, Path::new(FILE_NAME), FORMAT_VERSION, &payload).map_err(|error| {
             match &error {
                 StorageError::Io { source, .. } => io::Error::new(source.kind(), error),

@@ -4,6 +4,7 @@ use std::io;
 
 use super::context::Context;
 use super::files::File;
+use super::{polls, witnesses};
 use crate::data::Output;
 use crate::data::directory::sync_directory;
 use crate::data::record::Record;
@@ -52,8 +53,9 @@ impl Checkpoint {
         if can_write && (is_due || has_changed || is_failing) {
             if is_due {
                 self.next_save_ms = now_ms + SAVE_INTERVAL_MS;
-                context.record.disk.version +=
-                    u64::from(super::polls::may_advance_version(context));
+                context.record.disk.version += u64::from(
+                    polls::is_disk_checked(context) && !witnesses::awaits_collectors(context),
+                );
             }
             (self.is_saving, self.started_number) = (true, self.started_number + 1);
             self.started_ms = now_ms;
@@ -73,7 +75,7 @@ impl Checkpoint {
         match result {
             Ok(record) => {
                 context.disk.record_success(self.started_ms);
-                if context.unwitnessed_version != Some(record.disk.version) {
+                if witnesses::may_publish_version(context, record.disk.version) {
                     context.saved_disk_version = record.disk.version;
                 }
                 (self.saved_number, self.saved_record) = (self.started_number, *record)

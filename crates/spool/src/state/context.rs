@@ -15,6 +15,7 @@ use super::lease::{Arbiter, ClusterLease, Ownership};
 use super::peers::Peers;
 use super::receipts::Receipts;
 use super::sources::Sources;
+use super::witnesses::UncheckedStart;
 use crate::data::record::Record;
 use crate::data::{FileId, FilePrefix, FileRange, Header, Layout, Output, Pool, ReadError};
 use crate::message::{FileStatus, Operation, Request, encode_message};
@@ -33,11 +34,8 @@ pub(super) struct Context {
     pub record: Record,
     /// The highest version of the disk that this process has made durable.
     pub saved_disk_version: u64,
-    /// The version of a disk that may be old, until a witness confirms it. It is not published.
-    pub unwitnessed_version: Option<u64>,
-    /// After a start without a boot, the index of the only neighbor that was running before it, until
-    /// that one answers with the same disk or the version is witnessed.
-    pub restart_witness_index: Option<usize>,
+    /// `None` after the first directive.
+    pub unchecked_start: Option<UncheckedStart>,
     /// From the latest directive, and true until the first.
     pub has_unrestored_epochs: bool,
     pub files: Files,
@@ -81,8 +79,7 @@ impl Context {
             now,
             record,
             saved_disk_version: 0,
-            unwitnessed_version: None,
-            restart_witness_index: None,
+            unchecked_start: None,
             has_unrestored_epochs: true,
             files: Files::default(),
             receipts: Receipts::default(),
@@ -267,17 +264,9 @@ impl Context {
         }
     }
 
-    /// Compares the disk with the version that a peer or a collector has seen. One that is at most
-    /// `max_lag` versions behind is a witness, because it would have seen a later version too.
-    pub fn check_disk_version(&mut self, known_disk: Option<DiskVersion>, max_lag: u64) {
-        let Some(disk) = known_disk.filter(|disk| disk.disk_id == self.record.disk.disk_id) else {
-            return;
-        };
-        self.unwitnessed_version.take_if(|&mut version| {
-            (version.saturating_sub(max_lag).max(1)..=version).contains(&disk.version)
-        });
-        (self.restart_witness_index).take_if(|_| self.unwitnessed_version.is_none());
-        if disk.is_after(self.record.disk) {
+    /// Compares the disk with the version that a peer or a collector has seen.
+    pub fn check_disk_version(&mut self, known_disk: Option<DiskVersion>) {
+        if known_disk.is_some_and(|disk| disk.is_after(self.record.disk)) {
             tracing::error!(
                 "the spool is an old copy; the peers' copies replace the missing files"
             );
@@ -291,7 +280,8 @@ impl Context {
         (self.record.disk.disk_id, self.instance_id) = self.rng.random();
         (self.record.is_synchronized, self.record.membership) = (false, None);
         self.record.outage_ids.clear();
-        (self.unwitnessed_version, self.restart_witness_index) = (None, None);
+        self.record.unwitnessed_versions.clear();
+        self.unchecked_start = None;
     }
 
     pub fn fork_rng(&mut self) -> StdRng {

@@ -22,6 +22,7 @@ mod report;
 mod sender;
 mod sources;
 mod startup;
+mod witnesses;
 
 use std::collections::BTreeSet;
 
@@ -40,8 +41,6 @@ use crate::message::{Operation, Request, decode_message, encode_message};
 use crate::{Action, Event, Now, PeerError, SpoolSettings};
 
 const POLL_TIMEOUT_MS: i64 = 2000;
-/// A disk gets one version per second. A collector that knows only an earlier one had lost contact.
-const MAX_COLLECTOR_VERSION_LAG: u64 = 3;
 
 /// The state machine of one relay's spool. After [`Self::open`] it does no I/O.
 pub struct SpoolState {
@@ -167,7 +166,7 @@ impl SpoolState {
                 context.files.has_files(epoch) || context.receipts.stored_epochs.contains(&epoch)
             });
         context.receipts.expire_receipts(now_ms);
-        polls::check_witnesses(context);
+        witnesses::check_witnesses(context);
         cleanup::discard_finished_files(context);
         self.update_windows();
         // A joining relay does not know yet which peers share its files.
@@ -302,7 +301,8 @@ impl SpoolState {
             requested_ms,
             now_ms,
         ));
-        context.check_disk_version(directive.disk, MAX_COLLECTOR_VERSION_LAG);
+        let known_disk = directive.disk;
+        context.check_disk_version(known_disk);
         if (directive.disk).is_none_or(|disk| disk.disk_id == context.record.disk.disk_id) {
             let (version, has_unrestored_epochs) =
                 (directive.version, directive.has_unrestored_epochs);
@@ -316,6 +316,7 @@ impl SpoolState {
         if let Some(membership) = &context.record.membership {
             context.peers.apply_membership(membership, now_ms);
         }
+        witnesses::handle_directive(context, known_disk);
         for (name, idle_ms) in idle_times_ms {
             context.peers.record_activity(
                 &context.settings,

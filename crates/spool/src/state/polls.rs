@@ -5,10 +5,9 @@ use asterism_envelope::{DiskVersion, RelayRole};
 use super::context::{Context, Purpose};
 use super::files::FileState;
 use super::peers::{OWN_INDEX, Peer};
+use super::witnesses;
 use crate::data::{FileId, FilePrefix};
 use crate::message::{FileStatus, Operation, PeerStatus, PollResponse};
-
-const WITNESS_TIMEOUT_MS: i64 = 3000;
 
 pub(super) fn send_polls(context: &mut Context) {
     let now_ms = context.now_ms();
@@ -100,9 +99,6 @@ pub(super) fn handle_response(
     response: Option<PollResponse>,
 ) {
     let now_ms = context.now_ms();
-    // A further start must still see that this neighbor has another disk.
-    let keeps_disk_id = context.restart_witness_index == Some(peer_index)
-        || (context.peers.neighbors().len() > 1 && find_only_witness(context) == Some(peer_index));
     let peer = &mut context.peers[peer_index];
     peer.next_poll_ms = Some(sent_ms + context.settings.get_poll_interval_ms());
     peer.is_responsive = Some(response.is_some());
@@ -122,23 +118,10 @@ pub(super) fn handle_response(
         );
         context.files.release_inputs(id, now_ms);
     }
-    let known_disk = context
-        .record
-        .peer_disks
-        .entry(peer.name.clone())
-        .or_insert(response.status.disk);
-    let is_same_disk = known_disk.disk_id == response.status.disk.disk_id;
-    if (is_same_disk || !keeps_disk_id) && !known_disk.is_after(response.status.disk) {
-        *known_disk = response.status.disk;
-    }
-    (context.restart_witness_index).take_if(|index| *index == peer_index && is_same_disk);
+    witnesses::handle_response(context, peer_index, &response);
     let own_disk = response.sender_disk;
-    peer.record_answer(response, sent_ms, now_ms);
-    let max_lag = match can_witness(context, &context.peers[peer_index]) {
-        true => u64::MAX,
-        false => 0,
-    };
-    context.check_disk_version(own_disk, max_lag);
+    context.peers[peer_index].record_answer(response, sent_ms, now_ms);
+    context.check_disk_version(own_disk);
 }
 
 /// Returns whether the peers can rely on this relay's answers about its files.
@@ -155,57 +138,5 @@ pub(super) fn is_disk_checked(context: &Context) -> bool {
     let mut neighbors = context.peers.iterate_neighbors();
     let has_answers =
         context.record.membership.is_some() && neighbors.all(|peer| peer.is_responsive.is_some());
-    (context.record.is_synchronized || has_answers) && !lacks_witness(context)
-}
-
-/// Returns false while a new version would replace the one by which a collector can be a witness. A
-/// neighbor that has returned takes copies, so it needs new versions.
-pub(super) fn may_advance_version(context: &Context) -> bool {
-    let awaits_collector = context.restart_witness_index.is_some_and(|witness_index| {
-        let mut indexes = context.peers.neighbors().iter();
-        !have_collectors_answered(context)
-            && indexes.all(|&index| index == witness_index || !context.peers[index].is_reachable())
-    });
-    is_disk_checked(context) && !awaits_collector
-}
-
-fn have_collectors_answered(context: &Context) -> bool {
-    (context.lease).is_some_and(|lease| lease.renewed_ms - lease.start_ms >= WITNESS_TIMEOUT_MS)
-}
-
-/// Returns false if `peer` was down at the disk's last save. Later uploads with another neighbor then
-/// left no trace on it.
-fn can_witness(context: &Context, peer: &Peer) -> bool {
-    if let Some(index) = context.restart_witness_index {
-        return context.peers[index].name == peer.name;
-    }
-    context.peers.neighbors().len() == 1 || !context.record.outage_ids.contains_key(&peer.name)
-}
-
-/// If the disk may be old and only one neighbor can witness it, returns the index of that neighbor.
-fn find_only_witness(context: &Context) -> Option<usize> {
-    let is_unwitnessed = context.unwitnessed_version.is_some() && !context.record.is_synchronized;
-    let mut indexes = (context.peers.neighbors().iter().copied())
-        .filter(|&index| is_unwitnessed && can_witness(context, &context.peers[index]));
-    let index = indexes.next().filter(|_| indexes.next().is_none());
-    index.or(context.restart_witness_index)
-}
-
-/// Returns whether that neighbor has lost its record of the disk.
-pub(super) fn lacks_witness(context: &Context) -> bool {
-    find_only_witness(context).is_some_and(|index| {
-        let Peer { name, status, .. } = &context.peers[index];
-        // Among several neighbors, one without a record may only have joined recently.
-        let has_other_disk = (context.record.peer_disks.get(name))
-            .is_some_and(|disk| disk.disk_id != status.disk.disk_id);
-        status.is_ready && (has_other_disk || context.peers.neighbors().len() == 1)
-    })
-}
-
-/// Counts such a disk as old once every running collector has had the time to answer.
-pub(super) fn check_witnesses(context: &mut Context) {
-    if lacks_witness(context) && have_collectors_answered(context) {
-        tracing::error!("no peer or collector can show that the spool is not an old copy");
-        context.replace_disk_id();
-    }
+    (context.record.is_synchronized || has_answers) && !witnesses::lacks_witness(context)
 }

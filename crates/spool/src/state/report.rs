@@ -9,7 +9,7 @@ use rand::RngExt;
 use super::files::File;
 use super::lease::Ownership;
 use super::peers::{OWN_INDEX, Peer};
-use super::{SpoolState, polls};
+use super::{SpoolState, polls, witnesses};
 use crate::data::record::EpochRecord;
 use crate::{Now, Refusal};
 
@@ -185,7 +185,7 @@ impl SpoolState {
         context.record.is_synchronized = context.record.is_synchronized
             || (pending_peers.peek().is_none()
                 && polls::is_ready(context)
-                && !polls::lacks_witness(context));
+                && !witnesses::lacks_witness(context));
         self.summary.is_caught_up = pending_peers.all(|peer| peer.is_responsive == Some(false))
             && (context.record.is_synchronized || !context.has_unrestored_epochs)
             && context.peers.iterate_neighbors().any(has_replicated)

@@ -124,26 +124,18 @@ pub(super) fn load_context(
     if worst_tail == Tail::Torn || !is_same_origin {
         (record.is_synchronized, record.membership) = (false, None);
     }
-    context.unwitnessed_version = (!record.is_synchronized).then_some(record.disk.version);
-    if has_lost_files {
-        context.replace_disk_id();
-    }
-    let record = &context.record;
-    if let Some(membership) = &record.membership {
+    if let Some(membership) = record.membership.as_ref().filter(|_| !has_lost_files) {
         context.peers.apply_membership(membership, now_ms);
-        // Some rollbacks leave the origin unchanged.
-        let mut names =
-            (membership.peers.iter()).filter(|&name| !record.outage_ids.contains_key(name));
-        if let (true, Some(name), None) = (record.is_synchronized, names.next(), names.next()) {
-            context.restart_witness_index = context.peers.find_neighbor(name);
-            context.unwitnessed_version = Some(record.disk.version);
-        }
+    }
+    match has_lost_files {
+        true => context.replace_disk_id(),
+        false => super::witnesses::record_start(&mut context),
     }
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new
     // `disk_id` is saved, so that no crash hides them. Their keys must not outlast their epochs.
     let progress = context.files.create_progress(0, now_ms);
-    let is_saved = record.save(disk, &progress).is_ok();
+    let is_saved = context.record.save(disk, &progress).is_ok();
     let destroy_key = if is_saved { erase_path } else { overwrite_key };
     for path in damaged_paths {
         tracing::error!(path = %path.display(), "a spool file is damaged; a peer's copy replaces it");

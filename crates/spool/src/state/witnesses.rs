@@ -1,0 +1,146 @@
+//! Decides whether the disk counts as old when the only neighbor that could show it has lost its own.
+//!
+//! Any start may be from a snapshot. If only one neighbor was running, it has the only copies of the
+//! later uploads. It stays in `Record::unwitnessed_versions` until it answers with the same disk, or
+//! until it or a collector knows the version of that start.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use asterism_envelope::DiskVersion;
+
+use super::context::Context;
+use crate::message::PollResponse;
+
+const WITNESS_TIMEOUT_MS: i64 = 3000;
+/// A disk gets one version per second. A collector that knows only an earlier one had lost contact.
+const MAX_COLLECTOR_VERSION_LAG: u64 = 3;
+
+/// A start that the first directive has yet to classify.
+pub(super) struct UncheckedStart {
+    version: u64,
+    /// The known peers that have not answered with the same disk, or as witnesses.
+    pending_names: BTreeSet<String>,
+}
+
+pub(super) fn record_start(context: &mut Context) {
+    let record = &context.record;
+    context.unchecked_start = Some(UncheckedStart {
+        version: record.disk.version,
+        pending_names: record.peer_disks.keys().cloned().collect(),
+    });
+    require_witness(context, &context.record.outage_ids.clone());
+}
+
+/// Requires a witness of the start if exactly one neighbor is not in `outage_ids`.
+fn require_witness(context: &mut Context, outage_ids: &BTreeMap<String, u32>) {
+    let Context { record, peers, .. } = context;
+    let names = peers.iterate_neighbors().map(|peer| &peer.name);
+    let mut names = names.filter(|&name| !outage_ids.contains_key(name));
+    if let (Some(start), Some(name), None) = (&context.unchecked_start, names.next(), names.next())
+    {
+        // Among several neighbors, an unknown one may only have joined recently.
+        let is_only_neighbor_unknown = !record.is_synchronized
+            && peers.neighbors().len() == 1
+            && !record.peer_disks.contains_key(name);
+        if start.pending_names.contains(name) || is_only_neighbor_unknown {
+            (record.unwitnessed_versions.entry(name.clone())).or_insert(start.version);
+        }
+    }
+}
+
+/// Applies a directive whose membership is in the record, and whose collector has seen `known_disk`.
+pub(super) fn handle_directive(context: &mut Context, known_disk: Option<DiskVersion>) {
+    let Some(membership) = context.record.membership.clone() else {
+        return;
+    };
+    // The cluster's list can be later than a snapshot.
+    require_witness(context, &membership.outage_ids);
+    if !context.record.is_synchronized {
+        let mut outage_ids = context.record.outage_ids.clone();
+        outage_ids.retain(|_, _| membership.peers.len() > 1);
+        require_witness(context, &outage_ids);
+    }
+    context.unchecked_start = None;
+    let disk_id = context.record.disk.disk_id;
+    (context.record.unwitnessed_versions).retain(|name, &mut version| {
+        let disk = DiskVersion { disk_id, version };
+        membership.peers.contains(name) && !is_witness(known_disk, disk, MAX_COLLECTOR_VERSION_LAG)
+    });
+}
+
+/// Applies what the neighbor at `peer_index` has answered about its own disk and this relay's.
+pub(super) fn handle_response(context: &mut Context, peer_index: usize, response: &PollResponse) {
+    let (record, name) = (&mut context.record, &context.peers[peer_index].name);
+    let (disk_id, peer_disk) = (record.disk.disk_id, response.status.disk);
+    let known_disk = record.peer_disks.get(name).copied();
+    let is_confirmed = |version| {
+        known_disk.is_some_and(|disk| disk.disk_id == peer_disk.disk_id)
+            || is_witness(
+                response.sender_disk,
+                DiskVersion { disk_id, version },
+                u64::MAX,
+            )
+    };
+    (record.unwitnessed_versions).retain(|other, version| other != name || !is_confirmed(*version));
+    let mut is_pending = record.unwitnessed_versions.contains_key(name);
+    if let Some(start) = &mut context.unchecked_start {
+        if is_confirmed(start.version) {
+            start.pending_names.remove(name);
+        }
+        is_pending |= start.pending_names.contains(name);
+    }
+    // A further start must still see that a pending neighbor has another disk.
+    if !is_pending && !known_disk.is_some_and(|disk| disk.is_after(peer_disk)) {
+        record.peer_disks.insert(name.clone(), peer_disk);
+    }
+}
+
+/// Whoever knows a version at most `max_lag` before `disk` would have seen a later one too.
+fn is_witness(known_disk: Option<DiskVersion>, disk: DiskVersion, max_lag: u64) -> bool {
+    let versions = disk.version.saturating_sub(max_lag).max(1)..=disk.version;
+    known_disk
+        .is_some_and(|known| known.disk_id == disk.disk_id && versions.contains(&known.version))
+}
+
+/// Returns false if a peer or a collector that learned `version` would then count as a witness.
+pub(super) fn may_publish_version(context: &Context, version: u64) -> bool {
+    let start_versions = context.unchecked_start.iter().map(|start| &start.version);
+    (start_versions.chain(context.record.unwitnessed_versions.values()))
+        .all(|&unwitnessed_version| unwitnessed_version < version)
+}
+
+/// Returns true while a new version would replace the one by which a collector can be a witness. Any
+/// other neighbor that is reachable takes copies, so it needs new versions.
+pub(super) fn awaits_collectors(context: &Context) -> bool {
+    let is_pending = |name| {
+        context.record.unwitnessed_versions.contains_key(name)
+            || (context.unchecked_start.iter()).any(|start| start.pending_names.contains(name))
+    };
+    let peers = &context.peers;
+    !have_collectors_answered(context)
+        && peers.iterate_neighbors().any(|peer| is_pending(&peer.name))
+        && (peers.iterate_neighbors()).all(|peer| is_pending(&peer.name) || !peer.is_reachable())
+}
+
+fn have_collectors_answered(context: &Context) -> bool {
+    (context.lease).is_some_and(|lease| lease.renewed_ms - lease.start_ms >= WITNESS_TIMEOUT_MS)
+}
+
+/// Returns whether the only neighbor that could witness a start has returned with another disk.
+pub(super) fn lacks_witness(context: &Context) -> bool {
+    let Context { record, peers, .. } = context;
+    peers.iterate_neighbors().any(|peer| {
+        let known_id = record.peer_disks.get(&peer.name).map(|disk| disk.disk_id);
+        record.unwitnessed_versions.contains_key(&peer.name)
+            && peer.status.is_ready
+            && known_id != Some(peer.status.disk.disk_id)
+    })
+}
+
+/// Counts such a disk as old once every running collector has had the time to answer.
+pub(super) fn check_witnesses(context: &mut Context) {
+    if lacks_witness(context) && have_collectors_answered(context) {
+        tracing::error!("no peer or collector can show that the spool is not an old copy");
+        context.replace_disk_id();
+    }
+}
