@@ -248,7 +248,26 @@ pub fn is_epoch_change_due(view: &ClusterView) -> bool {
         .filter(|summary| summary.state != EpochState::Closed)
         .map(|summary| summary.close_ms)
         .fold(rollover_ms, u64::min);
-    expiry_ms <= UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    expiry_ms <= get_unix_ms()
+}
+
+/// Returns whether `epoch` has started by this node's clock, but is beyond `view`.
+pub fn may_lack_epoch(view: &ClusterView, epoch: Epoch) -> bool {
+    let current_epoch = (view.current_epoch).max(view.settings.schedule.epoch_at(get_unix_ms()));
+    !view.epochs.contains_key(&epoch) && (view.next_epoch..=current_epoch).contains(&epoch)
+}
+
+fn get_unix_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Returns the view by a linearizable read, or `None` if no metadata leader answers.
+pub async fn fetch_confirmed_view(cluster: &dyn Cluster) -> Option<Arc<ClusterView>> {
+    let view = match get_ready_view(cluster).ok()?.health.operator_fault {
+        Some(NodeFault::NoLeader(None) | NodeFault::Unresponsive) => None,
+        _ => (timeout(METADATA_READ_TIMEOUT, cluster.fetch_view()).await).unwrap_or(None),
+    };
+    view.filter(|view| view.is_ready)
 }
 
 /// Returns the epochs by a linearizable read, and their view. Only a rollover or a close can outdate
@@ -256,13 +275,9 @@ pub fn is_epoch_change_due(view: &ClusterView) -> bool {
 pub async fn fetch_epoch_list(
     cluster: &dyn Cluster,
 ) -> Result<(EpochList, Arc<ClusterView>), QueryError> {
-    let fetched_view = match get_ready_view(cluster)?.health.operator_fault {
-        Some(NodeFault::NoLeader(None) | NodeFault::Unresponsive) => None,
-        _ => (timeout(METADATA_READ_TIMEOUT, cluster.fetch_view()).await).unwrap_or(None),
-    };
-    let (view, is_confirmed) = match fetched_view {
-        Some(view) if view.is_ready => (view, true),
-        _ => (get_ready_view(cluster)?, false),
+    let (view, is_confirmed) = match fetch_confirmed_view(cluster).await {
+        Some(view) => (view, true),
+        None => (get_ready_view(cluster)?, false),
     };
     let list = EpochList {
         current_epoch: view.current_epoch,

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use asterism_cluster_api::Unavailable;
 use asterism_http::{Problem, StatusCode, read_body};
 use asterism_protocol::Attribute;
 use asterism_shard::row_key;
@@ -19,7 +20,8 @@ use crate::documents::EpochSelector;
 use crate::error::QueryError;
 use crate::scan::sum_rows;
 use crate::source::{
-    EpochSource, MetricSource, fetch_epoch_list, get_ready_view, is_epoch_change_due,
+    EpochSource, MetricSource, fetch_confirmed_view, fetch_epoch_list, get_ready_view,
+    is_epoch_change_due, may_lack_epoch,
 };
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -225,6 +227,10 @@ async fn open_epoch(
         .map_err(|error| build_bad_request(format!("epoch is {segment:?}, {error}")))?;
     let view = get_ready_view(services.cluster.as_ref())?;
     let (epoch, view) = match selector {
+        EpochSelector::Number(epoch) if may_lack_epoch(&view, epoch) => {
+            let view = fetch_confirmed_view(services.cluster.as_ref()).await;
+            (epoch, view.ok_or(QueryError::from(Unavailable::NoQuorum))?)
+        }
         EpochSelector::Number(epoch) => (epoch, view),
         EpochSelector::Current if !is_epoch_change_due(&view) => (view.current_epoch, view),
         EpochSelector::Current | EpochSelector::LastClosed => {

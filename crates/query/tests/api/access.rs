@@ -438,3 +438,26 @@ async fn node_without_a_leader_resolves_no_epoch_name_after_a_rollover_or_a_clos
         assert_eq!(list["is_stale"] == true, expected_status == 503);
     }
 }
+
+#[tokio::test]
+async fn node_without_a_leader_denies_no_epoch_that_has_started() {
+    let fixture = Fixture::start().await;
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let no_leader = Some(NodeFault::NoLeader(None));
+    for (fault, epoch, expected_status) in [
+        (no_leader, EPOCH - 2, 404),
+        (no_leader, EPOCH + 1, 503),
+        (no_leader, EPOCH + 2, 404),
+        (None, EPOCH + 1, 404),
+    ] {
+        fixture.cluster.update_view(|view| {
+            view.health.operator_fault = fault;
+            view.settings.schedule = EpochSchedule {
+                origin_s: now_s - (7 * u64::from(EPOCH) + 8) * 86_400,
+                ..EpochSchedule::default()
+            };
+        });
+        let response = fixture.send_get(&format!("/v1/epochs/{epoch}")).await;
+        assert_eq!(response.status(), expected_status, "epoch {epoch}");
+    }
+}
