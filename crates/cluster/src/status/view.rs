@@ -127,12 +127,17 @@ impl Inspector<'_> {
             return false;
         };
         let has_waited = self.now_ms() >= self.sync.starting_since_ms() + LEADERLESS_TIMEOUT_MS;
+        // A replica outside the placement may receive no more entries.
+        let has_assigned_replica = |group| {
+            self.state.current.replicas.contains_key(&group)
+                && (metadata.get_placement(group))
+                    .is_some_and(|placement| placement.replicas.contains(&self.node_id()))
+        };
         let is_group_ready = |group| match self.find_leader(group) {
-            Some(_) if self.state.current.replicas.contains_key(&group) && !self.disk.is_low() => {
-                self.replicas
-                    .get(&group)
-                    .is_some_and(|replica| replica.is_caught_up())
-            }
+            Some(_) if has_assigned_replica(group) && !self.disk.is_low() => self
+                .replicas
+                .get(&group)
+                .is_some_and(|replica| replica.is_caught_up()),
             Some(_) => true,
             None => has_waited,
         };

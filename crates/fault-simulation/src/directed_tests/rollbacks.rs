@@ -701,6 +701,21 @@ fn shard_that_shrinks_just_after_a_second_failure_keeps_its_majority() {
     }
 }
 
+#[test]
+fn former_holder_becomes_ready_while_an_assigned_node_is_down() {
+    let mut simulation = start_without_fifth_node(5, 10 * MINUTE_MS);
+    simulation.execute_command(AdminCommand::SetReplicationFactor(3), |_| {});
+    simulation.run_for(3000);
+    for id in (1..=4).map(NodeId) {
+        simulation.inject_crash(id, 100);
+        simulation.run_for(200);
+        simulation.run_until("the restarted node is ready", 10_000, |simulation| {
+            let process = simulation.hosts[&id].process.as_ref();
+            process.is_some_and(|process| process.view.is_ready)
+        });
+    }
+}
+
 /// See `journal/witness-that-is-no-voter.md`.
 #[test]
 fn moved_node_takes_no_replaced_voter_for_a_lost_witness() {
