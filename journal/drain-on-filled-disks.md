@@ -17,3 +17,7 @@ Of 80 MiB, 24,102 of 59,708 reports fitted, and `force-close` still worked. Such
 **Tests.** `epoch_drains_into_an_eighth_of_the_reserve`, `epoch_with_relays_closes_on_completely_full_disks` and `epoch_closes_although_the_disks_fill_during_its_drain`.
 
 **Cost.** With relays, each storage node allocates another 1/32 of the reserve. Such a drain leaves less space for the reveals that it causes. A node that restarts during a drain starts from the space that is left.
+
+**Not fixed.** `known_issue_backlog_above_the_drain_space_blocks_the_close` shows a backlog that does not fit.
+`known_issue_disks_that_fill_partly_during_a_drain_block_the_close` shows a drain in which another program leaves between 1/24 and 2/9 of the reserve. An independent, model-run test of this fix found it.
+No fix was tried: a node cannot tell that program's writes from the drain's, and a drain that lowered its own limit would take the space of its reveals.

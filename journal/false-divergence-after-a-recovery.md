@@ -14,3 +14,4 @@
 
 **A regression.** `diverged_replica_first_disputes_the_close_and_then_is_an_incident` failed under another schedule: the diverged node restarted before its incident was committed, and its own
 `undecodable_data` had marked the epoch. That mark now excuses no file. In an epoch with another mark, such a restart still loses the incident, although the majority's results are served.
+`known_issue_restart_hides_a_divergence_in_a_marked_epoch` shows it, and `divergence_is_reported_after_a_restart` is its control.

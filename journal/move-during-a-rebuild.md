@@ -21,3 +21,4 @@ The third node's evidence was rejected: it cannot tell two simultaneous crashes 
 **Cost.** None in the formats.
 
 **Limit.** The epochs are still marked if no node has the evidence: the witness lost its log, or restarted after discarding it, while the moved node was down. The same holds if the removed log was longer than every voter's.
+`known_issue_move_while_the_witness_loses_its_log_marks_the_epoch` shows the first case.

@@ -16,6 +16,7 @@ The operator's cluster directory was rejected as the source of the names, becaus
 **Cost.** One field in a relay's request, and one in a node's report.
 
 **Limit.** A relay that neither a surviving node nor any relay that reports has ever heard of cannot be awaited. It deletes its files when it returns.
+`known_issue_deletion_is_confirmed_without_a_relay_that_no_survivor_knows` shows it.
 
 **Not fixed.** An independent, model-run test of this fix found that a lost readmission is not restored, because the surviving record says that the relay was removed.
 A neighbor that missed the removal names it too, so restoring every such name would let a relay rejoin after its forced removal. Telling the two apart needs the version of each removal in the metadata, which was not tried.

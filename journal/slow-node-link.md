@@ -16,3 +16,4 @@ Two leaders without a common neighbor stalled their channels and the close in th
 **Cost.** One message type and one field in the pings of release 0.3.1. Each group that the node led has no leader for 1 to 2 s.
 
 **Limit.** A single slow link moves no leadership, because neither end knows whose fault it is.
+`known_issue_single_slow_link_between_two_leaders_delays_the_close` shows it.

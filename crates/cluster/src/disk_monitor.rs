@@ -42,6 +42,8 @@ const MIN_SERIES_MS: u64 = 3000;
 const RECOVERY_DIVISOR: u64 = 4;
 
 pub(crate) struct DiskMonitor {
+    configured_reserve_bytes: u64,
+    /// Lower than `configured_reserve_bytes` while an epoch drains or closes.
     reserve_bytes: u64,
     /// The usable space before the current drain or close, if the cluster was full then.
     drain_start_bytes: Option<u64>,
@@ -85,6 +87,7 @@ impl DiskMonitor {
     pub fn new(context: &Context, available_bytes: u64, reserve_file_bytes: u64) -> Self {
         let reserve_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
         Self {
+            configured_reserve_bytes: reserve_bytes,
             reserve_bytes,
             drain_start_bytes: Some(available_bytes),
             is_drain_space_released: false,
@@ -169,8 +172,10 @@ impl DiskMonitor {
     }
 
     /// Returns whether an early checkpoint of `size_bytes` would leave a quarter of the reserve.
+    /// A drain does not lower that limit, because its backlog and the close need the rest.
     pub fn has_checkpoint_space(&self, size_bytes: u64) -> bool {
-        self.has_space() && self.get_usable_bytes() >= size_bytes + self.reserve_bytes / 4
+        let quarter_bytes = self.configured_reserve_bytes / 4;
+        self.get_usable_bytes() >= size_bytes.max(quarter_bytes) + quarter_bytes
     }
 
     /// Returns the backlog that the shards of an epoch may have in all, so that it fits into the
@@ -237,7 +242,7 @@ impl DiskMonitor {
             epochs.any(|(_, record)| predicate(record))
         };
         let is_closing = has_epoch(|record| record.state == EpochState::Closing);
-        let configured_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
+        let configured_bytes = self.configured_reserve_bytes;
         if is_closing || has_epoch(|record| record.drain.is_some()) {
             let min_base_bytes = configured_bytes / MIN_DRAIN_BASE_DIVISOR;
             // The released space alone must not end the release.

@@ -21,7 +21,7 @@ const STORAGE_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const DISK_FULL: IntakeOutcome = IntakeOutcome::Unavailable(Unavailable::DiskFull);
 
 /// Returns a cluster without clients, whose last metric has reports of 32 kB.
-fn start_cluster(scenario: Scenario) -> Simulation {
+pub(super) fn start_cluster(scenario: Scenario) -> Simulation {
     let mut simulation = Simulation::new(Scenario {
         profile: Profile::Overlapping,
         ..scenario
@@ -244,27 +244,44 @@ fn sender_of_a_snapshot_does_not_keep_each_file_open() {
 }
 
 /// Repeats of one value lengthen the log, but do not enlarge the checkpoint.
-#[test]
-fn lagging_replica_catches_up_without_space_for_the_log_that_it_missed() {
+fn start_with_missed_log(
+    free_bytes: u64,
+    checkpoint_interval_bytes: u64,
+    epoch_length_s: u64,
+) -> Simulation {
     let mut simulation = start_cluster(Scenario {
         shard_count: 1,
         tuning: Tuning {
             segment_bytes: RESERVE_BYTES / 32,
-            checkpoint_interval_bytes: RESERVE_BYTES,
+            checkpoint_interval_bytes,
             backlog_limit_bytes: RESERVE_BYTES / 4,
             ..Tuning::default()
         },
-        ..create_scenario(600, 1)
+        ..create_scenario(epoch_length_s, 1)
     });
     assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
     simulation.inject_crash(NodeId(3), 30_000);
-    set_free_bytes(&simulation, NodeId(3), RESERVE_BYTES * 3 / 2);
+    set_free_bytes(&simulation, NodeId(3), free_bytes);
     for _ in 0..250 {
         submit_reports(&mut simulation, Some(0), Box::new(|_| {}));
         simulation.run_for(100);
     }
+    simulation
+}
+
+#[test]
+fn lagging_replica_catches_up_without_space_for_the_log_that_it_missed() {
+    let mut simulation = start_with_missed_log(RESERVE_BYTES * 3 / 2, RESERVE_BYTES, 600);
     simulation.run_for(10_000);
     wait_for_replication(&mut simulation);
+}
+
+#[test]
+#[should_panic(expected = "expected that the epoch closes")]
+fn known_issue_needed_follower_fills_its_disk_with_the_log_that_it_missed() {
+    let mut simulation = start_with_missed_log(RESERVE_BYTES * 31 / 32, 4 * RESERVE_BYTES, 90);
+    simulation.inject_crash(NodeId(1), 600_000);
+    wait_for_close(&mut simulation);
 }
 
 /// A reveal stores the inner layers of a group before it frees the outer ones.
@@ -336,7 +353,7 @@ fn publish_value(simulation: &mut Simulation, number: u32) -> IntakeOutcome {
 }
 
 /// Submits two reports of the value `number`, or of two values that stay sealed.
-fn submit_reports(
+pub(super) fn submit_reports(
     simulation: &mut Simulation,
     number: Option<u32>,
     reply: Box<dyn FnOnce(IntakeOutcome)>,

@@ -293,6 +293,49 @@ fn diverged_replica_first_disputes_the_close_and_then_is_an_incident() {
     simulation.wait_until_healthy();
 }
 
+/// A report's ID changes in the memory of one follower, which therefore counts its retry too. That
+/// node writes its result file, and is down while the majority commits another digest.
+fn restart_diverged_replica(has_lost_reports: bool) {
+    let mut simulation = start_cluster(Scenario {
+        shard_count: 1,
+        ..create_scenario(60, 1)
+    });
+    if has_lost_reports {
+        simulation.inject_moved_directory(NodeId(2), 5000);
+        simulation.run_for(2000);
+        simulation.inject_empty_disk(NodeId(1), 100);
+    }
+    simulation.run_for(30_000);
+    let entry = simulation.fetch_status().unwrap().epochs.remove(0);
+    assert_eq!(entry.is_incomplete, has_lost_reports);
+    let leader = entry.shards[0].leader.unwrap();
+    let mut followers = STORAGE_NODES.into_iter().filter(|&id| id != leader);
+    let (diverged, absent) = (followers.next().unwrap(), followers.next().unwrap());
+    let intake = simulation.create_invalid_report_intake();
+    let id = ReportIdHasher::new(&[0; 32]).hash_report(b"report");
+    for payload in [Some((diverged, Bytes::copy_from_slice(&id.0))), None] {
+        simulation.network.corrupted_payload = payload;
+        let outcome = simulation.submit_raw_intake(leader, &intake);
+        assert_eq!(outcome, IntakeOutcome::Accepted);
+        simulation.run_for(1000);
+    }
+    simulation.inject_crash(absent, 60_000);
+    simulation.wait_for_cause(CauseCode::ResultsDisputed, 2 * TIMEOUT_MS);
+    simulation.inject_crash(diverged, 60_000);
+    simulation.wait_for_cause(CauseCode::ResultDiverged, 3 * TIMEOUT_MS);
+}
+
+#[test]
+fn divergence_is_reported_after_a_restart() {
+    restart_diverged_replica(false);
+}
+
+#[test]
+#[should_panic(expected = "expected that result_diverged")]
+fn known_issue_restart_hides_a_divergence_in_a_marked_epoch() {
+    restart_diverged_replica(true);
+}
+
 #[test]
 fn deletion_stays_pending_on_a_node_that_was_removed_while_it_was_down() {
     let mut simulation = start_cluster(Scenario {

@@ -4,7 +4,7 @@ use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::{Disk, MemoryDisk};
 
-use super::create_scenario;
+use super::{create_scenario, disk_space};
 use crate::relays::{Address, RelayId};
 use crate::simulation::Simulation;
 use crate::{DataLoss, Profile, RelayScenario, Scenario};
@@ -656,6 +656,29 @@ fn deletion_waits_for_a_relay_that_a_recovery_has_lost() {
     }
 }
 
+/// Both the relay and its peers are down, and the surviving metadata is older than all of them.
+#[test]
+#[should_panic(expected = "whose deletion is confirmed")]
+fn known_issue_deletion_is_confirmed_without_a_relay_that_no_survivor_knows() {
+    let data_loss = Some(DataLoss::NodeMajority);
+    let mut simulation = Simulation::new(Scenario {
+        relays: Some(RelayScenario { data_loss, ..FLEET }),
+        ..create_scenario(100, 20)
+    });
+    simulation.run_for(8000);
+    for id in [NodeId(1), NodeId(4)] {
+        simulation.inject_crash(id, 25_000);
+    }
+    simulation.start_relays();
+    assert_eq!(simulation.run_sessions(1, 0), 1);
+    for id in RELAYS {
+        simulation.get_relay_host(id).process = None;
+    }
+    simulation.recover_from_survivor(0);
+    simulation.wait_for_first_close();
+    simulation.run_for(15_000);
+}
+
 /// Returns a fleet with confirmed uploads of [`EPOCH`], one of whose shards has lost every replica.
 fn stop_loaded_epoch() -> Simulation {
     let data_loss = Some(DataLoss::NodeMajority);
@@ -920,17 +943,70 @@ fn epoch_with_relays_closes_on_completely_full_disks() {
     close_on_filled_disks(0);
 }
 
-#[test]
-fn epoch_closes_although_the_disks_fill_during_its_drain() {
+fn close_on_disks_filled_during_the_drain(free_bytes: u64) {
     let mut simulation = start_loaded_fleet(None);
     for id in RELAYS {
         simulation.kill_relay(id, 80_000);
     }
     simulation.run_for(70_000);
-    fill_disks(&simulation, 0);
+    fill_disks(&simulation, free_bytes);
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);
     assert!(!simulation.is_incomplete(EPOCH));
+}
+
+#[test]
+fn epoch_closes_although_the_disks_fill_during_its_drain() {
+    close_on_disks_filled_during_the_drain(0);
+}
+
+#[test]
+#[should_panic(expected = "expected that the epoch is closed")]
+fn known_issue_disks_that_fill_partly_during_a_drain_block_the_close() {
+    close_on_disks_filled_during_the_drain(1 << 20);
+}
+
+#[test]
+#[should_panic(expected = "expected that the epoch is closed")]
+fn known_issue_backlog_above_the_drain_space_blocks_the_close() {
+    let mut simulation = Simulation::new(Scenario {
+        relays: Some(FLEET),
+        tuning: Default::default(),
+        ..create_scenario(30, 28)
+    });
+    simulation.start_relays();
+    assert_eq!(simulation.run_sessions(3000, 1), 3000);
+    fill_disks(&simulation, 0);
+    simulation.wait_for_first_close();
+}
+
+#[test]
+fn early_checkpoints_leave_the_drain_space_to_the_backlog() {
+    let mut scenario = create_scenario(30, 28);
+    scenario.shard_count = 12;
+    scenario.tuning.segment_bytes = 256 << 10;
+    scenario.tuning.checkpoint_interval_bytes = 8 << 20;
+    scenario.relays = Some(RelayScenario {
+        max_delay_ms: 500,
+        ..FLEET
+    });
+    let mut simulation = disk_space::start_cluster(scenario);
+    simulation.start_relays();
+    for _ in 0..24 {
+        disk_space::submit_reports(&mut simulation, None, Box::new(|_| {}));
+        simulation.run_for(100);
+    }
+    fill_disks(&simulation, 320 << 10);
+    simulation.run_for(1000);
+    assert_eq!(simulation.run_sessions(60, 50), 60);
+    for id in RELAYS {
+        simulation.kill_relay(id, 60_000);
+    }
+    simulation.run_for(58_000);
+    let free_bytes = (simulation.hosts[&NodeId(1)].disk.get_available_bytes()).unwrap();
+    assert!(free_bytes >= 256 << 10, "free_bytes={free_bytes}");
+    simulation.wait_for_first_close();
+    assert_eq!(simulation.count_waiting_reports(), 0);
 }
 
 #[test]

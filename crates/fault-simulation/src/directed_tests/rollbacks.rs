@@ -803,6 +803,18 @@ fn move_during_the_rebuild_of_an_empty_disk_marks_no_epoch() {
     finish_without_loss(simulation);
 }
 
+#[test]
+#[should_panic(expected = "!epoch.is_incomplete")]
+fn known_issue_move_while_the_witness_loses_its_log_marks_the_epoch() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    simulation.run_for(20_000);
+    simulation.inject_moved_directory(RESTORED_NODE, 5000);
+    simulation.run_for(2000);
+    simulation.inject_empty_disk(WITNESS, 100);
+    simulation.run_for(20_000);
+    finish_without_loss(simulation);
+}
+
 /// The witness has saved no later log position of node 2, so only its discarded log shows the loss.
 #[test]
 fn old_copy_beside_a_discarded_replica_marks_its_epoch() {

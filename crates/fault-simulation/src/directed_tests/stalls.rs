@@ -110,6 +110,24 @@ fn congestion_of_every_link_leaves_each_group_a_leader() {
     assert!(!leaders.contains(&None), "{leaders:?}");
 }
 
+/// Nodes 1 and 2 exchange bulk data at 1 kB/s, and both have a fast link to node 3.
+#[test]
+#[should_panic(expected = "expected that the epoch is closed")]
+fn known_issue_single_slow_link_between_two_leaders_delays_the_close() {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(60, 1)
+    });
+    simulation.run_for(10_000);
+    simulation.start_clients();
+    let links = [(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))];
+    (simulation.network.link_bytes_per_ms).extend(links.map(|link| (link, 1)));
+    (0..8).for_each(|_| simulation.send_new_reports());
+    simulation.wait_for_status("the epoch is closed", 150_000, |status| {
+        status.epochs[0].state == EpochState::Closed
+    });
+}
+
 /// Node 2 reaches only node 3, and node 5 only node 4.
 #[test]
 fn epoch_closes_although_two_leaders_have_no_common_neighbor() {

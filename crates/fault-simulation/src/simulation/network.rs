@@ -20,6 +20,8 @@ pub(crate) struct Network {
     pub lagging_until_ms: BTreeMap<NodeId, u64>,
     /// The bandwidth of each data connection to a node, if it is limited.
     pub bytes_per_ms: BTreeMap<NodeId, u64>,
+    /// The same for single directed links. It overrides `bytes_per_ms`.
+    pub link_bytes_per_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// A node that receives these bytes with all bits set, as if its memory were faulty.
     pub corrupted_payload: Option<(NodeId, Bytes)>,
     /// The size of all frames so far.
@@ -83,7 +85,8 @@ impl Simulation {
             .entry((source, destination, class))
             .or_default();
         *last_arrival_ms = (self.now_ms + self.rng.random_range(1..=5)).max(*last_arrival_ms);
-        if let Some(bytes_per_ms) = self.network.bytes_per_ms.get(&destination)
+        let link_limit = self.network.link_bytes_per_ms.get(&(source, destination));
+        if let Some(bytes_per_ms) = link_limit.or(self.network.bytes_per_ms.get(&destination))
             && class != TrafficClass::Control
         {
             *last_arrival_ms += frame.len() as u64 / bytes_per_ms;
