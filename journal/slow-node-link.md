@@ -17,3 +17,6 @@ Two leaders without a common neighbor stalled their channels and the close in th
 
 **Limit.** A single slow link moves no leadership, because neither end knows whose fault it is.
 `known_issue_single_slow_link_between_two_leaders_delays_the_close` shows it.
+
+**Not fixed.** An independent, model-run test of this fix found that a leader two hops from the majority keeps its quorum through a forwarder, but has pings from too few voters to step down.
+No fix was tried. `known_issue_leader_two_hops_from_the_majority_blocks_the_close` shows it.

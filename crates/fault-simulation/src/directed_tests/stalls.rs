@@ -128,6 +128,30 @@ fn known_issue_single_slow_link_between_two_leaders_delays_the_close() {
     });
 }
 
+/// Node 5 reaches only node 2, whose only other neighbor is node 3.
+#[test]
+#[should_panic(expected = "expected that epochs 0 and 1 are closed")]
+fn known_issue_leader_two_hops_from_the_majority_blocks_the_close() {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        storage_node_count: 5,
+        shard_count: 5,
+        ..create_scenario(60, 1)
+    });
+    simulation.start_clients();
+    simulation.run_for(10_000);
+    for (node, other) in [(2, 1), (2, 4), (2, 6), (5, 1), (5, 3), (5, 4), (5, 6)] {
+        let links = [(NodeId(node), NodeId(other)), (NodeId(other), NodeId(node))];
+        (simulation.network.blocked_until_ms).extend(links.map(|link| (link, u64::MAX)));
+    }
+    simulation.wait_for_status("epochs 0 and 1 are closed", 180_000, |status| {
+        (status.epochs.iter().take(2))
+            .filter(|entry| entry.state == EpochState::Closed)
+            .count()
+            == 2
+    });
+}
+
 /// Node 2 reaches only node 3, and node 5 only node 4.
 #[test]
 fn epoch_closes_although_two_leaders_have_no_common_neighbor() {
