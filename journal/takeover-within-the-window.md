@@ -12,3 +12,11 @@
 
 **Cost.** Such a file can be a minute later. A collector still recognizes the duplicates, so they hide only among other duplicates of those minutes.
 The holder cannot tell them from the envelopes that were never sent, so it cannot give them the hours of a repeated upload.
+
+**A gap,** found by an independent, model-run test of the relays. The holder did so only after a partition of two takeover delays, which it had observed without interruption.
+That condition now applies only to the conversion to a repeat and to a later end. For a new window with the same end, three poll intervals of reports after the owner's last answer suffice:
+`takeover_after_a_short_partition_spreads_the_delivered_part` and `holder_that_restarted_in_the_partition_spreads_the_delivered_part`.
+
+**What remains.** The new window is only in memory until the file is rewritten, so a holder that restarts after the takeover sends the overdue part at once:
+`known_issue_restart_after_a_takeover_repeats_the_delivered_part_at_once`. Saving the window has not been tried.
+The same burst follows a short or interrupted partition if the takeover is in the last eighth of the window. Extending those windows too failed `relay_that_reports_without_delivering_is_taken_over`.

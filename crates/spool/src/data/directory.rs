@@ -66,6 +66,13 @@ pub(crate) fn load_files(
     Ok(failed)
 }
 
+/// Loads a file for which [`load_files`] has failed.
+pub(crate) fn reload_file(disk: &dyn Disk, id: FileId) -> Result<LoadedFile, ReadError> {
+    (load_file(disk, &id.to_path())?)
+        .filter(|file| file.id == id && file.tail != Tail::Damaged)
+        .ok_or(ReadError::Damaged)
+}
+
 /// Returns `None` for a foreign file, and for one whose creation or erasure a crash interrupted.
 fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadError> {
     let Some(suffix) = parse_suffix(path) else {

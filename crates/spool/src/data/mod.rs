@@ -58,6 +58,10 @@ pub(crate) enum Output {
         id: FileId,
         result: io::Result<()>,
     },
+    FileReloaded {
+        id: FileId,
+        result: Result<directory::LoadedFile, ReadError>,
+    },
     SegmentVerified {
         id: FileId,
         result: Result<(), ReadError>,

@@ -76,7 +76,9 @@ impl Cleanup {
         }
         self.is_running = true;
         self.next_measurement_ms = context.now_ms() + context.settings.get_poll_interval_ms();
-        let is_closed = |epoch| context.record.get_epoch(epoch).is_closed;
+        // After the handover, no deletion of an epoch waits for this relay.
+        let has_handed_over = context.has_handed_over_files();
+        let is_closed = |epoch| has_handed_over || context.record.get_epoch(epoch).is_closed;
         let update = context.receipts.take_update(context.now, is_closed);
         context.run_job(move |disk| {
             if let Err(error) = update.append_fingerprints(disk) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use asterism_envelope::DiskVersion;
+use asterism_envelope::{DiskVersion, RelayRole};
 use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 use bytes::Bytes;
@@ -165,6 +165,10 @@ impl Context {
     /// Returns whether a job has hung for so long that the peers must not wait for its result.
     pub fn is_disk_hung(&self) -> bool {
         (self.disk).has_hung_job(self.settings.get_takeover_delay_ms(), self.now_ms())
+    }
+
+    pub fn has_handed_over_files(&self) -> bool {
+        self.record.get_role() == RelayRole::Leaving && self.files.iter().next().is_none()
     }
 
     pub fn is_full(&self) -> bool {

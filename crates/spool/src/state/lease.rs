@@ -74,7 +74,15 @@ pub(super) struct Arbiter<'a> {
     contacts: Vec<(usize, Contact)>,
     can_deliver: bool,
     takeover_delay_ms: i64,
+    poll_interval_ms: i64,
+    merge_period_ms: i64,
     now_ms: i64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum UnseenDelivery {
+    Partial,
+    Complete,
 }
 
 impl<'a> Arbiter<'a> {
@@ -113,6 +121,8 @@ impl<'a> Arbiter<'a> {
             contacts: contacts.collect(),
             can_deliver,
             takeover_delay_ms,
+            merge_period_ms: settings.get_merge_period_ms(),
+            poll_interval_ms: settings.get_poll_interval_ms(),
             now_ms,
         }
     }
@@ -129,18 +139,27 @@ impl<'a> Arbiter<'a> {
         file.ownership == Ownership::Owner && self.decide_ownership(file) == Ownership::Owner
     }
 
-    /// If the owner of `file` stopped answering before the end of its window, returns until when it told
-    /// the collectors that it forwards. A relay that only cannot receive says so for a while too.
-    pub fn find_unseen_delivery_ms(&self, file: &File) -> Option<i64> {
-        let times_ms = self.contacts.iter().filter_map(|&(index, _)| {
+    /// Returns how much of `file` its owner may have delivered after its last answer, while it still
+    /// told the collectors that it forwards.
+    pub fn find_unseen_delivery(&self, file: &File) -> Option<UnseenDelivery> {
+        let deliveries = self.contacts.iter().filter_map(|&(index, _)| {
             let (peer, is_writer) = (&self.peers[index], file.replicas.first() == Some(&index));
+            let unseen_ms = peer.active_ms - peer.answered_ms;
+            // A relay that only cannot receive reports for a while too.
+            let is_certain =
+                peer.active_since_ms <= peer.answered_ms && unseen_ms >= 2 * self.takeover_delay_ms;
+            // A mere possibility must not extend the window.
+            let is_possible = unseen_ms >= 3 * self.poll_interval_ms
+                && self.now_ms + self.merge_period_ms <= file.window.end_ms;
             ((file.get_view(index).status).map_or(is_writer, |status| status.is_claimed)
-                && peer.active_since_ms <= peer.answered_ms
-                && peer.active_ms - peer.answered_ms >= 2 * self.takeover_delay_ms
+                && (is_certain || is_possible)
                 && peer.answered_ms <= file.window.end_ms)
-                .then_some(peer.active_ms)
+                .then_some(match is_certain && peer.active_ms >= file.window.end_ms {
+                    true => UnseenDelivery::Complete,
+                    false => UnseenDelivery::Partial,
+                })
         });
-        times_ms.max()
+        deliveries.max()
     }
 
     pub fn decide_ownership(&self, file: &File) -> Ownership {

@@ -265,9 +265,9 @@ impl SpoolState {
             // Its duplicates would link the reports of an upload, as those of a client's retry do.
             if file.ownership == Ownership::Backup
                 && ownership != Ownership::Backup
-                && let Some(delivery_ms) = arbiter.find_unseen_delivery_ms(file)
+                && let Some(delivery) = arbiter.find_unseen_delivery(file)
             {
-                if delivery_ms >= file.window.end_ms {
+                if delivery == lease::UnseenDelivery::Complete {
                     file.is_repeat = true;
                     file.window = file.window.convert_to_repeat(&context.settings, now_ms);
                 } else {
@@ -279,7 +279,7 @@ impl SpoolState {
                     .window
                     .estimate_departure_ms(file.released_count, file.envelope_count);
                 // The released envelopes took no part of the new window.
-                if arbiter.find_unseen_delivery_ms(file).is_some() {
+                if arbiter.find_unseen_delivery(file).is_some() {
                     file.drawn_ms = now_ms;
                 }
                 if file.state == FileState::Open {
@@ -430,6 +430,7 @@ impl SpoolState {
             Output::SegmentWritten { id, result } => {
                 self.mixer.handle_local_write(context, id, result)
             }
+            Output::FileReloaded { id, result } => self.repair.handle_reload(context, id, result),
             Output::SegmentVerified { id, result } => {
                 self.repair.handle_verification(context, id, result)
             }

@@ -9,6 +9,7 @@ use super::context::{Context, Purpose};
 use super::files::{File, FileState};
 use super::lease::Ownership;
 use super::peers::{OWN_INDEX, Peers};
+use crate::data::directory::{LoadedFile, reload_file};
 use crate::data::segment::{read_segment, verify_journal};
 use crate::data::{FileId, FileRange, Output, ReadError};
 use crate::message::Operation;
@@ -119,6 +120,12 @@ impl Repair {
             if try_lock_file(context, id, needs_verification) {
                 self.is_verifying = true;
                 let file = &context.files[id];
+                if file.lacks_header {
+                    return context.run_job(move |disk| Output::FileReloaded {
+                        id,
+                        result: reload_file(disk, id),
+                    });
+                }
                 let (is_segment, indexes) = (file.is_segment, 0..file.envelope_count);
                 context.run_job(move |disk| Output::SegmentVerified {
                     id,
@@ -131,6 +138,38 @@ impl Repair {
         }
     }
 
+    /// Gives a file its header. It stays unreadable until the next verification has read its blocks.
+    pub fn handle_reload(
+        &mut self,
+        context: &mut Context,
+        id: FileId,
+        result: Result<LoadedFile, ReadError>,
+    ) {
+        (context.files[id].is_locked, self.is_verifying) = (false, false);
+        let File {
+            state,
+            save_number,
+            envelope_count,
+            stored_ms,
+            ..
+        } = context.files[id];
+        match result {
+            Ok(loaded) if loaded.envelope_count == envelope_count => {
+                context.files.remove_file(id, context.now_ms());
+                let file = context.add_file(id, loaded.header, state);
+                (file.save_number, file.stored_ms) = (save_number, stored_ms);
+                (file.envelope_count, file.trimmed_count) = (envelope_count, loaded.trimmed_count);
+                file.released_count = file.released_count.max(loaded.trimmed_count);
+                // Another segment may have replaced them meanwhile.
+                file.inputs.clear();
+                context.files.set_size(id, loaded.size_bytes);
+            }
+            Ok(_) => context.handle_read_error(id, &ReadError::Damaged),
+            Err(error) => context.handle_read_error(id, &error),
+        }
+        self.verify_next_file(context);
+    }
+
     pub fn handle_verification(
         &mut self,
         context: &mut Context,
@@ -139,10 +178,16 @@ impl Repair {
     ) {
         (context.files[id].is_locked, self.is_verifying) = (false, false);
         match result {
-            Ok(()) if context.files[id].lacks_header => {
-                context.handle_read_error(id, &ReadError::Damaged)
+            Ok(()) => {
+                let (now_ms, file) = (context.now_ms(), &mut context.files[id]);
+                if file.is_unreadable() {
+                    // The other copy may have become readable too since the last poll.
+                    for index in file.replicas.clone() {
+                        file.set_view(index, None, now_ms);
+                    }
+                }
+                context.files.complete_segment(id, now_ms)
             }
-            Ok(()) => context.files.complete_segment(id, context.now_ms()),
             Err(error) => context.handle_read_error(id, &error),
         }
         self.verify_next_file(context);

@@ -121,8 +121,8 @@ impl SpoolState {
             }),
             lost_epochs: self.list_lost_epochs(),
             is_removed: matches!(record.get_role(), RelayRole::Leaving | RelayRole::Removed),
-            has_handed_over: record.get_role() == RelayRole::Leaving
-                && files.iter().next().is_none(),
+            has_handed_over: self.context.has_handed_over_files()
+                && self.context.receipts.stored_epochs.is_empty(),
             copy_holders: self.find_copy_holders(),
             is_forwarding: self.context.is_forwarding,
             accepts_uploads: current_epoch

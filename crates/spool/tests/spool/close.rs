@@ -175,6 +175,8 @@ fn leaving_relay_has_handed_over_only_when_it_holds_nothing() {
     world.run_for(2000);
     assert_eq!(world.send_upload(1, 40), Err(Refusal::NotMember.into()));
     world.wait_until(DELAY_MS, |world| world.get_report(1).has_handed_over);
+    let receipt_paths = world.relays[1].disk.list_files("receipts-v1".as_ref());
+    assert_eq!(receipt_paths.unwrap().len(), 0);
     assert_eq!([0, 2].map(|index| world.list_files(index).len()), [2, 2]);
     world.kill_relay(1);
     world.run_for(DELAY_MS);

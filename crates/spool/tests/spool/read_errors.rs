@@ -46,6 +46,26 @@ fn short_outage_of_both_copies_loses_nothing_and_marks_nothing() {
 }
 
 #[test]
+fn short_outage_of_both_copies_at_a_start_loses_nothing_and_marks_nothing() {
+    // The copies are a journal or a segment.
+    for age_ms in [1500, 5000] {
+        let [expected_count, duplicate_count] = [false, true].map(|is_failing| {
+            let mut world = start_with_unreadable_files(age_ms);
+            set_read_failure(&world, is_failing);
+            (0..3).for_each(|index| world.restart_relay(index));
+            world.run_for(1500);
+            set_read_failure(&world, false);
+            world.run_for(2 * DELAY_MS);
+            assert!(!world.has_double_loss, "age_ms={age_ms}");
+            assert_eq!(world.count_files(), 0);
+            world.count_duplicates()
+        });
+        // Any restart of both holders repeats the deliveries since the last save.
+        assert_eq!(duplicate_count, expected_count, "age_ms={age_ms}");
+    }
+}
+
+#[test]
 fn long_outage_or_a_restart_in_it_marks_the_epoch_but_loses_nothing() {
     for (age_ms, has_restart) in [(3000, false), (0, true), (3000, true)] {
         let mut world = start_with_unreadable_files(age_ms);

@@ -293,6 +293,57 @@ fn takeover_in_a_partition_spreads_the_delivered_part_and_keeps_the_deadline() {
     }
 }
 
+/// Returns a world in which relay 0 has delivered without its peers for `partition_ms`.
+fn deliver_in_partition(partition_ms: u64) -> World {
+    let mut world = World::start();
+    world.send_uploads(0, 0..30);
+    world.run_for(6000);
+    world.isolate_relay(0);
+    world.run_for(partition_ms);
+    world
+}
+
+fn assert_duplicates_are_spread(mut world: World) {
+    world.run_for(DELAY_MS);
+    let duplicate_count = world.count_duplicates();
+    assert!(duplicate_count >= 20, "duplicate_count={duplicate_count}");
+    let mut ids = std::collections::BTreeSet::new();
+    let duplicates = (world.deliveries.iter()).filter(|delivery| !ids.insert(delivery.id));
+    let times_ms = Vec::from_iter(duplicates.map(|delivery| delivery.time_ms));
+    let half_count = duplicate_count / 2;
+    assert!(
+        (times_ms.windows(half_count + 1)).all(|burst| burst[half_count] - burst[0] > 100),
+        "half of the duplicates arrive within 100 ms"
+    );
+}
+
+#[test]
+fn takeover_after_a_short_partition_spreads_the_delivered_part() {
+    let mut world = deliver_in_partition(2 * TAKEOVER_MS - 1000);
+    world.kill_relay(0);
+    assert_duplicates_are_spread(world);
+}
+
+#[test]
+fn holder_that_restarted_in_the_partition_spreads_the_delivered_part() {
+    let mut world = deliver_in_partition(10_000);
+    world.restart_relay(1);
+    world.run_for(3000);
+    world.kill_relay(0);
+    assert_duplicates_are_spread(world);
+}
+
+/// See `journal/takeover-within-the-window.md`.
+#[test]
+#[should_panic(expected = "half of the duplicates arrive within 100 ms")]
+fn known_issue_restart_after_a_takeover_repeats_the_delivered_part_at_once() {
+    let mut world = deliver_in_partition(13_000);
+    world.kill_relay(0);
+    world.run_for(TAKEOVER_MS + 1500);
+    world.restart_relay(1);
+    assert_duplicates_are_spread(world);
+}
+
 #[test]
 fn takeover_as_a_repeat_counts_the_wait_from_the_receipt() {
     for partition_ms in [0, 6000] {
