@@ -13,3 +13,6 @@ The store therefore also creates an empty cache after its first write. A new dat
 **Test.** "a database that Chromium recreates after damage is lost" in `browser-store.test.ts`, with and without another database.
 
 **Cost.** One call of the Cache API per page load. The marker needs a secure context, and the application can delete it. After `indexedDB.deleteDatabase`, reporting resumes in the next epoch.
+
+**A regression.** An independent, model-run test found that `deleteDatabase` during the first transaction blocked every tab: it waited for one connection, whose nested call waited for it.
+A connection now closes on `versionchange`. The test is "a deletion during the first transaction blocks no open".

@@ -51,6 +51,18 @@ test("one profile in Chromium", async (context) => {
     assert.equal(await deliverValue(await openTab()), 1);
   });
 
+  await context.test("a deletion during the first transaction blocks no open", async () => {
+    const tab = await (await createProfile())();
+    const outcome = await tab.evaluate(async () => {
+      await clientPromise;
+      indexedDB.deleteDatabase("asterism");
+      const reading = store.readState().then(() => "resolved");
+      indexedDB.deleteDatabase("asterism");
+      return Promise.race([reading, new Promise((resolve) => setTimeout(resolve, 30_000))]);
+    });
+    assert.equal(outcome, "resolved");
+  });
+
   await context.test("running tabs send a report once", async () => {
     const openTab = await createProfile();
     const tabs = await Promise.all([0, 1, 2].map(() => openTab({ maxSendDelayMs: 300 })));

@@ -44,6 +44,8 @@ export class IndexedDbStore implements StateStore {
       if (event.dataLoss !== "total") objectStore.put(true, NEW_STORE_KEY);
     };
     const database = await waitForRequest(opening);
+    // A deletion waits for this connection, and a nested call waits for the deletion.
+    database.onversionchange = () => database.close();
     try {
       // With the default durability, a power loss could undo a secret whose share was already sent.
       const transaction = database.transaction(

@@ -29,7 +29,7 @@ async fn close_refuses_late_reports_and_deletes_sealed_shares() {
     }
 
     cluster.kill_processes(&["node-3"]).await;
-    let pending_deletions = format!("/epochs/{epoch}/pending_deletions");
+    let pending_deletions = cluster.find_epoch_pointer(epoch, "pending_deletions").await;
     cluster
         .wait_for_field("/v1/status", &pending_deletions, json!([3]))
         .await;
@@ -78,7 +78,9 @@ async fn results_are_restored_from_a_backup_until_they_expire() {
     cluster
         .wait_for_field(
             "/v1/status",
-            &format!("/epochs/{epoch}/tolerated_failure_count"),
+            &cluster
+                .find_epoch_pointer(epoch, "tolerated_failure_count")
+                .await,
             2,
         )
         .await;
@@ -111,7 +113,10 @@ async fn results_are_restored_from_a_backup_until_they_expire() {
         .len()
     };
     let shard_count = cluster
-        .get_field("/v1/status", &format!("/epochs/{epoch}/shards"))
+        .get_field(
+            "/v1/status",
+            &cluster.find_epoch_pointer(epoch, "shards").await,
+        )
         .await
         .as_array()
         .unwrap()

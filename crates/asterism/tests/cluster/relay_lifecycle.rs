@@ -96,7 +96,7 @@ async fn close_waits_for_relays_that_are_all_down_but_not_for_one() {
 
     cluster.terminate_process("node-1").await;
     cluster.start_process("node-1");
-    let pointer = format!("/epochs/{epoch}/pending_relays");
+    let pointer = cluster.find_epoch_pointer(epoch, "pending_relays").await;
     (cluster.wait_for_field("/v1/status", &pointer, json!(["relay-3"]))).await;
     assert_ne!(cluster.count_spool_files("relay-3"), 0);
     cluster.start_process("relay-3");

@@ -393,7 +393,7 @@ async fn check_closed_epoch(cluster: &TestCluster, epoch: u32, counts: &BTreeMap
     let path = format!("/v1/epochs/{epoch}");
     cluster.wait_for_field(&path, "/is_incomplete", false).await;
     for field in ["pending_deletions", "pending_relays"] {
-        let pointer = format!("/epochs/{epoch}/{field}");
+        let pointer = cluster.find_epoch_pointer(epoch, field).await;
         cluster
             .wait_for_field("/v1/status", &pointer, serde_json::json!([]))
             .await;
@@ -414,7 +414,9 @@ async fn check_closed_epoch(cluster: &TestCluster, epoch: u32, counts: &BTreeMap
     let accepted = cluster.get_field(&metric_path, "/reports/accepted").await;
     assert!(accepted.is_null() || accepted == counts.values().sum::<u64>());
     // Three copies exist only if each replica wrote, or could fetch, the committed result.
-    let pointer = format!("/epochs/{epoch}/tolerated_failure_count");
+    let pointer = cluster
+        .find_epoch_pointer(epoch, "tolerated_failure_count")
+        .await;
     cluster.wait_for_field("/v1/status", &pointer, 2).await;
 }
 

@@ -233,6 +233,19 @@ impl TestCluster {
         document.pointer(pointer).cloned().unwrap_or_default()
     }
 
+    /// Returns the pointer to `field` of `epoch` in the status. A cluster that starts slowly has no epoch 0.
+    pub async fn find_epoch_pointer(&self, epoch: u32, field: &str) -> String {
+        let mut index = None;
+        let is_listed = async || {
+            let entries = self.get_field("/v1/status", "/epochs").await;
+            let mut entries = entries.as_array().into_iter().flatten();
+            index = entries.position(|entry| entry["epoch"] == epoch);
+            index.is_some()
+        };
+        wait_until_equal("presence of the epoch in the status", is_listed, true).await;
+        format!("/epochs/{}/{field}", index.unwrap())
+    }
+
     /// Waits until every node exports exactly `expected`.
     pub async fn wait_for_rows(&self, epoch: u32, expected: &Rows) {
         for url in self.load_file().operator_urls {
