@@ -144,6 +144,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Concatenated, sorted and truncated CSV files were misread](csv-misreads.md)
 - [Sorted and concatenated CSV files were still misread](csv-rows-above-the-header.md)
 - [Summary rows became clients, and surplus fields shifted values](csv-summary-rows-and-surplus-fields.md)
+- [A damaged blob file of IndexedDB made `Client.open` reject permanently](damaged-indexed-db-blob-file.md)
 - [A store whose first open met a full disk counted as lost](first-open-on-a-full-disk.md)
 - [A flush slept for up to an hour](flush-and-concurrent-record.md)
 - [A forwarded 410 was retried without a backoff](forwarded-410-loop.md)
@@ -172,6 +173,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Hanging replicas blocked a client whose relays forward evaluations](time-request-to-hanging-replicas.md)
 - [A forward clock step expires a new TypeScript measurement](typescript-forward-clock-step.md)
 - [A kill made the TypeScript client drop measurements without `onDrop`](typescript-kill-loses-drop-notifications.md)
+- [A kill made the TypeScript client lose `state_lost`](typescript-kill-loses-state-lost.md)
 - [An interrupted opt-out in the TypeScript client](typescript-opt-out.md)
 - [The retry of a rejected TypeScript `record` counted twice](typescript-record-rejects-after-its-write.md)
 - [The stricter CSV checks refused valid files](valid-csv-files-refused.md)
@@ -200,13 +202,16 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Two ways to postpone a takeover](late-takeover.md)
 - [Two faults made one upload arrive at once](linkable-relay-bursts.md)
 - [Moving two relays at once marks a complete epoch](moving-all-relays.md)
+- [A relay that had left kept receipts after their deletion was confirmed](receipts-after-a-handover.md)
 - [Expired receipts returned after their epoch's deletion](receipts-after-a-power-loss.md)
 - [A relay on a slow link kept its files](relay-behind-its-schedule.md)
 - [Damage that a start found counted as a lost disk](relay-damage-at-a-start.md)
+- [A read error at a relay's start made an intact file damaged](relay-read-error-at-a-start.md)
 - [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
 - [Receipts outlived the deletion of their epoch](relay-receipts-after-deletion.md)
-- [A relay that restarts with its clock behind repeats the delay](relay-restart-with-a-slow-clock.md)
+- [A relay that restarted with its clock behind repeated the delay](relay-restart-with-a-slow-clock.md)
 - [A rollback without a boot needed no witness](relay-rollback-without-a-boot.md)
+- [A further start, or a relay that was down since the snapshot, counted as a witness](relay-witness-across-starts.md)
 - [A relay that was down counted as the witness of a snapshot](relay-witness-that-was-down.md)
 - [Relays ignored the cluster after an old copy of a disk had voted](relays-after-a-rollback.md)
 - [`relay remove` could not undo `relay add`](removing-a-relay-that-never-joined.md)
@@ -228,15 +233,17 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 - [A relays' backlog overshot the disk reserve](backlog-on-small-disks.md)
 - [A reveal loaded its whole group into memory](bounded-reveal-output.md)
-- [A lagging node stalls without space for the log that it missed](catch-up-without-space-for-the-log.md)
+- [A lagging node stalled without space for the log that it missed](catch-up-without-space-for-the-log.md)
 - [An old copy of a disk voted after a timeout](copy-without-a-witness.md)
 - [A delayed ping of an earlier start was taken for a fork](delayed-ping-of-an-earlier-start.md)
 - [An expiry hid a pending deletion](deletions-of-expired-epochs.md)
 - [A destroyed log cost all replicas of its node](destroyed-log.md)
 - [With relays, an epoch did not close on disks that another program had filled](drain-on-filled-disks.md)
+- [Early checkpoints took the space of a drain](early-checkpoints-during-a-drain.md)
 - [No election completed with a slow fsync](election-with-a-slow-fsync.md)
 - [A node that was cut off denied an epoch that had started](epoch-unknown-to-a-stale-node.md)
 - [One file that could not be removed stopped all deletions](failed-unlink.md)
+- [A node waited to catch up on shards that it had left](former-holder-stays-unready.md)
 - [A shard that grew without its fifth node tolerated only one more failure](growth-without-a-node.md)
 - [The resets of a long-lived HTTP/2 connection added up to the memory limit](http2-resets-add-up.md)
 - [`/healthz` stayed 200 while the consensus thread hung](hung-consensus-thread.md)
@@ -246,7 +253,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
-- [A directory that moves during a rebuild marks a complete epoch](move-during-a-rebuild.md)
+- [A directory that moved during a rebuild marked a complete epoch](move-during-a-rebuild.md)
 - [A node that received only small packets kept leading](mtu-black-hole.md)
 - [Two defaults bypassed the quotas](open-defaults.md)
 - [Idle connections to the peer listener took every descriptor](peer-handshakes.md)
@@ -259,7 +266,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Invalid shares in one metric delayed another's value](retries-by-metric.md)
 - [The reveal of a very large group fills the disks](reveal-space.md)
 - [A rolling restart refused reports on a loaded machine](rolling-restart-refusals.md)
-- [Lowering the replication factor just after a failure stops shards](shrinking-after-a-failure.md)
+- [Lowering the replication factor just after a failure stopped shards](shrinking-after-a-failure.md)
 - [Shrinking a group with two nodes down stopped the epochs](shrinking-groups.md)
 - [A node with a slow link kept its shards](slow-node-link.md)
 - [A snapshot's sender kept every file open](snapshot-descriptors.md)
@@ -286,7 +293,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Three commands waited for each other](lost-node-with-a-lost-result.md)
 - [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
 - [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
-- [A deletion is confirmed without a relay that a recovery has lost](relay-unknown-after-a-recovery.md)
+- [A deletion was confirmed without a relay that a recovery had lost](relay-unknown-after-a-recovery.md)
 - [A retired metric was active again after a recovery](retirement-lost-in-a-recovery.md)
 - [A lost majority returned and acknowledged reports](returning-majority.md)
 - [An epoch that a recovery stopped passed as closed](stopped-epoch.md)
@@ -296,6 +303,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Queries and archives
 
+- [A node served the values of a discarded result file](cached-values-outlive-a-discarded-result-file.md)
 - [Two values had the same text in a CSV export](csv-escape-collision.md)
 - [A cursor selected an older list](cursor-of-an-older-list.md)
 - [The dashboard made false statements](dashboard-statements.md)
@@ -312,6 +320,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A trend of a number had a share of 0%](number-in-place-of-a-bucket.md)
 - [A published value was refused as a prefix](published-prefix-is-refused.md)
 - [Quantile intervals excluded the truth without a metric's total](quantiles-without-a-total.md)
+- [`query` printed the totals of an incomplete epoch as exact](query-prints-incomplete-totals-as-exact.md)
 - [A trend of a range that is no bucket had a share of 0%](range-in-place-of-a-bucket.md)
 - [A read-only archive directory stopped the nodes](read-only-archive.md)
 - [`query --json` succeeded for a reordered page](reordered-page-as-json.md)
@@ -325,6 +334,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A server that failed to start sometimes aborted](abort-at-exit.md)
 - [The checker rejected a configuration with a retired metric](checker-retired-metrics.md)
 - [`up` stopped the cluster after its terminal had closed](closed-terminal.md)
+- [Tests took an epoch's number for its index in the status](epoch-index-in-tests.md)
 - [Imports accepted files with which no client could report](import-checks.md)
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
 - [`plan`'s likely range missed the truth](plan-range.md)
