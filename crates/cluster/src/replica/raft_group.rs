@@ -161,8 +161,24 @@ impl RaftGroup {
     }
 
     /// Lets the others elect a leader. Unlike a transfer, this needs no follower that has caught up.
+    ///
+    /// Each append that is still queued would reset a follower's election timer. So this starts the
+    /// next term, and announces it with the empty response that raft-rs sends to a stale leader.
     pub fn yield_leadership(&mut self) {
-        self.step_down();
+        let raft = &mut self.node.raft;
+        let (from, term) = (raft.id, raft.term + 1);
+        raft.become_follower(term, raft::INVALID_ID);
+        let members = raft.prs().iter().filter(|(id, _)| **id != from);
+        let responses: Vec<_> = members
+            .map(|(&to, _)| Message {
+                msg_type: MessageType::MsgAppendResponse,
+                from,
+                to,
+                term,
+                ..Message::default()
+            })
+            .collect();
+        raft.msgs.extend(responses);
         self.campaign_delay_ticks = 3 * ELECTION_TICKS.end;
     }
 

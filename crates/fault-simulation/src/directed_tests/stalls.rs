@@ -104,6 +104,29 @@ fn node_with_a_slow_link_leads_no_group() {
     );
 }
 
+/// The appends that node 1 has queued keep arriving long after it steps down.
+#[test]
+fn queued_appends_of_a_former_leader_delay_no_election() {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(600, 1)
+    });
+    simulation.run_for(10_000);
+    simulation.start_clients();
+    let slow_leader = Some(NodeId(1));
+    assert!(list_leaders(&simulation.fetch_status().unwrap()).contains(&slow_leader));
+    let limits = [2, 3, 4].map(|id| ((NodeId(1), NodeId(id)), 48));
+    simulation.network.link_bytes_per_ms.extend(limits);
+    (0..8).for_each(|_| simulation.send_new_reports());
+    simulation.wait_for_status("node 1 has stepped down", 240_000, |status| {
+        !list_leaders(status).contains(&slow_leader)
+    });
+    simulation.wait_for_status("other nodes lead every group", 5000, |status| {
+        let leaders = list_leaders(status);
+        !leaders.contains(&slow_leader) && !leaders.contains(&None)
+    });
+}
+
 #[test]
 fn congestion_of_every_link_leaves_each_group_a_leader() {
     let [_, leaders] = limit_links(&[1, 2, 3, 4]);
