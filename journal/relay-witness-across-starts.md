@@ -19,3 +19,7 @@ and `only_neighbor_that_boots_later_with_its_disk_is_a_witness`.
 
 **What remains.** The cluster drops an outage ID that the restored relay does not report. If the relay receives no directive until then, it counts the third relay as a witness:
 `known_issue_snapshot_of_a_stopped_fleet_is_not_marked_if_the_first_directive_is_lost`. A fix needs a further field in the replicated metadata, and has not been tried.
+
+**A regression.** An independent, model-run test found that the first directive can have an outage ID that the relay created after its start. So a restart of all servers, with one empty disk and a late third relay,
+marks a complete epoch: `known_issue_late_third_relay_beside_an_empty_disk_marks_the_epoch`. So does stopping that relay first. The rule stays, because the loss without a mark was worse.
+Ignoring the process's own IDs was not tried: after a rollback without a boot, such an ID replaces the cluster's only evidence.

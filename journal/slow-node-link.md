@@ -23,7 +23,7 @@ With three nodes, 5,000 reports per second and one node's outbound traffic limit
 **Limit.** A single slow link moves no leadership, because neither end knows whose fault it is.
 `known_issue_single_slow_link_between_two_leaders_delays_the_close` shows it.
 Nodes of 0.3.0 are not probed, so no node steps down for slow links in a mixed cluster of three.
-A node whose queues drain after it has stepped down requests the leadership again, even if its link is still too slow to lead.
+A node whose queues drain after it has stepped down requests the leadership again, even if its link is still too slow to lead: `known_issue_node_with_slow_links_takes_its_leaderships_back`.
 
 **Not fixed.** An independent, model-run test of this fix found that a leader two hops from the majority keeps its quorum through a forwarder, but has pings from too few voters to step down.
 No fix was tried. `known_issue_leader_two_hops_from_the_majority_blocks_the_close` shows it.

@@ -370,6 +370,26 @@ fn only_neighbor_that_boots_later_with_its_disk_is_a_witness() {
 
 /// See `journal/relay-witness-across-starts.md`.
 #[test]
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_late_third_relay_beside_an_empty_disk_marks_the_epoch() {
+    let data_loss = Some(DataLoss::RelayDisks);
+    let mut simulation = start_fleet(50, 10, RelayScenario { data_loss, ..FLEET });
+    assert_eq!(simulation.run_sessions(30, 50), 30);
+    simulation.stop_nodes(5000);
+    simulation.kill_relay(RELAYS[0], 1000);
+    simulation.erase_relay_disk(RELAYS[1], 1000);
+    simulation.kill_relay(RELAYS[2], 25_000);
+    // A node that is not ready records a relay's report, but sends no directive.
+    simulation.block_relay_links(RELAYS[0], 15_000, |other| {
+        [0.0, f64::from(matches!(other, Address::Node(_)))]
+    });
+    simulation.get_relay_host(RELAYS[0]).has_lost_data = true;
+    let marked_epochs = simulation.finish_relay_run();
+    assert_eq!(marked_epochs, [], "a complete epoch is marked");
+}
+
+/// See `journal/relay-witness-across-starts.md`.
+#[test]
 #[should_panic(expected = "P1: epoch 0 is not marked incomplete")]
 fn known_issue_snapshot_of_a_stopped_fleet_is_not_marked_if_the_first_directive_is_lost() {
     let mut simulation = restore_snapshot_of_stopped_fleet(0, true);

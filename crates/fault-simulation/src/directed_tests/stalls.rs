@@ -104,9 +104,8 @@ fn node_with_a_slow_link_leads_no_group() {
     );
 }
 
-/// The appends that node 1 has queued keep arriving long after it steps down.
-#[test]
-fn queued_appends_of_a_former_leader_delay_no_election() {
+/// Limits the outbound links of node 1, and runs until it has stepped down.
+fn run_until_step_down() -> Simulation {
     let mut simulation = Simulation::new(Scenario {
         profile: Profile::Overlapping,
         ..create_scenario(600, 1)
@@ -121,6 +120,28 @@ fn queued_appends_of_a_former_leader_delay_no_election() {
     simulation.wait_for_status("node 1 has stepped down", 240_000, |status| {
         !list_leaders(status).contains(&slow_leader)
     });
+    simulation
+}
+
+/// See `journal/slow-node-link.md`.
+#[test]
+#[should_panic(expected = "the slow node leads again")]
+fn known_issue_node_with_slow_links_takes_its_leaderships_back() {
+    let mut simulation = run_until_step_down();
+    for _ in 0..60 {
+        simulation.run_for(5000);
+        let leaders = simulation
+            .fetch_status()
+            .map(|status| list_leaders(&status));
+        let is_leader = leaders.is_some_and(|leaders| leaders.contains(&Some(NodeId(1))));
+        assert!(!is_leader, "the slow node leads again");
+    }
+}
+
+/// The appends that node 1 has queued keep arriving long after it steps down.
+#[test]
+fn queued_appends_of_a_former_leader_delay_no_election() {
+    let (mut simulation, slow_leader) = (run_until_step_down(), Some(NodeId(1)));
     simulation.wait_for_status("other nodes lead every group", 5000, |status| {
         let leaders = list_leaders(status);
         !leaders.contains(&slow_leader) && !leaders.contains(&None)
