@@ -234,6 +234,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A relays' backlog overshot the disk reserve](backlog-on-small-disks.md)
 - [A reveal loaded its whole group into memory](bounded-reveal-output.md)
 - [A lagging node stalled without space for the log that it missed](catch-up-without-space-for-the-log.md)
+- [A copied directory marks an epoch while nodes are replaced](copy-during-replacements.md)
 - [An old copy of a disk voted after a timeout](copy-without-a-witness.md)
 - [A delayed ping of an earlier start was taken for a fork](delayed-ping-of-an-earlier-start.md)
 - [An expiry hid a pending deletion](deletions-of-expired-epochs.md)
