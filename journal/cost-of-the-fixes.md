@@ -10,6 +10,9 @@ Commit `06972c2`, which has most of them, alternated with `9215673` (0.3.0) on a
 
 No cost shows at this rate. No fix aimed at speed, and the medians differ by less than the range of 0.3.0, so this is no gain either. The peak rate was not measured again.
 
+The same comparison of commit `eaa46ef`, on a busier host, gave 9,424, 9,188 and 9,279 reports per CPU-second against 9,380, 9,829 and 9,506 for 0.3.0. The ranges overlap, and the median p99s are within 1 ms.
+The three nodes used 963 to 990 MiB of disk instead of 860 to 888. [The drain's part of the reserve file](drain-on-filled-disks.md) should account for 96 MiB of that.
+
 The costs are in availability. Each of these now waits where it used to guess:
 
 | What waits | For |
