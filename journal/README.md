@@ -192,6 +192,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Relays
 
+- [A boot of two new relays marks a complete epoch](boot-of-new-relays.md)
 - [The drain timeout deleted confirmed reports](drain-timeout-keeps-waiting.md)
 - [Relays with failing disks looked able to take uploads](failing-relay-disks.md)
 - [A relay's former disk counted as synchronized](former-relay-disk.md)

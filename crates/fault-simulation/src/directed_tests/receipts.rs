@@ -368,6 +368,29 @@ fn only_neighbor_that_boots_later_with_its_disk_is_a_witness() {
     }
 }
 
+/// See `journal/boot-of-new-relays.md`.
+#[test]
+#[should_panic(expected = "reports a loss of data, but its disk is intact")]
+fn known_issue_boot_of_two_new_relays_counts_as_lost_disks() {
+    let relays = RelayScenario {
+        relay_count: 2,
+        ..FLEET
+    };
+    for uptime_ms in (100..8000).step_by(100) {
+        let mut simulation = Simulation::new(Scenario {
+            relays: Some(relays),
+            ..create_scenario(50, 10)
+        });
+        simulation.add_relay(RELAYS[0]);
+        simulation.add_relay(RELAYS[1]);
+        simulation.run_for(uptime_ms);
+        simulation.stop_nodes(1000);
+        simulation.cut_relay_power(RELAYS[0], 2000);
+        simulation.cut_relay_power(RELAYS[1], 2000);
+        simulation.run_for(20_000);
+    }
+}
+
 /// See `journal/relay-witness-across-starts.md`.
 #[test]
 #[should_panic(expected = "a complete epoch is marked")]
