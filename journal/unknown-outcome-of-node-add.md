@@ -7,7 +7,7 @@
 **Cause.** The command recorded the URLs only after a successful response, and kept no record of the attempt.
 
 **Fix.** `node-N/pending-member.json` exists from before the request until the URLs are recorded. A `node add` with the same host, zone and role completes that node.
-A test of this fix found that a repeat ignored a higher `--base-port`, and called a refusal an unknown outcome. Both now get their own error; only the first has a test.
+A test of this fix found that a repeat ignored a higher `--base-port`, and called a refusal an unknown outcome. Both now get their own error.
 
 **Test.** `repeated_node_add_completes_an_addition_that_was_not_recorded`.
 

@@ -207,6 +207,16 @@ async fn repeated_node_add_completes_an_addition_that_was_not_recorded() {
     directory.write_file("cluster.json", &original_file);
     let other_line = format!("{line} --base-port {}", directory.base_port + 90);
     (directory.assert_failure(&other_line, "unfinished addition")).await;
+    let pending_path = "node-2/pending-member.json";
+    let pending_member = directory.read_file(pending_path);
+    let conflicting_member = pending_member.replace("127.0.0.1", "127.0.0.2");
+    directory.write_file(pending_path, &conflicting_member);
+    let error = String::from_utf8(directory.collect_output(line).await.stderr).unwrap();
+    assert!(
+        error.contains("node number 2 is not free") && !error.contains("may or may not"),
+        "{error}"
+    );
+    directory.write_file(pending_path, &pending_member);
     for node_count in [2, 3] {
         let output = directory.run_command(line).await;
         assert!(

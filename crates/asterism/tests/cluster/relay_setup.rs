@@ -187,7 +187,11 @@ async fn confirmed_reports_survive_the_replacement_of_a_relay_and_of_every_colle
         .run_command("node add --role collector")
         .await;
     cluster.start_missing_processes().await;
-    cluster.directory.run_command("node remove 2").await;
+    for expected in ["Restart one relay at a time", "if they have had none since"] {
+        let output = cluster.directory.collect_output("node remove 2").await;
+        let has_message = String::from_utf8_lossy(&output.stderr).contains(expected);
+        assert!(output.status.success() && has_message, "{output:?}");
+    }
     cluster.kill_processes(&["node-2"]).await;
     restart_relays(&mut cluster, &[1, 3]).await;
 

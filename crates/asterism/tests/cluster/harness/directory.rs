@@ -110,7 +110,7 @@ impl TestDirectory {
         );
     }
 
-    async fn collect_output(&self, line: &str) -> Output {
+    pub async fn collect_output(&self, line: &str) -> Output {
         timeout(TIMEOUT, self.build_command(line).output())
             .await
             .expect(line)
