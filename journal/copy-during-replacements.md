@@ -1,9 +1,15 @@
-# A copied directory marks an epoch while nodes are replaced
+# A copied directory marked an epoch while nodes were replaced
 
-**Found by** seed 42734 of the simulation. It is not fixed, and was not shown with real processes.
+**Found by** the fault simulation, in seed 42734 of commit 1fc6905. It was not shown with real processes.
 
-**Symptom.** During the second of two node replacements, a node started on a copy of its directory. The cluster raised `old_disk_voted` and marked an epoch, although the faults were within the tolerance.
+**Symptom.** A node started on a copy of its directory. Before it had caught up, another voter was replaced, and the shard then lost its leader.
+The node raised `old_disk_voted` and marked a complete epoch.
 
-**Cause.** Not diagnosed.
+**Cause.** A [former voter](witness-that-is-no-voter.md) counts as a lost witness if its log is longer than that of every voter. The node compared the former voter's last log with the voters' first answers,
+although the group had appended entries since.
 
-**Test.** `known_issue_copy_during_replacements_marks_an_epoch` runs that seed, so a change of the simulation's schedule can make it pass without a fix.
+**Fix.** Only the entries up to a witness's first answer can have been forgotten, so that answer bounds its log. The node compares the bound with the voters' latest logs.
+
+**Test.** `voter_that_is_replaced_after_its_answer_is_no_lost_witness`.
+
+**Cost.** None in the formats.

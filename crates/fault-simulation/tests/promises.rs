@@ -79,10 +79,3 @@ fn three_hundred_epochs_leak_no_file_or_replica() {
 fn promises_hold_in_relay_seed_20039() {
     run_scenario(&Scenario::from_seed_with_relays(20039));
 }
-
-/// See `journal/copy-during-replacements.md`.
-#[test]
-#[should_panic(expected = "expected that no cause remains")]
-fn known_issue_copy_during_replacements_marks_an_epoch() {
-    run_scenario(&Scenario::from_seed(42734));
-}

@@ -29,6 +29,8 @@ const MAX_DOWN_TICKS: u64 = 10;
 #[derive(Default)]
 pub(super) struct Quarantine {
     evidence: BTreeMap<NodeId, Evidence>,
+    /// The first nonempty log that each peer has reported. Its later entries were not forgotten.
+    first_tails: BTreeMap<(NodeId, RaftGroupId), LogTail>,
     /// Since when enough nodes have been up for P3 to apply.
     majority_since_ms: Option<u64>,
     has_timed_out: bool,
@@ -249,10 +251,14 @@ impl RollbackDetector {
         let has_wait_ended = self.quarantine.has_timed_out || self.quarantine.is_accepted;
         let own_tail = self.get_log_tail(scope, group);
         let highest_tail = self.get_highest_tail(group).max(own_tail);
+        // The voters' first answers can be older than the log of a peer that is no voter.
+        let latest_evidence =
+            (self.quarantine.evidence.keys()).filter_map(|&node| scope.get_evidence(node));
+        let voter_tail = find_highest_tail(latest_evidence, group).max(highest_tail);
         // A former voter is never elected, so a leader must have its entries, if any voter does.
         let required_tail = (members.voters.iter())
-            .filter_map(|&node| Some(scope.get_evidence(node)?.non_voter_logs.get(&group)?.1))
-            .map(|tail| tail.min(highest_tail))
+            .filter_map(|&node| self.get_non_voter_tail(scope, node, group))
+            .map(|tail| tail.min(voter_tail))
             .fold(self.get_required_tail(group), LogTail::max);
         let mut participation = Participation::Full;
         let mut lost_nodes = BTreeSet::new();
@@ -262,7 +268,8 @@ impl RollbackDetector {
         {
             let mut awaited_nodes = missing_nodes.clone();
             for node in &(&members.voters & &members.holders) - &missing_nodes {
-                match scope.has_lost_replica(node, group, highest_tail) {
+                let is_covered = self.get_non_voter_tail(scope, node, group) <= Some(voter_tail);
+                match scope.has_lost_replica(node, group, is_covered) {
                     Some(true) => _ = lost_nodes.insert(node),
                     Some(false) => {}
                     None => _ = awaited_nodes.insert(node),
@@ -368,6 +375,18 @@ impl RollbackDetector {
         find_highest_tail(self.quarantine.evidence.values(), group)
     }
 
+    /// Bounds the forgotten entries in a replica of `node` that is removed or no voter.
+    fn get_non_voter_tail(
+        &self,
+        scope: &RollbackScope,
+        node: NodeId,
+        group: RaftGroupId,
+    ) -> Option<LogTail> {
+        let &(_, tail) = scope.get_evidence(node)?.non_voter_logs.get(&group)?;
+        let first_tail = self.quarantine.first_tails.get(&(node, group));
+        Some(first_tail.map_or(tail, |&first_tail| first_tail.min(tail)))
+    }
+
     /// Takes the ping of an admitted start of `sender`.
     pub(super) fn record_evidence(
         &mut self,
@@ -397,6 +416,15 @@ impl RollbackDetector {
             let evidence = self.quarantine.evidence.entry(sender);
             for (group, tail) in &mut evidence.or_insert_with(|| latest.clone()).log_tails {
                 *tail = (*tail).min(latest.log_tails.get(group).copied().unwrap_or_default());
+            }
+            for &group in (latest.log_tails.keys()).chain(latest.non_voter_logs.keys()) {
+                let non_voter_tail = latest.non_voter_logs.get(&group).map(|(_, tail)| tail);
+                if let Some(&tail) = latest.log_tails.get(&group).max(non_voter_tail)
+                    && tail > LogTail::default()
+                {
+                    let first_tails = &mut self.quarantine.first_tails;
+                    first_tails.entry((sender, group)).or_insert(tail);
+                }
             }
         }
     }
@@ -463,12 +491,13 @@ impl RollbackScope<'_> {
     }
 
     /// Returns whether `witness` has lost its replica of `group`, and so what it could show, or
-    /// `None` while it has yet to start that replica. `highest_tail` is the most recent log of a voter.
+    /// `None` while it has yet to start that replica. `is_covered` is false if it has a replica that
+    /// is no voter, with entries that every voter lacks.
     fn has_lost_replica(
         &self,
         witness: NodeId,
         group: RaftGroupId,
-        highest_tail: LogTail,
+        is_covered: bool,
     ) -> Option<bool> {
         let (ping, _) = self.peers.get_last_ping(witness)?;
         // Release 0.1 sends no evidence.
@@ -476,7 +505,7 @@ impl RollbackScope<'_> {
             return Some(false);
         };
         // The witness may have missed its promotion, or have been removed or rebuilt. It is never
-        // elected, so its entries after `highest_tail` count as lost.
+        // elected, so the entries that only it has count as lost.
         let log = evidence.non_voter_logs.get(&group);
         let is_known_voter = log.is_some_and(|(id, tail)| {
             (self.replicas.get(&group)).is_some_and(|replica| replica.voters().contains(id))
@@ -486,7 +515,7 @@ impl RollbackScope<'_> {
         // the witness lost before its process started.
         if (is_known_voter
             || evidence.is_check_exact && self.peers.get_version(witness) >= FormatVersion::V4)
-            && log.is_none_or(|&(_, tail)| tail <= highest_tail)
+            && is_covered
         {
             return Some(false);
         }

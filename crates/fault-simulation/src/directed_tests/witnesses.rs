@@ -73,3 +73,31 @@ fn witness_that_is_no_longer_a_voter_has_not_lost_its_replica() {
     }
     assert_no_loss_is_reported(&mut simulation);
 }
+
+/// Node 3 is partitioned between the first answers of its witnesses and its catch-up. Node 2 is then
+/// replaced, so its last log is longer than any in those answers.
+#[test]
+fn voter_that_is_replaced_after_its_answer_is_no_lost_witness() {
+    (1..=8).into_par_iter().for_each(|step| {
+        let mut simulation = start_simulation(Scenario {
+            profile: Profile::Overlapping,
+            storage_node_count: 4,
+            replication_factor: Some(3),
+            shard_count: 1,
+            ..create_scenario(600, 2)
+        });
+        simulation.run_for(2000);
+        simulation.inject_moved_directory(NodeId(3), 8000);
+        for id in [1, 2, 4].map(NodeId) {
+            simulation.inject_crash(id, 100);
+        }
+        simulation.run_for(8000 + 20 * step);
+        simulation.block_links(NodeId(3), 12_000, [1.0, 1.0]);
+        simulation.execute_command(AdminCommand::RemoveNode(NodeId(2)), |_| {});
+        simulation.run_for(8000);
+        // Without the new voter, the groups have no leader when the partition ends.
+        simulation.inject_crash(NodeId(4), 10_000);
+        simulation.run_for(10_000);
+        assert_no_loss_is_reported(&mut simulation);
+    });
+}
