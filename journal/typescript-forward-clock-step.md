@@ -6,7 +6,13 @@
 
 **Cause.** The client takes the age from the wall clock. Without a pinned epoch, nothing shows that the recording time was implausible.
 
-**Not fixed.** The Rust client measures the age with a clock that runs during sleep. JavaScript has none: `performance.now()` may stop. So a correction by 8 days and 8 days of sleep give
-the same clock readings and the same responses, and keeping this measurement would also publish those that are really over an epoch old. The application is told of the drop.
+**Fixed in Node.** `os.uptime()` runs during sleep, so the client corrects the recording times of its own measurements with it, like the Rust client.
+Single values are excluded, because the pause of a virtual machine stops that clock too, and they must not count in a later epoch.
 
-**Test.** `known_issue_forward_correction_before_the_first_session_expires_a_measurement`.
+**No fix is possible in browsers.** A page has only `Date.now()` and `performance.now()`, which may stop during sleep. Take two clients that record at the same reading of the wall clock. One is 8 days behind and is corrected,
+and the other is right and sleeps for 8 days. Both then have the same stored state, read the same clocks and get the same responses, because the services have never heard of either. Any rule treats them alike,
+but the first must deliver its measurement and the second must drop it. The client drops it, and tells the application. The same holds for a custom `readUnixMs`.
+
+**Tests.** "in Node, sleep expires a measurement, but a forward correction does not" and `known_issue_forward_correction_before_the_first_session_expires_a_measurement` in `measurement-loss.test.ts`.
+
+**Cost.** One more field per pending measurement in Node. The pause of a virtual machine does not count toward such a measurement's age.

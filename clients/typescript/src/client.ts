@@ -36,7 +36,7 @@ export class Client {
     const client = new Client(resolveConfig(options));
     // This also saves a new, migrated or damaged state in the current format.
     await client.stored.updateState((state) => {
-      state.resumeDrops();
+      if (client.config.hasOnDrop) state.resumeDrops();
       state.resumeLoss();
     });
     return client;

@@ -98,6 +98,11 @@ export type Config = Required<
   budgetKey: string;
   /** Random for each `Client`. It is stored with its measurements, and never sent. */
   instanceId: number;
+  /** Without a callback, the client leaves its notifications in the store for a page that has one. */
+  hasOnDrop: boolean;
+  hasOnError: boolean;
+  /** Returns `undefined` in a browser, and with a custom `readUnixMs`, which may run at another rate. */
+  readSystemUptimeMs: () => number | undefined;
   schedule: Schedule;
 };
 
@@ -157,8 +162,20 @@ export function resolveConfig(options: ClientOptions): Config {
     holdUntilKeyDestroyed,
     onError: isolateCallback(onError),
     onDrop: isolateCallback(onDrop),
+    hasOnDrop: options.onDrop !== undefined,
+    hasOnError: options.onError !== undefined,
     readUnixMs,
+    readSystemUptimeMs: options.readUnixMs ? () => undefined : readNodeUptimeMs,
   };
+}
+
+/** Unlike `performance.now()`, this clock runs during sleep. An import would break browser bundles. */
+function readNodeUptimeMs(): number | undefined {
+  try {
+    return globalThis.process.getBuiltinModule("node:os").uptime() * 1000;
+  } catch {
+    return undefined;
+  }
 }
 
 function resolveDestination({

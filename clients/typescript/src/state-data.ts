@@ -92,6 +92,10 @@ export interface Entry {
   instanceId?: number;
   /** For a metric with one value per epoch, that client's `performance.now()` at the recording. */
   uptimeMs?: number;
+  /** For any other metric, the system's uptime at the recording, if that client can read it. */
+  systemUptimeMs?: number;
+  /** That client has an `onDrop` callback. */
+  hasOnDrop?: boolean;
   /** Empty once the entry is sealed. */
   values: string[];
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */

@@ -151,6 +151,9 @@ export class State {
       isDeferrable: this.config.hasSessionBudget,
       instanceId: this.config.instanceId,
       uptimeMs: metric.mode === "all_values" ? undefined : performance.now(),
+      // A virtual machine's pause stops this clock too, and must not move a single value to a later epoch.
+      systemUptimeMs: metric.mode === "all_values" ? this.config.readSystemUptimeMs() : undefined,
+      hasOnDrop: this.config.hasOnDrop,
       values,
     });
     return id;
@@ -252,6 +255,7 @@ export class State {
         if (localCloseMs <= nowMs) this.eraseSecrets(epoch, numbering);
       }
     }
+    this.correctRecordingTimes();
     for (const entry of this.data.entries) {
       if (this.getAgeMs(entry) === undefined && !this.isRestoredSingleValue(entry))
         entry.recordedMs = this.config.readUnixMs() - this.measureOwnAgeMs(entry);
@@ -471,6 +475,19 @@ export class State {
     return isSingleValue && entry.instanceId !== this.config.instanceId;
   }
 
+  /** Keeps a step of the wall clock from changing the age of this instance's measurements. */
+  private correctRecordingTimes(): void {
+    const [nowMs, uptimeMs] = [this.config.readUnixMs(), this.config.readSystemUptimeMs()];
+    if (uptimeMs === undefined) return;
+    for (const entry of this.data.entries) {
+      if (entry.instanceId !== this.config.instanceId || entry.systemUptimeMs === undefined)
+        continue;
+      const expectedMs = Math.round(nowMs - (uptimeMs - entry.systemUptimeMs));
+      if (Math.abs(expectedMs - entry.recordedMs) > CLOCK_TOLERANCE_MS)
+        entry.recordedMs = expectedMs;
+    }
+  }
+
   /** For an entry of this instance. The uptime may stop during sleep, so it is only a lower bound. */
   private measureOwnAgeMs(entry: Entry): number {
     const elapsedMs = entry.uptimeMs === undefined ? 0 : performance.now() - entry.uptimeMs;
@@ -481,7 +498,8 @@ export class State {
   private dropEntries(reason: DropReason, shouldDrop: (entry: Entry) => boolean): void {
     this.data.entries = this.data.entries.filter((entry) => {
       if (!shouldDrop(entry)) return true;
-      this.drops.push({ metricName: this.findMetric(entry)?.name ?? entry.metricName, reason });
+      if (this.config.hasOnDrop || entry.hasOnDrop)
+        this.drops.push({ metricName: this.findMetric(entry)?.name ?? entry.metricName, reason });
       return false;
     });
   }

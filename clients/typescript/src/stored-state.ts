@@ -95,8 +95,9 @@ export class StoredState {
     if (state.isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
     for (const drop of state.drops) this.config.onDrop(drop);
     // After a failure, the next start repeats these notifications.
-    if (state.isLost) await this.updateState((next) => next.forgetLoss()).catch(() => undefined);
-    if (state.drops.length > 0)
+    if (state.isLost && this.config.hasOnError)
+      await this.updateState((next) => next.forgetLoss()).catch(() => undefined);
+    if (state.drops.length > 0 && this.config.hasOnDrop)
       await this.updateState((next) => next.forgetDrops(updateId)).catch(() => undefined);
     return output;
   }

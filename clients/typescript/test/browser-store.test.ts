@@ -1,7 +1,8 @@
 /** Tabs, IndexedDB and cross-origin requests in Chromium. */
 
 import assert from "node:assert/strict";
-import { readdir, readFile, truncate, unlink, writeFile } from "node:fs/promises";
+import { createHash, randomBytes } from "node:crypto";
+import { readdir, readFile, stat, truncate, unlink, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
@@ -97,18 +98,24 @@ test("one profile in Chromium", async (context) => {
     }
   });
 
-  const visitPage = async <T>(directory: string, url: string, evaluate: () => Promise<T>) => {
+  const runInProfile = async <T>(
+    directory: string,
+    url: string,
+    useTab: (tab: Page) => Promise<T>,
+  ) => {
     const profile = await chromium.launchPersistentContext(directory, LAUNCH_OPTIONS);
     try {
       const tab = await profile.newPage();
       // Chromium reports the deletion of an origin's databases only to the first one that is opened.
       if (new URL(url).search) await tab.addInitScript('indexedDB.open("application")');
       await tab.goto(url);
-      return await tab.evaluate(evaluate);
+      return await useTab(tab);
     } finally {
       await profile.close();
     }
   };
+  const visitPage = <T>(directory: string, url: string, evaluate: () => Promise<T>) =>
+    runInProfile(directory, url, (tab) => tab.evaluate(evaluate));
   const pageUrl = buildUrl(cluster.clientOptions);
   const listErrorCodes = (directory: string, url = pageUrl) =>
     visitPage(directory, url, () => clientPromise.then(() => errorCodes));
@@ -135,31 +142,105 @@ test("one profile in Chromium", async (context) => {
       },
     );
 
-  /** Returns a profile's directory. Chromium stores a value of over 64 KiB in a blob file. */
-  const createDamagedProfile = async (damageFile: (path: string) => Promise<void>) => {
+  await context.test("a truncated log yields no second share", async () => {
     const directory = createTemporaryDirectory();
-    await visitPage(directory, pageUrl, async () => {
-      await clientPromise;
-      await store.updateState(() =>
-        Array.from({ length: 10_000 }, () => crypto.randomUUID()).join(),
-      );
+    const log = await runInProfile(directory, pageUrl, async (tab) => {
+      // Chromium starts another log if no connection has been open for some seconds.
+      await countPending(tab);
+      await tab.evaluate('void (globalThis.opening = indexedDB.open("asterism"))');
+      await countPending(tab);
+      const paths = await readdir(directory, { recursive: true });
+      const path = paths.find((path) => /\.indexeddb\.leveldb.\d+\.log$/.test(path));
+      assert.ok(path, "the profile has no LevelDB log for IndexedDB");
+      const { size } = await stat(join(directory, path));
+      assert.equal(await deliverValue(tab), 1);
+      return { path: join(directory, path), size };
+    });
+    await truncate(log.path, log.size);
+    const outcome = await visitPage(directory, pageUrl, async () => {
+      const client = await clientPromise;
+      await client.record("language", ["web", "es-MX"]);
+      return [errorCodes, (await client.processPending()).acknowledgedCount];
+    });
+    assert.deepEqual(outcome, [["state_lost"], 0]);
+    assert.deepEqual(await listErrorCodes(directory), []);
+  });
+
+  /** The profile has one pending measurement. Chromium stores a value of over 64 KiB in a blob file. */
+  const createProfileWithBlob = async () => {
+    const directory = createTemporaryDirectory();
+    await runInProfile(directory, pageUrl, async (tab) => {
+      const state = await tab.evaluate(async () => {
+        await (await clientPromise).record("language", ["web", "es-MX"]);
+        return (await store.readState()) ?? "";
+      });
+      const json = `{"padding":"${randomBytes(100_000).toString("hex")}",${state.slice(68)}`;
+      const checksum = createHash("sha256").update(`2:${json}`).digest("hex");
+      await tab.evaluate((text) => store.updateState(() => text), `2:${checksum}:${json}`);
     });
     const entries = await readdir(directory, { recursive: true, withFileTypes: true });
     const blob = entries.find(
       (entry) => entry.isFile() && entry.parentPath.includes(".indexeddb.blob"),
     );
     assert.ok(blob, "the profile has no blob file");
-    await damageFile(join(blob.parentPath, blob.name));
-    return directory;
+    const blobPath = join(blob.parentPath, blob.name);
+    const content = await readFile(blobPath);
+    return { directory, blobPath, restoreBlob: () => writeFile(blobPath, content) };
   };
 
   await context.test("a state whose blob file is missing is lost", async () => {
-    assert.deepEqual(await listErrorCodes(await createDamagedProfile(unlink)), ["state_lost"]);
+    const { directory, blobPath } = await createProfileWithBlob();
+    await unlink(blobPath);
+    assert.deepEqual(await listErrorCodes(directory), ["state_lost"]);
   });
 
-  await context.test("known_issue_truncated_blob_file_blocks_the_store", async () => {
-    const directory = await createDamagedProfile(truncate);
-    await assert.rejects(listErrorCodes(directory), /cannot update the client's state/);
+  await context.test("a state whose blob file is missing for one read is kept", async () => {
+    const { directory, blobPath, restoreBlob } = await createProfileWithBlob();
+    await runInProfile(directory, pageUrl, async (tab) => {
+      await tab.exposeFunction("restoreBlob", restoreBlob);
+      await countPending(tab);
+      // The failure of a read queues a transaction that blocks all others until the file is back.
+      await tab.evaluate(`{
+        const get = IDBObjectStore.prototype.get;
+        IDBObjectStore.prototype.get = function (key) {
+          const request = get.call(this, key);
+          request.addEventListener("error", () => {
+            globalThis.errorName = request.error.name;
+            let isRestored = false;
+            restoreBlob().then(() => (isRestored = true));
+            const objectStore = this.transaction.db.transaction("client", "readwrite").objectStore("client");
+            const extendTransaction = () => isRestored || (objectStore.count().onsuccess = extendTransaction);
+            extendTransaction();
+          });
+          return request;
+        };
+        undefined;
+      }`);
+      await unlink(blobPath);
+      assert.equal(await countPending(tab), 1);
+      assert.equal(await tab.evaluate("errorName"), "NotReadableError");
+    });
+  });
+
+  await context.test("a state whose blob file stays truncated for a day is lost", async () => {
+    const { directory, blobPath, restoreBlob } = await createProfileWithBlob();
+    await runInProfile(directory, pageUrl, async (tab) => {
+      const startMs = Date.now();
+      const reopenClient = async (elapsedHours: number) => {
+        await tab.clock.setFixedTime(startMs + elapsedHours * 3_600_000);
+        await tab.reload();
+        return tab.evaluate(async () => [errorCodes, await (await clientPromise).countPending()]);
+      };
+      await countPending(tab);
+      await truncate(blobPath);
+      await assert.rejects(reopenClient(0), /cannot update the client's state/);
+      await restoreBlob();
+      assert.deepEqual(await reopenClient(1), [[], 1]);
+      await truncate(blobPath);
+      for (const elapsedHours of [25, 48])
+        await assert.rejects(reopenClient(elapsedHours), /cannot update the client's state/);
+      assert.deepEqual(await reopenClient(50), [["state_lost"], 0]);
+    });
   });
 
   await context.test("a database of release 0.1.0 opens whole", async () => {

@@ -1,6 +1,7 @@
 /** A measurement is lost only for a stated reason, and never because of another metric or a proxy. */
 
 import assert from "node:assert/strict";
+import os from "node:os";
 import { test } from "node:test";
 import type { Transport } from "../src/index.js";
 import { DAY_MS, METRICS, Mock, SCHEDULE } from "./harness/mock.js";
@@ -144,6 +145,22 @@ test("the application is told once of a lost state", async () => {
   assert.deepEqual(codes, ["state_lost"]);
 });
 
+test("in Node, sleep expires a measurement, but a forward correction does not", async (context) => {
+  let mock = new Mock();
+  context.mock.method(Date, "now", () => mock.trueMs + mock.clockErrorMs);
+  context.mock.method(os, "uptime", () => mock.trueMs / 1000);
+  for (const isCorrection of [true, false]) {
+    mock = Object.assign(new Mock(), { clockErrorMs: isCorrection ? -8 * DAY_MS : 0 });
+    const client = await mock.openClient({ readUnixMs: undefined });
+    await client.record("m0", ["es"]);
+    mock.clockErrorMs = 0;
+    if (!isCorrection) mock.trueMs += 8 * DAY_MS;
+    await mock.drainClient(client);
+    assert.deepEqual([mock.reports.length, mock.drops.length], isCorrection ? [1, 0] : [0, 1]);
+  }
+});
+
+// With the mock's `readUnixMs`, the client has no system uptime, as in a browser.
 test("known_issue_forward_correction_before_the_first_session_expires_a_measurement", async () => {
   const mock = Object.assign(new Mock(), { clockErrorMs: -8 * DAY_MS });
   const client = await mock.openClient();

@@ -81,6 +81,35 @@ test("a lost state is reported at the next start after a crash in its write", as
   assert.deepEqual(codes, ["state_lost"]);
 });
 
+test("a page without callbacks leaves stored notifications to one that has them", async () => {
+  const mock = Object.assign(new Mock(), { state: "" });
+  const openWithoutCallbacks = () => mock.openClient({ onDrop: undefined });
+  await (await openWithoutCallbacks()).record("m0", ["es"]);
+  const codes: string[] = [];
+  await mock.openClient({ onError: ({ code }) => codes.push(code) });
+  mock.trueMs += 30 * DAY_MS;
+  let stateAtCrash = "";
+  await mock.drainClient(await mock.openClient({ onDrop: () => (stateAtCrash = mock.state) }));
+  mock.state = stateAtCrash;
+  await openWithoutCallbacks();
+  await mock.openClient();
+  assert.deepEqual(
+    [codes, mock.drops],
+    [["state_lost"], [{ metricName: "m0", reason: "expired" }]],
+  );
+});
+
+test("a page without onDrop stores only the drops of pages that have it", async () => {
+  const mock = new Mock();
+  const client = await mock.openClient({ metrics: [METRICS[1]], onDrop: undefined });
+  await client.record("m1", ["es"]);
+  await (await mock.openClient()).record("m0", ["es"]);
+  mock.trueMs += 30 * DAY_MS;
+  await mock.drainClient(client);
+  for (let index = 0; index < 2; index++) await mock.openClient();
+  assert.deepEqual(mock.drops, [{ metricName: "m0", reason: "expired" }]);
+});
+
 test("a restored backup repeats the same share", async () => {
   const mock = new Mock();
   await mock.deliverValue("de");

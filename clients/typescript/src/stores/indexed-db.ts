@@ -1,3 +1,4 @@
+import { readMarker, writeMarker } from "./generation-marker.js";
 import type { StateStore } from "./store.js";
 
 const DATABASE_VERSION = 1;
@@ -5,14 +6,21 @@ const OBJECT_STORE_NAME = "client";
 const STATE_KEY = "state";
 /** Exists from the creation of the database to its first state. Without either, the state is lost. */
 const NEW_STORE_KEY = "new";
-const REPAIR_COUNT_KEY = "repair-count";
+/** Increases with each change of the state. Releases up to 0.3.0 leave it unchanged. */
+const GENERATION_KEY = "generation";
+/** The time of the first failure to read the state since its latest update. */
+const UNREADABLE_SINCE_KEY = "unreadable-since";
+const READ_ATTEMPT_COUNT = 3;
+const READ_RETRY_DELAY_MS = 500;
+/** Chromium reports a truncated blob file like a transient failure, so only its duration tells them apart. */
+const MAX_UNREADABLE_MS = 86_400_000;
 
 /** The store for pages, workers and extensions. Any number of tabs can share it. */
 export class IndexedDbStore implements StateStore {
   readonly lockName: string;
-  /** An empty cache of this name shows that the database has had a state. Clearing site data removes both. */
   private readonly markerName: string;
-  private markerCreation?: Promise<void>;
+  /** The marker as this instance has last read or written it. */
+  private markedGeneration?: Promise<number | undefined>;
 
   /** @param databaseName Use one name for each cluster to which the origin reports. */
   constructor(private readonly databaseName = "asterism") {
@@ -26,17 +34,15 @@ export class IndexedDbStore implements StateStore {
 
   async updateState(transform: (state: string | undefined) => string): Promise<void> {
     await this.runTransaction(transform);
-    await (this.markerCreation ??= createMarker(this.markerName));
   }
 
-  /**
-   * Opens a connection each time, because browsers close those of suspended pages.
-   * @param hasMarker Read before the transaction, so that another tab's first write is not taken for a loss.
-   */
+  /** Opens a connection each time, because browsers close those of suspended pages. */
   private async runTransaction(
     transform?: (state: string | undefined) => string,
-    hasMarker?: boolean,
+    { hasReloadedMarker = false, attemptCount = 1 } = {},
   ): Promise<string | undefined> {
+    // Read before the transaction, so that another tab's later write is not taken for a loss.
+    const markedGeneration = await (this.markedGeneration ??= readMarker(this.markerName));
     const opening = indexedDB.open(this.databaseName, DATABASE_VERSION);
     opening.onupgradeneeded = (event: IDBVersionChangeEvent & { dataLoss?: string }) => {
       const objectStore = opening.result.createObjectStore(OBJECT_STORE_NAME);
@@ -54,27 +60,43 @@ export class IndexedDbStore implements StateStore {
         { durability: "strict" },
       );
       const objectStore = transaction.objectStore(OBJECT_STORE_NAME);
-      const repairCountRequest = objectStore.get(REPAIR_COUNT_KEY);
+      const [generation = 0, unreadableSinceMs] = await readMetadata(objectStore);
       let stored: unknown;
       try {
         stored = await waitForRequest<unknown>(objectStore.get(STATE_KEY));
       } catch (error) {
-        if (!(error instanceof DOMException && error.name === "NotReadableError")) throw error;
-        // The record's blob file is permanently lost, and Chromium has aborted the transaction.
-        await repairState(database, repairCountRequest.result);
+        if (!isBlobError(error)) throw error;
+        if (attemptCount < READ_ATTEMPT_COUNT) {
+          await new Promise((resolve) => setTimeout(resolve, READ_RETRY_DELAY_MS));
+          return await this.runTransaction(transform, { attemptCount: attemptCount + 1 });
+        }
+        // Chromium has aborted the transaction.
+        await repairState(database, generation, error);
         return await this.runTransaction(transform);
       }
       const isNew =
         stored === undefined && (await waitForRequest(objectStore.count(NEW_STORE_KEY))) > 0;
-      if (isNew && hasMarker === undefined) {
-        this.markerCreation = undefined;
-        return await this.runTransaction(transform, await checkMarker(this.markerName));
+      const isLost = markedGeneration !== undefined && (isNew || generation < markedGeneration);
+      if ((isNew || isLost) && !hasReloadedMarker) {
+        this.markedGeneration = undefined;
+        return await this.runTransaction(transform, { hasReloadedMarker: true });
       }
-      const previous = typeof stored === "string" ? stored : isNew && !hasMarker ? undefined : "";
-      const state = transform ? transform(previous) : previous;
-      if (state !== previous) objectStore.put(state, STATE_KEY);
-      if (transform && isNew) objectStore.delete(NEW_STORE_KEY);
+      const previous = isLost ? "" : typeof stored === "string" ? stored : isNew ? undefined : "";
+      if (!transform) return previous;
+      const state = transform(previous);
+      let nextGeneration = generation;
+      if (state !== previous) {
+        nextGeneration = Math.max(generation, markedGeneration ?? 0) + 1;
+        objectStore.put(state, STATE_KEY);
+        objectStore.put(nextGeneration, GENERATION_KEY);
+      }
+      if (isNew) objectStore.delete(NEW_STORE_KEY);
+      if (unreadableSinceMs !== undefined) objectStore.delete(UNREADABLE_SINCE_KEY);
       await waitForCommit(transaction);
+      if (nextGeneration > (markedGeneration ?? -1)) {
+        this.markedGeneration = Promise.resolve(nextGeneration);
+        await writeMarker(this.markerName, nextGeneration);
+      }
       return state;
     } finally {
       database.close();
@@ -82,13 +104,39 @@ export class IndexedDbStore implements StateStore {
   }
 }
 
-/** Replaces an unreadable state with a lost one, unless another tab has done so since `repairCount` was read. */
-async function repairState(database: IDBDatabase, repairCount: unknown): Promise<void> {
+/** Returns the records `GENERATION_KEY` and `UNREADABLE_SINCE_KEY`. */
+function readMetadata(objectStore: IDBObjectStore): Promise<(number | undefined)[]> {
+  const readNumber = (key: string) =>
+    waitForRequest(objectStore.get(key) as IDBRequest<number | undefined>);
+  return Promise.all([GENERATION_KEY, UNREADABLE_SINCE_KEY].map(readNumber));
+}
+
+/** Chromium stores a large record in a blob file. `NotReadableError` means that the file is missing. */
+function isBlobError(error: unknown): error is DOMException {
+  return error instanceof DOMException && ["NotReadableError", "UnknownError"].includes(error.name);
+}
+
+/**
+ * Replaces an unreadable state with a lost one, unless another tab has changed it since `failedGeneration`.
+ * Throws `error` instead while it may be transient.
+ */
+async function repairState(
+  database: IDBDatabase,
+  failedGeneration: number,
+  error: DOMException,
+): Promise<void> {
   const transaction = database.transaction(OBJECT_STORE_NAME, "readwrite");
   const objectStore = transaction.objectStore(OBJECT_STORE_NAME);
-  if ((await waitForRequest<unknown>(objectStore.get(REPAIR_COUNT_KEY))) !== repairCount) return;
-  objectStore.put(Number(repairCount ?? 0) + 1, REPAIR_COUNT_KEY);
+  const nowMs = Date.now();
+  const [generation = 0, sinceMs = nowMs] = await readMetadata(objectStore);
+  if (generation !== failedGeneration) return;
+  if (error.name !== "NotReadableError" && nowMs - sinceMs < MAX_UNREADABLE_MS) {
+    objectStore.put(Math.min(sinceMs, nowMs), UNREADABLE_SINCE_KEY);
+    await waitForCommit(transaction);
+    throw error;
+  }
   objectStore.put("", STATE_KEY);
+  objectStore.put(generation + 1, GENERATION_KEY);
   await waitForCommit(transaction);
 }
 
@@ -98,22 +146,6 @@ function waitForCommit(transaction: IDBTransaction): Promise<unknown> {
     transaction.onabort = () =>
       reject(transaction.error ?? new Error("IndexedDB transaction was aborted"));
   });
-}
-
-async function createMarker(name: string): Promise<void> {
-  try {
-    await caches.open(name);
-  } catch {
-    // The store works without the Cache API, which needs a secure context.
-  }
-}
-
-async function checkMarker(name: string): Promise<boolean> {
-  try {
-    return await caches.has(name);
-  } catch {
-    return false;
-  }
 }
 
 function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {

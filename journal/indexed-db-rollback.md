@@ -1,0 +1,17 @@
+# A truncated IndexedDB log gave one client a second secret
+
+**Found by** a review of the code.
+
+**Symptom.** The LevelDB log of a Chromium profile was truncated after a delivery. At the next visit the client reported no error, and sent a report under a new secret in the same epoch.
+A measurement in the truncated part disappeared without notice.
+
+**Cause.** LevelDB takes a truncated log for an interrupted write, and returns an earlier state, whose checksum is valid.
+
+**Fix.** Each change increments a generation in its transaction. After the commit, the store copies it to its marker in the Cache API. A database behind its marker holds a lost state.
+The marker is read before the transaction, so a concurrent write cannot look like a rollback, and again before that verdict, because the site's data may have been cleared.
+Earlier releases change neither number, so their tabs can share the store, but a rollback of only their writes is not detected.
+
+**Test.** "a truncated log yields no second share" in `browser-store.test.ts`. No loss was reported with six concurrent tabs of 0.3.0 and 0.3.1, 25 reloads and 7 kills of Chromium during writes, or site data that was cleared under an open tab.
+
+**Cost.** One write to the Cache API per change. `record` takes 15 ms, against 8 ms in 0.3.0 (medians of three runs of 100 calls, at a load average near 60 on 32 cores).
+A rollback that has lost no secret also suspends reporting until the next epoch.
