@@ -28,8 +28,12 @@ const MIN_DRAIN_BASE_DIVISOR: u64 = 8;
 /// A drain with less than the reserve divided by this uses the drain space of the reserve file. An
 /// epoch above its share would otherwise stop there, even with the smallest base.
 const DRAIN_RELEASE_DIVISOR: u64 = 3 * MIN_DRAIN_BASE_DIVISOR;
+/// A drain that has stopped may write the reserve divided by this once more, whatever is free.
+const DRAIN_EXTENSION_DIVISOR: u64 = 16;
 /// A sealed report enters the logs of two shards, a checkpoint's backlog and the sealed store.
 const WRITE_AMPLIFICATION: u64 = 4;
+/// The same per byte of the logs.
+const LOG_AMPLIFICATION: u64 = WRITE_AMPLIFICATION / 2;
 /// Disks of equal size fill together, so a node waits this long for the pings that show it.
 const PAUSE_DELAY_MS: u64 = 500;
 /// A shard without a leader for this long may need the vote of a paused replica.
@@ -47,6 +51,8 @@ pub(crate) struct DiskMonitor {
     reserve_bytes: u64,
     /// The usable space before the current drain or close, if the cluster was full then.
     drain_start_bytes: Option<u64>,
+    /// The size of the log writes since the current drain was extended, if it was.
+    extension_log_bytes: Option<u64>,
     is_drain_space_released: bool,
     /// The last measurement of the free space, unless it has failed or the next one hangs.
     measured_bytes: Option<u64>,
@@ -90,6 +96,7 @@ impl DiskMonitor {
             configured_reserve_bytes: reserve_bytes,
             reserve_bytes,
             drain_start_bytes: Some(available_bytes),
+            extension_log_bytes: None,
             is_drain_space_released: false,
             measured_bytes: Some(available_bytes),
             unmeasured_bytes: 0,
@@ -201,6 +208,9 @@ impl DiskMonitor {
 
     pub fn record_log_write(&mut self, size_bytes: u64) {
         self.unmeasured_bytes += size_bytes;
+        if let Some(log_bytes) = &mut self.extension_log_bytes {
+            *log_bytes += size_bytes;
+        }
     }
 
     /// Returns whether the other nodes accept reports that this disk has no space for. Its shard
@@ -243,24 +253,20 @@ impl DiskMonitor {
         };
         let is_closing = has_epoch(|record| record.state == EpochState::Closing);
         let configured_bytes = self.configured_reserve_bytes;
-        if is_closing || has_epoch(|record| record.drain.is_some()) {
-            let min_base_bytes = configured_bytes / MIN_DRAIN_BASE_DIVISOR;
-            // The released space alone must not end the release.
-            let threshold_bytes = match self.is_drain_space_released {
-                true => min_base_bytes,
-                false if is_closing => 0,
-                false => configured_bytes / DRAIN_RELEASE_DIVISOR,
-            };
-            self.is_drain_space_released = self.get_usable_bytes() < threshold_bytes;
-            let base_bytes = match self.is_drain_space_released {
-                true => self.reserve_file.base_bytes(),
-                false => (self.drain_start_bytes.unwrap_or(configured_bytes))
-                    .clamp(min_base_bytes, configured_bytes),
-            };
+        let is_ending = is_closing || has_epoch(|record| record.drain.is_some());
+        if !is_ending || self.get_usable_bytes() >= configured_bytes {
+            (self.extension_log_bytes, self.is_drain_space_released) = (None, false);
+        }
+        if is_ending {
+            let start_bytes = (self.drain_start_bytes.unwrap_or(configured_bytes))
+                .clamp(configured_bytes / MIN_DRAIN_BASE_DIVISOR, configured_bytes);
+            if !is_closing {
+                self.extend_stopped_drain(start_bytes);
+            }
+            let base_bytes = self.compute_drain_base_bytes(start_bytes);
             self.reserve_bytes = base_bytes / DRAIN_RESERVE_FRACTION.1 * DRAIN_RESERVE_FRACTION.0;
         } else {
             self.reserve_bytes = configured_bytes;
-            self.is_drain_space_released = false;
             if sync.metadata().is_some() {
                 self.drain_start_bytes = self.is_cluster_full.then(|| self.get_usable_bytes());
             }
@@ -300,6 +306,36 @@ impl DiskMonitor {
             self.unpaused_ms = now_ms;
         }
         self.should_pause_shards = now_ms >= self.unpaused_ms + PAUSE_DELAY_MS;
+    }
+
+    /// Extends a drain that has stopped. Its part of the reserve file is released last, because
+    /// another program may take it.
+    fn extend_stopped_drain(&mut self, start_bytes: u64) {
+        let usable_bytes = self.get_usable_bytes();
+        let is_nearly_full = usable_bytes < self.configured_reserve_bytes / DRAIN_RELEASE_DIVISOR;
+        // A minority of low disks pauses instead.
+        let is_stopped = usable_bytes < self.compute_drain_base_bytes(start_bytes) / 3
+            && (self.is_cluster_full
+                || self.cluster_scarcity == Some(ScarceResource::CriticalDiskSpace));
+        if is_stopped || is_nearly_full {
+            self.is_drain_space_released |= is_nearly_full || self.extension_log_bytes.is_some();
+            self.extension_log_bytes.get_or_insert(0);
+        }
+    }
+
+    /// Returns the size to which `DRAIN_RESERVE_FRACTION` applies. Only this node's log writes use up
+    /// an extension, so another program cannot end it, and the reveals keep the rest of the space.
+    fn compute_drain_base_bytes(&self, start_bytes: u64) -> u64 {
+        let Some(log_bytes) = self.extension_log_bytes else {
+            return start_bytes;
+        };
+        let file_bytes = self.reserve_file.base_bytes();
+        let extension_bytes = self.configured_reserve_bytes / DRAIN_EXTENSION_DIVISOR
+            + file_bytes * u64::from(self.is_drain_space_released);
+        let limit_bytes = (self.get_usable_bytes())
+            .saturating_add(LOG_AMPLIFICATION * log_bytes)
+            .saturating_sub(extension_bytes);
+        limit_bytes.saturating_mul(3).clamp(file_bytes, start_bytes)
     }
 
     /// Returns whether a shard may need this low disk for an election. Only a leader knows the

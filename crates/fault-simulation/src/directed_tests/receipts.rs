@@ -986,13 +986,17 @@ fn epoch_with_relays_closes_on_completely_full_disks() {
     close_on_filled_disks(0);
 }
 
-fn close_on_disks_filled_during_the_drain(free_bytes: u64) {
+/// Sets the free space to each of `free_sizes_bytes` in turn, while the relays are down.
+fn close_on_disks_filled_during_the_drain(free_sizes_bytes: impl IntoIterator<Item = u64>) {
     let mut simulation = start_loaded_fleet(None);
     for id in RELAYS {
         simulation.kill_relay(id, 80_000);
     }
     simulation.run_for(70_000);
-    fill_disks(&simulation, free_bytes);
+    for free_bytes in free_sizes_bytes {
+        fill_disks(&simulation, free_bytes);
+        simulation.run_for(700);
+    }
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);
     assert!(!simulation.is_incomplete(EPOCH));
@@ -1000,13 +1004,24 @@ fn close_on_disks_filled_during_the_drain(free_bytes: u64) {
 
 #[test]
 fn epoch_closes_although_the_disks_fill_during_its_drain() {
-    close_on_disks_filled_during_the_drain(0);
+    close_on_disks_filled_during_the_drain([0]);
 }
 
 #[test]
-#[should_panic(expected = "expected that the epoch is closed")]
-fn known_issue_disks_that_fill_partly_during_a_drain_block_the_close() {
-    close_on_disks_filled_during_the_drain(1 << 20);
+fn epoch_closes_although_the_disks_fill_partly_during_its_drain() {
+    for free_kib in [100, 400, 1024, 1800] {
+        close_on_disks_filled_during_the_drain([free_kib << 10]);
+    }
+}
+
+#[test]
+fn epoch_closes_although_the_disks_fill_gradually_during_its_drain() {
+    close_on_disks_filled_during_the_drain((4..16).rev().map(|step| step << 18));
+}
+
+#[test]
+fn space_that_is_freed_during_a_drain_does_not_stop_it() {
+    close_on_disks_filled_during_the_drain([0, 1200 << 10]);
 }
 
 #[test]
@@ -1021,6 +1036,31 @@ fn known_issue_backlog_above_the_drain_space_blocks_the_close() {
     assert_eq!(simulation.run_sessions(3000, 1), 3000);
     fill_disks(&simulation, 0);
     simulation.wait_for_first_close();
+}
+
+#[test]
+fn backlog_that_exceeds_the_extension_of_a_drain_leaves_space_for_the_close() {
+    let mut simulation = disk_space::start_cluster(Scenario {
+        relays: Some(FLEET),
+        tuning: Default::default(),
+        ..create_scenario(30, 28)
+    });
+    simulation.start_relays();
+    assert_eq!(simulation.run_sessions(3000, 1), 3000);
+    for id in RELAYS {
+        simulation.kill_relay(id, 70_000);
+    }
+    simulation.run_for(65_000);
+    fill_disks(&simulation, 1500 << 10);
+    let initial_count = simulation.count_waiting_reports();
+    simulation.run_for(40_000);
+    let waiting_count = simulation.count_waiting_reports();
+    assert!(
+        (1..initial_count).contains(&waiting_count),
+        "waiting_count={waiting_count}"
+    );
+    let free_bytes = (simulation.hosts[&NodeId(1)].disk.get_available_bytes()).unwrap();
+    assert!(free_bytes >= 512 << 10, "free_bytes={free_bytes}");
 }
 
 #[test]
