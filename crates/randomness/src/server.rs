@@ -8,6 +8,7 @@ use std::time::Duration;
 use asterism_http::{DEFAULT_MAX_CONNECTIONS, Listener, ServerLimits, WorkerPool, service_fn};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::registry::Registry;
+use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
 
 use crate::admin::{AdminApi, Peers};
@@ -149,9 +150,14 @@ impl SharedReplica {
     }
 }
 
-async fn tick_periodically(replica: &SharedReplica) {
+async fn tick_periodically(replica: &Arc<SharedReplica>) {
     loop {
         tokio::time::sleep(TICK_INTERVAL).await;
-        Replica::save_state_if_due(replica.lock());
+        // The calling task also accepts admin connections and polls the peers.
+        let replica = replica.clone();
+        let task = tokio::task::spawn_blocking(move || Replica::save_state_if_due(replica.lock()));
+        if let Err(Ok(panic)) = task.await.map_err(JoinError::try_into_panic) {
+            std::panic::resume_unwind(panic);
+        }
     }
 }

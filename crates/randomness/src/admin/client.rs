@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use asterism_http::ListenerConfig;
 use asterism_protocol::Epoch;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::channel::Channel;
 use super::{AdminRequest, AdminResponse, ReplicaStatus};
-use crate::replica::ChainId;
+use crate::replica::{ChainId, KeyError};
 use crate::{Clock, RandomnessConfig, RandomnessError, Result, SystemClock};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for which a reseed waits for one replica's write.
+const STORE_TIMEOUT: Duration = Duration::from_secs(60);
+const STORE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A reseed that skips a replica raises the generation by a random step up to this one. The skipped
 /// replica may have a reseed of its own, and the cluster tells seeds apart only by their generation.
 const MAX_FORCED_GENERATION_STEP: u32 = 1 << 16;
@@ -82,9 +85,21 @@ impl AdminClient {
             generation,
             nonce: rand::random(),
         };
-        let expected = self
-            .send_request(self.local_url(), &AdminRequest::Reseed { first_epoch, id })
-            .await?;
+        let request = AdminRequest::Reseed { first_epoch, id };
+        let expected = match self.send_request(self.local_url(), &request).await {
+            Ok(status) => status,
+            // Its write may still succeed. The request is idempotent, so a refusal repeats.
+            Err(_) => {
+                self.wait_for_stored_keys(self.local_url()).await?;
+                self.send_request(self.local_url(), &request).await?
+            }
+        };
+        try_join_all(
+            statuses
+                .iter()
+                .map(|(url, _)| self.wait_for_stored_keys(url)),
+        )
+        .await?;
 
         // A replica that has answered before must not be skipped, because it is not stopped.
         let can_skip = statuses.len() < self.urls.len();
@@ -102,6 +117,24 @@ impl AdminClient {
 
     fn local_url(&self) -> &str {
         &self.urls[0]
+    }
+
+    /// Waits until the replica at `url` has polled its peers and has no unwritten seed.
+    async fn wait_for_stored_keys(&self, url: &str) -> Result<()> {
+        let unsaved_reason = Some(KeyError::Unsaved.to_string());
+        let is_stored = |status: ReplicaStatus| status.unavailable_reason != unsaved_reason;
+        let poll = async {
+            while !(self.send_request(url, &AdminRequest::PollPeers).await).is_ok_and(is_stored) {
+                tokio::time::sleep(STORE_POLL_INTERVAL).await;
+            }
+        };
+        (tokio::time::timeout(STORE_TIMEOUT, poll).await).map_err(|_| RandomnessError::Replica {
+            url: url.into(),
+            reason: format!(
+                "it has not stored the new seed within {STORE_TIMEOUT:?}, but the reseed may still \
+                 take effect; repair or stop that replica, and repeat the command"
+            ),
+        })
     }
 
     /// Makes each replica poll its peers, and returns the resulting statuses.

@@ -51,8 +51,8 @@ pub(crate) struct Replica {
     has_seed_marker: bool,
     /// A write that has timed out. No other starts until it has ended.
     running_save: Option<RunningSave>,
-    /// A write has timed out, and none has succeeded since. No request waits for a retry.
-    has_save_timed_out: bool,
+    /// A write has failed or timed out, and none has succeeded since. No request waits for a retry.
+    has_save_failed: bool,
     /// `None` at the start and the shutdown, when no request waits.
     pub save_timeout: Option<Duration>,
 }
@@ -172,7 +172,7 @@ impl Replica {
             has_unsaved_keys: false,
             has_seed_marker,
             running_save: None,
-            has_save_timed_out: false,
+            has_save_failed: false,
             save_timeout: None,
         };
         if let Some(state) = state {
@@ -349,19 +349,19 @@ impl Replica {
         };
         let timeout = match self.save_timeout {
             None => Duration::MAX,
-            Some(_) if self.has_save_timed_out => Duration::ZERO,
+            Some(_) if self.has_save_failed => Duration::ZERO,
             Some(timeout) => timeout.saturating_sub(save.start_time.elapsed()),
         };
         let Ok(result) = save.result.recv_timeout(timeout) else {
             self.running_save = Some(save);
-            self.has_save_timed_out = true;
+            self.has_save_failed = true;
             return Err(StorageError::io(STATE_FILE_NAME, io::ErrorKind::TimedOut.into()).into());
         };
         if save.is_outdated {
             return self.save_state();
         }
+        self.has_save_failed = result.is_err();
         result?;
-        self.has_save_timed_out = false;
         (self.has_seed_marker, self.has_unsaved_keys) = (false, false);
         Ok(())
     }

@@ -6,11 +6,12 @@ mod harness;
 use std::collections::BTreeSet;
 use std::num::NonZeroU8;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use asterism_oprf::BlindedBatch;
 use asterism_protocol::Epoch;
 use asterism_randomness::{
-    AdminClient, RandomnessConfig, RandomnessError, Seeding, initialize_replicas,
+    AdminClient, RandomnessConfig, RandomnessError, ReplicaStatus, Seeding, initialize_replicas,
 };
 use harness::{TestReplica, create_http_client, create_replicas, create_replicas_with_seeding};
 
@@ -314,4 +315,37 @@ fn configuration_round_trips_and_errors_name_the_key() {
             .to_string()
             .contains("rate_limit.burst_evaluations")
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reseed_waits_for_a_replica_that_stores_the_seed_late() {
+    for index in 0..2 {
+        let replicas = start_replicas::<2>();
+        for replica in &replicas {
+            replica.wait_for_future_keys().await;
+        }
+        let path = replicas[index].data_directory.join("ratchet");
+        let link_path = path.with_extension("link");
+        std::os::unix::fs::symlink(".", &link_path).unwrap();
+        std::fs::rename(link_path, &path).unwrap();
+        let client = AdminClient::new(&replicas[0].config).unwrap();
+        let repair_disk = async {
+            let has_seed = |status: &ReplicaStatus| status.seed_generation == 1;
+            while !(client.get_statuses().await[index].1.as_ref()).is_ok_and(has_seed) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            std::fs::remove_file(&path).unwrap();
+        };
+        let reseed = async { client.reseed(None, false).await.unwrap() };
+        let (first_epoch, ()) = tokio::join!(reseed, repair_disk);
+        assert_eq!(first_epoch, Epoch(101));
+        for (_, status) in client.get_statuses().await {
+            let status = status.unwrap();
+            assert_eq!(
+                (status.seed_generation, status.unavailable_reason),
+                (1, None)
+            );
+        }
+    }
 }

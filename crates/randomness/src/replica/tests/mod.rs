@@ -193,6 +193,8 @@ fn key_is_destroyed_in_memory_and_on_disk_exactly_when_its_epoch_ends() {
 #[test]
 fn key_is_not_reported_destroyed_until_the_file_is_overwritten() {
     let mut simulation = Simulation::new(1, 0);
+    // Makes the retry synchronous.
+    simulation.get_replica(0).save_timeout = None;
     simulation.machines[0].disk.set_sync_failure(true);
     simulation.advance_time(WEEK_MS);
     assert_eq!(simulation.get_key(0, 100), Err(KeyError::Unsaved));
@@ -391,6 +393,28 @@ fn write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys() {
     }
     let state = StoredState::load(&**disk.lock()).unwrap().unwrap();
     assert_eq!(state.keyring.epoch(), Epoch(102));
+}
+
+#[test]
+fn retry_of_a_write_that_has_failed_in_time_blocks_no_request() {
+    let mut simulation = Simulation::new(1, 0);
+    let disk = simulation.get_replica(0).disk.clone();
+    simulation.machines[0].disk.set_sync_failure(true);
+    simulation.get_replica(0).save_timeout = Some(Duration::MAX);
+    simulation.advance_time(WEEK_MS);
+    let replica = simulation.get_replica(0);
+    replica.save_timeout = None;
+    replica.save_state().unwrap_err();
+
+    replica.save_timeout = Some(Duration::MAX);
+    let _hung_retry = disk.lock();
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || {
+        simulation.advance_time(1);
+        _ = sender.send(simulation.get_key(0, 100));
+    });
+    let result = receiver.recv_timeout(Duration::from_secs(60));
+    assert_eq!(result, Ok(Err(KeyError::Unsaved)));
 }
 
 #[test]
