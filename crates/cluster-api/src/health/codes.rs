@@ -34,16 +34,17 @@ macro_rules! define_codes {
 
 define_codes! {
     NoQuorum = "no_quorum", Critical Condition,
-        "Start the nodes that are down, with their disks, or repair the network between them. If most \
-         disks are lost, run `asterism recover`. If the cluster has never run, stop each node and \
-         run `asterism bootstrap` for it.";
+        "Start the nodes that are down, with their disks, or repair the network between them. A slow \
+         or full disk is not lost: relieve it, and keep its data. Only if most disks are lost for \
+         good, run `asterism recover`. If the cluster has never run, stop each node and run \
+         `asterism bootstrap` for it.";
     StatusUnavailable = "status_unavailable", Critical Condition,
         "Ask another node. If this one does not recover within a minute, read its log.";
     NodeRemoved = "node_removed", Critical Condition,
         "Ask a member of the cluster. Stop this node and erase its disk.";
     ShardUnavailable = "shard_unavailable", Critical Condition,
-        "Start the nodes that hold the shard. If their disks are lost or damaged, run `asterism \
-         recover`.";
+        "Start the nodes that hold the shard. A slow or full disk is not lost: relieve it, and keep \
+         its data. Only if most replicas are lost or damaged for good, run `asterism recover`.";
     ResultsUnavailable = "results_unavailable", Critical Condition,
         "Start a node that holds the result files, restore them from a backup, or give them up \
          with `asterism epoch force-close`.";
@@ -83,7 +84,7 @@ define_codes! {
         "Restore any unavailable shard. Otherwise add CPU or disk bandwidth to the nodes with a \
          backlog.";
     CloseOverdue = "close_overdue", Critical Condition,
-        "Restore the majority of every shard of the epoch, or run `asterism recover`. If it is \
+        "Restore the majority of every shard of the epoch, as for `shard_unavailable`. If it is \
          incomplete and every shard has a leader, run `asterism epoch force-close`.";
     DeletionOverdue = "deletion_overdue", Critical Condition,
         "Start the node, which deletes before it serves. Otherwise erase its disk and remove it.";
@@ -113,7 +114,8 @@ define_codes! {
     NodeNotReady = "node_not_ready", Warning Condition,
         "Wait until it has caught up. If it makes no progress, read its log.";
     DiskFailing = "disk_failing", Warning Condition,
-        "Replace the disk, and start the node without a data directory.";
+        "Replace the disk. While `no_quorum`, `shard_unavailable` or `results_unavailable` is listed, \
+         keep the data directory, and copy it to the new disk. Otherwise start the node without it.";
     DiskLow = "disk_low", Warning Condition,
         "Grow the volume, or run `asterism epoch expire`.";
     RedundancyReduced = "redundancy_reduced", Warning Condition,
