@@ -14,16 +14,23 @@ Two leaders without a common neighbor stalled their channels and the close in th
 An independent, model-run test of the first version found shards without a leader for over 20 s. The node kept its term, so each of its queued appends reset the followers' election timers,
 and it could win the late election. It now starts the next term when it steps down, and announces that on the control connection.
 
-**Tests.** `node_with_a_slow_link_leads_no_group`, `queued_appends_of_a_former_leader_delay_no_election`,
+Three cases remained. A single slow link between two leaders moved no leadership. A leader two hops from the majority kept its quorum through a forwarder, but had pings from too few voters to step down.
+And a node whose queues had drained after its step-down requested the leadership again after 60 s.
+
+One rule covers the first two: a link without progress must not have a leader at both ends. Each node counts 1 for a slow link and 2 for a missing route. The end with the higher count, or else the higher ID, transfers
+its leaderships to a voter that has a lower count, a fast link and a current log. Both ends of a missing route do so, since they cannot compare their counts. The step-down remains for a node that has no fast link for a transfer.
+
+An idle link answers probes however slow it is, so only leading can show whether it has recovered. After slow links have cost a node a leadership, it requests none for 10 minutes. That doubles with each failed attempt, up to 160 minutes.
+
+With every link limited, three simulated clusters had the same leader changes in 210 s with and without these two rules: 4, 4 and 12, all in the first 50 s.
+
+**Tests.** `epoch_closes_although_the_link_between_two_leaders_is_slow`, `epoch_closes_although_a_leader_is_two_hops_from_the_majority`, `node_with_slow_links_leads_again_only_after_a_backoff`,
+`lasting_overload_of_all_links_moves_few_leaderships`, `node_with_a_slow_link_leads_no_group`, `queued_appends_of_a_former_leader_delay_no_election`,
 `epoch_closes_although_two_leaders_have_no_common_neighbor` and `congestion_of_every_link_leaves_each_group_a_leader`.
 
 **Cost.** One message type and one field in the pings of release 0.3.1. Each group that the node led has no leader until the others have elected one.
 With three nodes, 5,000 reports per second and one node's outbound traffic limited to 6 Mbit/s, the longest gap between successful reads was 2.0 and 2.9 s in two runs, and 22 s without the new term.
+After a link has recovered, the other nodes lead more than their share for the rest of the backoff.
 
-**Limit.** A single slow link moves no leadership, because neither end knows whose fault it is.
-`known_issue_single_slow_link_between_two_leaders_delays_the_close` shows it.
-Nodes of 0.3.0 are not probed, so no node steps down for slow links in a mixed cluster of three.
-A node whose queues drain after it has stepped down requests the leadership again, even if its link is still too slow to lead: `known_issue_node_with_slow_links_takes_its_leaderships_back`.
-
-**Not fixed.** An independent, model-run test of this fix found that a leader two hops from the majority keeps its quorum through a forwarder, but has pings from too few voters to step down.
-No fix was tried. `known_issue_leader_two_hops_from_the_majority_blocks_the_close` shows it.
+**Limit.** Nodes of 0.3.0 are not probed, so no node steps down for slow links in a mixed cluster of three.
+A node whose links are still slow after a backoff, a restart or an election that it wins delays values until its next step-down.

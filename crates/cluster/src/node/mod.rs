@@ -301,7 +301,7 @@ impl Node {
             context,
             &mut self.state,
             &self.sync,
-            &self.peers,
+            &mut self.peers,
             &mut self.disk,
         );
         self.dispatch_signals();

@@ -1,6 +1,7 @@
 //! What this node knows of the others: liveness, routes, leaderships and clocks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use asterism_cluster_api::NodeId;
 use asterism_storage::FormatVersion;
@@ -22,6 +23,10 @@ const LINK_PROBE_INTERVAL_MS: u64 = 5000;
 const LINK_PROBE_TIMEOUT_MS: u64 = 10_000;
 /// A link is slow after this many probes without a reply in time.
 const MAX_UNANSWERED_PROBE_COUNT: u32 = 6;
+const SLOW_LINK_PENALTY: u16 = 1;
+const MISSING_ROUTE_PENALTY: u16 = 2;
+/// The bounds of the time in which a node requests no leadership after slow links have cost it one.
+const LEADERSHIP_BACKOFF_MS: (u64, u64) = (600_000, 9_600_000);
 
 pub(crate) struct PeerTable {
     node_id: NodeId,
@@ -37,6 +42,7 @@ pub(crate) struct PeerTable {
     due_pings: BTreeSet<NodeId>,
     link_probe_interval: Interval,
     link_penalty: u16,
+    leadership_backoff_ms: Range<u64>,
 }
 
 #[derive(Default)]
@@ -55,6 +61,8 @@ struct Peer {
     version: Option<FormatVersion>,
     /// The link probes since the last reply in time, or since the peer was down.
     unanswered_probe_count: u32,
+    /// This peer's part of [`PeerTable::link_penalty`].
+    link_penalty: u16,
 }
 
 impl PeerTable {
@@ -70,6 +78,7 @@ impl PeerTable {
             due_pings: BTreeSet::new(),
             link_probe_interval: Interval::default(),
             link_penalty: 0,
+            leadership_backoff_ms: 0..0,
         }
     }
 
@@ -328,6 +337,7 @@ impl PeerTable {
             return;
         }
         self.link_penalty = 0;
+        (self.nodes.values_mut()).for_each(|peer| peer.link_penalty = 0);
         for node in metadata
             .iterate_storage_nodes()
             .map(|record| record.member.id)
@@ -350,7 +360,11 @@ impl PeerTable {
                 0
             };
             if *count > MAX_UNANSWERED_PROBE_COUNT {
-                self.link_penalty += 1 + u16::from(is_unroutable);
+                peer.link_penalty = match is_unroutable {
+                    true => MISSING_ROUTE_PENALTY,
+                    false => SLOW_LINK_PENALTY,
+                };
+                self.link_penalty += peer.link_penalty;
             }
             if can_reply {
                 let (sent_ms, is_reply) = (now_ms, false);
@@ -385,6 +399,56 @@ impl PeerTable {
         let pings = (voters.iter()).filter_map(|voter| self.get_ping(voter.node(), now_ms));
         let faster = pings.filter(|(ping, _)| ping.link_penalty < self.link_penalty);
         self.link_penalty > 1 && faster.count() >= raft::majority(voters.len())
+    }
+
+    /// Returns whether this node must give way, so that no link without progress has a leader at both
+    /// ends. That is the end with the higher penalty or ID, and both ends of a missing route.
+    pub fn is_worse_link_end(&self, now_ms: u64) -> bool {
+        let is_better_end = |node| {
+            self.get_ping(node, now_ms).is_some_and(|(ping, _)| {
+                // The other end may not have noticed the link yet.
+                ping.link_penalty > 0
+                    && (ping.link_penalty, node) < (self.link_penalty, self.node_id)
+            })
+        };
+        self.link_penalty > 0
+            && self.nodes.iter().any(|(&node, peer)| {
+                peer.link_penalty == MISSING_ROUTE_PENALTY
+                    || peer.link_penalty == SLOW_LINK_PENALTY && is_better_end(node)
+            })
+    }
+
+    /// Returns the penalty of `node`, if it is lower than this node's and their link is fast.
+    pub fn get_successor_penalty(&self, node: NodeId, now_ms: u64) -> Option<u16> {
+        let (ping, _) = self.get_ping(node, now_ms)?;
+        // An earlier release measures no link.
+        (self.get_version(node) >= FormatVersion::V4
+            && self.nodes[&node].link_penalty == 0
+            && ping.link_penalty < self.link_penalty
+            && !ping.is_disk_low)
+            .then_some(ping.link_penalty)
+    }
+
+    /// Records that this node gives up a leadership for its links. Without that load, a slow link
+    /// answers the probes in time, so only leading again can show whether it has recovered. The time
+    /// until that attempt doubles after each one that fails.
+    pub fn start_leadership_backoff(&mut self, now_ms: u64) {
+        let Range { start, end } = self.leadership_backoff_ms;
+        let is_slow = |peer: &Peer| peer.link_penalty == SLOW_LINK_PENALTY;
+        if !self.nodes.values().any(is_slow) {
+            return;
+        }
+        let (min_ms, max_ms) = LEADERSHIP_BACKOFF_MS;
+        let duration_ms = match now_ms.checked_sub(end) {
+            None => end - start,
+            Some(attempt_ms) if attempt_ms < min_ms => (2 * (end - start)).clamp(min_ms, max_ms),
+            Some(_) => min_ms,
+        };
+        self.leadership_backoff_ms = now_ms..now_ms + duration_ms;
+    }
+
+    pub fn may_request_leadership(&self, now_ms: u64) -> bool {
+        now_ms >= self.leadership_backoff_ms.end
     }
 }
 

@@ -1,4 +1,4 @@
-//! Detects a replica whose job does not end, although it still exchanges heartbeats.
+//! Detects a replica whose job or whose links make no progress, although it still exchanges heartbeats.
 //!
 //! Such a replica keeps voting, but gives up the leadership. A long computation stalls every replica
 //! of the group, so they refuse each other's leadership, and none of them blames its disk.
@@ -9,6 +9,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::job::JobQueue;
 use crate::message::ReplicaProgress;
+use crate::peers::PeerTable;
 use crate::time::Interval;
 
 /// A leader resigns once a job has run this long.
@@ -58,6 +59,41 @@ impl Replica {
             self.stall.peer_finish_ms.get_or_insert(now_ms);
         }
         (self.stall.peer_finish_ms).is_some_and(|time_ms| now_ms >= time_ms + DISK_TIMEOUT_MS)
+    }
+
+    /// Moves the leadership to a node with better links. It moves only to a lower penalty, so a
+    /// congestion of all links moves none.
+    pub(super) fn tick_links(&mut self, context: &Context, peers: &mut PeerTable) {
+        let now_ms = context.now_ms();
+        let has_faster_majority = peers.has_faster_majority(self.voters(), now_ms);
+        if !has_faster_majority && !peers.is_worse_link_end(now_ms) {
+            return;
+        }
+        let successors = self
+            .voters()
+            .iter()
+            .filter_map(|&voter| Some((peers.get_successor_penalty(voter.node(), now_ms)?, voter)));
+        if !has_faster_majority && successors.clone().next().is_none() {
+            return;
+        }
+        let successor = successors
+            .filter(|&(_, voter)| self.consensus.is_follower_current(voter))
+            .min();
+        self.membership.postpone_leadership_request(now_ms);
+        if !self.is_leader() {
+            return;
+        }
+        if has_faster_majority {
+            tracing::warn!(group = %self.group, "stepping down, because the links to the peers are slow or broken");
+            self.consensus.raft.yield_leadership();
+            peers.start_leadership_backoff(now_ms);
+        } else if let Some((_, successor)) = successor
+            && (self.stall.resignation_interval).poll_due(now_ms, RESIGNATION_INTERVAL_MS)
+        {
+            tracing::warn!(group = %self.group, node = %successor.node(), "transferring the leadership, because a link to a peer is slow or broken");
+            self.consensus.raft.transfer_leadership(successor);
+            peers.start_leadership_backoff(now_ms);
+        }
     }
 
     fn has_overdue_job(&self, context: &Context, timeout_ms: u64) -> bool {

@@ -1,7 +1,7 @@
 //! Jobs that do not end, on nodes that still send heartbeats.
 
 use asterism_cluster::{JobQueue, RaftGroupId};
-use asterism_cluster_api::{ClusterStatus, EpochState, NodeFault, NodeId};
+use asterism_cluster_api::{CauseCode, ClusterStatus, EpochState, NodeFault, NodeId};
 
 use super::create_scenario;
 use crate::simulation::Simulation;
@@ -74,6 +74,34 @@ fn elections_complete_with_a_slow_fsync_in_every_majority() {
     }
 }
 
+#[test]
+fn remedies_for_a_slow_disk_that_the_majority_needs_keep_its_data() {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(600, 1)
+    });
+    simulation.run_for(10_000);
+    simulation.inject_crash(NodeId(1), 1_000_000);
+    simulation.get_host_mut(NodeId(2)).get_job_delay_ms =
+        |queue| 100_000 * u64::from(matches!(queue, JobQueue::Log(_)));
+    simulation.run_for(90_000);
+    let causes = simulation.fetch_status().unwrap().health.causes;
+    for (code, expected) in [
+        (CauseCode::NoQuorum, "A slow or full disk is not lost"),
+        (
+            CauseCode::ShardUnavailable,
+            "A slow or full disk is not lost",
+        ),
+        (CauseCode::DiskFailing, "keep the data directory"),
+    ] {
+        let cause = causes.iter().find(|cause| cause.has_code(code));
+        assert!(
+            cause.is_some_and(|cause| cause.remedy.contains(expected)),
+            "code={code:?}, causes={causes:?}"
+        );
+    }
+}
+
 /// Returns the leaders before and after 90 s in which `slow_nodes` receive bulk data at 1 kB/s.
 fn limit_links(slow_nodes: &[u16]) -> [Vec<Option<NodeId>>; 2] {
     let mut simulation = Simulation::new(Scenario {
@@ -123,10 +151,8 @@ fn run_until_step_down() -> Simulation {
     simulation
 }
 
-/// See `journal/slow-node-link.md`.
 #[test]
-#[should_panic(expected = "the slow node leads again")]
-fn known_issue_node_with_slow_links_takes_its_leaderships_back() {
+fn node_with_slow_links_leads_again_only_after_a_backoff() {
     let mut simulation = run_until_step_down();
     for _ in 0..60 {
         simulation.run_for(5000);
@@ -136,6 +162,10 @@ fn known_issue_node_with_slow_links_takes_its_leaderships_back() {
         let is_leader = leaders.is_some_and(|leaders| leaders.contains(&Some(NodeId(1))));
         assert!(!is_leader, "the slow node leads again");
     }
+    simulation.network.link_bytes_per_ms.clear();
+    simulation.wait_for_status("node 1 leads the metadata", 360_000, |status| {
+        status.metadata.leader == Some(NodeId(1))
+    });
 }
 
 /// The appends that node 1 has queued keep arriving long after it steps down.
@@ -154,10 +184,36 @@ fn congestion_of_every_link_leaves_each_group_a_leader() {
     assert!(!leaders.contains(&None), "{leaders:?}");
 }
 
+#[test]
+fn lasting_overload_of_all_links_moves_few_leaderships() {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(600, 1)
+    });
+    simulation.run_for(10_000);
+    simulation.start_clients();
+    let limits = simulation.hosts.keys().map(|&id| (id, 1));
+    simulation.network.bytes_per_ms.extend(limits);
+    let mut leaders = list_leaders(&simulation.fetch_status().unwrap());
+    let mut change_count = 0;
+    (0..8).for_each(|_| simulation.send_new_reports());
+    for _ in 0..60 {
+        simulation.run_for(2000);
+        let status = simulation.fetch_status();
+        for (old, new) in leaders.iter_mut().zip(status.iter().flat_map(list_leaders)) {
+            change_count += usize::from(new.is_some() && new != *old);
+            *old = new.or(*old);
+        }
+    }
+    assert!(
+        change_count <= 2 * leaders.len(),
+        "change_count={change_count}"
+    );
+}
+
 /// Nodes 1 and 2 exchange bulk data at 1 kB/s, and both have a fast link to node 3.
 #[test]
-#[should_panic(expected = "expected that the epoch is closed")]
-fn known_issue_single_slow_link_between_two_leaders_delays_the_close() {
+fn epoch_closes_although_the_link_between_two_leaders_is_slow() {
     let mut simulation = Simulation::new(Scenario {
         profile: Profile::Overlapping,
         ..create_scenario(60, 1)
@@ -174,8 +230,7 @@ fn known_issue_single_slow_link_between_two_leaders_delays_the_close() {
 
 /// Node 5 reaches only node 2, whose only other neighbor is node 3.
 #[test]
-#[should_panic(expected = "expected that epochs 0 and 1 are closed")]
-fn known_issue_leader_two_hops_from_the_majority_blocks_the_close() {
+fn epoch_closes_although_a_leader_is_two_hops_from_the_majority() {
     let mut simulation = Simulation::new(Scenario {
         profile: Profile::Overlapping,
         storage_node_count: 5,

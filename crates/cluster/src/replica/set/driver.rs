@@ -81,7 +81,7 @@ impl ReplicaSet {
         context: &mut Context,
         state: &mut StateFile,
         sync: &MetadataSync,
-        peers: &PeerTable,
+        peers: &mut PeerTable,
         disk: &mut DiskMonitor,
     ) {
         for group in self.tick_activity(context, sync, peers) {
@@ -126,7 +126,7 @@ impl ReplicaSet {
         &mut self,
         context: &mut Context,
         sync: &MetadataSync,
-        peers: &PeerTable,
+        peers: &mut PeerTable,
         group: RaftGroupId,
     ) -> bool {
         let Some(replica) = self.get_mut(&group).filter(|replica| replica.is_active()) else {
@@ -141,18 +141,12 @@ impl ReplicaSet {
             &replica.snapshot,
             replica.apply_queue.applied_index,
         );
-        if peers.has_faster_majority(replica.voters(), context.now_ms()) {
-            replica
-                .membership
-                .postpone_leadership_request(context.now_ms());
-            if replica.is_leader() {
-                tracing::warn!(%group, "stepping down, because the links to the peers are slow or broken");
-                replica.consensus.raft.yield_leadership();
-            }
-        }
+        replica.tick_links(context, peers);
         if !replica.is_leader() {
             let known_leader = peers.find_leader(group, context.now_ms());
-            let may_lead = sync.is_ready() && !context.is_stopping;
+            let may_lead = sync.is_ready()
+                && !context.is_stopping
+                && peers.may_request_leadership(context.now_ms());
             replica.throttle = Default::default();
             replica.membership.tick_follower(
                 context,
