@@ -39,6 +39,20 @@ pub fn format_table<const N: usize>(
     table.trim_fmt()
 }
 
+/// Returns the table cell of a reported value. So that distinct values look distinct, it escapes
+/// backslashes, control and invisible characters, and the outer spaces.
+pub fn escape_value(text: &str) -> String {
+    let escaped = text.escape_debug().to_string();
+    let mut escaped = escaped.replace(r"\'", "'").replace(r#"\""#, "\"");
+    if escaped.ends_with(' ') {
+        escaped.replace_range(escaped.len() - 1.., r"\u{20}");
+    }
+    if escaped.starts_with(' ') {
+        escaped.replace_range(..1, r"\u{20}");
+    }
+    escaped
+}
+
 /// Joins `items` with commas.
 pub fn format_list(items: impl IntoIterator<Item = impl Display>) -> String {
     let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
@@ -76,5 +90,21 @@ mod tests {
         let rows = [["\u{1b}[2J\n\u{202e}".to_owned(), "é".to_owned()]];
         let table = format_table(["value", "note"], rows);
         assert_eq!(table.lines().last(), Some(r"\u{1b}[2J\n\u{202e}  é"));
+    }
+
+    #[test]
+    fn distinct_values_have_distinct_table_cells() {
+        for (value, expected) in [
+            ("a\n", r"a\n"),
+            (r"a\n", r"a\\n"),
+            (" a b ", r"\u{20}a b\u{20}"),
+            (" ", r"\u{20}"),
+            ("a\u{200b}\u{a0}", r"a\u{200b}\u{a0}"),
+            (r#""it's" \'"#, r#""it's" \\'"#),
+            ("हिन्दी 日本語 ≥ █", "हिन्दी 日本語 ≥ █"),
+        ] {
+            let table = format_table(["value"], [[escape_value(value)]]);
+            assert_eq!(table.lines().last(), Some(expected));
+        }
     }
 }

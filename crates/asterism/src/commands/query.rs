@@ -11,7 +11,7 @@ use super::figures::{
 };
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
-use crate::terminal::{format_table, print_json, print_line};
+use crate::terminal::{escape_value, format_table, print_json, print_line};
 
 const MAX_BAR_WIDTH: u64 = 30;
 
@@ -132,7 +132,7 @@ fn print_values(page: &ValuesPage, rows: &[(&str, Option<Figures>)], has_bars: b
         let bar_width = (get_reports(figures) * MAX_BAR_WIDTH).div_ceil(max_reports);
         let bar = "█".repeat(if has_bars { bar_width as usize } else { 0 });
         [
-            value.to_owned(),
+            escape_value(value),
             first,
             second,
             share,

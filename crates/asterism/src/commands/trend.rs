@@ -12,9 +12,11 @@ use super::figures::{
 };
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
-use crate::terminal::{format_table, format_time, print_json, print_line};
+use crate::terminal::{escape_value, format_table, format_time, print_json, print_line};
 
 const DEFAULT_VALUE_COUNT: usize = 5;
+/// Covers the state changes of one rollover and one close.
+const MAX_RESTART_COUNT: usize = 3;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -125,7 +127,7 @@ fn print_trend(trend: &Trend) -> Result<()> {
                 None => [describe_absence(point.absence), "-"].map(str::to_owned),
             };
             [
-                value.clone(),
+                escape_value(value),
                 point.summary.epoch.to_string(),
                 format_time(point.summary.start_ms),
                 clients,
