@@ -10,4 +10,4 @@
 
 **Test.** `incomplete_epoch_is_archived_beside_the_larger_one_of_another_cluster`.
 
-**Cost.** After a real loss, the remaining rows are archived twice, so a recursive glob must exclude `_remaining`. Clusters still must not share a location: larger results in `_remaining/` count as the cluster's own, and a recovery that may have lost a close replaces smaller ones.
+**Cost.** After a real loss, the remaining rows are archived twice, so a recursive glob must exclude `_remaining`. [A later fix](archive-of-another-cluster.md) protects other results in `_remaining/` too.

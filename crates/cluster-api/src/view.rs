@@ -78,6 +78,8 @@ pub struct EpochView {
     pub restored_shard_count: Option<u16>,
     /// The number of a closed epoch's shards that read as empty. A forced close can raise it later.
     pub lost_shard_count: u16,
+    /// The digest of each shard's result file. `None` before the close, and for a lost shard.
+    pub result_digests: Vec<Option<[u8; 32]>>,
 }
 
 impl EpochView {

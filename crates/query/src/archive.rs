@@ -3,6 +3,7 @@
 //! An epoch is `EPOCH/METRIC.FORMAT` for each metric, then `EPOCH/manifest.json`. Each object
 //! appears atomically and has the same content on every node, so nodes need no coordination.
 //! If `EPOCH/` has results that an incomplete epoch lacks, that epoch is in `EPOCH/_remaining/`.
+//! A file that may have other results than the cluster's is copied to `_replaced/` before a write.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use asterism_protocol::Metric;
 use aws_lc_rs::digest;
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
@@ -32,9 +33,11 @@ const MANIFEST_VERSION: u32 = 1;
 const MANIFEST_NAME: &str = "manifest.json";
 /// Readers of Parquet datasets skip a directory whose name starts with an underscore.
 const REMAINING_DIRECTORY: &str = "_remaining";
+const REPLACED_DIRECTORY: &str = "_replaced";
 /// An empty object that tests the permissions.
 const PROBE_NAME: &str = ".access-check";
 const CONCURRENT_PART_COUNT: usize = 2;
+const MAX_WRITE_COUNT: usize = 3;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Archive {
@@ -46,10 +49,16 @@ pub struct Archive {
 /// What a directory of the archive holds, relative to the cluster's results of an epoch.
 enum DirectoryState {
     NoManifest,
+    /// It has the same results, in files that are damaged or have outdated labels.
     Outdated,
+    /// It has different results that are not larger, of another close or another cluster.
+    Superseded,
     Current,
     /// It has results that the incomplete epoch lacks, and may be their only copy.
-    HasOtherResults,
+    HasOtherResults {
+        /// Whether it was written from all result files that the cluster has.
+        includes_own: bool,
+    },
 }
 
 /// The part of a manifest that every version has.
@@ -66,6 +75,10 @@ struct Manifest {
     /// False if release 0.2 or earlier wrote the files.
     #[serde(default)]
     has_labels: bool,
+    /// Identifies the results: the digest of each shard's result file, or `None` for a lost one.
+    /// Empty if release 0.3.0 or earlier wrote the manifest.
+    #[serde(default)]
+    result_digests: Vec<Option<String>>,
     files: Vec<ArchivedFile>,
 }
 
@@ -128,33 +141,78 @@ impl Archive {
         let has_two_closes = source.restored_shard_count.is_some();
         let mut state =
             (self.compare_directory(&directory, source, &epoch, has_two_closes)).await?;
-        if let DirectoryState::HasOtherResults = state {
+        if let DirectoryState::HasOtherResults { .. } = state {
             // Those may be another cluster's, so they do not replace the results of this one.
             directory = build_path(&directory, REMAINING_DIRECTORY);
             state = (self.compare_directory(&directory, source, &epoch, true)).await?;
         }
+        let mut keeps_replaced = !matches!(state, DirectoryState::Outdated);
         match state {
-            DirectoryState::Current | DirectoryState::HasOtherResults => return Ok(()),
+            DirectoryState::Current | DirectoryState::HasOtherResults { includes_own: true } => {
+                return Ok(());
+            }
             DirectoryState::NoManifest if epoch.summary.is_incomplete => {
                 self.check_unlisted_files(&directory, source).await?;
             }
-            DirectoryState::NoManifest | DirectoryState::Outdated => {}
+            _ => {}
         }
-        let mut files = Vec::new();
-        for metric_source in source.list_metrics() {
-            files.push(self.store_metric(&directory, metric_source).await?);
+        for _ in 0..MAX_WRITE_COUNT {
+            if (self.write_epoch(&directory, source, &epoch, keeps_replaced)).await? {
+                tracing::info!(epoch = source.summary.epoch.0, %directory, "archived the epoch");
+                return Ok(());
+            }
+            keeps_replaced = true;
+        }
+        bail!("the files of {directory} changed after each of {MAX_WRITE_COUNT} writes")
+    }
+
+    /// Writes the files and their manifest. Returns false if a concurrent writer has replaced a file,
+    /// so that the manifest does not describe it.
+    async fn write_epoch(
+        &self,
+        directory: &Path,
+        source: &EpochSource,
+        epoch: &EpochDocument,
+        keeps_replaced: bool,
+    ) -> Result<bool> {
+        let (mut files, mut written) = (Vec::new(), Vec::new());
+        for source in source.list_metrics() {
+            let (metric, reports) = (source.metric().clone(), source.read_reports().await?);
+            let name = self.format_file_name(&metric);
+            let chunks =
+                start_export(&self.scan_pool, source, self.create_export_options()).await?;
+            let content = (self.store_object(directory, &name, chunks, keeps_replaced)).await?;
+            written.push((build_path(directory, &name), content));
+            files.push(ArchivedFile {
+                name,
+                size_bytes: content.size_bytes,
+                metric,
+                reports,
+            });
         }
         let manifest = serde_json::to_vec_pretty(&Manifest {
             version: MANIFEST_VERSION,
-            epoch,
+            epoch: epoch.clone(),
             has_labels: true,
+            result_digests: format_result_digests(source),
             files,
-        })?;
-        self.store
-            .put(&build_path(&directory, MANIFEST_NAME), manifest.into())
-            .await?;
-        tracing::info!(epoch = source.summary.epoch.0, %directory, "archived the epoch");
-        Ok(())
+        });
+        let chunks = stream::iter([manifest.map(Bytes::from)]);
+        let manifest =
+            (self.store_object(directory, MANIFEST_NAME, chunks, keeps_replaced)).await?;
+        for (path, expected) in written {
+            if self.hash_object(&path).await? != expected {
+                // The writer of the last manifest repairs the files.
+                ensure!(
+                    self.hash_object(&build_path(directory, MANIFEST_NAME))
+                        .await?
+                        == manifest,
+                    "another writer has replaced {path}; each cluster needs its own archive location"
+                );
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Fails if a write to `directory` would change a file. Without a manifest, nothing shows whether
@@ -165,11 +223,11 @@ impl Archive {
             if self.find_size(&path).await?.is_none() {
                 continue;
             }
-            let archived = hash_chunks(self.store.get(&path).await?.into_stream()).await?;
+            let archived = self.hash_object(&path).await?;
             let chunks =
                 start_export(&self.scan_pool, source, self.create_export_options()).await?;
             ensure!(
-                archived.as_ref() == hash_chunks(chunks).await?.as_ref(),
+                archived == hash_chunks(chunks).await?,
                 "{path} has no manifest, and may have results that the cluster has lost; restore \
                  {MANIFEST_NAME}, or move the epoch's files away to archive the remaining results"
             );
@@ -207,6 +265,12 @@ impl Archive {
             let reports = &mut archived.reports;
             reports.accepted = reports.counted + reports.sealed + reports.invalid;
         }
+        let own_digests = format_result_digests(source);
+        let pairs = own_digests.iter().zip(&manifest.result_digests);
+        let pairs = pairs.filter(|(own, archived)| own.is_some() && archived.is_some());
+        let equal_count = (pairs.clone().filter(|(own, archived)| own == archived)).count();
+        let includes_own = equal_count == own_digests.iter().flatten().count();
+        let has_other_digest = equal_count < pairs.count();
         let is_incomplete = expected.summary.is_incomplete;
         // The cluster has lost result files since, so it must not replace the only complete copy.
         if is_incomplete
@@ -215,7 +279,7 @@ impl Archive {
                 || self.has_lost_metric(source, &manifest.files).await?)
         {
             return match damaged_path {
-                None => Ok(DirectoryState::HasOtherResults),
+                None => Ok(DirectoryState::HasOtherResults { includes_own }),
                 Some(damaged_path) => bail!(
                     "{damaged_path} is missing or has another size, and the cluster has lost \
                      results that {path} lists; restore the file, or move the epoch's files away \
@@ -225,11 +289,12 @@ impl Archive {
         }
         // An epoch can become incomplete after its close. Another node may know that first.
         let was_incomplete = std::mem::replace(&mut archived.summary.is_incomplete, is_incomplete);
-        if may_have_grown && archived.summary == expected.summary && archived != *expected {
-            return Ok(DirectoryState::Outdated);
+        let has_same_results = archived == *expected && !has_other_digest;
+        if may_have_grown && archived.summary == expected.summary && !has_same_results {
+            return Ok(DirectoryState::Superseded);
         }
         ensure!(
-            archived == *expected,
+            has_same_results,
             "{path} describes other results; each cluster needs its own archive location"
         );
         match manifest.has_labels && (was_incomplete || !is_incomplete) && damaged_path.is_none() {
@@ -261,7 +326,7 @@ impl Archive {
         Ok(false)
     }
 
-    /// Returns the size in bytes of the file that [`Self::store_metric`] would write.
+    /// Returns the size in bytes of the file that [`Self::write_epoch`] would write.
     async fn measure_export(&self, source: MetricSource) -> Result<u64> {
         let mut chunks =
             start_export(&self.scan_pool, source, self.create_export_options()).await?;
@@ -317,35 +382,111 @@ impl Archive {
         }
     }
 
-    async fn store_metric(&self, directory: &Path, source: MetricSource) -> Result<ArchivedFile> {
-        let metric = source.metric().clone();
-        let name = self.format_file_name(&metric);
-        let mut writer = BufWriter::new(self.store.clone(), build_path(directory, &name))
+    async fn hash_object(&self, path: &Path) -> Result<Content> {
+        Ok(hash_chunks(self.store.get(path).await?.into_stream()).await?)
+    }
+
+    /// With `keeps_replaced`, an existing object with other content is copied before it is replaced.
+    async fn store_object<E: Into<anyhow::Error>>(
+        &self,
+        directory: &Path,
+        name: &str,
+        chunks: impl Stream<Item = Result<Bytes, E>> + Unpin,
+        keeps_replaced: bool,
+    ) -> Result<Content> {
+        let path = &build_path(directory, name);
+        let copy_replaced = |new| async move {
+            if !keeps_replaced || self.find_size(path).await?.is_none() {
+                return Ok(());
+            }
+            let old = (self.hash_object(path).await)
+                .with_context(|| format!("{path} may have other results, but cannot be read"))?;
+            if old != new {
+                let name = format!("{}-{name}", hex::encode(&old.digest[..8]));
+                let copy_path = build_path(&build_path(directory, REPLACED_DIRECTORY), &name);
+                let chunks = self.store.get(path).await?.into_stream();
+                let check_copy = |copy| async move {
+                    ensure!(copy == old, "{path} changed while it was copied");
+                    Ok(())
+                };
+                // A concurrent writer of the same content has made the copy before its own write.
+                if let Err(error) = self.upload_object(&copy_path, chunks, check_copy).await
+                    && self.hash_object(path).await? != new
+                {
+                    return Err(error);
+                }
+                tracing::warn!(%path, %copy_path, "replacing a file that may have other results");
+            }
+            Ok(())
+        };
+        self.upload_object(path, chunks, copy_replaced).await
+    }
+
+    /// The object appears only after `prepare_commit` has succeeded.
+    async fn upload_object<E: Into<anyhow::Error>, F: Future<Output = Result<()>>>(
+        &self,
+        path: &Path,
+        mut chunks: impl Stream<Item = Result<Bytes, E>> + Unpin,
+        prepare_commit: impl FnOnce(Content) -> F,
+    ) -> Result<Content> {
+        let mut writer = BufWriter::new(self.store.clone(), path.clone())
             .with_max_concurrency(CONCURRENT_PART_COUNT);
-        let reports = source.read_reports().await?;
-        let options = self.create_export_options();
-        let mut chunks = start_export(&self.scan_pool, source, options).await?;
-        let mut size_bytes = 0;
         let upload = async {
-            while let Some(chunk) = chunks.try_next().await? {
-                size_bytes += chunk.len() as u64;
+            let mut hasher = ContentHasher::new();
+            while let Some(chunk) = chunks.try_next().await.map_err(E::into)? {
+                hasher.add_chunk(&chunk);
                 writer.put(chunk).await?;
             }
-            anyhow::Ok(())
+            let content = hasher.finish();
+            prepare_commit(content).await.map(|()| content)
         };
-        if let Err(error) = upload.await {
+        let result = upload.await;
+        match result {
+            Ok(_) => writer.shutdown().await?,
             // The upload's error is the cause; a failed abort only leaves unreferenced parts.
-            let _ = writer.abort().await;
-            return Err(error);
+            Err(_) => drop(writer.abort().await),
         }
-        writer.shutdown().await?;
-        Ok(ArchivedFile {
-            name,
-            size_bytes,
-            metric,
-            reports,
-        })
+        result
     }
+}
+
+/// Identifies the bytes of an object.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Content {
+    size_bytes: u64,
+    digest: [u8; 32],
+}
+
+struct ContentHasher {
+    size_bytes: u64,
+    context: digest::Context,
+}
+
+impl ContentHasher {
+    fn new() -> Self {
+        Self {
+            size_bytes: 0,
+            context: digest::Context::new(&digest::SHA256),
+        }
+    }
+
+    fn add_chunk(&mut self, chunk: &[u8]) {
+        self.size_bytes += chunk.len() as u64;
+        self.context.update(chunk);
+    }
+
+    fn finish(self) -> Content {
+        let digest = self.context.finish();
+        Content {
+            size_bytes: self.size_bytes,
+            digest: digest.as_ref().try_into().expect("SHA-256 has 32 bytes"),
+        }
+    }
+}
+
+fn format_result_digests(source: &EpochSource) -> Vec<Option<String>> {
+    let digests = source.get_result_digests().iter();
+    digests.map(|digest| digest.map(hex::encode)).collect()
 }
 
 fn build_path(directory: &Path, name: &str) -> Path {
@@ -354,12 +495,12 @@ fn build_path(directory: &Path, name: &str) -> Path {
 
 async fn hash_chunks<E>(
     mut chunks: impl Stream<Item = Result<Bytes, E>> + Unpin,
-) -> Result<digest::Digest, E> {
-    let mut context = digest::Context::new(&digest::SHA256);
+) -> Result<Content, E> {
+    let mut hasher = ContentHasher::new();
     while let Some(chunk) = chunks.try_next().await? {
-        context.update(&chunk);
+        hasher.add_chunk(&chunk);
     }
-    Ok(context.finish())
+    Ok(hasher.finish())
 }
 
 async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::archive::Archive;
 use crate::source::{EpochSource, get_ready_view, list_closed_epochs};
@@ -26,6 +26,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(3600);
 /// The time for a close to reach every running node, and for their causes to reach the status.
 const CAUSE_PROPAGATION_TIME: Duration = Duration::from_secs(3);
+/// An expiry that requires no archive tries no further epoch once attempts have failed for this long.
+const FAILING_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 const ARCHIVE_SERVICE: &str = "archive";
 
 /// What can change in a closed epoch: `is_incomplete` and `restored_shard_count`.
@@ -46,6 +48,17 @@ struct Progress {
     archived: BTreeSet<(Epoch, ResultVersion)>,
     is_failing: bool,
     is_directory_unwritable: bool,
+}
+
+/// The archives that must hold an epoch before it expires.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RequiredArchives {
+    /// Those of all nodes. This node must have one.
+    All,
+    /// That of this node, if it has one.
+    Own,
+    /// An operator has accepted the loss.
+    None,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -155,21 +168,21 @@ impl Retention {
         }
     }
 
-    /// Deletes the results through `last_epoch`, after checking that this node's archive holds them
-    /// now, and unless `allow_unarchived` is set, that no other node has yet to archive them.
+    /// Deletes the results through `last_epoch`, after repairing this node's archive, and checking
+    /// that the `required` archives hold them.
     pub async fn expire_results(
         &self,
         last_epoch: Epoch,
-        allow_unarchived: bool,
+        required: RequiredArchives,
     ) -> Result<(), ExpiryError> {
         if self.archive.is_some() {
-            self.archive_epochs_through(last_epoch)
+            self.archive_epochs_through(last_epoch, required)
                 .await
                 .map_err(ExpiryError::NotArchived)?;
-        } else if !allow_unarchived {
+        } else if required == RequiredArchives::All {
             return Err(ExpiryError::NoArchive);
         }
-        if !allow_unarchived {
+        if required == RequiredArchives::All {
             self.check_other_archives(last_epoch)
                 .await
                 .map_err(ExpiryError::NotArchived)?;
@@ -266,14 +279,21 @@ impl Retention {
         if let Some(retained_count) = self.retention_epochs
             && let Some(&last_epoch) = closed_epochs.iter().rev().nth(retained_count as usize)
         {
-            self.expire_results(last_epoch, self.allow_unarchived_expiry)
-                .await?;
+            let required = match self.allow_unarchived_expiry {
+                true => RequiredArchives::Own,
+                false => RequiredArchives::All,
+            };
+            self.expire_results(last_epoch, required).await?;
             tracing::info!(through_epoch = last_epoch.0, "expired results");
         }
         Ok(())
     }
 
-    async fn archive_epochs_through(&self, last_epoch: Epoch) -> Result<()> {
+    async fn archive_epochs_through(
+        &self,
+        last_epoch: Epoch,
+        required: RequiredArchives,
+    ) -> Result<()> {
         let view = get_ready_view(self.cluster.as_ref())?;
         // An epoch that is not closed in this view could close before the command commits.
         ensure!(
@@ -285,7 +305,22 @@ impl Retention {
                 epoch_view.state == EpochState::Closed,
                 "epoch {epoch} is not closed"
             );
-            self.archive_epoch(epoch).await?;
+        }
+        let mut first_failure_time = None;
+        for (&epoch, _) in view.epochs.range(..=last_epoch) {
+            match self.archive_epoch(epoch).await {
+                Err(error) if required == RequiredArchives::None => {
+                    tracing::warn!("allow_unarchived overrides the failure: {error:#}");
+                    if first_failure_time
+                        .get_or_insert_with(Instant::now)
+                        .elapsed()
+                        > FAILING_ARCHIVE_TIMEOUT
+                    {
+                        break;
+                    }
+                }
+                result => result?,
+            }
         }
         Ok(())
     }

@@ -70,6 +70,10 @@ impl EpochSource {
         self.view.metrics.get(metric_index as usize)
     }
 
+    pub fn get_result_digests(&self) -> &[Option<[u8; 32]>] {
+        &self.view.epochs[&self.summary.epoch].result_digests
+    }
+
     pub fn select_metric(&self, name: &str) -> Result<MetricSource, QueryError> {
         self.list_metrics()
             .find(|source| source.metric().name() == name)

@@ -135,6 +135,10 @@ async fn expire_results(client: &OperatorClient, request: ExpireRequest) -> Resu
             result => return result,
         }
     }
+    ensure!(
+        !request.allow_unarchived,
+        "every node refused the expiry:{refusals}"
+    );
     bail!(
         "an archive may lack the results; to delete them anyway, add --allow-unarchived:{refusals}"
     )

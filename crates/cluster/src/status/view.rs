@@ -34,6 +34,7 @@ impl Inspector<'_> {
                             record.state == EpochState::Closed && shard.digest.is_none()
                         })
                         .count() as u16,
+                    result_digests: record.shards.iter().map(|shard| shard.digest).collect(),
                 };
                 (epoch, view)
             });
@@ -49,6 +50,7 @@ impl Inspector<'_> {
                 is_stopped: false,
                 restored_shard_count: None,
                 lost_shard_count: 0,
+                result_digests: Vec::new(),
             };
             (epoch, view)
         });

@@ -56,6 +56,7 @@ impl<S> MockCluster<S> {
             is_stopped: false,
             restored_shard_count: None,
             lost_shard_count: 0,
+            result_digests: Vec::new(),
             has_metric_counters: true,
         });
         let view = ClusterView {

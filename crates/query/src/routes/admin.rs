@@ -17,7 +17,7 @@ use crate::documents::{
 };
 use crate::error::QueryError;
 use crate::health::fetch_status;
-use crate::retention::ExpiryError;
+use crate::retention::{ExpiryError, RequiredArchives};
 use crate::source::get_ready_view;
 
 type AdminResponse = Result<StatusCode, Problem>;
@@ -188,9 +188,13 @@ pub async fn expire_results(
     State(services): ServiceState,
     JsonBody(body): JsonBody<ExpireRequest>,
 ) -> AdminResponse {
+    let required = match body.allow_unarchived {
+        true => RequiredArchives::None,
+        false => RequiredArchives::All,
+    };
     let expiry = services
         .retention
-        .expire_results(body.through_epoch, body.allow_unarchived);
+        .expire_results(body.through_epoch, required);
     match expiry.await {
         Ok(()) => Ok(StatusCode::NO_CONTENT),
         Err(ExpiryError::Command(error)) => Err(build_problem(error)),

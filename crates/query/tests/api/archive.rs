@@ -1,5 +1,6 @@
 //! The archive and the retention setting.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
@@ -244,6 +245,135 @@ async fn incomplete_epoch_is_archived_beside_the_larger_one_of_another_cluster()
     }
 }
 
+/// Starts a cluster whose only row in epoch 5 is `value`. It has 10 reports per shard.
+async fn start_with_shared_archive(directory: &Path, shard_count: u16, value: &str) -> Fixture {
+    let fixture = Fixture::start_with(&["a", "b", "c"], shard_count, |config| {
+        config.archive = serde_json::from_value(json!({"directory": directory})).unwrap();
+    });
+    let fixture = fixture.await.unwrap();
+    fixture.cluster.add_row(5, 0, &[value], (50, 71));
+    fixture
+}
+
+/// Returns the values of the Parquet files in `directory` and its subdirectories.
+fn list_archived_values(directory: &Path) -> BTreeSet<String> {
+    let mut values = BTreeSet::new();
+    for entry in fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            values.extend(list_archived_values(&path));
+        } else if path.extension() == Some("parquet".as_ref()) {
+            let rows = parse_parquet(fs::read(path).unwrap().into());
+            values.extend(rows.into_iter().flat_map(|(values, _)| values));
+        }
+    }
+    values
+}
+
+#[tokio::test]
+async fn archive_of_another_cluster_with_equal_totals_permits_no_expiry() {
+    let directory = tempfile::tempdir().unwrap();
+    for (value, expected_status) in [("x", 204), ("y", 409)] {
+        let fixture = start_with_shared_archive(directory.path(), 3, value).await;
+        fixture.cluster.set_epoch_state(5, EpochState::Closed);
+        assert_eq!(expire_results(&fixture, 5).await.status(), expected_status);
+    }
+    assert_eq!(
+        Vec::from_iter(list_archived_values(directory.path())),
+        ["x"]
+    );
+}
+
+#[tokio::test]
+async fn shared_archive_keeps_the_incomplete_epochs_of_all_clusters() {
+    for (shard_counts, restored_shard_count) in [
+        ([3, 2, 1], None),
+        ([3, 1, 2], None),
+        ([1, 2, 3], Some(0)),
+        ([2, 2, 2], Some(0)),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        for (shard_count, value) in shard_counts.into_iter().zip(["x", "y", "z"]) {
+            let fixture = start_with_shared_archive(directory.path(), shard_count, value).await;
+            close_incomplete_epoch(&fixture, 5);
+            fixture.cluster.update_view(|view| {
+                view.epochs.get_mut(&Epoch(5)).unwrap().restored_shard_count = restored_shard_count;
+            });
+            let response = expire_results(&fixture, 5).await;
+            let status = response.status();
+            assert_eq!(status, 204, "{:?}", response.text().await);
+        }
+        let values = Vec::from_iter(list_archived_values(directory.path()));
+        assert_eq!(values, ["x", "y", "z"], "shard_counts={shard_counts:?}");
+    }
+}
+
+#[tokio::test]
+async fn file_that_another_cluster_writes_before_the_manifest_is_kept_and_not_adopted() {
+    let other_fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&other_fixture, 5).await;
+    for is_concurrent in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir(directory.path().join("5")).unwrap();
+        let path = directory.path().join("5/usage.parquet");
+        let other_path = other_fixture
+            .directory
+            .path()
+            .join("archive/5/usage.parquet");
+        let (mut other_file, callback_path) = (Some(fs::read(other_path).unwrap()), path.clone());
+        let fixture = start_with_shared_archive(directory.path(), 3, "y").await;
+        *fixture.cluster.read_callback.lock() = Box::new(move || {
+            if let Some(file) = other_file.take_if(|_| !is_concurrent || callback_path.exists()) {
+                fs::write(&callback_path, file).unwrap();
+            }
+        });
+        fixture.cluster.set_epoch_state(5, EpochState::Closed);
+        wait_until(async || path.with_file_name("manifest.json").exists()).await;
+        wait_until(async || fixture.cluster.causes.lock().is_empty()).await;
+        assert_eq!(parse_parquet(fs::read(&path).unwrap().into())[0].0, ["y"]);
+        assert_eq!(
+            Vec::from_iter(list_archived_values(directory.path())),
+            ["x", "y"]
+        );
+    }
+}
+
+#[tokio::test]
+async fn only_a_request_with_allow_unarchived_overrides_a_failing_archive() {
+    let fixture = Fixture::start_with(&["a"], 1, |config| {
+        config.archive = Some(toml::from_str("directory = 'archive'").unwrap());
+        (config.retention_epochs, config.allow_unarchived_expiry) = (Some(1), true);
+    });
+    let fixture = fixture.await.unwrap();
+    let directory = fixture.directory.path().join("archive");
+    // A file with the name of the epoch's directory fails every write.
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join("5"), "").unwrap();
+    fixture.cluster.set_epoch_state(5, EpochState::Closed);
+    close_and_archive_epoch(&fixture, 6).await;
+    let has_failed = async || {
+        let metrics = fixture.get_text("/metrics").await;
+        !metrics.contains("archive_failures_total 0")
+    };
+    wait_until(has_failed).await;
+    let expire_unarchived = async |epoch: u32| {
+        let request = fixture.build_request(Method::POST, "/v1/results/expire");
+        let body = json!({"through_epoch": epoch, "allow_unarchived": true});
+        request
+            .bearer_auth(ADMIN_TOKEN)
+            .json(&body)
+            .send()
+            .await
+            .unwrap()
+    };
+    assert_problem(expire_unarchived(7).await, 409, "epoch 7 is not closed").await;
+    assert_eq!(*fixture.cluster.commands.lock(), []);
+
+    fs::remove_file(directory.join("6/usage.parquet")).unwrap();
+    assert_eq!(expire_unarchived(6).await.status(), 204);
+    assert!(directory.join("6/usage.parquet").exists());
+}
+
 #[tokio::test]
 async fn incomplete_epoch_does_not_overwrite_files_whose_manifest_is_deleted() {
     let fixture = start_with_archive(None).await;
@@ -285,6 +415,7 @@ async fn archived_rows_say_that_their_epoch_became_incomplete() {
     let directory = fixture.directory.path().join("archive/5");
     wait_until(async || read_manifest(&directory)["is_incomplete"] == true).await;
     assert!(read_first_row(&directory).contains(r#"counts: "incomplete""#));
+    assert!(!directory.join("_replaced").exists());
 }
 
 #[tokio::test]

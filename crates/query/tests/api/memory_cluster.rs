@@ -9,6 +9,7 @@ use asterism_protocol::{Epoch, EpochSchedule, Metric};
 use asterism_shard::{
     MetricCounters, RowPageBuilder, ShardCounters, ShardId, ShardQuery, ShardResponse, row_key,
 };
+use aws_lc_rs::digest::{SHA256, digest};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -31,6 +32,8 @@ pub struct MemoryCluster {
     pub has_status: AtomicBool,
     pub causes: Mutex<Vec<Cause>>,
     pub read_count: AtomicUsize,
+    /// Runs before each read of a shard.
+    pub read_callback: Mutex<Box<dyn FnMut() + Send>>,
     /// The counter `accepted` of each shard. Its parts add up to 10.
     pub accepted_count: AtomicUsize,
     /// Reads fail once `read_count` reaches this.
@@ -39,6 +42,8 @@ pub struct MemoryCluster {
     pub is_partitioned: AtomicBool,
     /// The epoch whose close only a linearizable read adds to the view.
     pub missed_close: Mutex<Option<u32>>,
+    /// The epoch whose `is_incomplete` only a linearizable read sets in the view.
+    pub missed_mark: Mutex<Option<u32>>,
 }
 
 impl MemoryCluster {
@@ -81,10 +86,12 @@ impl MemoryCluster {
             has_status: false.into(),
             causes: Mutex::default(),
             read_count: 0.into(),
+            read_callback: Mutex::new(Box::new(|| ())),
             accepted_count: 10.into(),
             read_limit: usize::MAX.into(),
             is_partitioned: false.into(),
             missed_close: Mutex::default(),
+            missed_mark: Mutex::default(),
         }
     }
 
@@ -102,6 +109,7 @@ impl MemoryCluster {
             is_stopped: false,
             restored_shard_count: None,
             lost_shard_count: 0,
+            result_digests: self.compute_digests(Epoch(epoch)),
             has_metric_counters: false,
         };
         self.update_view(|view| {
@@ -109,6 +117,17 @@ impl MemoryCluster {
             view.current_epoch = view.current_epoch.max(Epoch(epoch));
             view.next_epoch = Epoch(view.current_epoch.0 + 1);
         });
+    }
+
+    fn compute_digests(&self, epoch: Epoch) -> Vec<Option<[u8; 32]>> {
+        let digests = (0..self.shard_count).map(|shard| {
+            let text = format!(
+                "{:?}",
+                self.rows.lock().entry((epoch, ShardId(shard))).or_default()
+            );
+            digest(&SHA256, text.as_bytes()).as_ref().try_into().ok()
+        });
+        digests.collect()
     }
 
     pub fn discard_results(&self, epoch: u32) {
@@ -178,6 +197,7 @@ impl Cluster for MemoryCluster {
         shard: ShardId,
         query: ShardQuery,
     ) -> Result<ShardResponse, ReadError> {
+        self.read_callback.lock()();
         if self.read_count.fetch_add(1, SeqCst) >= self.read_limit.load(SeqCst) {
             return Err(ReadError::Unavailable {
                 epoch,
@@ -251,6 +271,9 @@ impl Cluster for MemoryCluster {
         }
         if let Some(epoch) = self.missed_close.lock().take() {
             self.set_epoch_state(epoch, EpochState::Closed);
+        }
+        if let Some(epoch) = self.missed_mark.lock().take() {
+            self.mark_incomplete(epoch);
         }
         Some(self.get_view())
     }
