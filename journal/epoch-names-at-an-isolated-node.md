@@ -9,7 +9,7 @@
 **Fix.** A node's list of epochs is stale if it reaches no metadata leader or its consensus thread hangs, and by its clock a rollover or a close is due. It then answers 503 for both names,
 and marks `/v1/epochs`. The commands ask the other nodes. Epoch numbers still work, so closed results stay readable without a majority.
 
-A full or failing disk hides the missing leader in the node's health, so such a node does not notice that its list is stale.
+A full or failing disk hides the missing leader in the node's health, so such a node did not notice that its list is stale. [A later fix](last-closed-at-a-resumed-node.md) ended that, and the reliance of `last-closed` on the clock.
 
 **Test.** `node_without_a_leader_resolves_no_epoch_name_after_a_rollover_or_a_close`.
 

@@ -7,14 +7,13 @@
 **Cause.** A node [marks its list of epochs as stale](epoch-names-at-an-isolated-node.md) only once it has noticed that it reaches no leader.
 
 **Fix.** The node resolves `last-closed` and lists the epochs after a linearizable read of the metadata. It does so for `current` while a rollover or a close is due.
-If the read fails while one is due, the list is stale. Concurrent requests share a read, and a node starts at most one per tick.
+If the read fails, the list is stale, whatever the node's clock says: one that is behind hides that a close is due. Concurrent requests share a read, and a node starts at most one per tick.
 
 Unless the next close is in the future by its own clock, a command also asks a second node, and continues at the one with the later close.
 Without that, a second model-run test exported the earlier epoch from an isolated node that ran 0.3.0, and from one whose clock was behind.
 
 **Tests.** `node_that_has_missed_a_close_resolves_last_closed_to_no_earlier_epoch` for the routes, and `fetched_view_has_the_close_that_the_node_has_missed` for the read.
-`last_closed_epoch_is_resolved_if_one_node_has_missed_its_close` covers the commands.
+`last_closed_epoch_is_resolved_if_one_node_has_missed_its_close` covers the commands, and `isolated_node_with_a_clock_behind_does_not_resolve_last_closed` the clock.
 
 **Cost.** These requests take a round trip to the metadata leader and up to 50 ms more, or 2 s at a node that has not noticed a partition.
-A node without a majority still relies on its own clock to tell that no close is due (`known_issue_isolated_node_with_a_clock_behind_resolves_last_closed`).
-Refusing instead would make `last-closed` unavailable in every outage. A command sends one more request while a close is due, or with a token for closed epochs only.
+Without a metadata leader, `last-closed` is unavailable, and a closed epoch must be selected by its number. A command sends one more request while a close is due, or with a token for closed epochs only.

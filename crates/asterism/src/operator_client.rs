@@ -73,11 +73,30 @@ impl OperatorClient {
         }
     }
 
-    /// Returns a stale list only if no node has another within [`RETRY_PERIOD`].
-    pub async fn list_epochs(&self) -> Result<EpochList> {
-        let deadline = Instant::now() + RETRY_PERIOD;
+    /// Sends the next request to a node that reaches the metadata leader. Returns false if none does.
+    pub async fn prefer_confirmed_node(&self) -> Result<bool> {
+        let mut queried_urls = HashSet::new();
         loop {
             let list: EpochList = self.get_json("/v1/epochs", &[]).await?;
+            if !list.is_stale
+                || !queried_urls.insert(self.preferred_url())
+                || queried_urls.len() == self.node_count()
+            {
+                return Ok(!list.is_stale);
+            }
+            self.prefer_next_node();
+        }
+    }
+
+    /// Returns a list that is stale for `selector` only if no node has another within [`RETRY_PERIOD`].
+    pub async fn list_epochs(&self, selector: EpochSelector) -> Result<EpochList> {
+        let deadline = Instant::now() + RETRY_PERIOD;
+        loop {
+            let mut list: EpochList = self.get_json("/v1/epochs", &[]).await?;
+            // The shards of the current epoch are readable without a metadata leader.
+            if let (EpochSelector::Current, Some(last)) = (selector, list.epochs.last()) {
+                list.is_stale &= last.end_ms <= get_unix_ms();
+            }
             if !list.is_stale || deadline <= Instant::now() {
                 return Ok(list);
             }
@@ -86,11 +105,11 @@ impl OperatorClient {
         }
     }
 
-    /// A node of release 0.3.0, or an isolated one whose clock is behind, does not mark `list` as stale.
+    /// A node of release 0.3.0 does not mark `list` as stale.
     /// So a second node is asked unless the next close is in the future. The node with the later close
     /// gets the next request.
     pub async fn confirm_last_close(&self, list: EpochList) -> EpochList {
-        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let now_ms = get_unix_ms();
         let unclosed = (list.epochs.iter()).find(|summary| summary.state != EpochState::Closed);
         if list.is_stale || unclosed.is_some_and(|summary| now_ms < summary.close_ms) {
             return list;
@@ -110,6 +129,11 @@ impl OperatorClient {
     }
 
     pub async fn list_metrics(&self) -> Result<MetricList> {
+        if !self.prefer_confirmed_node().await? {
+            eprintln!(
+                "warning: no node reaches a metadata leader, so the metrics and epochs may be outdated"
+            );
+        }
         self.get_json("/v1/metrics", &[]).await
     }
 
@@ -174,4 +198,8 @@ impl OperatorClient {
     pub fn prefer_next_node(&self) {
         self.nodes.rotate_replica();
     }
+}
+
+fn get_unix_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -12,7 +12,9 @@ use asterism_shard::{MetricCounters, RowPage, ShardCounters, ShardId, ShardQuery
 use futures::future::try_join_all;
 use tokio::time::timeout;
 
-use crate::documents::{EpochDocument, EpochList, EpochSummary, MetricReports, ReportCounts};
+use crate::documents::{
+    EpochDocument, EpochList, EpochSummary, Finality, MetricReports, ReportCounts,
+};
 use crate::error::QueryError;
 
 const METADATA_READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -21,7 +23,7 @@ const METADATA_READ_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct EpochSource {
     cluster: Arc<dyn Cluster>,
-    view: Arc<ClusterView>,
+    pub view: Arc<ClusterView>,
     pub summary: EpochSummary,
     pub shard_count: u16,
     pub restored_shard_count: Option<u16>,
@@ -274,8 +276,7 @@ pub async fn fetch_confirmed_view(cluster: &dyn Cluster) -> Option<Arc<ClusterVi
     view.filter(|view| view.is_ready)
 }
 
-/// Returns the epochs by a linearizable read, and their view. Only a rollover or a close can outdate
-/// the list, so without a majority this node's list is valid until one is due.
+/// Returns the epochs by a linearizable read, and their view. If it fails, they are this node's, and stale.
 pub async fn fetch_epoch_list(
     cluster: &dyn Cluster,
 ) -> Result<(EpochList, Arc<ClusterView>), QueryError> {
@@ -283,12 +284,22 @@ pub async fn fetch_epoch_list(
         Some(view) => (view, true),
         None => (get_ready_view(cluster)?, false),
     };
+    let mut epochs = list_epochs(&view);
+    if !is_confirmed {
+        epochs.iter_mut().for_each(mark_stale);
+    }
     let list = EpochList {
         current_epoch: view.current_epoch,
-        epochs: list_epochs(&view),
-        is_stale: !is_confirmed && is_epoch_change_due(&view),
+        epochs,
+        is_stale: !is_confirmed,
     };
     Ok((list, view))
+}
+
+/// Withdraws the finality of an epoch whose view no metadata leader has confirmed. A loss can be
+/// discovered after the close.
+pub fn mark_stale(summary: &mut EpochSummary) {
+    summary.is_stale |= summary.finality() == Finality::Final;
 }
 
 /// Returns the closed epochs that have not expired, ascending.
@@ -306,6 +317,7 @@ fn summarize_epoch(view: &ClusterView, epoch: Epoch, epoch_view: &EpochView) -> 
         epoch,
         state: epoch_view.state,
         is_incomplete: epoch_view.is_incomplete,
+        is_stale: false,
         start_ms: schedule.start_ms(epoch),
         end_ms: schedule.end_ms(epoch),
         close_ms: schedule.close_ms(epoch),

@@ -151,9 +151,14 @@ pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {
         row_count,
         ..
     } = client.get_json(&format!("/v1/epochs/{epoch}"), &[]).await?;
+    let suffix = if summary.is_stale {
+        ", unconfirmed"
+    } else {
+        ""
+    };
     let row = [
         epoch.to_string(),
-        format_state(summary.state, summary.is_incomplete),
+        format_state(summary.state, summary.is_incomplete) + suffix,
         reports.accepted.to_string(),
         reports.counted.to_string(),
         reports.sealed.to_string(),

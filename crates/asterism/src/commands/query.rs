@@ -87,7 +87,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(histogram) = histogram.filter(|histogram| !histogram.quantiles.is_empty()) {
         print_quantiles(&histogram.quantiles)?;
     }
-    let finality = Finality::new(page.state, page.is_incomplete);
+    let finality = Finality::new(page.state, page.is_incomplete, page.is_stale);
     eprintln!(
         "\n{} of {} published values. The counts of epoch {epoch} are {finality}.",
         rows.iter().filter(|(_, figures)| figures.is_some()).count(),

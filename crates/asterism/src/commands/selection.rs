@@ -52,9 +52,10 @@ impl RowSelection {
 
 pub async fn resolve_epoch(client: &OperatorClient, selector: EpochSelector) -> Result<Epoch> {
     if let EpochSelector::Number(epoch) = selector {
+        client.prefer_confirmed_node().await?;
         return Ok(epoch);
     }
-    let mut list = client.list_epochs().await?;
+    let mut list = client.list_epochs(selector).await?;
     if let EpochSelector::LastClosed = selector {
         list = client.confirm_last_close(list).await;
     }
@@ -73,7 +74,7 @@ mod tests {
     use super::*;
 
     /// Returns the URL of a mock node. Epochs 0 to 2 are due to close.
-    fn serve_epoch_list(closed_count: u32) -> String {
+    fn serve_epoch_list(closed_count: u32, is_stale: bool) -> String {
         let epochs = (0..=3).map(|epoch| EpochSummary {
             epoch: Epoch(epoch),
             state: match epoch < closed_count {
@@ -81,14 +82,15 @@ mod tests {
                 false => EpochState::Grace,
             },
             is_incomplete: false,
+            is_stale: false,
             start_ms: 0,
-            end_ms: 0,
+            end_ms: if epoch < 3 { 0 } else { u64::MAX },
             close_ms: if epoch < 3 { 0 } else { u64::MAX },
         });
         let list = EpochList {
             current_epoch: Epoch(3),
             epochs: epochs.collect(),
-            is_stale: false,
+            is_stale,
         };
         let body = serde_json::to_string(&list).unwrap();
         let response = format!("HTTP/1.0 200 OK\r\n\r\n{body}");
@@ -106,9 +108,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn numbered_epoch_is_read_at_a_stale_node_only_if_all_are_stale() {
+        for stale_flags in [[true, false], [false, true], [true, true]] {
+            let urls = stale_flags.map(|is_stale| serve_epoch_list(3, is_stale));
+            let cluster = ClusterFile {
+                operator_urls: urls.to_vec(),
+                ..ClusterFile::default()
+            };
+            let client = OperatorClient::new(cluster).unwrap();
+            let epoch = resolve_epoch(&client, EpochSelector::Number(Epoch(1))).await;
+            assert_eq!(epoch.unwrap(), Epoch(1));
+            if let Some(index) = stale_flags.iter().position(|is_stale| !is_stale) {
+                assert_eq!(client.preferred_url(), urls[index]);
+            }
+            let epoch = resolve_epoch(&client, EpochSelector::Current).await;
+            assert_eq!(epoch.unwrap(), Epoch(3));
+        }
+    }
+
+    #[tokio::test]
     async fn last_closed_epoch_is_resolved_if_one_node_has_missed_its_close() {
         for closed_counts in [[2, 3], [0, 3], [3, 2]] {
-            let urls = closed_counts.map(serve_epoch_list);
+            let urls = closed_counts.map(|count| serve_epoch_list(count, false));
             let cluster = ClusterFile {
                 operator_urls: urls.to_vec(),
                 ..ClusterFile::default()

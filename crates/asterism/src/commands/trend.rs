@@ -45,15 +45,20 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if values.is_empty() {
         values = arguments.select_common_values(&client, epoch).await?;
     }
-    let mut trend = Trend::default();
+    let (mut trend, mut restart_count) = (Trend::default(), 0);
     // Several long values would exceed the limit on a request's size.
-    for value in values {
+    while let Some(value) = values.get(trend.values.len()) {
         let mut query = arguments.build_query();
         query.extend([
             ("epoch_count", arguments.epoch_count.to_string()),
-            ("value", value),
+            ("value", value.clone()),
         ]);
-        append_trend(&mut trend, client.get_json(&path, &query).await?)?;
+        match append_trend(&mut trend, client.get_json(&path, &query).await?) {
+            Err(_) if restart_count < MAX_RESTART_COUNT => {
+                (trend, restart_count) = (Trend::default(), restart_count + 1);
+            }
+            result => result?,
+        }
     }
     if arguments.json {
         return print_json(&trend);
@@ -98,17 +103,17 @@ impl Arguments {
     }
 }
 
-/// Adds the values of `other`. Each point keeps its earlier state, which is true of all its counts.
+/// Adds the values of `other`. Fails if an epoch's state differs, because all values share it.
 fn append_trend(trend: &mut Trend, other: Trend) -> Result<()> {
     if trend.values.is_empty() {
         *trend = other;
         return Ok(());
     }
     let list_epochs =
-        |trend: &Trend| Vec::from_iter(trend.points.iter().map(|point| point.summary.epoch));
+        |trend: &Trend| Vec::from_iter(trend.points.iter().map(|point| point.summary));
     ensure!(
         list_epochs(trend) == list_epochs(&other),
-        "the list of epochs changed during the query; repeat the command"
+        "the epochs or their states changed during the query; repeat the command"
     );
     trend.values.extend(other.values);
     for (point, other) in trend.points.iter_mut().zip(other.points) {
@@ -151,4 +156,34 @@ fn print_trend(trend: &Trend) -> Result<()> {
         false => eprintln!("{SHARE_DEFINITION}"),
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn create_trend(state: &str, is_incomplete: bool) -> Trend {
+        let point = json!({
+            "epoch": 0, "state": state, "is_incomplete": is_incomplete,
+            "start_ms": 0, "end_ms": 0, "close_ms": 0, "counts": [null],
+        });
+        serde_json::from_value(json!({"values": ["a"], "points": [point]})).unwrap()
+    }
+
+    #[test]
+    fn responses_with_different_epoch_states_are_not_merged() {
+        for (state, is_incomplete, expected) in [
+            ("closed", false, true),
+            ("closed", true, false),
+            ("closing", false, false),
+        ] {
+            let (mut trend, other) = (
+                create_trend("closed", false),
+                create_trend(state, is_incomplete),
+            );
+            assert_eq!(append_trend(&mut trend, other).is_ok(), expected);
+        }
+    }
 }

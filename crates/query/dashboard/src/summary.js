@@ -65,6 +65,7 @@ export function updateHeader(view, page) {
     ...view.epoch,
     state: (page ?? view.epoch).state,
     is_incomplete: view.epoch.is_incomplete || !!page?.is_incomplete,
+    is_stale: (page ?? view.epoch).is_stale,
   });
   const isRetired = view.metric.lastEpoch !== undefined;
   const { description, owner, expires_ms } = view.metric.annotations ?? {};
@@ -247,11 +248,17 @@ function updateMetricTotals({ metric }, { metric_reports: reports, is_incomplete
 }
 
 /** @param {EpochSummary} epoch */
-function describeFinality({ state, is_incomplete, start_ms, end_ms, close_ms }) {
+function describeFinality({ state, is_incomplete, is_stale, start_ms, end_ms, close_ms }) {
   if (is_incomplete) {
     return {
       badge: renderBadge("bad", "Incomplete"),
       note: "Acknowledged reports may have been lost, so counts may be too low and values missing.",
+    };
+  }
+  if (state === "closed" && is_stale) {
+    return {
+      badge: renderBadge("warning", "Unconfirmed"),
+      note: "This node reaches no metadata leader, so the epoch may have been marked incomplete.",
     };
   }
   if (state === "closed") {

@@ -110,6 +110,12 @@ export async function refreshTrend({ view, trendValues }, signal) {
     for (const point of trend.points) {
       const other = points.find(({ epoch }) => epoch === point.epoch);
       point.counts.push(other?.counts[0] ?? null);
+      // The point gets the weakest state of the responses, which holds for all of its counts.
+      if (!other || other.is_incomplete || other.state !== point.state)
+        Object.assign(point, { absence: "unknown", unpublished_share: null });
+      if (other && other.state !== "closed") point.state = other.state;
+      point.is_incomplete ||= other?.is_incomplete ?? false;
+      point.is_stale ||= other?.is_stale;
       point.is_lower_bound ||= other?.is_lower_bound ?? false;
       if (other?.is_unavailable)
         Object.assign(point, { is_unavailable: true, absence: "unknown", unpublished_share: null });
@@ -208,6 +214,7 @@ function findSelectedIndex(points) {
 function renderEpochStepper(points, selectedIndex) {
   const point = points[selectedIndex];
   let finality = point.state === "closed" ? "" : ", provisional";
+  if (point.is_stale) finality = ", unconfirmed";
   if (point.is_incomplete) finality = ", incomplete";
   /**
    * `aria-disabled` keeps the focus on the button at either end.

@@ -17,6 +17,7 @@
  * @property {number} epoch
  * @property {EpochState} state
  * @property {boolean} is_incomplete
+ * @property {boolean} [is_stale]
  * @property {number} start_ms
  * @property {number} end_ms
  * @property {number} close_ms
@@ -34,6 +35,7 @@
  * @typedef {object} ValuesPage
  * @property {EpochState} state
  * @property {boolean} is_incomplete
+ * @property {boolean} [is_stale]
  * @property {string} attribute
  * @property {Figures | null} parent
  * @property {Absence} parent_absence

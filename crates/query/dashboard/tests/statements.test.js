@@ -110,6 +110,24 @@ describe("the statements of the explore page", () => {
     await expectMatch(page, "#trend > .note", /Cannot be read now: epoch 0\./);
   });
 
+  test("a trend of several responses has their weakest state", async (context) => {
+    // Values of this length get one request each.
+    const [first, second] = ["a", "b"].map((letter) => letter.repeat(2100));
+    const edit = ({ values, points }) => {
+      const mark = values[0] === second && { ...markIncomplete(), absence: "unknown" };
+      return { points: [{ ...points[0], state: "closed", ...mark }] };
+    };
+    const fragment = `metric=app&trend=${first}&trend=${second}`;
+    const page = await openEditedPage(context, fragment, "trend", edit);
+    await expectMatch(page, "#trend output", /Epoch 0, incomplete/);
+  });
+
+  test("a closed epoch at a stale node is not called final", async (context) => {
+    const edit = () => ({ state: "closed", is_stale: true });
+    const page = await openEditedPage(context, "metric=app", "breakdown", edit);
+    await expectTexts(page, BADGE, ["Unconfirmed"]);
+  });
+
   test("the tooltips of a private metric are estimates with their error", async (context) => {
     const page = await openPage(context, cluster, "metric=private_tabs");
     const estimate = /: [\d,]+ ±\d+ clients$/;

@@ -20,7 +20,7 @@ pub struct EpochList {
     pub current_epoch: Epoch,
     /// The epochs that have started and have not expired, ascending.
     pub epochs: Vec<EpochSummary>,
-    /// The node reaches no metadata leader, and may have missed a rollover or a close.
+    /// The node reaches no metadata leader, and may have missed a rollover, a close or a mark.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_stale: bool,
 }
@@ -76,6 +76,10 @@ pub struct EpochSummary {
     pub state: EpochState,
     /// True if acknowledged reports may be missing.
     pub is_incomplete: bool,
+    /// The epoch is closed and complete in the metadata of a node that reaches no metadata leader.
+    /// It may have been marked incomplete since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stale: bool,
     /// Unix time of its start.
     pub start_ms: u64,
     /// Unix time of its end.
@@ -87,7 +91,7 @@ pub struct EpochSummary {
 impl EpochSummary {
     /// Returns the finality of the epoch's counts.
     pub fn finality(&self) -> Finality {
-        Finality::new(self.state, self.is_incomplete)
+        Finality::new(self.state, self.is_incomplete, self.is_stale)
     }
 }
 
@@ -98,15 +102,18 @@ pub enum Finality {
     Provisional,
     /// The epoch is closed.
     Final,
+    /// The epoch is closed, but the node cannot confirm that it is still complete.
+    Unconfirmed,
     /// Acknowledged reports may be missing.
     Incomplete,
 }
 
 impl Finality {
     /// Returns the finality of an epoch in `state`.
-    pub fn new(state: EpochState, is_incomplete: bool) -> Self {
+    pub fn new(state: EpochState, is_incomplete: bool, is_stale: bool) -> Self {
         match state {
             _ if is_incomplete => Self::Incomplete,
+            EpochState::Closed if is_stale => Self::Unconfirmed,
             EpochState::Closed => Self::Final,
             _ => Self::Provisional,
         }
@@ -118,6 +125,7 @@ impl fmt::Display for Finality {
         formatter.pad(match self {
             Self::Provisional => "provisional",
             Self::Final => "final",
+            Self::Unconfirmed => "unconfirmed",
             Self::Incomplete => "incomplete",
         })
     }

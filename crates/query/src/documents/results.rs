@@ -94,6 +94,9 @@ pub struct ValuesPage {
     pub state: EpochState,
     /// True if acknowledged reports may be missing.
     pub is_incomplete: bool,
+    /// [`EpochSummary::is_stale`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stale: bool,
     /// The attribute whose values are listed.
     pub attribute: String,
     /// The values of the leading attributes.

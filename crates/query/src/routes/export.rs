@@ -46,7 +46,7 @@ pub async fn get_export(
     let prefix = breakdown_query
         .as_ref()
         .map_or(&options.prefix, |(selection, _)| &selection.prefix);
-    validate_prefix(&services, &source, prefix).await?;
+    validate_prefix(&services, &source, &scope, prefix).await?;
     let summary = source.epoch.summary;
     if summary.is_incomplete && !allows_incomplete {
         let detail = format!(

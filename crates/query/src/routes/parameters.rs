@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use asterism_cluster_api::Unavailable;
+use asterism_cluster_api::{EpochState, Unavailable};
 use asterism_http::{Problem, StatusCode, read_body};
 use asterism_protocol::Attribute;
 use asterism_shard::row_key;
@@ -21,7 +21,7 @@ use crate::error::QueryError;
 use crate::scan::sum_rows;
 use crate::source::{
     EpochSource, MetricSource, fetch_confirmed_view, fetch_epoch_list, get_ready_view,
-    is_epoch_change_due, may_lack_epoch,
+    is_epoch_change_due, list_epochs, mark_stale, may_lack_epoch,
 };
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -30,27 +30,50 @@ pub fn build_bad_request(detail: impl Into<String>) -> Problem {
     Problem::new(StatusCode::BAD_REQUEST, detail)
 }
 
-/// Like [`validate_value`], but accepts a published value, which modified clients can make any text.
+/// Like [`validate_value`], but accepts a value that is published in any epoch that `scope` permits.
+/// Modified clients can publish any text.
 pub async fn validate_prefix(
     services: &Services,
     source: &MetricSource,
+    scope: &TokenScope,
     prefix: &[String],
 ) -> Result<(), Problem> {
     for (index, value) in prefix.iter().enumerate() {
         if let Err(problem) = validate_value("prefix", &source.metric().attributes()[index], value)
+            && !is_published(services, source, scope, &prefix[..=index]).await?
         {
-            let keys =
-                row_key::build_descendant_range(source.metric_index, index + 1, &prefix[..=index]);
-            let epoch = source.epoch.clone();
-            let scan = services
-                .rankings
-                .scan_pool
-                .spawn_scan(move || sum_rows(&epoch, keys))
-                .await?;
-            scan.await.map_err(QueryError::from)??.ok_or(problem)?;
+            return Err(problem);
         }
     }
     Ok(())
+}
+
+/// Searches the epoch of `source`, then the other readable ones from the latest.
+async fn is_published(
+    services: &Services,
+    source: &MetricSource,
+    scope: &TokenScope,
+    prefix: &[String],
+) -> Result<bool, QueryError> {
+    let has_row = |epoch| async move {
+        let epoch = EpochSource::open(&services.cluster, epoch)?;
+        let keys = row_key::build_descendant_range(source.metric_index, prefix.len(), prefix);
+        let scan = (services.rankings.scan_pool).spawn_scan(move || sum_rows(&epoch, keys));
+        Ok::<_, QueryError>(scan.await?.await??.is_some())
+    };
+    let own_epoch = source.epoch.summary.epoch;
+    if has_row(own_epoch).await? {
+        return Ok(true);
+    }
+    for summary in list_epochs(&services.cluster.get_view()).into_iter().rev() {
+        if summary.epoch != own_epoch
+            && scope.permits_state(summary.state)
+            && has_row(summary.epoch).await.unwrap_or(false)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A numeric attribute's values are bucket labels, so any other text would look like an unpublished value.
@@ -193,9 +216,16 @@ impl FromRequestParts<Arc<Services>> for MetricSource {
             Segments::from_request_parts(parts, services).await?;
         // This check comes first, so that the status does not disclose whether the metric exists.
         get_scope(parts).check_metric(&name)?;
-        Ok(open_epoch(services, &epoch, get_scope(parts))
-            .await?
-            .select_metric(&name)?)
+        let source = open_epoch(services, &epoch, get_scope(parts)).await?;
+        let result = source.select_metric(&name);
+        if result.is_err() {
+            let view = fetch_confirmed_view(services.cluster.as_ref()).await;
+            let view = view.ok_or(QueryError::from(Unavailable::NoQuorum))?;
+            let source = EpochSource::open_in_view(&services.cluster, view, source.summary.epoch)?;
+            get_scope(parts).check_epoch(&source.summary)?;
+            return Ok(source.select_metric(&name)?);
+        }
+        Ok(result?)
     }
 }
 
@@ -226,10 +256,20 @@ async fn open_epoch(
     let selector: EpochSelector = (segment.parse())
         .map_err(|error| build_bad_request(format!("epoch is {segment:?}, {error}")))?;
     let view = get_ready_view(services.cluster.as_ref())?;
+    let is_final = |epoch| {
+        (view.epochs.get(&epoch))
+            .is_some_and(|view| view.state == EpochState::Closed && !view.is_incomplete)
+    };
+    let mut is_stale = false;
     let (epoch, view) = match selector {
         EpochSelector::Number(epoch) if may_lack_epoch(&view, epoch) => {
             let view = fetch_confirmed_view(services.cluster.as_ref()).await;
             (epoch, view.ok_or(QueryError::from(Unavailable::NoQuorum))?)
+        }
+        EpochSelector::Number(epoch) if is_final(epoch) => {
+            let confirmed_view = fetch_confirmed_view(services.cluster.as_ref()).await;
+            is_stale = confirmed_view.is_none();
+            (epoch, confirmed_view.unwrap_or(view))
         }
         EpochSelector::Number(epoch) => (epoch, view),
         EpochSelector::Current if !is_epoch_change_due(&view) => (view.current_epoch, view),
@@ -242,7 +282,10 @@ async fn open_epoch(
             (epoch, view)
         }
     };
-    let source = EpochSource::open_in_view(&services.cluster, view, epoch)?;
+    let mut source = EpochSource::open_in_view(&services.cluster, view, epoch)?;
+    if is_stale {
+        mark_stale(&mut source.summary);
+    }
     scope.check_epoch(&source.summary)?;
     Ok(source)
 }

@@ -12,11 +12,11 @@ use super::parameters::{Parameters, build_bad_request, validate_prefix, validate
 use super::values::{take_max_age, take_selection};
 use super::{ServiceState, Services};
 use crate::TokenScope;
-use crate::documents::{Absence, Trend, TrendFigures, TrendPoint};
+use crate::documents::{Absence, Finality, Trend, TrendFigures, TrendPoint};
 use crate::error::QueryError;
 use crate::figures::compute_change;
 use crate::ranking::{Freshness, Selection};
-use crate::source::{EpochSource, MetricSource};
+use crate::source::{EpochSource, MetricSource, fetch_confirmed_view, mark_stale};
 
 const DEFAULT_TREND_EPOCH_COUNT: usize = 12;
 const MAX_TREND_EPOCH_COUNT: usize = 104;
@@ -38,21 +38,30 @@ pub async fn get_trend(
     let values = parameters.take_list("value");
     let allows_unavailable = parameters.take_value("allow_unavailable")?.unwrap_or(false);
     parameters.refuse_remaining()?;
-    validate_prefix(&services, &source, &selection.prefix).await?;
+    validate_prefix(&services, &source, &scope, &selection.prefix).await?;
     if !(1..=MAX_TREND_VALUE_COUNT).contains(&values.len()) {
         return Err(build_bad_request(format!(
             "parameter value has {} values, expected 1 to {MAX_TREND_VALUE_COUNT}",
             values.len()
         )));
     }
-    let view = services.cluster.get_view();
+    let confirmed_view = match source.epoch.summary.finality() {
+        Finality::Final => Some(source.epoch.view.clone()),
+        Finality::Unconfirmed => None,
+        _ => fetch_confirmed_view(&*services.cluster).await,
+    };
+    let is_stale = confirmed_view.is_none();
+    let view = confirmed_view.as_ref().unwrap_or(&source.epoch.view);
     let (services, scope, selection, names) = (&services, &scope, &selection, &values);
     let metric_index = source.metric_index;
     let read_point = |epoch| async move {
-        let source = MetricSource {
-            epoch: EpochSource::open(&services.cluster, epoch)?,
+        let mut source = MetricSource {
+            epoch: EpochSource::open_in_view(&services.cluster, view.clone(), epoch)?,
             metric_index,
         };
+        if is_stale {
+            mark_stale(&mut source.epoch.summary);
+        }
         match read_trend_point(services, scope, &source, selection, names, max_age).await {
             Err(QueryError::Read(ReadError::Unavailable { .. })) if allows_unavailable => {
                 Ok(TrendPoint {

@@ -88,7 +88,8 @@ async fn read_page(
             .map(|cursor| cursor.snapshot_version),
     };
     parameters.refuse_remaining()?;
-    validate_prefix(services, &request.source, &request.selection.prefix).await?;
+    let prefix = &request.selection.prefix;
+    validate_prefix(services, &request.source, &request.scope, prefix).await?;
     if let Some(cursor) = &request.cursor
         && cursor.query_digest != Cursor::digest_query(&request.source, &request.selection)
     {
@@ -147,6 +148,7 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         histogram,
         state: snapshot.summary.state,
         is_incomplete: snapshot.summary.is_incomplete,
+        is_stale: source.epoch.summary.is_stale,
         attribute: attribute.name.clone(),
         distinct_clients: (context.compute_client_bounds(snapshot.ranking.total))
             .filter(|_| selection.prefix.is_empty()),

@@ -382,8 +382,46 @@ async fn node_that_has_missed_a_close_resolves_last_closed_to_no_earlier_epoch()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the node resolves last-closed")]
-async fn known_issue_isolated_node_with_a_clock_behind_resolves_last_closed() {
+async fn node_that_may_have_missed_a_mark_labels_no_count_as_final() {
+    let fixture = Fixture::start().await;
+    let cluster = &fixture.cluster;
+    cluster.add_row(5, 0, &["a"], (50, 50));
+    let export_path = "/v1/epochs/5/metrics/usage/export?labels=true&allow_incomplete=true";
+    let markers = [r#""is_stale":true"#, r#""is_incomplete":true"#];
+    for (path, [stale_marker, incomplete_marker]) in [
+        (
+            export_path,
+            [r#""counts":"unconfirmed""#, r#""counts":"incomplete""#],
+        ),
+        ("/v1/epochs/5", markers),
+        ("/v1/epochs/5/metrics/usage", markers),
+        ("/v1/epochs/5/metrics/usage/values", markers),
+        ("/v1/epochs/5/metrics/usage/trend?value=a", markers),
+        ("/v1/epochs/7/metrics/usage/trend?value=a", markers),
+    ] {
+        cluster.set_epoch_state(5, EpochState::Closed);
+        assert!(
+            !fixture.get_text(path).await.contains(stale_marker),
+            "{path}"
+        );
+
+        *cluster.missed_mark.lock() = Some(5);
+        cluster.update_view(|view| view.health.operator_fault = Some(NodeFault::NoLeader(None)));
+        assert!(
+            fixture.get_text(path).await.contains(stale_marker),
+            "{path}"
+        );
+
+        cluster.update_view(|view| view.health.operator_fault = None);
+        assert!(
+            fixture.get_text(path).await.contains(incomplete_marker),
+            "{path}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn isolated_node_with_a_clock_behind_does_not_resolve_last_closed() {
     let fixture = Fixture::start().await;
     let cluster = &fixture.cluster;
     cluster.set_epoch_state(EPOCH - 2, EpochState::Closed);
@@ -410,7 +448,7 @@ async fn node_without_a_leader_resolves_no_epoch_name_after_a_rollover_or_a_clos
         .set_epoch_state(EPOCH - 2, EpochState::Closed);
     let now_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let no_leader = Some(NodeFault::NoLeader(None));
-    for (fault, elapsed_days, previous_state, expected_status) in [
+    for (fault, elapsed_days, previous_state, current_status) in [
         (no_leader, 0, EpochState::Grace, 200),
         (no_leader, 3, EpochState::Grace, 503),
         (no_leader, 3, EpochState::Closed, 200),
@@ -425,7 +463,11 @@ async fn node_without_a_leader_resolves_no_epoch_name_after_a_rollover_or_a_clos
                 ..EpochSchedule::default()
             };
         });
-        for name in ["current", "last-closed"] {
+        let last_closed_status = fault.map_or(200, |_| 503);
+        for (name, expected_status) in [
+            ("current", current_status),
+            ("last-closed", last_closed_status),
+        ] {
             let response = fixture.send_get(&format!("/v1/epochs/{name}")).await;
             assert_eq!(
                 response.status(),
@@ -435,7 +477,7 @@ async fn node_without_a_leader_resolves_no_epoch_name_after_a_rollover_or_a_clos
         }
         fixture.get_text(&format!("/v1/epochs/{}", EPOCH - 2)).await;
         let list: Value = fixture.get_json("/v1/epochs").await;
-        assert_eq!(list["is_stale"] == true, expected_status == 503);
+        assert_eq!(list["is_stale"] == true, fault.is_some());
     }
 }
 
@@ -459,5 +501,15 @@ async fn node_without_a_leader_denies_no_epoch_that_has_started() {
         });
         let response = fixture.send_get(&format!("/v1/epochs/{epoch}")).await;
         assert_eq!(response.status(), expected_status, "epoch {epoch}");
+    }
+}
+
+#[tokio::test]
+async fn node_without_a_leader_denies_no_metric() {
+    let fixture = Fixture::start().await;
+    for (fault, expected_status) in [(None, 404), (Some(NodeFault::NoLeader(None)), 503)] {
+        (fixture.cluster).update_view(|view| view.health.operator_fault = fault);
+        let response = fixture.send_get("/v1/epochs/7/metrics/added/values").await;
+        assert_eq!(response.status(), expected_status);
     }
 }

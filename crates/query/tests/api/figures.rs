@@ -496,8 +496,7 @@ async fn totals_of_an_incomplete_epoch_add_up_once_it_is_closed() {
     }
 }
 
-#[tokio::test]
-async fn number_in_place_of_a_bucket_label_is_refused() {
+async fn start_with_numeric_metric() -> Fixture {
     let fixture = Fixture::start().await;
     let mut attribute = Attribute::new("tabs", 30);
     attribute.buckets = Some(Buckets {
@@ -508,6 +507,28 @@ async fn number_in_place_of_a_bucket_label_is_refused() {
     });
     let metric = Metric::new("usage", 50, vec![attribute, Attribute::new("version", 30)]).unwrap();
     fixture.cluster.update_view(|view| view.metrics[0] = metric);
+    fixture
+}
+
+#[tokio::test]
+async fn prefix_that_any_epoch_has_published_is_accepted() {
+    let fixture = start_with_numeric_metric().await;
+    for values in [&["other"][..], &["other", "1"]] {
+        fixture.cluster.add_row(6, 0, values, (60, 60));
+    }
+    fixture.cluster.set_epoch_state(6, EpochState::Closed);
+    let trend = get_document(&fixture, "trend?prefix=other&value=1").await;
+    assert_eq!(trend["points"][0]["counts"][0]["clients"], 60);
+    // `asterism trend` selects its default values with this request.
+    assert_eq!(
+        get_document(&fixture, "values?prefix=other").await["value_count"],
+        0
+    );
+}
+
+#[tokio::test]
+async fn number_in_place_of_a_bucket_label_is_refused() {
+    let fixture = start_with_numeric_metric().await;
     fixture.cluster.add_row(EPOCH, 0, &["published"], (60, 60));
     for route in ["trend?value=44", "values?prefix=44", "export?prefix=44"] {
         let response = fixture.send_get(&format!("{METRIC_PATH}/{route}")).await;
