@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 
 use asterism_cluster_api::EpochState;
-use asterism_protocol::{Estimate, Mode};
+use asterism_protocol::{Estimate, Mode, SAMPLING_RATE};
 
 use crate::documents::{Absence, ClientBounds, Counts, Figures, Interval};
 use crate::ranking::RowSum;
@@ -13,6 +13,9 @@ use crate::source::MetricSource;
 
 /// The normal quantile of a two-sided 95% interval.
 const Z_SCORE: f64 = 1.96;
+const TAIL_PROBABILITY: f64 = 0.025;
+/// The threshold has no effect on a sample that is this many standard deviations above it.
+const MAX_TRUNCATION_Z_SCORE: u64 = 6;
 
 /// What the values at one depth under one prefix have in common.
 #[derive(Clone)]
@@ -81,6 +84,7 @@ impl FigureContext {
 
     /// Allows for any number of further reports with the prefix.
     pub fn remove_parent_bound(&mut self) {
+        self.is_lower_bound |= self.is_summed;
         if let Some(parent) = &mut self.parent_reports {
             parent.max = f64::INFINITY;
         }
@@ -169,17 +173,57 @@ impl FigureContext {
 }
 
 /// Returns the relative change of the distinct clients, widened by the sampling error of estimates.
-pub fn compute_change(old: Figures, new: Figures) -> Interval<Option<f64>> {
-    let estimates = [old.estimate, new.estimate].into_iter().flatten();
-    let log_variance: f64 = estimates
-        .map(|estimate| {
-            (estimate.standard_error as f64 / estimate.estimated_clients as f64).powi(2)
-        })
-        .sum();
-    let error_factor = (Z_SCORE * log_variance.sqrt()).exp();
+pub fn compute_change(old: Figures, new: Figures, threshold: u16) -> Interval<Option<f64>> {
+    let [old_error, new_error] = [old, new].map(|figures| compute_log_error(figures, threshold));
+    let min_factor = (-new_error.min.hypot(old_error.max)).exp();
+    let max_factor = new_error.max.hypot(old_error.min).exp();
     let (old, new) = (old.get_client_bounds(), new.get_client_bounds());
     Interval {
-        min: (old.max).map(|old_max| new.min as f64 / old_max as f64 / error_factor - 1.0),
-        max: (new.max).map(|new_max| new_max as f64 / old.min as f64 * error_factor - 1.0),
+        min: (old.max).map(|old_max| new.min as f64 / old_max as f64 * min_factor - 1.0),
+        max: (new.max).map(|new_max| new_max as f64 / old.min as f64 * max_factor - 1.0),
     }
+}
+
+/// Returns the 95% interval of ln(true count / estimate), which is 0 without an estimate.
+///
+/// A sample is published only if it reaches `threshold`, so one near it may be an unusually large
+/// sample of few clients. Its lower bound is therefore that of the truncated binomial distribution.
+fn compute_log_error(figures: Figures, threshold: u16) -> Interval {
+    let Some(estimate) = figures.estimate else {
+        return Interval::default();
+    };
+    let (sample_count, threshold) = (figures.counts.clients, u64::from(threshold));
+    let estimated_count = estimate.estimated_clients as f64;
+    let max = Z_SCORE * estimate.standard_error as f64 / estimated_count;
+    if sample_count > threshold + MAX_TRUNCATION_Z_SCORE * sample_count.isqrt() {
+        return Interval { min: -max, max };
+    }
+    let (mut low, mut high) = (sample_count, estimate.estimated_clients);
+    while low < high {
+        let middle = low.midpoint(high);
+        match compute_tail_probability(middle, sample_count, threshold) < TAIL_PROBABILITY {
+            true => low = middle + 1,
+            false => high = middle,
+        }
+    }
+    let min = (low as f64 / estimated_count).ln().min(-max);
+    Interval { min, max }
+}
+
+/// Returns the probability that a sample of `client_count` clients has at least `sample_count`,
+/// given that it has at least `threshold`.
+fn compute_tail_probability(client_count: u64, sample_count: u64, threshold: u64) -> f64 {
+    let (mut weight, mut tail_weight, mut total_weight) = (1.0, 0.0, 0.0);
+    for count in threshold..=client_count {
+        total_weight += weight;
+        if count >= sample_count {
+            tail_weight += weight;
+        }
+        weight *= (client_count - count) as f64 / (count + 1) as f64;
+        weight *= SAMPLING_RATE / (1.0 - SAMPLING_RATE);
+        if weight < total_weight * f64::EPSILON {
+            break;
+        }
+    }
+    tail_weight / total_weight
 }

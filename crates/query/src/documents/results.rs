@@ -112,14 +112,14 @@ pub struct ValuesPage {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub distinct_clients: Option<ClientBounds>,
     /// `parent` minus `revealed`. Its `clients` is a lower bound, and 0 only if its `reports` is.
-    /// `None` without a parent, and in an incomplete epoch.
+    /// `None` without a parent, in an incomplete epoch, and while the parent may lag its children.
     pub sealed: Option<Counts>,
     /// `revealed.reports` as a fraction of the reports with `prefix`. `None` if `prefix` is not
     /// published, if there is no report, or in an incomplete epoch. A lower bound if it is below
     /// `max_coverage`.
     pub coverage: Option<f64>,
-    /// The upper bound of `coverage`. They differ only for an empty `prefix` without
-    /// `metric_reports`.
+    /// The upper bound of `coverage`. They differ for an empty `prefix` without
+    /// `metric_reports`, and while the parent may lag its children.
     #[serde(default)]
     pub max_coverage: Option<f64>,
     /// `MetricDocument::reports` if `prefix` is empty.

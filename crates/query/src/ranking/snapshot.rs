@@ -127,7 +127,7 @@ impl Snapshot {
 
     /// Returns the parent minus the ranking, unless either may lack reports.
     pub fn compute_sealed_remainder(&self) -> Option<Counts> {
-        let parent = self.context.compute_coverage().and(self.parent)?.counts;
+        let parent = self.context.get_max_report_count().and(self.parent)?.counts;
         let revealed = self.ranking.total.counts;
         let reports = parent.reports.saturating_sub(revealed.reports);
         // A client with several values counts in several rows, so the difference of `clients` can

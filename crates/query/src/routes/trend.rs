@@ -99,7 +99,7 @@ pub async fn get_trend(
             validate_value("value", attribute, value)?;
         }
     }
-    add_changes(&mut points);
+    add_changes(&mut points, source.metric().threshold());
     Ok(Json(Trend {
         values,
         points,
@@ -141,12 +141,12 @@ async fn read_trend_point(
 }
 
 /// Compares only closed epochs, because the counts of the others still increase.
-fn add_changes(points: &mut [TrendPoint]) {
+fn add_changes(points: &mut [TrendPoint], threshold: u16) {
     let mut previous_counts: &[Option<TrendFigures>] = &[];
     for point in (points.iter_mut()).filter(|point| point.summary.state == EpochState::Closed) {
         for pair in previous_counts.iter().zip(&mut point.counts) {
             if let (Some(old), Some(new)) = pair {
-                new.change = compute_change(old.figures, new.figures);
+                new.change = compute_change(old.figures, new.figures, threshold);
             }
         }
         previous_counts = &point.counts;

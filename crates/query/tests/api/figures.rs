@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 
 use asterism_cluster_api::EpochState;
-use asterism_protocol::{Attribute, Buckets, Epoch, Metric, Mode, Scale};
+use asterism_protocol::{Attribute, Buckets, Epoch, Metric, Mode, SAMPLING_RATE, Scale};
 use asterism_shard::{DeltaProgress, MetricCounters};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -110,6 +110,71 @@ async fn change_of_a_private_count_allows_for_the_sampling_error() {
     assert!(contains_number(get_change(3), 1.0) && !contains_number(get_change(3), 0.5));
 }
 
+/// Returns 50 evenly spaced quantiles of the sampled count, given that it reaches the threshold of 50.
+fn list_published_quantiles(client_count: u64) -> Vec<u64> {
+    let (mut weight, mut sums) = (1.0, vec![1.0]);
+    for count in 50..client_count {
+        weight *= (client_count - count) as f64 / (count + 1) as f64;
+        weight *= SAMPLING_RATE / (1.0 - SAMPLING_RATE);
+        sums.push(sums[sums.len() - 1] + weight);
+    }
+    let limits = (0..50).map(|index| (f64::from(index) + 0.5) / 50.0 * sums[sums.len() - 1]);
+    Vec::from_iter(limits.map(|limit| 50 + sums.partition_point(|&sum| sum < limit) as u64))
+}
+
+#[tokio::test]
+async fn change_of_a_private_count_keeps_its_confidence_near_the_threshold() {
+    let cases = [
+        (300, 2000),
+        (400, 2000),
+        (2000, 400),
+        (480, 1000),
+        (300, 480),
+        (480, 480),
+        (700, 900),
+        (2000, 3000),
+    ];
+    let coverages = cases.map(async |(old_count, new_count)| {
+        let fixture = start_with_private_metric().await;
+        let [old_samples, new_samples] = [old_count, new_count].map(list_published_quantiles);
+        // Each value has one old sample, and each pair of epochs has one new sample.
+        for (epoch, &new) in (0..).step_by(2).zip(&new_samples) {
+            for (index, &old) in old_samples.iter().enumerate() {
+                let values = ["a", "a", &index.to_string()];
+                fixture.cluster.add_row(epoch, 0, &values, (old, old));
+                fixture.cluster.add_row(epoch + 1, 0, &values, (new, new));
+            }
+        }
+        for epoch in 0..100 {
+            fixture.cluster.set_epoch_state(epoch, EpochState::Closed);
+        }
+        let expected = new_count as f64 / old_count as f64 - 1.0;
+        let mut match_count = 0;
+        for index in 0..50 {
+            let path = "/v1/epochs/99/metrics/usage/trend?prefix=a&prefix=a&epoch_count=100";
+            let trend: Value = fixture.get_json(&format!("{path}&value={index}")).await;
+            let points = trend["points"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .skip(1)
+                .step_by(2);
+            let changes = points.map(|point| &point["counts"][0]["change"]);
+            match_count += changes
+                .filter(|change| contains_number(change, expected))
+                .count();
+        }
+        match_count as f64 / 2500.0
+    });
+    let coverages = futures::future::join_all(coverages).await;
+    println!("cases={cases:?} coverages={coverages:?}");
+    assert!(coverages.iter().all(|&coverage| coverage > 0.94));
+    assert!(
+        coverages[7] < 0.96,
+        "the interval is too wide far above the threshold"
+    );
+}
+
 #[tokio::test]
 async fn epoch_without_reports_or_after_the_retirement_is_not_collected() {
     let fixture = Fixture::start().await;
@@ -206,8 +271,24 @@ async fn shares_of_an_open_epoch_allow_for_reports_in_transit() {
         };
         let expected_min = if is_delivered { 0.5 } else { 0.0 };
         assert_eq!(share, json!({"min": expected_min, "max": 1.0}), "{route}");
+        if route.starts_with("values") {
+            let expected = is_delivered.then_some(100);
+            assert_eq!(document["sealed"]["reports"].as_u64(), expected);
+        }
     });
     futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn breakdown_that_equals_a_lagging_parent_is_a_lower_bound() {
+    let fixture = Fixture::start_with(&ATTRIBUTES, 1, |_| {}).await.unwrap();
+    for values in [&["a"][..], &["a", "x", "1"]] {
+        fixture.cluster.add_row(EPOCH, 0, values, (50, 100));
+    }
+    fixture.cluster.delta_progress.lock().unflushed_since_ms = Some(0);
+    let page = get_document(&fixture, "breakdown?prefix=a&attribute=count").await;
+    assert_eq!(page["sealed"], Value::Null);
+    assert_eq!(page["values"][0]["is_lower_bound"], true);
 }
 
 #[tokio::test]
