@@ -8,6 +8,7 @@ use asterism_protocol::{MAX_ATTRIBUTE_COUNT, Metric};
 use csv::StringRecord;
 
 use super::csv_file::{CsvFile, fold_name, has_digit, is_blank, is_identifier};
+use super::numeric_ids::NumericIds;
 use crate::terminal::create_spinner;
 
 const CLIENT_ID_COLUMN: &str = "client_id";
@@ -101,6 +102,7 @@ impl MeasurementFile {
         // The index and location of the first row that has the form of a summary row.
         let mut summary_row = None;
         let mut id_forms = ClientIdForms::default();
+        let mut numeric_ids = NumericIds::default();
         let mut period_uses = vec![PeriodUse::default(); self.numeric_indexes.len()];
         while self.csv.advance_record()? {
             let (csv, record) = (&self.csv, self.csv.record());
@@ -112,6 +114,7 @@ impl MeasurementFile {
                 .map(|&index| &record[index])
                 .collect();
             (client_id.map_or(Ok(()), validate_client_id))
+                .and_then(|()| client_id.map_or(Ok(()), |id| numeric_ids.check_id(id)))
                 .and_then(|()| visit_row(client_id, &values))
                 .with_context(|| csv.format_location())?;
             if let Some(client_id) = client_id {
@@ -358,6 +361,58 @@ mod tests {
         ] {
             let result = count_rows("{ name = 'tabs' }", &format!("client_id,tabs\n{body}"));
             assert_eq!(result.unwrap(), body.lines().count());
+        }
+    }
+
+    fn count_rows_of_ids(client_ids: &[&str]) -> Result<usize> {
+        let rows = String::from_iter(client_ids.iter().map(|id| format!("{id};5\n")));
+        count_rows("{ name = 'tabs' }", &format!("client_id;tabs\n{rows}"))
+    }
+
+    #[test]
+    fn client_ids_that_were_rewritten_as_numbers_are_refused() {
+        for (client_ids, cause) in [
+            (["1000", "1000.0"], "another notation"),
+            (["-7,00", "-7"], "another notation"),
+            (["1000.0", "1000.000"], "another notation"),
+            (["007", "7"], "another notation"),
+            (["100000", "1e+05"], "another notation"),
+            (["12345678", "1.2345678E7"], "another notation"),
+            (["1", "1.23457E+15"], "lost digits"),
+            (["1", "1,23457E+11"], "lost digits"),
+            (["1", "1E+15"], "lost digits"),
+            (["1", "1.00001e+06"], "lost digits"),
+            (["1", "-1.2345678901234568e+18"], "lost digits"),
+            (["1", "9007199254740992.0"], "lost digits"),
+        ] {
+            let result = count_rows_of_ids(&client_ids).map_err(|error| format!("{error:#}"));
+            assert!(
+                (result.as_ref()).is_err_and(|message| {
+                    message.contains("line 3: client_id") && message.contains(cause)
+                }),
+                "{client_ids:?}: {result:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn unambiguous_client_ids_may_resemble_numbers() {
+        for client_ids in [
+            ["12e4", "120000", "1e15", "1E99"],
+            ["1000.0", "1001.0", "1000.0", "1002"],
+            ["1.0", "1.1", "1.10", "10.0.0.1"],
+            ["99999", "1e+05", "100001", "1.2e+07"],
+            ["1", "1.000", "007", "007"],
+            ["0012.3e45", "x1E+15", "1E+15x", "é+1.0"],
+            ["9007199254740992", "9007199254740993", "0", "0e00"],
+            [
+                "12345678901234567890.1",
+                "12345678901234567890.2",
+                "1.",
+                "1",
+            ],
+        ] {
+            assert_eq!(count_rows_of_ids(&client_ids).unwrap(), 4);
         }
     }
 

@@ -3,6 +3,7 @@
 mod csv_file;
 mod measurement_file;
 mod metrics_file;
+mod numeric_ids;
 mod toml_file;
 
 use std::fs::File;

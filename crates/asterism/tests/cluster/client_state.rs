@@ -79,6 +79,20 @@ async fn submit_refuses_after_a_partial_loss_or_an_erasure_of_its_store() {
     cluster.wait_for_rows(0, &build_rows(&path, 50, 75)).await;
 }
 
+#[tokio::test]
+async fn submit_refuses_another_notation_of_the_client_ids_in_one_epoch() {
+    let cluster = TestCluster::start("--nodes 1").await;
+    let directory = &cluster.directory;
+    let csv = "client_id,install_age,locale,count\n0.0,8-30d,es-MX,1\n";
+    directory.write_file("rows.csv", csv);
+    let command = "submit --metric extensions rows.csv";
+    directory.run_command(command).await;
+    directory.run_command(command).await;
+    write_rows(directory, 1);
+    let message = "line 2: client_id \"0\" has another notation";
+    directory.assert_failure(command, message).await;
+}
+
 fn write_rows(directory: &TestDirectory, client_count: u32) {
     let mut csv = "client_id,install_age,locale,count\n".to_owned();
     csv.extend((0..client_count).map(|index| format!("{index},8-30d,es-MX,1\n")));

@@ -1,5 +1,6 @@
 //! `submit`: sends the rows of a CSV file as the reports of separate clients.
 
+mod notations;
 mod rows;
 mod transport;
 
@@ -15,6 +16,7 @@ use asterism_protocol::Metric;
 use asterism_query::documents::EpochDocument;
 use clap::{Args, ValueEnum};
 
+use self::notations::IdNotations;
 use self::rows::Rows;
 use self::transport::ClusterTransport;
 use super::DirectoryArgument;
@@ -68,8 +70,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         return print_line("The clients' secrets and unsent reports were erased.");
     };
     let metric = client.find_metric(&metric_name).await?;
+    let epoch = client.get_status().await?.current_epoch;
+    let mut notations = IdNotations::load(directory, &metric, epoch)?;
     // A report cannot be withdrawn, so the whole file is validated before the first is sent.
-    let rows = Rows::read_file(&path, arguments.delimiter, &metric)?;
+    let rows = Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
     if arguments.dry_run {
         return (0..rows.len()).try_for_each(|index| {
             let measurement = rows.get_measurement(index);
@@ -106,6 +110,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ))?;
     }
     if sent_count < rows.len() {
+        notations.save()?;
         send_rows(&mut submitter, &metric, &rows, sent_count).await?;
     }
     // After any failure the command is repeated, so the import ends last, and its end cannot fail it.

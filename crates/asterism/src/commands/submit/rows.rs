@@ -8,6 +8,7 @@ use asterism_client::Measurement;
 use asterism_protocol::{Metric, Mode};
 use csv::StringRecord;
 
+use super::notations::IdNotations;
 use crate::input::MeasurementFile;
 
 /// Validated rows in one buffer. Each row is a client ID followed by one value per attribute.
@@ -19,7 +20,12 @@ pub struct Rows {
 }
 
 impl Rows {
-    pub fn read_file(path: &Path, delimiter: Option<u8>, metric: &Metric) -> Result<Self> {
+    pub fn read_file(
+        path: &Path,
+        delimiter: Option<u8>,
+        metric: &Metric,
+        notations: &mut IdNotations,
+    ) -> Result<Self> {
         let file = MeasurementFile::open_for_metric(path, metric, delimiter)?;
         file.require_client_ids()?;
         let mut fields = StringRecord::new();
@@ -27,6 +33,7 @@ impl Rows {
         file.read_rows(|client_id, values| {
             metric.encode_values(values)?;
             let client_id = client_id.expect("the file has a client_id column");
+            notations.check_id(client_id)?;
             if metric.mode() != Mode::AllValues && !client_ids.insert(client_id.to_owned()) {
                 omitted_count += 1;
                 return Ok(());
