@@ -103,8 +103,11 @@ impl Client {
     pub fn record(&self, metric_name: &str, values: &[impl AsRef<str>]) -> Result<()> {
         self.update_core(|stored, now_ms| {
             stored.core.record(metric_name, values, now_ms)?;
-            (stored.save_changes(now_ms))
-                .inspect_err(|_| stored.core.retract_measurement(metric_name))
+            stored.save_changes(now_ms).inspect_err(|_| {
+                stored.core.retract_measurement(metric_name);
+                // The failed save may have taken effect, and the application may exit next.
+                _ = stored.save_changes(now_ms);
+            })
         })
     }
 

@@ -27,6 +27,31 @@ impl StateStore for FailingStore {
     }
 }
 
+/// Every save fails after it has taken effect, as if the directory could not be synchronized.
+struct UnsyncedStore(MemoryStore);
+
+impl StateStore for UnsyncedStore {
+    fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
+        self.0.load_state()
+    }
+
+    fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
+        self.0.save_state(state)?;
+        Err(io::Error::other("fsync failed"))
+    }
+}
+
+#[tokio::test]
+async fn retry_of_a_record_that_fails_after_its_write_counts_once_after_a_restart() {
+    let (mock, store) = (Mock::new(), MemoryStore::default());
+    let client = mock.open_client(create_config(), UnsyncedStore(store.clone()));
+    client.record("m0", &VALUES).unwrap_err();
+    drop(client);
+    mock.deliver_values(&mock.open_client(create_config(), store), VALUES)
+        .await;
+    assert_eq!(mock.extract_share_flags(VALUES), [[true; 2]]);
+}
+
 #[tokio::test]
 async fn crash_at_each_write_neither_loses_nor_repeats_a_report() {
     for remaining_write_count in 2..10 {
