@@ -13,25 +13,35 @@ import { decodeKeysDocument, sendExchange } from "./requests.js";
  * would otherwise cost installed clients all their reports.
  */
 const UNANSWERED_WAIT_DIVISOR = 4;
+/** After that wait, a replica that hangs must not outlast short sessions. */
+const CHECK_TIMEOUT_MS = 3000;
 
-/** Returns the first epoch whose key a replica may still have. */
+/**
+ * Returns the first epoch whose key a replica may still have, or `undefined` if none has answered.
+ * @param wasUnanswered Disables `CHECK_TIMEOUT_MS`, which may be why the previous call got no answer.
+ */
 export async function fetchFirstEpochWithKey(
   { randomnessUrls, schedule, transport, readUnixMs }: Config,
+  heldEpoch: number,
+  wasUnanswered: boolean,
   reportError: (error: unknown) => void,
-): Promise<number> {
-  const answers = [];
-  for (const url of randomnessUrls) {
+): Promise<number | undefined> {
+  const waitMs = (schedule.gracePeriodS * 1000) / UNANSWERED_WAIT_DIVISOR;
+  const hasTimeout = !wasUnanswered && schedule.getEpoch(readUnixMs() - waitMs) > heldEpoch;
+  const answers: ReturnType<typeof decodeKeysDocument>[] = [];
+  for (const [index, url] of randomnessUrls.entries()) {
     const exchange = { path: "/v1/keys", decodeBody: decodeKeysDocument };
+    const isRequired = answers.length === 0 && index === randomnessUrls.length - 1;
+    const signal = hasTimeout && !isRequired ? AbortSignal.timeout(CHECK_TIMEOUT_MS) : undefined;
     try {
-      answers.push(await sendExchange(transport, "randomness", url, exchange));
+      answers.push(await sendExchange(transport, "randomness", url, exchange, signal));
     } catch (error) {
       reportError(error);
     }
   }
   const epochs = answers.map(({ oldestKeyEpoch }) => oldestKeyEpoch);
   if (answers.length < randomnessUrls.length) {
-    const waitMs = (schedule.gracePeriodS * 1000) / UNANSWERED_WAIT_DIVISOR;
     epochs.push(...answers.map(({ timeMs = readUnixMs() }) => schedule.getEpoch(timeMs - waitMs)));
   }
-  return epochs.length > 0 ? Math.min(...epochs) : 0;
+  return epochs.length > 0 ? Math.min(...epochs) : undefined;
 }

@@ -4,6 +4,7 @@ import { ClientError, ConnectError } from "./errors.js";
 
 export const REQUEST_TIMEOUT_MS = 30_000;
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
+const NULL_BODY_STATUSES = [204, 205, 304];
 export const MAX_RESPONSE_BYTES = 16 << 20;
 
 /** Sends requests. It must enforce a timeout, and add nothing that links two requests. */
@@ -29,7 +30,7 @@ export class FetchTransport implements Transport {
     // This type is the default of HTTP, and naming it would cost a CORS preflight.
     if (request.headers.get("content-type") === "application/octet-stream")
       request.headers.delete("content-type");
-    return fetch(request, {
+    const response = await fetch(request, {
       credentials: "omit",
       referrerPolicy: "no-referrer",
       // A cached response could carry an identifier in its ETag. Responses to POST are not cached,
@@ -42,6 +43,10 @@ export class FetchTransport implements Transport {
       if (!cause || !isConnectFailure(cause)) throw error;
       throw new ConnectError(`request to ${request.url} failed: cannot connect: ${cause.code}`);
     });
+    if (!response.body || NULL_BODY_STATUSES.includes(response.status)) return response;
+    // After a garbage collection, the `fetch` of Node 20 no longer passes an abort on to the body.
+    const body = response.body.pipeThrough(new TransformStream(), { signal: controller.signal });
+    return new Response(body, response);
   }
 }
 

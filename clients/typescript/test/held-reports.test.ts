@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { MockRelays } from "./harness/mock-relays.js";
 import { METRICS, Mock, SCHEDULE } from "./harness/mock.js";
 
@@ -51,4 +52,23 @@ test("a held report is never sent while no replica answers", async () => {
 test("a held report waits for a key that outlives its epoch", async () => {
   const delayMs = (await measureDelayMs(new Mock(), { destructionDelayMs: 6 * HOUR_MS })) ?? NaN;
   assert.ok(6 * HOUR_MS <= delayMs && delayMs < 8 * HOUR_MS, `${delayMs}`);
+});
+
+test("the request to a hanging replica is aborted after a quarter of the grace period", async () => {
+  const mock = new MockRelays();
+  const metrics = (mock.registeredMetrics = METRICS.slice(0, 1));
+  let isHanging = false;
+  let wasAborted = false;
+  const sendRequest = async (request: Request) => {
+    if (!isHanging || !request.url.includes("randomness-1")) return mock.sendRequest(request);
+    wasAborted = await setTimeout(10_000, false, { signal: request.signal }).catch(() => true);
+    throw new Error(`${request.url} timed out`);
+  };
+  const transport = { sendRequest };
+  const client = await mock.openClient({ holdUntilKeyDestroyed: true, metrics, transport });
+  await client.record("m0", ["es"]);
+  await client.processPending();
+  [mock.trueMs, isHanging] = [SCHEDULE.getStartMs(101) + 7 * HOUR_MS, true];
+  await mock.drainClient(client);
+  assert.deepEqual([wasAborted, mock.listEpochs()], [true, [100]]);
 });

@@ -1,7 +1,14 @@
 /** A relay that cannot reach the replicas in time, and an uplink that is too slow for a backlog. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+import { FetchTransport } from "../src/index.js";
 import { MockRelays } from "./harness/mock-relays.js";
 
 test("a relay that keeps answering 503 to evaluations is bypassed", async () => {
@@ -47,4 +54,23 @@ test("refusals and one lost response split no upload", async () => {
   for (let index = 0; index < 100; index++) await client.record("m0", ["es"]);
   await mock.drainClient(client);
   assert.equal(new Set(mock.uploads.map(({ envelopes }) => envelopes.length)).size, 1);
+});
+
+test("an abort ends a stalled response body after a garbage collection", async (context) => {
+  const server = createServer((_, response) => response.write("partial"));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const controller = new AbortController();
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const request = new Request(url, { signal: controller.signal });
+  const reading = (await new FetchTransport().sendRequest(request)).arrayBuffer();
+  setFlagsFromString("--expose-gc");
+  await setTimeout(0);
+  runInNewContext("gc()");
+  controller.abort();
+  const outcome = await Promise.race([
+    reading.catch(() => "aborted"),
+    setTimeout(20_000, "pending", { ref: false }),
+  ]);
+  assert.equal(outcome, "aborted", request.url);
 });

@@ -204,7 +204,7 @@ impl Endpoints {
         result.inspect_err(|_| self.select_next_url(index))
     }
 
-    fn select_next_url(&self, previous_index: usize) {
+    pub(crate) fn select_next_url(&self, previous_index: usize) {
         (self.selected_index).store((previous_index + 1) % self.urls.len(), Relaxed);
     }
 

@@ -15,6 +15,8 @@ use crate::{ClientError, HttpRequest};
 /// After this fraction of the grace period, the replicas that answer suffice. One that was removed
 /// would otherwise cost installed clients all their reports.
 const UNANSWERED_WAIT_DIVISOR: u64 = 4;
+/// After that wait, a replica that hangs must not outlast short sessions.
+const CHECK_TIMEOUT_MS: u64 = 3000;
 
 /// It is not stored, because a session in the grace period usually delivers everything.
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub(super) struct KeyDestruction {
     confirmed_epoch: Epoch,
     /// The epoch and the time of each replica that this round has asked, unless it has failed.
     answers: Vec<Option<(Epoch, u64)>>,
+    /// No replica has answered the previous round, possibly because of [`CHECK_TIMEOUT_MS`].
+    was_unanswered: bool,
     backoff: Backoff,
 }
 
@@ -54,6 +58,33 @@ impl ClientCore {
         (Step::DestructionCheck, request)
     }
 
+    /// Returns `None` unless a check is in flight whose answer the round can do without.
+    pub(super) fn get_destruction_deadline_ms(&self) -> Option<u64> {
+        let request = self.in_flight.first()?;
+        let (answers, schedule) = (&self.key_destruction.answers, &self.config.schedule);
+        let is_required = self.key_destruction.was_unanswered
+            || (answers.len() + 1 == self.randomness.urls.len()
+                && answers.iter().all(Option::is_none));
+        let time_ms = request
+            .start_ms
+            .saturating_sub(self.get_unanswered_wait_ms());
+        (matches!(request.step, Step::DestructionCheck)
+            && !is_required
+            && schedule.epoch_at(time_ms) > self.find_held_epoch()?)
+        .then(|| request.start_ms.saturating_add(CHECK_TIMEOUT_MS))
+    }
+
+    pub(super) fn expire_destruction_check(&mut self, now_ms: u64) {
+        if (self.get_destruction_deadline_ms()).is_some_and(|deadline_ms| deadline_ms <= now_ms) {
+            let reason = format!("no response within {CHECK_TIMEOUT_MS} ms");
+            self.handle_response(self.in_flight[0].id, Err(reason), now_ms);
+        }
+    }
+
+    fn get_unanswered_wait_ms(&self) -> u64 {
+        self.config.schedule.grace_period_s.saturating_mul(1000) / UNANSWERED_WAIT_DIVISOR
+    }
+
     pub(super) fn finish_destruction_check(
         &mut self,
         destination: Destination,
@@ -76,7 +107,8 @@ impl ClientCore {
     fn finish_round(&mut self, now_ms: u64) {
         let answers = std::mem::take(&mut self.key_destruction.answers);
         let schedule = &self.config.schedule;
-        let wait_ms = schedule.grace_period_s.saturating_mul(1000) / UNANSWERED_WAIT_DIVISOR;
+        let wait_ms = self.get_unanswered_wait_ms();
+        self.key_destruction.was_unanswered = answers.iter().all(Option::is_none);
         let is_complete = answers.iter().all(Option::is_some);
         let epochs = (answers.iter().flatten()).map(|&(epoch, time_ms)| match is_complete {
             true => epoch,

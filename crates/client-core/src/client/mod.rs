@@ -294,6 +294,7 @@ impl ClientCore {
     /// Returns the next action.
     pub fn poll_action(&mut self, now_ms: u64) -> Action {
         let now_ms = self.observe_time(now_ms);
+        self.expire_destruction_check(now_ms);
         let mut request = None;
         if self.state.is_enabled && self.saving_state.is_none() {
             (self.state).expire_inactive_partitions(now_ms, &mut self.drops);
@@ -397,7 +398,14 @@ impl ClientCore {
 
     /// Forgets a request that the application has aborted. It is repeated if it is still needed.
     pub fn cancel_request(&mut self, id: RequestId) {
-        self.take_request(id);
+        let Some(InFlight { destination, .. }) = self.take_request(id) else {
+            return;
+        };
+        // Otherwise an application whose timeout is below the transport's never leaves a hanging server.
+        match destination.service {
+            Service::Collector => self.collector.select_next_url(destination.index),
+            Service::Randomness => self.randomness.select_next_url(destination.index),
+        }
     }
 
     fn cancel_requests(&mut self) {
@@ -453,6 +461,7 @@ impl ClientCore {
             self.get_separate_due_ms(now_ms)
         };
         let due_ms = due_ms
+            .or(self.get_destruction_deadline_ms())
             .unwrap_or(u64::MAX)
             .min(self.timers.get_recheck_ms(now_ms));
         self.mixing.expect_poll(due_ms);

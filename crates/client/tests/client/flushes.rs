@@ -80,3 +80,16 @@ async fn backward_clock_step_does_not_cancel_a_flush() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn flush_after_an_aborted_one_leaves_a_hanging_replica() {
+    // Each client draws the order of the replicas.
+    for _ in 0..32 {
+        let relays = MockRelays::new();
+        relays.lock().replica_delays[0] = 60 * SECOND;
+        let client = relays.open_client(create_config(), &MemoryStore::default());
+        client.record("m0", &VALUES).unwrap();
+        timeout(5 * SECOND, client.flush()).await.ok();
+        timeout(5 * SECOND, client.flush()).await.unwrap();
+    }
+}

@@ -75,3 +75,30 @@ async fn held_report_waits_for_a_key_that_outlives_its_epoch() {
     let delay = measure_delay(create_config(), |mock| mock.destruction_delay_ms = delay_ms).await;
     assert!((6 * HOUR..8 * HOUR).contains(&delay.unwrap()), "{delay:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn hanging_or_slow_replica_does_not_outlast_a_short_session() {
+    for delays in [[DAY, Duration::ZERO], [4 * SECOND; 2]] {
+        // Each client draws the order of the replicas.
+        for mut config in [create_config(), create_relay_config()]
+            .into_iter()
+            .cycle()
+            .take(16)
+        {
+            config.hold_until_key_destroyed = true;
+            let (relays, store) = (MockRelays::new(), MemoryStore::default());
+            let client = relays.open_client(config.clone(), &store);
+            client.record("m0", &VALUES).unwrap();
+            run_session(&client, 10 * SECOND).await;
+            sleep(6 * DAY + 7 * HOUR).await;
+            // Without relays, the epoch needs a request to a replica too, and each abort selects the next.
+            let session_count = if config.relay_urls.is_empty() { 3 } else { 1 };
+            let client = relays.open_client(config, &store);
+            relays.lock().replica_delays = delays;
+            for _ in 0..session_count {
+                timeout(10 * SECOND, client.flush()).await.ok();
+            }
+            assert_eq!(relays.mock.list_epochs(), [100], "{delays:?}");
+        }
+    }
+}

@@ -40,6 +40,8 @@ pub struct RelayState {
     pub refuses_evaluations: bool,
     /// An upload that takes over 30 s at this rate times out.
     pub uplink_bytes_per_s: Option<u32>,
+    /// The response time of each randomness replica. One of over 30 s times out.
+    pub replica_delays: [Duration; 2],
     /// Registered beside the metrics of the mock.
     pub extra_metrics: Vec<Metric>,
     pub urls: Vec<String>,
@@ -188,6 +190,10 @@ impl Transport for MockRelays {
         };
         if let Some(Fault::Slow) = fault {
             tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let delay = self.lock().replica_delays[usize::from(url.contains("randomness-2"))];
+        if url.contains("randomness") && !delay.is_zero() {
+            tokio::time::timeout(Duration::from_secs(30), tokio::time::sleep(delay)).await?;
         }
         let uplink_bytes_per_s = self.lock().uplink_bytes_per_s;
         if let Some(rate) = uplink_bytes_per_s.filter(|_| url.ends_with(UPLOAD_PATH)) {

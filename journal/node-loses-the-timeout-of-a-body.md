@@ -1,0 +1,13 @@
+# In Node, a stalled response body had no timeout
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** A response stalled in its body while the application allocated memory. The TypeScript client retried after 300 s instead of 30 s.
+
+**Cause.** After a garbage collection, the `fetch` of Node 20 no longer passes an abort on to the body.
+
+**Fix.** `FetchTransport` pipes the body under its own abort signal.
+
+**Test.** "an abort ends a stalled response body after a garbage collection" in `slow-links.test.ts`.
+
+**Cost.** One more stream per response.
