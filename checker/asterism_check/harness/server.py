@@ -63,6 +63,9 @@ class Server:
 
     def start_process(self) -> None:
         self._log_action("start")
+        # A removal renames only the operator's copy, so the node's own machine still has the file.
+        if (removed_config := self.directory / "config.toml.removed").exists():
+            removed_config.rename(self.directory / "config.toml")
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(
                 self.command, stdout=log, stderr=log, env=os.environ | self._environment

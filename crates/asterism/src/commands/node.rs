@@ -277,15 +277,20 @@ async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> 
         ));
     }
     wait_until_removed(&OperatorClient::load(directory)?, id).await?;
-    // Without a configuration, `up` and the rotation commands skip the directory.
-    let config_path = layout::get_node_directory(directory, id).join(layout::CONFIG_FILE);
-    if config_path.exists() {
-        fs::rename(&config_path, config_path.with_added_extension("removed"))?;
-    }
+    disable_node_config(directory, id)?;
     print_line(format_args!(
         "Removed node {id}. Stop its process and delete its directory, which may hold sealed data.\n\
          If it was down, confirm that afterwards with: asterism acknowledge removed_node_not_erased --node {id}"
     ))
+}
+
+/// Without a configuration, `up` and the rotation commands skip the directory of node `id`.
+pub(super) fn disable_node_config(directory: &Path, id: NodeId) -> Result<()> {
+    let config_path = layout::get_node_directory(directory, id).join(layout::CONFIG_FILE);
+    if config_path.exists() {
+        fs::rename(&config_path, config_path.with_added_extension("removed"))?;
+    }
+    Ok(())
 }
 
 async fn wait_until_removed(client: &OperatorClient, id: NodeId) -> Result<()> {

@@ -187,6 +187,14 @@ async fn recover_removes_only_the_urls_of_the_lost_nodes() {
     let new_file = cluster.load_file();
     assert_eq!(new_file.collector_urls, file.collector_urls[..1]);
     assert_eq!(new_file.operator_urls, file.operator_urls[..1]);
+    // `up` starts every node that has a configuration.
+    let has_config = |id| {
+        directory
+            .get_path(&format!("node-{id}/config.toml"))
+            .exists()
+    };
+    assert_eq!([1, 2, 3].map(has_config), [true, false, false]);
+    directory.run_command(line).await;
 }
 
 #[tokio::test]
