@@ -7,8 +7,11 @@
 **Cause.** The command counted the relays of `relays.json`, which only the relay operator has.
 
 **Fix.** Without `--force`, it also counts the relays in `status` that are not leaving. A test of that fix found that it counted relays that were down,
-and that retiring all relays needed `--force`, which marks complete epochs. So only running relays count, and `--allow-single-relay` skips the check. The admin API has no such check.
+and that retiring all relays needed `--force`, which marks complete epochs. So only running relays count, and `--allow-single-relay` skips the check.
+A review of the code found that the admin API lacked the check. It now makes the same one, unless `allow_single_relay` is set.
 
-**Tests.** `clusters_operator_cannot_remove_one_of_the_last_two_relays` and `removal_that_stops_the_uploads_needs_no_force`.
+**Tests.** `clusters_operator_cannot_remove_one_of_the_last_two_relays`, `admin_api_keeps_two_relays` and `removal_that_stops_the_uploads_needs_no_force`.
 
-**Cost.** One status request.
+**Cost.** Two status requests.
+
+**Limit.** Two removals at different nodes pass if both are checked before either commits. `relay readmit` reverses one.

@@ -46,6 +46,28 @@ pub struct ClusterStatus {
     pub can_upload: Option<bool>,
 }
 
+impl ClusterStatus {
+    /// Fails if the removal of relay `name` would leave a relay without a peer, which confirms no upload.
+    pub fn check_relay_removal(&self, name: &str) -> Result<(), String> {
+        // A relay of release 0.2 is always `Joining`.
+        let is_active =
+            |relay: &&RelayStatus| matches!(relay.role, RelayRole::Member | RelayRole::Joining);
+        let active_relays = self.relays.iter().filter(is_active);
+        let Some(removed) = (active_relays.clone()).find(|relay| relay.report.name == name) else {
+            return Ok(());
+        };
+        // The removal of a relay that is down stops no running one.
+        let counted_relays = active_relays.filter(|relay| relay.is_up || !removed.is_up);
+        match counted_relays.count() - 1 {
+            2.. => Ok(()),
+            relay_count => Err(format!(
+                "add a relay before removing this one, and start it: the relay count would be \
+                 {relay_count}, expected at least 2 that run, because each upload is stored on two"
+            )),
+        }
+    }
+}
+
 /// The health of one mixing relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayStatus {

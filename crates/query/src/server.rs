@@ -50,6 +50,7 @@ impl OperatorServer {
             epoch_metrics: EpochMetrics::new(registry),
             retention: Retention::new(&config, cluster.clone(), registry).await?,
             registration_lock: Default::default(),
+            relay_removal_lock: Default::default(),
             cluster,
         });
         let listener = Listener::bind(&config.listener)?;

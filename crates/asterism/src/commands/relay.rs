@@ -3,8 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use asterism_cluster_api::{RelayRole, RelayStatus};
+use anyhow::{Context, Result, anyhow, ensure};
 use asterism_deployment::{ClusterFile, get_response_status};
 use asterism_relay::{MixingConfig, RelayConfig, RelayError};
 use clap::{Args, Subcommand, value_parser};
@@ -283,13 +282,25 @@ async fn remove_member(directory: &Path, name: &str, options: RemovalOptions) ->
         OperatorClient::load(directory)?,
         format!("/v1/relays/{name}"),
     );
+    // A node of release 0.3.0 lacks this check, and refuses the parameter that lifts it.
     if !options.force && !options.allow_single_relay {
-        check_remaining_relays(&client.get_status().await?.relays, name)?;
+        (client.get_status().await?.check_relay_removal(name))
+            .map_err(|cause| anyhow!("{cause}; to stop the uploads, add --allow-single-relay"))?;
     }
-    let add_query = |request: RequestBuilder| request.query(&[("force", options.force)]);
-    client
-        .send_request(Method::DELETE, &path, add_query)
-        .await?;
+    let send_removal = async |parameter: (&str, bool)| {
+        let add_query = |request: RequestBuilder| request.query(&[parameter]);
+        client.send_request(Method::DELETE, &path, add_query).await
+    };
+    match send_removal(("force", options.force)).await {
+        Err(error)
+            if options.allow_single_relay
+                && !options.force
+                && get_response_status(&error) == Some(StatusCode::UNPROCESSABLE_ENTITY) =>
+        {
+            send_removal(("allow_single_relay", true)).await?
+        }
+        result => result?,
+    };
     eprintln!(
         "{name} takes no more uploads. Waiting until it has emptied its spool.\n\
          You can interrupt this command and repeat it later. If the disk is lost, add --force."
@@ -298,28 +309,6 @@ async fn remove_member(directory: &Path, name: &str, options: RemovalOptions) ->
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     print_line(format_args!("Removed {name}. Stop it, and erase its disk."))
-}
-
-/// Fails if the removal of `name` would leave a relay without a peer, which confirms no upload.
-fn check_remaining_relays(relays: &[RelayStatus], name: &str) -> Result<()> {
-    // A relay of release 0.2 is always `Joining`.
-    let is_active =
-        |relay: &&RelayStatus| matches!(relay.role, RelayRole::Member | RelayRole::Joining);
-    let active_relays = relays.iter().filter(is_active);
-    let Some(removed) = (active_relays.clone()).find(|relay| relay.report.name == name) else {
-        return Ok(());
-    };
-    // The removal of a relay that is down stops no running one.
-    let relay_count = active_relays
-        .filter(|relay| relay.is_up || !removed.is_up)
-        .count()
-        - 1;
-    ensure!(
-        relay_count >= 2,
-        "add a relay before removing this one, and start it: the relay count would be {relay_count}, expected at least 2 \
-         that run, because each upload is stored on two; to stop the uploads, add --allow-single-relay"
-    );
-    Ok(())
 }
 
 fn parse_relay_name(text: &str) -> Result<String, RelayError> {

@@ -375,6 +375,29 @@ async fn clusters_operator_cannot_remove_one_of_the_last_two_relays() {
 }
 
 #[tokio::test]
+async fn admin_api_keeps_two_relays() {
+    let cluster = start_separate_relays().await;
+    cluster.wait_for_relays(&[1, 2, 3]).await;
+    let file = cluster.load_file();
+    let remove_relay = async |suffix: &str| {
+        let url = format!("{}/v1/relays/relay-{suffix}", file.operator_urls[0]);
+        let request = cluster.create_http_client().delete(url);
+        let response = request.bearer_auth(&file.operator_token).send().await;
+        response.unwrap().status().as_u16()
+    };
+    let mut status_codes = <[_; 3]>::from(tokio::join!(
+        remove_relay("1"),
+        remove_relay("2"),
+        remove_relay("3")
+    ));
+    status_codes.sort_unstable();
+    assert_eq!(status_codes, [204, 422, 422]);
+    for suffix in ["1?allow_single_relay=true", "2?allow_single_relay=true"] {
+        assert_eq!(remove_relay(suffix).await, 204);
+    }
+}
+
+#[tokio::test]
 async fn removal_that_stops_the_uploads_needs_no_force() {
     let mut cluster = start_separate_relays().await;
     cluster.wait_for_relays(&[1, 2, 3]).await;

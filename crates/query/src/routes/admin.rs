@@ -110,7 +110,19 @@ pub async fn remove_relay(
     mut parameters: Parameters,
 ) -> AdminResponse {
     let is_forced = parameters.take_value("force")?.unwrap_or(false);
+    let allows_single_relay = parameters
+        .take_value("allow_single_relay")?
+        .unwrap_or(false);
     parameters.refuse_remaining()?;
+    let _guard = services.relay_removal_lock.lock().await;
+    if !is_forced && !allows_single_relay {
+        let status = fetch_status(services.cluster.as_ref()).await;
+        let status = status.map_err(|_| build_problem(Unavailable::Timeout.into()))?;
+        status.check_relay_removal(&name).map_err(|cause| {
+            let message = format!("{cause}; to stop the uploads, set allow_single_relay=true");
+            build_problem(AdminError::Rejected(message))
+        })?;
+    }
     execute_command(&services, AdminCommand::RemoveRelay { name, is_forced }).await
 }
 

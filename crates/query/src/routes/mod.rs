@@ -45,6 +45,8 @@ pub struct Services {
     pub retention: Retention,
     /// Held from the validation of a registration until the view includes it.
     pub registration_lock: tokio::sync::Mutex<()>,
+    /// Held from the count of the remaining relays until a removal is committed.
+    pub relay_removal_lock: tokio::sync::Mutex<()>,
 }
 
 type ServiceState = State<Arc<Services>>;
