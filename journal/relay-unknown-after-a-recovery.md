@@ -11,13 +11,15 @@ A relay that has not reported since the recovery may store any epoch of the lost
 
 The operator's cluster directory was rejected as the source of the names, because another party runs the relays.
 
-**Tests.** `deletion_waits_for_a_relay_that_a_recovery_has_lost`.
+An independent, model-run test of this fix found that a lost readmission was not restored, because the surviving record says that the relay was removed.
+A neighbor that missed the removal names it too. So the record has the metadata version of the removal, and only a directive that is no older restores it.
 
-**Cost.** One field in a relay's request, and one in a node's report.
+If the recovery has lost every relay's name and none reports, `cluster.expect_relays` still shows that there are some. The deletions then stay pending on `(unknown relays)` until the first one reports.
 
-**Limit.** A relay that neither a surviving node nor any relay that reports has ever heard of cannot be awaited. It deletes its files when it returns.
+**Tests.** `deletion_waits_for_a_relay_that_a_recovery_has_lost`, `deletion_waits_for_a_relay_whose_readmission_is_lost`, `recovery_restores_a_removed_relay_only_if_a_later_directive_names_it`
+and `deletion_waits_for_expected_relays_that_no_survivor_knows`.
+
+**Cost.** One field in a relay's request, one in a node's report, and a version in the record of a removed relay.
+
+**Limit.** Without `expect_relays`, or once another relay is known, a relay that neither a surviving node nor any relay that reports has ever heard of cannot be awaited. It deletes its files when it returns.
 `known_issue_deletion_is_confirmed_without_a_relay_that_no_survivor_knows` shows it.
-
-**Not fixed.** An independent, model-run test of this fix found that a lost readmission is not restored, because the surviving record says that the relay was removed.
-A neighbor that missed the removal names it too, so restoring every such name would let a relay rejoin after its forced removal. Telling the two apart needs the version of each removal in the metadata, which was not tried.
-`known_issue_deletion_is_confirmed_without_a_relay_whose_readmission_is_lost` shows it.

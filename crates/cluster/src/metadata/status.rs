@@ -9,7 +9,7 @@ use asterism_cluster_api::{
 use asterism_protocol::Epoch;
 
 use super::causes::compute_health;
-use super::relays::{can_upload, describe_relays};
+use super::relays::{can_upload, describe_relays, may_unknown_relays_store};
 use super::{EpochRecord, MemberRecord, Metadata, NodeReport, Observations, Placement};
 use crate::ids::RaftGroupId;
 
@@ -133,7 +133,10 @@ fn describe_epoch(
     if is_closed {
         pending_deletions.extend(metadata.iterate_unerased_nodes(epoch));
     }
-    let pending_relays = metadata.list_pending_relays(epoch);
+    let mut pending_relays = metadata.list_pending_relays(epoch);
+    if is_closed && may_unknown_relays_store(metadata, observations, epoch) {
+        pending_relays.push("(unknown relays)".into());
+    }
     let tolerated_counts = shards.iter().map(|shard| shard.tolerated_failure_count);
     EpochStatus {
         epoch,

@@ -42,10 +42,11 @@ impl Inspector<'_> {
             has_collector: services.contains_key(COLLECTOR_SERVICE),
             is_starting: !self.sync.is_ready(),
             is_stop_announced: Some(self.health.is_stop_announced(self.now_ms())),
-            relays: self
-                .health
-                .relays()
-                .create_observations(self.context.config.expect_relays, self.now_ms()),
+            relays: self.health.relays().create_observations(
+                self.sync.metadata().map(AsRef::as_ref),
+                self.context.config.expect_relays,
+                self.now_ms(),
+            ),
         }
     }
 

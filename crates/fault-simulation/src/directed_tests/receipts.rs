@@ -669,20 +669,26 @@ fn assert_deletion_waits_after_a_recovery(simulation: &mut Simulation, id: Relay
 }
 
 #[test]
-#[should_panic(expected = "relay-30 has files of {Epoch(0)}, whose deletion is confirmed")]
-fn known_issue_deletion_is_confirmed_without_a_relay_whose_readmission_is_lost() {
-    let (data_loss, id) = (Some(DataLoss::NodeMajority), RELAYS[2]);
-    let mut simulation = start_fleet(60, 5, RelayScenario { data_loss, ..FLEET });
-    let (name, is_forced) = (id.to_string(), false);
-    simulation.execute_command(AdminCommand::RemoveRelay { name, is_forced }, |_| {});
-    simulation.run_until("the relay is removed", 10_000, |simulation| {
-        (simulation.fetch_status()).is_some_and(|status| status.relays.len() == 2)
-    });
-    simulation.relays.hosts.remove(&id);
-    simulation.schedule_event(1000, move |simulation| {
-        simulation.execute_command(AdminCommand::AddRelay(id.to_string()), |_| {})
-    });
-    assert_deletion_waits_after_a_recovery(&mut simulation, id);
+fn deletion_waits_for_a_relay_whose_readmission_is_lost() {
+    for does_relay_return in [true, false] {
+        let (data_loss, id) = (Some(DataLoss::NodeMajority), RELAYS[2]);
+        let mut simulation = start_fleet(60, 5, RelayScenario { data_loss, ..FLEET });
+        let (name, is_forced) = (id.to_string(), false);
+        simulation.execute_command(AdminCommand::RemoveRelay { name, is_forced }, |_| {});
+        simulation.run_until("the relay is removed", 10_000, |simulation| {
+            (simulation.fetch_status()).is_some_and(|status| status.relays.len() == 2)
+        });
+        simulation.relays.hosts.remove(&id);
+        simulation.schedule_event(1000, move |simulation| {
+            simulation.execute_command(AdminCommand::AddRelay(id.to_string()), |_| {})
+        });
+        assert_deletion_waits_after_a_recovery(&mut simulation, id);
+        match does_relay_return {
+            true => simulation.start_relay(id),
+            false => simulation.replace_relay(id, true),
+        }
+        simulation.finish_relay_run();
+    }
 }
 
 #[test]
@@ -699,15 +705,14 @@ fn deletion_waits_for_a_relay_that_a_recovery_has_lost() {
     }
 }
 
-/// Both the relay and its peers are down, and the surviving metadata is older than all of them.
-#[test]
-#[should_panic(expected = "whose deletion is confirmed")]
-fn known_issue_deletion_is_confirmed_without_a_relay_that_no_survivor_knows() {
+/// Closes an epoch while all relays are down, after a recovery from metadata that is older than they are.
+fn close_without_known_relays(expects_relays: bool) -> Simulation {
     let data_loss = Some(DataLoss::NodeMajority);
     let mut simulation = Simulation::new(Scenario {
         relays: Some(RelayScenario { data_loss, ..FLEET }),
         ..create_scenario(100, 20)
     });
+    (simulation.hosts.values_mut()).for_each(|host| host.expects_relays = expects_relays);
     simulation.run_for(8000);
     for id in [NodeId(1), NodeId(4)] {
         simulation.inject_crash(id, 25_000);
@@ -720,6 +725,25 @@ fn known_issue_deletion_is_confirmed_without_a_relay_that_no_survivor_knows() {
     simulation.recover_from_survivor(0);
     simulation.wait_for_first_close();
     simulation.run_for(15_000);
+    simulation
+}
+
+#[test]
+fn deletion_waits_for_expected_relays_that_no_survivor_knows() {
+    let mut simulation = close_without_known_relays(true);
+    for id in RELAYS {
+        let entry = simulation.fetch_status().unwrap().epochs.remove(0);
+        assert_eq!(entry.deletion, Deletion::Pending);
+        simulation.start_relay(id);
+        simulation.run_for(10_000);
+    }
+    simulation.finish_relay_run();
+}
+
+#[test]
+#[should_panic(expected = "whose deletion is confirmed")]
+fn known_issue_deletion_is_confirmed_without_a_relay_that_no_survivor_knows() {
+    close_without_known_relays(false);
 }
 
 /// Returns a fleet with confirmed uploads of [`EPOCH`], one of whose shards has lost every replica.

@@ -26,6 +26,7 @@ pub(crate) struct Host {
     pub clock_offset_ms: i64,
     /// Replaces the budget that each start draws.
     pub memory_budget_mib: Option<usize>,
+    pub expects_relays: bool,
     pub paused_until_ms: u64,
     /// The upper bound on the duration of a job.
     pub job_duration_ms: u64,
@@ -64,6 +65,7 @@ impl Host {
             process: None,
             clock_offset_ms: 0,
             memory_budget_mib: None,
+            expects_relays: false,
             paused_until_ms: 0,
             job_duration_ms: Self::JOB_DURATION_MS,
             get_job_delay_ms: |_| 0,
@@ -133,6 +135,7 @@ impl Simulation {
                 memory_budget_mib,
                 disk_reserve_mib: 8,
                 rebuild_delay_s: 8,
+                expect_relays: host.expects_relays,
                 ..ClusterConfig::default()
             },
             tuning: self.scenario.tuning.clone(),

@@ -22,8 +22,8 @@ impl Metadata {
         RelaySync {
             report,
             spool,
+            directive_version,
             directive_peers,
-            ..
         }: &RelaySync,
         tracker: &RelayTracker,
         now_ms: u64,
@@ -44,13 +44,13 @@ impl Metadata {
         let closed_epochs =
             (spool.stored_epochs.iter()).filter(|&&epoch| self.is_closed_to_relays(epoch));
         let closed_epochs = closed_epochs.map(|&epoch| (epoch, RelayEpochState::Closed));
-        let peers = record.iter().filter(|record| !record.is_new);
+        let peers = record.iter().filter(|record| !record.is_new());
         let peers = peers.flat_map(|record| record.peers.keys());
         // A relay that restarts would wait in vain to synchronize with a removed one.
         let peers = peers.filter(|&name| self.relays[name].is_peer());
         let get_idle_ms = |name| tracker.get_idle_ms(name, self.relays[name].disk_id, now_ms);
         // The relay may have the only record of these, so it keeps them until they are committed.
-        let lost_peers = self.select_lost_relays(directive_peers);
+        let lost_peers = self.select_lost_relays(directive_peers, *directive_version);
         let ring = self.list_ring();
         let mut disk = tracker.get_disk_version(&report.name, spool.disk_id);
         if record.is_some_and(|record| record.has_former_disk && record.disk_id == spool.disk_id) {

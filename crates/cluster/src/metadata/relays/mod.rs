@@ -17,7 +17,7 @@ use asterism_envelope::{RelayRole, SUCCESSOR_COUNT, SpoolReport};
 use asterism_protocol::Epoch;
 pub(super) use drain::{Drain, plan_old_relay_counts};
 use serde::{Deserialize, Serialize};
-pub(super) use status::{can_upload, describe_relays, list_relay_causes};
+pub(super) use status::{can_upload, describe_relays, list_relay_causes, may_unknown_relays_store};
 pub(super) use tracker::plan_lost_relays;
 pub(crate) use tracker::{RelayObservations, RelayTracker};
 
@@ -45,10 +45,8 @@ pub(crate) struct RelayRecord {
     may_be_old_copy: bool,
     /// The peers that were down when it last wrote to its disk, so that it has all their copies.
     outage_ids: BTreeMap<String, u32>,
-    /// True from its addition until its first synchronization. It is outside the ring and has no
-    /// peers, so it holds nothing, and no relay that is down delays that synchronization.
     #[serde(default, with = "asterism_storage::since_v4")]
-    is_new: bool,
+    stage: Stage,
     /// True if another disk was in use since this one synchronized. It must take a new ID.
     #[serde(default, with = "asterism_storage::since_v4")]
     has_former_disk: bool,
@@ -58,6 +56,18 @@ pub(crate) struct RelayRecord {
     /// For a relay that was removed while it ran release 0.2, the size of that fleet. Otherwise 0.
     #[serde(default, with = "asterism_storage::since_v4")]
     old_relay_count: u8,
+}
+
+/// The first two variants have the encoding of a `bool`, which stored metadata has in this field.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    #[default]
+    Established,
+    /// From a relay's addition until its first synchronization. It is outside the ring and has no
+    /// peers, so it holds nothing, and no relay that is down delays that synchronization.
+    New,
+    /// The role has been [`RelayRole::Removed`] since this version of the metadata.
+    Removed(u64),
 }
 
 /// A fact from a relay's report.
@@ -172,7 +182,7 @@ fn plan_silences(metadata: &Metadata, observations: &Observations) -> Vec<Change
 impl RelayRecord {
     fn list_changes(&self, metadata: &Metadata, spool: &SpoolReport) -> Vec<RelayChange> {
         let precedes_readmission =
-            self.is_new && self.role == RelayRole::Member && spool.is_removed;
+            self.is_new() && self.role == RelayRole::Member && spool.is_removed;
         if self.has_former_disk || precedes_readmission {
             return Vec::new();
         }
@@ -205,9 +215,13 @@ impl RelayRecord {
         changes
     }
 
+    fn is_new(&self) -> bool {
+        self.stage == Stage::New
+    }
+
     /// Returns whether other relays may have to synchronize with it.
     fn is_peer(&self) -> bool {
-        self.role != RelayRole::Removed && !self.is_new
+        self.role != RelayRole::Removed && !self.is_new()
     }
 
     fn record_disk_loss(&mut self) {
@@ -241,7 +255,7 @@ impl Metadata {
                 (record.unrestored_epochs).retain(|&epoch| epoch <= current_epoch);
             }
             RelayChange::SetRole(role) => record.role = role,
-            RelayChange::MarkNew => record.is_new = true,
+            RelayChange::MarkNew => record.stage = Stage::New,
             RelayChange::MarkFormerDisk => record.has_former_disk = true,
             RelayChange::SetSilent(is_silent) => record.is_silent = is_silent,
             RelayChange::SetOutageIds(outage_ids) => record.outage_ids = outage_ids,
@@ -249,7 +263,9 @@ impl Metadata {
                 (record.is_synchronized, record.may_be_old_copy) =
                     (is_synchronized, !is_synchronized);
                 record.unrestored_epochs.retain(|_| !is_synchronized);
-                record.is_new &= !is_synchronized;
+                if is_synchronized && record.is_new() {
+                    record.stage = Stage::Established;
+                }
             }
             RelayChange::ConfirmDrain(epoch) => drop(record.drained_epochs.insert(epoch)),
             RelayChange::ConfirmDeletion(epoch) => drop(record.stored_epochs.remove(&epoch)),
@@ -279,14 +295,23 @@ impl Metadata {
         }
     }
 
-    /// Selects the `peer_names` whose records a recovery has lost, up to [`MAX_RELAY_COUNT`] relays.
+    /// Selects the `peer_names` whose addition or readmission a recovery has lost, up to
+    /// [`MAX_RELAY_COUNT`] relays. `version` is that of the metadata by which they were peers.
     fn select_lost_relays<'a>(
         &self,
         peer_names: impl IntoIterator<Item = &'a String>,
+        version: u64,
     ) -> impl Iterator<Item = &'a String> {
+        let is_readmitted = move |record: &RelayRecord| matches!(record.stage, Stage::Removed(removal_version) if removal_version <= version);
         (peer_names.into_iter())
-            .filter(|&name| self.lost_history.is_some() && !self.relays.contains_key(name))
-            .take(MAX_RELAY_COUNT.saturating_sub(self.iterate_relays().count()))
+            .filter(move |&name| {
+                self.lost_history.is_some() && self.relays.get(name).is_none_or(is_readmitted)
+            })
+            .take(self.count_free_relay_slots())
+    }
+
+    fn count_free_relay_slots(&self) -> usize {
+        MAX_RELAY_COUNT.saturating_sub(self.iterate_relays().count())
     }
 
     /// Reverses a removal. Any other relay joins with its first report.
@@ -295,7 +320,7 @@ impl Metadata {
         if let Some(record) = self.relays.get_mut(name) {
             if supports_v4 && record.role == RelayRole::Removed && record.stored_epochs.is_empty() {
                 record.record_disk_loss();
-                (record.is_new, record.old_relay_count) = (true, 0);
+                (record.stage, record.old_relay_count) = (Stage::New, 0);
             }
             record.role = RelayRole::Member;
         }
@@ -336,12 +361,21 @@ impl Metadata {
         let lost_epochs = Vec::from_iter(self.epochs.keys().copied().filter(|&epoch| {
             self.is_closed_to_relays(epoch) && self.may_lost_history_store(epoch)
         }));
+        let supports_v4 = self.supports_v4();
         for (name, record) in &mut self.relays {
+            match (record.role, record.stage) {
+                (RelayRole::Removed, Stage::Removed(_)) => {}
+                (RelayRole::Removed, _) if supports_v4 => {
+                    record.stage = Stage::Removed(self.version)
+                }
+                (_, Stage::Removed(_)) => record.stage = Stage::Established,
+                _ => {}
+            }
             (record.peers).retain(|_, epoch| open_epochs.range(..=*epoch).next().is_some());
             record.peers.extend(pairs.remove(name).unwrap_or_default());
             let stored = &mut record.stored_epochs;
             match record.role {
-                RelayRole::Member if record.is_new || record.is_silent => {}
+                RelayRole::Member if record.stage == Stage::New || record.is_silent => {}
                 RelayRole::Member => stored.extend(&open_epochs),
                 RelayRole::Removed => stored.retain(|epoch| open_epochs.contains(epoch)),
                 // It has not reported since the recovery.
@@ -433,7 +467,7 @@ impl Metadata {
 
     fn list_ring(&self) -> Vec<&str> {
         let members = (self.relays.iter())
-            .filter(|(_, record)| record.role == RelayRole::Member && !record.is_new);
+            .filter(|(_, record)| record.role == RelayRole::Member && !record.is_new());
         members.map(|(name, _)| name.as_str()).collect()
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use asterism_cluster_api::{Cause, CauseCode, ClusterStatus, RelayReport, RelayStatus};
 use asterism_envelope::RelayRole;
+use asterism_protocol::Epoch;
 
 use crate::metadata::{Metadata, Observations};
 
@@ -41,11 +42,27 @@ pub(crate) fn describe_relays(
     relays
 }
 
+fn expects_relays(observations: &Observations) -> bool {
+    let mut reports = observations.nodes.values().filter_map(|node| node.report);
+    reports.any(|report| report.health.relays.expects_relays)
+}
+
+/// Returns whether relays may store `epoch`, although a recovery has lost the names of all of them.
+pub(crate) fn may_unknown_relays_store(
+    metadata: &Metadata,
+    observations: &Observations,
+    epoch: Epoch,
+) -> bool {
+    metadata.relays.is_empty()
+        && metadata.may_lost_history_store(epoch)
+        && expects_relays(observations)
+        // Relays of release 0.2 never get a record.
+        && observations.iterate_relays().all(|relay| relay.spool.is_some())
+}
+
 /// Returns `None` for a cluster without relays.
 pub(crate) fn can_upload(observations: &Observations, relays: &[RelayStatus]) -> Option<bool> {
-    let mut reports = observations.nodes.values().filter_map(|node| node.report);
-    let is_expected =
-        !relays.is_empty() || reports.any(|report| report.health.relays.expects_relays);
+    let is_expected = !relays.is_empty() || expects_relays(observations);
     let accepts_uploads = |relay: &RelayStatus| match &relay.spool {
         Some(spool) => spool.accepts_uploads,
         None => relay.report.fault.is_none(),

@@ -70,8 +70,11 @@ impl Fixture {
             self.tracker.record_sync(sync, now_ms);
         }
         let mut report = NodeReport::default();
-        report.health.relays = self.tracker.create_observations(false, now_ms);
+        report.health.relays =
+            self.tracker
+                .create_observations(Some(&self.metadata), false, now_ms);
         report.health.causes = self.tracker.list_causes();
+        report.metadata_version = self.metadata.version;
         for (group, _) in self
             .metadata
             .iterate_placements()
@@ -836,7 +839,7 @@ fn restarted_collector_expects_relays_that_it_has_never_heard() {
         // Another collector hears the relays in `names`.
         let mut status = Fixture::new(names).run_at(100, names);
         let mut report = NodeReport::default();
-        report.health.relays = tracker.create_observations(true, now_ms);
+        report.health.relays = tracker.create_observations(None, true, now_ms);
         let observations = create_observations(&report, now_ms);
         status.can_upload = can_upload(&observations, &status.relays);
         let causes = list_relay_causes(&observations, &status);
@@ -905,4 +908,34 @@ fn revision_from_before_a_recovery_blocks_no_batch_and_names_the_lost_metrics() 
     fixture.tracker = RelayTracker::default();
     assert!(has_cause(fixture.run_at(103, "abc")));
     assert_eq!(fixture.describe_epoch(), "open, incomplete");
+}
+
+#[test]
+fn recovery_restores_a_removed_relay_only_if_a_later_directive_names_it() {
+    for is_readmitted in [false, true] {
+        let mut fixture = Fixture::new("abc");
+        let version = fixture.metadata.version;
+        fixture.remove_relay('c', true);
+        let neighbor = fixture.get_relay('a');
+        neighbor.directive_peers = vec!["b".into(), "c".into()];
+        neighbor.directive_version = version + 2 * u64::from(is_readmitted);
+        fixture.recover_metadata(None);
+        assert_eq!(
+            fixture.get_directive('a').peers.contains("c"),
+            is_readmitted
+        );
+        let relay_count = fixture.run_at(101, "ab").relays.len();
+        assert_eq!(relay_count, 2 + usize::from(is_readmitted));
+        fixture.remove_relay('c', true);
+        assert_eq!(fixture.run_at(102, "ab").relays.len(), 2);
+    }
+}
+
+#[test]
+fn stage_is_decoded_from_a_stored_bool() {
+    use super::Stage;
+    for (is_new, expected) in [(false, Stage::Established), (true, Stage::New)] {
+        let bytes = crate::stored::encode_value(&is_new);
+        assert!(postcard::from_bytes(&bytes) == Ok(expected));
+    }
 }

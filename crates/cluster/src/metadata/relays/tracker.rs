@@ -36,6 +36,7 @@ struct Entry {
     acceptance_time_ms: Option<u64>,
     /// When it last reported that it forwards its files.
     forwarding_time_ms: Option<u64>,
+    directive_version: u64,
     directive_peers: Vec<String>,
 }
 
@@ -51,7 +52,7 @@ pub(crate) struct RelayObservations {
     longest_revision: u32,
     #[serde(default, with = "asterism_storage::since_v4")]
     directive_version: u64,
-    /// The union of the relays' [`RelaySync::directive_peers`].
+    /// Those of the relays' [`RelaySync::directive_peers`] that its metadata has lost.
     #[serde(default, with = "asterism_storage::since_v4")]
     peer_names: BTreeSet<String>,
 }
@@ -69,6 +70,7 @@ impl RelayTracker {
             let is_valid =
                 |name: &String| (1..=RelaySync::MAX_NAME_SIZE_BYTES).contains(&name.len());
             let names = sync.directive_peers.into_iter().filter(is_valid);
+            entry.directive_version = sync.directive_version;
             entry.directive_peers = names.take(MAX_RELAY_COUNT).collect();
         }
     }
@@ -106,6 +108,7 @@ impl RelayTracker {
             time_ms: now_ms,
             acceptance_time_ms,
             forwarding_time_ms,
+            directive_version: 0,
             directive_peers: Vec::new(),
         };
         self.entries.insert(key, entry);
@@ -130,7 +133,12 @@ impl RelayTracker {
         losses.collect()
     }
 
-    pub fn create_observations(&self, expects_relays: bool, now_ms: u64) -> RelayObservations {
+    pub fn create_observations(
+        &self,
+        metadata: Option<&Metadata>,
+        expects_relays: bool,
+        now_ms: u64,
+    ) -> RelayObservations {
         let relays = self.entries.values().map(|entry| RelayStatus {
             report: entry.report.clone(),
             is_up: now_ms - entry.time_ms < IDLE_TIMEOUT_MS,
@@ -138,7 +146,11 @@ impl RelayTracker {
             role: RelayRole::Joining,
             spool: entry.spool.clone(),
         });
-        let peer_names = (self.entries.values()).flat_map(|entry| &entry.directive_peers);
+        let peer_names = metadata.into_iter().flat_map(|metadata| {
+            self.entries.values().flat_map(|entry| {
+                metadata.select_lost_relays(&entry.directive_peers, entry.directive_version)
+            })
+        });
         let peer_names = BTreeSet::from_iter(peer_names).into_iter();
         RelayObservations {
             relays: relays.collect(),
@@ -189,8 +201,10 @@ pub(super) fn plan_lost_metrics(
 /// Restores the records of the relays that only their peers remember after a recovery.
 pub(crate) fn plan_lost_relays(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
     let reports = observations.nodes.values().filter_map(|node| node.report);
-    let names = BTreeSet::from_iter(reports.flat_map(|report| &report.health.relays.peer_names));
-    (metadata.select_lost_relays(names))
+    let names = BTreeSet::from_iter(reports.flat_map(|report| {
+        metadata.select_lost_relays(&report.health.relays.peer_names, report.metadata_version)
+    }));
+    (names.into_iter().take(metadata.count_free_relay_slots()))
         .map(|name| Change::Relay(name.clone(), RelayChange::SetRole(RelayRole::Joining)))
         .collect()
 }
