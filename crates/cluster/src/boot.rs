@@ -225,6 +225,7 @@ impl StoredNode {
                     context.counters.repair_count += 1;
                     // The identities must be gone before the evidence is.
                     state.replicas.retain(|group, _| group.log_id() != log_id);
+                    (state.computed_results).retain(|result| LogId::Epoch(result.epoch) != log_id);
                     state.write_file(disk)?;
                     replace_damaged_log(
                         disk,

@@ -92,10 +92,18 @@ impl ResultStore {
     pub fn add_result(
         &mut self,
         context: &mut Context,
-        state: &StateFile,
+        state: &mut StateFile,
         sync: &MetadataSync,
         result: ResultId,
     ) {
+        if let Some(metadata) = sync.metadata() {
+            let computed_results = &mut state.current.computed_results;
+            computed_results.retain(|own| self.stored.contains(own));
+            computed_results.insert(result);
+            // This excludes each download, which has the committed digest.
+            computed_results.retain(|&own| metadata.get_result(get_group(own)) != Some(own));
+            state.request_save();
+        }
         self.unreadable_results.remove(&result);
         self.stored.insert(result);
         self.found_results.remove(&result);
@@ -123,13 +131,19 @@ impl ResultStore {
     }
 
     /// Must follow each removal of a replica.
-    pub fn record_replica_removal(&mut self, sync: &MetadataSync, group: RaftGroupId) {
+    pub fn record_replica_removal(
+        &mut self,
+        state: &mut StateFile,
+        sync: &MetadataSync,
+        group: RaftGroupId,
+    ) {
         if sync
             .metadata()
             .is_none_or(|metadata| metadata.is_live(group))
         {
             let results = self.stored.iter().filter(|&&own| get_group(own) == group);
             self.discarded_results.extend(results);
+            (state.current.computed_results).retain(|&own| get_group(own) != group);
         }
     }
 
@@ -148,7 +162,7 @@ impl ResultStore {
             .retain(|&result| metadata.get_placement(get_group(result)).is_some());
         let obsolete = self
             .iterate_stored()
-            .filter(|&result| self.is_obsolete(metadata, node_id, result));
+            .filter(|&result| self.is_obsolete(state, metadata, result));
         let obsolete: Vec<_> = obsolete.collect();
         for &result in &obsolete {
             self.remove_result(context, state, result);
@@ -176,7 +190,7 @@ impl ResultStore {
             expected.is_some_and(|expected| expected != result)
                 && !self.is_restored(metadata, result)
                 && !metadata.is_result_replaced(&result)
-                && !self.is_from_lost_log(metadata, result)
+                && !self.is_from_lost_log(state, metadata, result)
         });
         let diverged: BTreeSet<_> = diverged.collect();
         for result in diverged.difference(&self.diverged_results) {
@@ -207,15 +221,16 @@ impl ResultStore {
 
     /// Returns whether `result` may count reports that its shard has lost since, so that another
     /// digest is expected.
-    fn is_from_lost_log(&self, metadata: &Metadata, result: ResultId) -> bool {
+    fn is_from_lost_log(&self, state: &StateFile, metadata: &Metadata, result: ResultId) -> bool {
         (self.found_results.contains(&result) || self.discarded_results.contains(&result))
+            && !state.current.computed_results.contains(&result)
             && (metadata.epochs.get(&result.epoch))
                 .is_some_and(|record| record.has_lost_reports || record.is_incomplete)
             && !metadata.has_undecodable_data(result.epoch)
     }
 
-    fn is_obsolete(&self, metadata: &Metadata, node_id: NodeId, result: ResultId) -> bool {
-        let group = get_group(result);
+    fn is_obsolete(&self, state: &StateFile, metadata: &Metadata, result: ResultId) -> bool {
+        let (node_id, group) = (state.current.node_id, get_group(result));
         match (metadata.get_placement(group), metadata.get_result(group)) {
             (None, _) => Some(result.epoch) <= metadata.expired_through,
             _ if self.is_restored(metadata, result) || metadata.is_result_replaced(&result) => {
@@ -224,7 +239,7 @@ impl ResultStore {
             (Some(placement), Some(expected)) if expected != result => {
                 // The file is the only evidence until the incident is committed.
                 (metadata.has_incident(&create_divergence_cause(node_id, result.epoch))
-                    || self.is_from_lost_log(metadata, result))
+                    || self.is_from_lost_log(state, metadata, result))
                     && (self.contains(&expected) || !placement.contains(node_id))
             }
             (Some(_), _) => false,

@@ -176,7 +176,7 @@ impl Node {
 
     fn add_result(&mut self, result: ResultId) {
         self.results
-            .add_result(&mut self.context, &self.state, &self.sync, result);
+            .add_result(&mut self.context, &mut self.state, &self.sync, result);
         if let Some(leader) = self
             .peers
             .find_leader(RaftGroupId::Metadata, self.context.now_ms())

@@ -420,7 +420,8 @@ impl Node {
                 Signal::IoFailed(error) => self.disk.record_error(&mut self.context, &error),
                 Signal::ReplicaRemoved(group) => {
                     self.rollback.forget_replica_log(group);
-                    self.results.record_replica_removal(&self.sync, group);
+                    self.results
+                        .record_replica_removal(&mut self.state, &self.sync, group);
                     self.deleter.request_sweep();
                 }
                 Signal::DiskAbandoned => self.deleter.request_sweep(),

@@ -15,14 +15,17 @@ use self::origin::Origin;
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::layout::NODE_STATE_FILE;
 use crate::message::{RollbackRisk, UnwitnessedStart};
-use crate::metadata::Tombstone;
+use crate::metadata::{ResultId, Tombstone};
 use crate::stored::{read_value, write_value};
 
 /// Also the version of the directory layout.
-const STATE_VERSION: u32 = 4;
+const STATE_VERSION: u32 = 5;
 /// Each earlier file version, and the version whose fields it has.
-const EARLIER_STATE_VERSIONS: [(u32, FormatVersion); 2] =
-    [(3, FormatVersion::V3), (2, FormatVersion::V1)];
+const EARLIER_STATE_VERSIONS: [(u32, FormatVersion); 3] = [
+    (4, FormatVersion::V4),
+    (3, FormatVersion::V3),
+    (2, FormatVersion::V1),
+];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NodeState {
@@ -43,6 +46,10 @@ pub(crate) struct NodeState {
     pub cluster_version: FormatVersion,
     #[serde(default, with = "asterism_storage::since_v2")]
     pub rollback: RollbackRecord,
+    /// The recent result files that replicas wrote from logs that are not known to be lost. It follows
+    /// the other fields from file version 5.
+    #[serde(skip)]
+    pub computed_results: BTreeSet<ResultId>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -113,6 +120,7 @@ impl NodeState {
             peer_disks: BTreeMap::new(),
             cluster_version: FormatVersion::V1,
             rollback: RollbackRecord::default(),
+            computed_results: BTreeSet::new(),
         }
     }
 
@@ -162,7 +170,11 @@ impl NodeState {
 
     pub fn read_file(disk: &dyn Disk) -> Result<Option<Self>> {
         let path = Path::new(NODE_STATE_FILE);
-        let mut result = read_value(disk, path, STATE_VERSION);
+        let merge_fields = |(state, computed_results)| Self {
+            computed_results,
+            ..state
+        };
+        let mut result = read_value(disk, path, STATE_VERSION).map(|value| value.map(merge_fields));
         for (file_version, field_version) in EARLIER_STATE_VERSIONS {
             if let Err(StorageError::UnsupportedVersion { .. }) = result {
                 result = field_version.run_codec(|| read_value(disk, path, file_version));
@@ -172,6 +184,7 @@ impl NodeState {
     }
 
     pub fn write_file(&self, disk: &dyn Disk) -> Result<()> {
-        write_value(disk, Path::new(NODE_STATE_FILE), STATE_VERSION, self)
+        let value = (self, &self.computed_results);
+        write_value(disk, Path::new(NODE_STATE_FILE), STATE_VERSION, &value)
     }
 }

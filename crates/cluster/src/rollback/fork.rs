@@ -298,6 +298,7 @@ impl RollbackScope<'_> {
             ?epochs,
             "a node has voted with an old copy of its disk; reports of these epochs are lost"
         );
+        (self.state.current.computed_results).retain(|result| !epochs.contains(&result.epoch));
         let found_forks = &mut self.state.current.rollback.found_forks;
         found_forks.entry(node).or_default().extend(epochs);
         self.state.request_save();

@@ -120,6 +120,7 @@ impl RollbackDetector {
         scope.replicas.remove_all(context);
         state.disk_id = DiskId::new_random(&mut context.rng);
         state.replicas.clear();
+        state.computed_results.clear();
         state.rollback.risk = RollbackRisk::None;
         state.rollback.unwitnessed_starts.clear();
         scope.state.request_save();

@@ -331,8 +331,7 @@ fn divergence_is_reported_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "expected that result_diverged")]
-fn known_issue_restart_hides_a_divergence_in_a_marked_epoch() {
+fn divergence_in_a_marked_epoch_is_reported_after_a_restart() {
     restart_diverged_replica(true);
 }
 
