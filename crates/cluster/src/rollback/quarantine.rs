@@ -31,8 +31,10 @@ pub(super) struct Quarantine {
     evidence: BTreeMap<NodeId, Evidence>,
     /// The first nonempty log that each peer has reported. Its later entries were not forgotten.
     first_tails: BTreeMap<(NodeId, RaftGroupId), LogTail>,
-    /// Since when enough nodes have been up for P3 to apply.
-    majority_since_ms: Option<u64>,
+    /// The total time for which enough nodes have been up for P3 to apply.
+    majority_duration_ms: u64,
+    /// The time of the last tick, if they were up then.
+    majority_tick_ms: Option<u64>,
     has_timed_out: bool,
     /// True once the operator has ended the wait.
     is_accepted: bool,
@@ -197,13 +199,14 @@ impl RollbackDetector {
         let mut peers = scope.peers.addresses().keys();
         has_majority &= peers.any(|&node| scope.peers.is_up(node, now_ms));
         let quarantine = &mut self.quarantine;
-        quarantine.majority_since_ms =
-            has_majority.then(|| quarantine.majority_since_ms.unwrap_or(now_ms));
+        if let Some(tick_ms) = quarantine.majority_tick_ms.filter(|_| has_majority) {
+            quarantine.majority_duration_ms += now_ms - tick_ms;
+        }
+        quarantine.majority_tick_ms = has_majority.then_some(now_ms);
         let is_new_wait = quarantine.awaited_nodes.is_empty();
         quarantine.awaited_nodes = awaited_nodes;
-        let since_ms = quarantine.majority_since_ms.unwrap_or(now_ms);
         let risk = scope.state.current.rollback.risk;
-        if now_ms >= since_ms + WITNESS_TIMEOUT_MS
+        if quarantine.majority_duration_ms >= WITNESS_TIMEOUT_MS
             && risk == RollbackRisk::Remounted
             && !quarantine.has_timed_out
         {

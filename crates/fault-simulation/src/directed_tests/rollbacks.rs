@@ -337,6 +337,19 @@ fn majority_after_a_power_loss_serves_within_p3_without_its_witness() {
 }
 
 #[test]
+fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
+    let mut simulation = start_simulation(create_outage_scenario(700));
+    simulation.run_for(5000);
+    simulation.inject_power_loss(WITNESS, 20 * MINUTE_MS);
+    for id in [RESTORED_NODE, LAGGING_NODE, COLLECTOR] {
+        simulation.inject_power_loss(id, 1000);
+    }
+    simulation.run_for(4 * MINUTE_MS);
+    simulation.block_links(RESTORED_NODE, 5000, [1.0, 1.0]);
+    wait_for_acknowledgement(&mut simulation, 5 * MINUTE_MS);
+}
+
+#[test]
 fn fork_marks_the_epochs_that_lost_reports() {
     let cases = [
         (60, (MountedSnapshot, 3000, 10_000)),
