@@ -6,8 +6,8 @@
 
 **Cause.** Writes had no checksum. Failures reached only the log and a counter. The library's `Path::from` percent-encodes its argument, and the request encodes it again.
 
-**Fix.** Writes carry a SHA-256 checksum. A failed attempt, or one that lasts an hour, raises the warning `archive_failing`, which the alerts on the verdict cover. The prefix goes through `Path::parse`.
+**Fix.** Writes carry a SHA-256 checksum. A failed attempt, or one that lasts an hour, raises the warning `archive_failing`, which the alerts on the verdict cover. The prefix is not encoded, except for a segment such as `.`. Empty segments are still dropped: refusing either stopped an upgraded node in a second test.
 
-**Tests.** `bucket_with_object_lock_accepts_the_archive` and `prefix_is_encoded_once` in `crates/query/tests/api/s3.rs`; `expiry_waits_for_the_archive_of_every_node` for the cause.
+**Tests.** `bucket_with_object_lock_accepts_the_archive`, `prefix_with_an_empty_or_dot_segment_keeps_its_location_of_release_0_3_0` and `prefix_is_encoded_once` in `crates/query/tests/api/s3.rs`; `expiry_waits_for_the_archive_of_every_node` for the cause.
 
-**Cost.** An archive with such a prefix continues under the correct keys, so its earlier epochs must be moved. A prefix with an empty segment is refused at the start.
+**Cost.** An archive with such a prefix continues under the correct keys, so its earlier epochs must be moved.

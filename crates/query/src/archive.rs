@@ -17,7 +17,7 @@ use futures::{Stream, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
-use object_store::path::Path;
+use object_store::path::{Path, PathPart};
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::{Deserialize, Serialize};
@@ -513,8 +513,11 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
         "operator.archive.s3.endpoint is {:?}, expected an http or https URL",
         config.endpoint
     );
-    // `Path::from` would percent-encode the prefix, and the store encodes it again.
-    let prefix = Path::parse(&config.prefix).context("operator.archive.s3.prefix is invalid")?;
+    // The store percent-encodes each key, so only a segment that it refuses, such as `.`, is encoded here.
+    let segments = config.prefix.split('/');
+    let prefix = Path::from_iter(
+        segments.map(|segment| PathPart::parse(segment).unwrap_or_else(|_| segment.into())),
+    );
     let path = config.credentials_path.display();
     let text = tokio::fs::read_to_string(&config.credentials_path)
         .await

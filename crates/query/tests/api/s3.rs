@@ -168,6 +168,15 @@ async fn prefix_is_encoded_once() {
 }
 
 #[tokio::test]
+async fn prefix_with_an_empty_or_dot_segment_keeps_its_location_of_release_0_3_0() {
+    for (prefix, expected) in [("a//b", "a/b"), ("./b", "%252E/b")] {
+        let (fixture, bucket, _credentials) = start_with_bucket(Default::default(), prefix).await;
+        assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+        assert!(has_object(&bucket, &format!("{expected}/5/manifest.json")));
+    }
+}
+
+#[tokio::test]
 async fn offline_manifest_is_not_overwritten() {
     let (fixture, bucket, _credentials) = start_with_bucket(Default::default(), "").await;
     wait_until(async || has_object(&bucket, "5/manifest.json")).await;
