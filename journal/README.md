@@ -338,6 +338,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`up` stopped the cluster after its terminal had closed](closed-terminal.md)
 - [Tests took an epoch's number for its index in the status](epoch-index-in-tests.md)
 - [Imports accepted files with which no client could report](import-checks.md)
+- [Servers that missed a rotation](missed-rotations.md)
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
 - [`plan`'s likely range missed the truth](plan-range.md)
 - [Two demos or benchmarks selected the same ports](ports-of-concurrent-demos.md)

@@ -18,7 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use admin::{AdminCommand, AdminError, NodeCommand};
-pub use asterism_envelope::{RelayDirective, RelayReport, RelayRole, RelaySync, SpoolReport};
+pub use asterism_envelope::{
+    RelayDirective, RelayReport, RelayRole, RelaySync, SpoolReport, VerificationKey,
+};
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use bytes::Bytes;
@@ -101,6 +103,9 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Replaces the causes that `service` on this node adds to the verdict of every node.
     fn report_causes(&self, service: &'static str, causes: Vec<Cause>);
+
+    /// Passes on the keys of a configuration that this node signs, to compare them with the others'.
+    fn report_verification_keys(&self, keys: Vec<VerificationKey>);
 
     /// Passes on the latest answer of each randomness replica, `None` for one that does not serve.
     /// The cluster commits [`ClusterView::public_keys`] from them, and checks its clocks.

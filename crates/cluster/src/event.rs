@@ -7,7 +7,7 @@ use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, ClusterStatus, ClusterView, Health, IntakeOutcome, NodeId,
     ReadError, RelayReport, TimeReading,
 };
-use asterism_envelope::{RelayDirective, RelaySync};
+use asterism_envelope::{RelayDirective, RelaySync, VerificationKey};
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use asterism_storage::StorageError;
@@ -65,6 +65,8 @@ pub enum Event {
     FetchStatus(Reply<Result<ClusterStatus, Health>>),
     /// See [`asterism_cluster_api::Cluster::report_causes`].
     ReportCauses(&'static str, Vec<Cause>),
+    /// See [`asterism_cluster_api::Cluster::report_verification_keys`].
+    ReportVerificationKeys(Vec<VerificationKey>),
     /// See [`asterism_cluster_api::Cluster::report_relay`].
     ReportRelay(RelayReport),
     /// See [`asterism_cluster_api::Cluster::sync_relay`].

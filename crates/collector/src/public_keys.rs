@@ -64,14 +64,8 @@ impl RandomnessPoller {
             let is_unavailable = documents.iter().all(Option::is_none);
             let replicas = self.urls.iter().zip(&documents);
             // The cluster has a cause of its own for the outage of all replicas.
-            let causes = replicas
-                .filter(|(_, document)| document.is_none() && !is_unavailable)
-                .map(|(url, _)| {
-                    let origin = url.origin().ascii_serialization();
-                    let message =
-                        format!("Randomness replica {origin} is down, as seen by collectors");
-                    Cause::new(CauseCode::RandomnessReplicaDown, message)
-                });
+            let causes = (replicas.filter(|_| !is_unavailable))
+                .filter_map(|(url, document)| find_replica_cause(url, document.as_ref()));
             cluster.report_causes(POLLER_SERVICE, causes.collect());
             cluster.report_randomness(documents);
             tokio::time::sleep(MIN_POLL_INTERVAL).await;
@@ -144,6 +138,32 @@ impl RandomnessPoller {
         document.unix_time_s = document.unix_time_s.or(header_time_s);
         Ok(document)
     }
+}
+
+fn find_replica_cause(url: &Url, document: Option<&KeysDocument>) -> Option<Cause> {
+    let (code, state) = match document {
+        None => (
+            CauseCode::RandomnessReplicaDown,
+            "is down, as seen by collectors",
+        ),
+        Some(keys)
+            if keys
+                .public_keys
+                .keys()
+                .all(|&epoch| epoch <= keys.current_epoch) =>
+        {
+            (
+                CauseCode::RandomnessReplicaIsolated,
+                "has reached no peer since its start, so it will not serve the next epoch",
+            )
+        }
+        Some(_) => return None,
+    };
+    let origin = url.origin().ascii_serialization();
+    Some(Cause::new(
+        code,
+        format!("Randomness replica {origin} {state}"),
+    ))
 }
 
 /// Returns the time of a replica of version 0.1. A proxy may have replaced it with its own.

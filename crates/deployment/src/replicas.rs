@@ -133,14 +133,24 @@ impl Replicas {
         let mut index = self.preferred_index.load(Ordering::Relaxed);
         loop {
             let mut failures = String::new();
+            let mut unauthorized_count = 0;
             for _ in 0..self.urls.len() {
                 let url = &self.urls[index % self.urls.len()];
-                match attempt(&self.client, url).await {
-                    Err(error) if is_transient(&error) => {
-                        failures += &format!("\n  {url}: {}", error.root_cause());
-                    }
-                    result => return result,
+                let error = match attempt(&self.client, url).await {
+                    Ok(value) => return Ok(value),
+                    Err(error) => error,
+                };
+                // Each server has its own token files, so one may have missed a rotation.
+                let is_final = if get_response_status(&error) == Some(StatusCode::UNAUTHORIZED) {
+                    unauthorized_count += 1;
+                    unauthorized_count == self.urls.len()
+                } else {
+                    !is_transient(&error)
+                };
+                if is_final {
+                    return Err(error);
                 }
+                failures += &format!("\n  {url}: {}", error.root_cause());
                 index += 1;
                 self.preferred_index.store(index, Ordering::Relaxed);
             }

@@ -316,3 +316,18 @@ async fn separate_randomness_service_is_rate_limited_on_loopback() {
         Ok(asterism_randomness::RateLimitConfig::default())
     );
 }
+
+#[tokio::test]
+async fn commands_skip_a_node_that_missed_a_rotation_of_the_token() {
+    let cluster = TestCluster::start("--randomness-nodes 1 --relays 0").await;
+    let (directory, file) = (&cluster.directory, cluster.load_file());
+    for (index, url) in file.operator_urls.iter().enumerate() {
+        directory.run_command("metrics list").await;
+        let path = format!("node-{}/admin.tokens", index + 1);
+        directory.write_file(&path, &"ab".repeat(32));
+        let url = format!("{url}/v1/status");
+        let get_status = async || cluster.get_status_code(&url, &file.operator_token).await;
+        wait_until_equal("status of the token", get_status, Some(401)).await;
+    }
+    (directory.assert_failure("metrics list", "rror: the bearer token is not valid")).await;
+}

@@ -46,3 +46,17 @@ async fn clients_skip_a_replica_with_a_second_key_even_after_all_nodes_restart()
     fleet.report_once("a/b/c", 30).await;
     cluster.wait_for_rows(0, &build_rows("a/b/c", 60, 60)).await;
 }
+
+#[tokio::test]
+async fn verdict_names_replicas_that_will_not_serve_the_next_epoch() {
+    let mut cluster = TestCluster::start("--nodes 1 --relays 0").await;
+    let key_path = "randomness-2/replica.key";
+    let shared_key = cluster.directory.read_file(key_path);
+    for (key, is_expected) in [("ab".repeat(32), true), (shared_key, false)] {
+        cluster.kill_processes(&["randomness-2"]).await;
+        cluster.directory.write_file(key_path, &key);
+        cluster.start_missing_processes().await;
+        (cluster.wait_for_cause("randomness_replica_down", false)).await;
+        (cluster.wait_for_cause("randomness_replica_isolated", is_expected)).await;
+    }
+}

@@ -99,13 +99,6 @@ async fn verdict_names_the_backlog_while_the_cluster_commits_nothing() {
 async fn verdict_names_an_unusable_signing_key_and_relays_without_a_configuration() {
     let mut cluster = TestCluster::start("--nodes 1 --randomness-nodes 1 --relays 2").await;
     cluster.wait_for_relays(&[1, 2]).await;
-    let wait_for_key_cause = async |cluster: &TestCluster, expected: bool| {
-        let has_cause = async || {
-            let causes = cluster.get_field("/v1/status", "/health/causes").await;
-            Some((causes.as_array()?.iter()).any(|cause| cause["code"] == "signing_key_unusable"))
-        };
-        wait_until_equal("signing_key_unusable", has_cause, Some(expected)).await;
-    };
     let key_path = "node-1/signing-key.toml";
     let original = cluster.directory.read_file(key_path);
     cluster.directory.write_file(key_path, "");
@@ -118,9 +111,30 @@ async fn verdict_names_an_unusable_signing_key_and_relays_without_a_configuratio
     }
     (cluster.wait_for_field("/v1/status", "/can_upload", false)).await;
     (cluster.wait_for_relay_causes(&["no_relay", "relay_unhealthy"])).await;
-    wait_for_key_cause(&cluster, true).await;
+    cluster.wait_for_cause("signing_key_unusable", true).await;
 
     cluster.directory.write_file(key_path, &original);
-    wait_for_key_cause(&cluster, false).await;
+    cluster.wait_for_cause("signing_key_unusable", false).await;
     (cluster.wait_for_field("/v1/status", "/can_upload", true)).await;
+}
+
+#[tokio::test]
+async fn verdict_names_a_node_that_missed_a_rotation_of_the_signing_key() {
+    let cluster = TestCluster::start("--randomness-nodes 1 --relays 2").await;
+    let (directory, key_path) = (&cluster.directory, "node-3/signing-key.toml");
+    let old_keys = directory.read_file(key_path);
+    directory.run_command("signing-key rotate").await;
+    let new_keys = directory.read_file(key_path);
+    directory.write_file(key_path, &old_keys);
+    let list_nodes = async || {
+        let causes = cluster.get_field("/v1/status", "/health/causes").await;
+        let causes = causes.as_array().into_iter().flatten();
+        let causes = causes.filter(|cause| cause["code"] == "signing_keys_differ");
+        let mut nodes = Vec::from_iter(causes.map(|cause| cause["nodes"].to_string()));
+        nodes.sort();
+        nodes
+    };
+    wait_until_equal("nodes by their keys", list_nodes, ["[1,2]", "[3]"]).await;
+    directory.write_file(key_path, &new_keys);
+    cluster.wait_for_cause("signing_keys_differ", false).await;
 }

@@ -129,6 +129,9 @@ define_codes! {
     SigningKeyUnusable = "signing_key_unusable", Warning Condition,
         "Copy signing-key.toml to the node again. While no collector can sign, relays get no \
          configuration for new metrics and epochs.";
+    SigningKeysDiffer = "signing_keys_differ", Warning Condition,
+        "Copy the current signing-key.toml to every node. Until then relays alternate between the \
+         collectors' configurations, and clients refuse those without their key.";
     RelaySilent = "relay_silent", Warning Condition,
         "Have the relay operator start or remove the relay. If it runs, its /healthz and its log \
          say why no collector accepts it.";
@@ -145,6 +148,9 @@ define_codes! {
          relay.mixing.max_spool_mib.";
     RandomnessReplicaDown = "randomness_replica_down", Warning Condition,
         "Start the replica. If it runs, `asterism randomness status` prints why it does not serve.";
+    RandomnessReplicaIsolated = "randomness_replica_isolated", Warning Condition,
+        "Before the epoch ends, have the randomness operator start a peer of the replica, or repair \
+         their network or replica.key. If no peer can return, run `asterism randomness confirm-epoch`.";
     RandomnessClockOffset = "randomness_clock_offset", Warning Condition,
         "Repair the time synchronization of whichever is wrong. Until then epochs may close late.";
     ClockOffset = "clock_offset", Warning Condition,

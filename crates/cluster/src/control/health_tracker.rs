@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use asterism_cluster_api::{
     COLLECTOR_SERVICE, Cause, EpochState, NodeCommand, NodeId, RelayReport,
 };
-use asterism_envelope::RelaySync;
+use asterism_envelope::{RelaySync, VerificationKey};
 use asterism_protocol::Epoch;
 
 use crate::ids::RaftGroupId;
@@ -20,6 +20,8 @@ const SETTLING_TIME_MS: u64 = 5000;
 /// A group whose leader has changed within this time is electing one, not unavailable.
 const ELECTION_TIME_MS: u64 = 4000;
 const LEADER_SCAN_INTERVAL_MS: u64 = 250;
+/// A collector reads its keys only for a request, which each of its relays sends every second.
+const KEY_REPORT_LIFETIME_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(crate) struct HealthTracker {
@@ -32,6 +34,8 @@ pub(crate) struct HealthTracker {
     relays: RelayTracker,
     /// When each announcement of this node's stop ends, by its ID.
     stop_deadlines_ms: BTreeMap<u64, u64>,
+    /// The first digits of the collector's verification keys, and when it reported them.
+    key_prefixes: Option<(String, u64)>,
 }
 
 impl HealthTracker {
@@ -77,6 +81,17 @@ impl HealthTracker {
             self.relays.record_collector_start(now_ms);
         }
         self.service_causes.insert(service, causes);
+    }
+
+    /// See [`asterism_cluster_api::Cluster::report_verification_keys`].
+    pub fn report_verification_keys(&mut self, keys: &[VerificationKey], now_ms: u64) {
+        let prefixes = keys.iter().map(|key| format!("{:.8}", key.to_string()));
+        self.key_prefixes = Some((Vec::from_iter(prefixes).join(", "), now_ms));
+    }
+
+    pub fn get_key_prefixes(&self, now_ms: u64) -> Option<String> {
+        let (prefixes, time_ms) = self.key_prefixes.as_ref()?;
+        (now_ms < time_ms + KEY_REPORT_LIFETIME_MS).then(|| prefixes.clone())
     }
 
     /// See [`asterism_cluster_api::Cluster::report_relay`].

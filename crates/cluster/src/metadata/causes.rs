@@ -39,6 +39,7 @@ pub(super) fn compute_health(
     let mut causes = Vec::new();
     if availability != Availability::Unavailable && status.is_time_known {
         causes.extend(find_missing_collector(metadata, observations));
+        causes.extend(compare_signing_keys(observations));
         causes.extend(list_cluster_causes(metadata, status, availability));
     } else {
         let up_count = status.nodes.iter().filter(|node| node.is_up).count();
@@ -169,6 +170,23 @@ fn find_missing_collector(metadata: &Metadata, observations: &Observations) -> O
     let message = "No collector is up and ready, so no report is accepted";
     (!metadata.members.keys().any(takes_reports))
         .then(|| Cause::new(CauseCode::NoCollector, message))
+}
+
+/// Returns a cause for each collector, unless all sign with the same keys.
+fn compare_signing_keys(observations: &Observations) -> Vec<Cause> {
+    let mut causes = Vec::from_iter(observations.nodes.iter().filter_map(|(&node, observed)| {
+        let prefixes = observed.report?.health.key_prefixes.as_ref()?;
+        let message =
+            format!("Only some collectors have the verification keys that start with {prefixes}");
+        Some(Cause::new(CauseCode::SigningKeysDiffer, message).with_nodes([node]))
+    }));
+    if causes
+        .iter()
+        .all(|cause| cause.message == causes[0].message)
+    {
+        causes.clear();
+    }
+    causes
 }
 
 fn list_node_causes(node: &NodeStatus) -> impl Iterator<Item = Cause> {

@@ -49,6 +49,9 @@ pub(crate) struct HealthReport {
     /// `None` from an earlier release.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub is_stop_announced: Option<bool>,
+    /// The first digits of the verification keys, if the node has just signed a configuration.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub key_prefixes: Option<String>,
 }
 
 /// A leader's description of its group.

@@ -214,6 +214,10 @@ impl Node {
             Event::ReportCauses(service, causes) => {
                 self.health.report_causes(service, causes, now.monotonic_ms);
             }
+            Event::ReportVerificationKeys(keys) => {
+                self.health
+                    .report_verification_keys(&keys, now.monotonic_ms);
+            }
             Event::ReportRelay(report) => self.health.report_relay(report, now.monotonic_ms),
             Event::SyncRelay(sync, reply) => {
                 reply(self.create_inspector().create_relay_directive(&sync));

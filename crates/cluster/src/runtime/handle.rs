@@ -6,7 +6,7 @@ use std::time::Duration;
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, Health,
     IntakeOutcome, ReadError, RelayDirective, RelayReport, RelaySync, ScarceResource, TimeReading,
-    Unavailable,
+    Unavailable, VerificationKey,
 };
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -150,6 +150,12 @@ impl Cluster for ClusterHandle {
 
     fn report_causes(&self, service: &'static str, causes: Vec<Cause>) {
         let input = move || Event::ReportCauses(service, causes);
+        // A node that has stopped has no health status.
+        let _ = self.inputs.send(Box::new(input));
+    }
+
+    fn report_verification_keys(&self, keys: Vec<VerificationKey>) {
+        let input = move || Event::ReportVerificationKeys(keys);
         // A node that has stopped has no health status.
         let _ = self.inputs.send(Box::new(input));
     }

@@ -40,6 +40,7 @@ impl Inspector<'_> {
                 .chain(self.health.relays().list_causes())
                 .collect(),
             has_collector: services.contains_key(COLLECTOR_SERVICE),
+            key_prefixes: self.health.get_key_prefixes(self.now_ms()),
             is_starting: !self.sync.is_ready(),
             is_stop_announced: Some(self.health.is_stop_announced(self.now_ms())),
             relays: self.health.relays().create_observations(

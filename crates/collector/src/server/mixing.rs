@@ -129,6 +129,8 @@ impl Collector {
             (self.context.cluster).report_causes("signing_key", Vec::from_iter(cause));
         }
         let signing_keys = signing_keys.ok_or(Rejection::NoSigningKey)?;
+        let verification_keys = signing_keys.iter().map(SigningKey::to_verification_key);
+        (self.context.cluster).report_verification_keys(verification_keys.collect());
         let time = self.context.cluster.fetch_time().await;
         let time = time.ok_or(Refusal::NotReady)?;
         let configuration = self

@@ -168,6 +168,8 @@ impl<S: Shards> Cluster for MockCluster<S> {
         self.causes.write().extend(causes);
     }
 
+    fn report_verification_keys(&self, _: Vec<asterism_cluster_api::VerificationKey>) {}
+
     fn report_relay(&self, _: asterism_cluster_api::RelayReport) {}
 
     async fn sync_relay(

@@ -298,6 +298,8 @@ impl Cluster for MemoryCluster {
         *self.causes.lock() = causes;
     }
 
+    fn report_verification_keys(&self, _: Vec<asterism_cluster_api::VerificationKey>) {}
+
     fn report_relay(&self, _: asterism_cluster_api::RelayReport) {}
 
     async fn sync_relay(

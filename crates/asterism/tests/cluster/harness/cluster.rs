@@ -131,6 +131,14 @@ impl TestCluster {
         assert!(status.success(), "{name}: {status}");
     }
 
+    pub async fn wait_for_cause(&self, code: &str, is_expected: bool) {
+        let has_cause = async || {
+            let causes = self.get_field("/v1/status", "/health/causes").await;
+            Some((causes.as_array()?.iter()).any(|cause| cause["code"] == code))
+        };
+        wait_until_equal(code, has_cause, Some(is_expected)).await;
+    }
+
     pub fn load_file(&self) -> ClusterFile {
         ClusterFile::load(&self.directory.get_path("")).unwrap()
     }
