@@ -14,5 +14,6 @@ The relay stays synchronized until then, so it still confirms uploads during an 
 **Cost.** While only two relays run, a restart of one and of all collectors, together with the loss of the other's disk, marks the open epochs, even if they are complete:
 `known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`. So does a relay that had reached no collector before its restart.
 
-**What remains.** The need for a witness [outlasts further starts](relay-witness-across-starts.md), but the rollback goes unmarked if the epoch closes, or that neighbor is removed, before it returns:
-`known_issue_rollback_without_a_boot_is_not_marked_while_the_only_neighbor_is_down`. Until then it looks like an ordinary restart beside a dead relay, which must neither delay the close nor mark the epoch.
+**What remains.** The need for a witness [outlasts further starts](relay-witness-across-starts.md), and the collectors [save the versions](saved-relay-versions.md) that show a rollback.
+If none has heard the relay since the snapshot, the rollback goes unmarked if the epoch closes, or that neighbor is removed, before it returns.
+Until then it looks like an ordinary restart beside a dead relay, which must neither delay the close nor mark the epoch.

@@ -15,11 +15,6 @@ An intact neighbor that boots later is now a witness too. Before, it could learn
 **Tests.** In `crates/fault-simulation/src/directed_tests/receipts.rs`: `further_start_is_no_witness_of_a_snapshot`, `relay_that_was_down_since_a_snapshot_is_no_witness`
 and `only_neighbor_that_boots_later_with_its_disk_is_a_witness`.
 
-**Cost.** A few bytes at the end of the state file, which release 0.3.0 ignores. [The needless mark](relay-rollback-without-a-boot.md) also occurs if a third relay has returned, but the cluster has not committed that.
+**Cost.** A few bytes at the end of the state file, which release 0.3.0 ignores.
 
-**What remains.** The cluster drops an outage ID that the restored relay does not report. If the relay receives no directive until then, it counts the third relay as a witness:
-`known_issue_snapshot_of_a_stopped_fleet_is_not_marked_if_the_first_directive_is_lost`. A fix needs a further field in the replicated metadata, and has not been tried.
-
-**A regression.** An independent, model-run test found that the first directive can have an outage ID that the relay created after its start. So a restart of all servers, with one empty disk and a late third relay,
-marks a complete epoch: `known_issue_late_third_relay_beside_an_empty_disk_marks_the_epoch`. So does stopping that relay first. The rule stays, because the loss without a mark was worse.
-Ignoring the process's own IDs was not tried: after a rollback without a boot, such an ID replaces the cluster's only evidence.
+**Superseded in part.** The cluster's outage IDs missed a loss and caused needless marks, so they now count only if the collector has no [saved version](saved-relay-versions.md) of the disk.

@@ -8,7 +8,7 @@
 
 **Fix.** After a boot, a relay with only one neighbor needs a witness: that neighbor's record of its disk, or a collector that knows one of its last versions. It publishes no version until then, so that no witness is its own echo.
 Without one it reports a new disk, and the cluster marks the open epochs. With more neighbors, an intact one [that was running](relay-witness-that-was-down.md) is the witness, or two have lost their disks, which is marked already.
-Committing the versions was rejected: it takes a log entry every few seconds, and misses the uploads of a cluster's outage.
+Committing the versions was rejected: it takes a log entry every few seconds, and misses the uploads of a cluster's outage. Each collector [saves them in a file](saved-relay-versions.md) instead.
 
 **Test.** `boot_beside_the_empty_disk_of_the_only_neighbor_needs_a_collector_as_witness` in `crates/fault-simulation/src/directed_tests/receipts.rs`.
 

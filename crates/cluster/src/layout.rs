@@ -4,6 +4,7 @@
 //! node-state                                 identity, replica list and tombstone
 //! anchor                                     empty; its inode tells the directory from a copy
 //! reserve                                    released when the disk is full
+//! relay-versions                             the reported versions of the relays' disks
 //! metadata/DISK/…                            as below
 //! metadata-copy/SEQUENCE                     the last adopted metadata, for a recovery
 //! obsolete/NAME                              removed files of the metadata, until they are overwritten
@@ -29,6 +30,7 @@ use crate::metadata::ResultId;
 pub(crate) const NODE_STATE_FILE: &str = "node-state";
 pub(crate) const ANCHOR_FILE: &str = "anchor";
 pub(crate) const RESERVE_FILE: &str = "reserve";
+pub(crate) const RELAY_VERSIONS_FILE: &str = "relay-versions";
 pub(crate) const EPOCHS_DIRECTORY: &str = "epochs";
 pub(crate) const RESULTS_DIRECTORY: &str = "results";
 pub(crate) const METADATA_COPY_DIRECTORY: &str = "metadata-copy";
@@ -53,6 +55,7 @@ pub(crate) fn get_entry_type(path: &Path) -> Option<EntryType> {
     let names = path.iter().map(|name| name.to_str());
     match &names.collect::<Option<Vec<_>>>()?[..] {
         [NODE_STATE_FILE | "node-state.tmp" | ANCHOR_FILE | RESERVE_FILE] => Some(File),
+        [RELAY_VERSIONS_FILE | "relay-versions.tmp"] => Some(File),
         ["metadata" | EPOCHS_DIRECTORY | RESULTS_DIRECTORY | DOWNLOADS_DIRECTORY] => {
             Some(Directory)
         }

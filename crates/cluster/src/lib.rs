@@ -18,6 +18,7 @@
 //! | `replica` | Consensus, apply, checkpoints and channels |
 //! | `disk_monitor` | Free space and disk failures |
 //! | `reserve_file` | Space that is released on a full disk |
+//! | `relay_versions` | Saves the versions of the relays' disks |
 //! | `peers`, `metadata_sync` | The other nodes, and this node's copy of the metadata |
 //! | `state_file`, `boot` | Save the node state and the metadata, and read the data directory at the start |
 //! | `context` | The time, random numbers, and the queues of the components' effects |
@@ -53,6 +54,7 @@ mod node;
 mod node_state;
 mod peers;
 mod recovery;
+mod relay_versions;
 mod replica;
 mod requests;
 mod reserve_file;

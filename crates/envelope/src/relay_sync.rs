@@ -28,6 +28,10 @@ pub struct RelaySync {
     /// The [`RelayDirective::peers`] that it has stored, which a recovery of the cluster may have lost.
     #[serde(default)]
     pub directive_peers: Vec<String>,
+    /// A durable [`DiskVersion::version`], or 0, which the collector saves. After a start it grows only
+    /// from the first directive on, so a restored disk cannot overtake the saved one unchecked.
+    #[serde(default)]
+    pub checked_disk_version: u64,
 }
 
 impl RelaySync {
@@ -118,6 +122,10 @@ pub struct RelayDirective {
     pub version: u64,
     /// The reported disk, with its highest version that the answering node has seen.
     pub disk: Option<DiskVersion>,
+    /// The highest [`RelaySync::checked_disk_version`] of the reported disk that the answering node
+    /// has seen, also before a restart, or 0.
+    #[serde(default)]
+    pub checked_disk_version: u64,
     /// The role of the reported name and disk.
     pub role: RelayRole,
     /// The committed value of [`SpoolReport::is_synchronized`].

@@ -128,6 +128,11 @@ impl Spool {
         self.read_state(|state, _| state.get_directive_version())
     }
 
+    /// See [`SpoolState::get_checked_disk_version`].
+    pub fn get_checked_disk_version(&self) -> u64 {
+        self.read_state(|state, _| state.get_checked_disk_version())
+    }
+
     /// See [`SpoolState::list_directive_peers`].
     pub fn list_directive_peers(&self) -> Vec<String> {
         self.read_state(|state, _| state.list_directive_peers())

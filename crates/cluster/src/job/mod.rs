@@ -4,12 +4,13 @@ mod deletion;
 mod files;
 mod worker;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use asterism_envelope::DiskVersion;
 use asterism_shard::{ResultFile, ShardQuery, ShardResponse};
 use asterism_storage::{Disk, FileSet, Result, StorageError};
 use bytes::Bytes;
@@ -31,6 +32,7 @@ use crate::message::Caller;
 use crate::metadata::ResultId;
 use crate::metadata_copy::CopyWrite;
 use crate::node_state::NodeState;
+use crate::relay_versions::RelayVersions;
 
 const QUERY_QUEUE_COUNT: u16 = 8;
 
@@ -57,6 +59,8 @@ pub enum JobQueue {
     Replica(RaftGroupId),
     /// Saves the node state.
     State,
+    /// Saves the versions of the relays' disks.
+    RelayVersions,
     /// Measures the free space.
     DiskSpace,
     /// Resizes the reserve file.
@@ -74,6 +78,7 @@ pub enum JobQueue {
 pub(crate) enum Task {
     WriteLog(LogId, DiskId, Box<LogWrite>),
     SaveState(Box<NodeState>, Option<CopyWrite>),
+    SaveRelayVersions(VecDeque<DiskVersion>),
     MeasureSpace,
     ResizeReserve {
         size_bytes: u64,
@@ -111,6 +116,7 @@ pub(crate) enum Task {
 pub(crate) enum Outcome {
     LogWritten(LogId, DiskId, Box<LogWrite>, Result<()>),
     StateSaved(Result<Box<NodeState>>),
+    RelayVersionsSaved(Result<()>),
     SpaceMeasured {
         available_bytes: Option<u64>,
     },
@@ -156,6 +162,7 @@ impl Job {
         let queue = match &task {
             Task::WriteLog(log, ..) => JobQueue::Log(*log),
             Task::SaveState(..) => JobQueue::State,
+            Task::SaveRelayVersions(_) => JobQueue::RelayVersions,
             Task::MeasureSpace => JobQueue::DiskSpace,
             // On the replica's queue, no checkpoint can remove a file of a snapshot before it is pinned.
             Task::ReadManifest(group, ..)
@@ -206,6 +213,9 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
                 .and_then(|()| state.write_file(disk))
                 .map(|()| state),
         ),
+        Task::SaveRelayVersions(disks) => {
+            Outcome::RelayVersionsSaved(RelayVersions::write_file(disk, &disks))
+        }
         Task::MeasureSpace => Outcome::SpaceMeasured {
             available_bytes: disk.get_available_bytes().ok(),
         },

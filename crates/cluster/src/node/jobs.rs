@@ -37,6 +37,7 @@ impl Node {
                     self.disk.shrink_reserve(context);
                 }
             },
+            Outcome::RelayVersionsSaved(result) => self.relay_versions.finish_save(result),
             Outcome::SpaceMeasured { available_bytes } => {
                 self.disk.finish_measurement(available_bytes);
                 self.replicas.request_early_checkpoint(&self.disk);

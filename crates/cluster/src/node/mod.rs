@@ -24,6 +24,7 @@ use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::recovery::Scope;
+use crate::relay_versions::RelayVersions;
 use crate::replica::{Replica, ReplicaSet};
 use crate::requests::{self, RecoveryCoordinator};
 use crate::revision_reader::RevisionReader;
@@ -58,6 +59,7 @@ pub struct Node {
     controller: Controller,
     health: HealthTracker,
     health_monitor: HealthMonitor,
+    relay_versions: RelayVersions,
     /// True if an event has come since the components were polled.
     needs_poll: bool,
 }
@@ -145,6 +147,7 @@ impl Node {
             controller: Controller::default(),
             health: HealthTracker::default(),
             health_monitor: HealthMonitor::default(),
+            relay_versions: RelayVersions::read_file(&disk),
             needs_poll: false,
             context,
             peers,
@@ -220,7 +223,13 @@ impl Node {
             }
             Event::ReportRelay(report) => self.health.report_relay(report, now.monotonic_ms),
             Event::SyncRelay(sync, reply) => {
-                reply(self.create_inspector().create_relay_directive(&sync));
+                let mut directive = self.create_inspector().create_relay_directive(&sync);
+                if let Some(directive) = &mut directive {
+                    directive.checked_disk_version =
+                        self.relay_versions.get_version(sync.spool.disk_id);
+                }
+                reply(directive);
+                self.relay_versions.record_sync(&sync);
                 self.health.report_relay_sync(*sync, now.monotonic_ms);
             }
             Event::ReportRandomness(documents) => {
@@ -354,6 +363,7 @@ impl Node {
 
     fn tick_files(&mut self) {
         let (context, is_ready) = (&mut self.context, self.sync.is_ready());
+        self.relay_versions.handle_tick(context);
         self.uploader.handle_tick(context, &self.replicas);
         self.read_prober.handle_tick(context, &self.state);
         for (group, size_bytes) in self.downloader.take_redundant_offers() {

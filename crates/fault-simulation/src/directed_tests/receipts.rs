@@ -391,10 +391,8 @@ fn known_issue_boot_of_two_new_relays_counts_as_lost_disks() {
     }
 }
 
-/// See `journal/relay-witness-across-starts.md`.
 #[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_late_third_relay_beside_an_empty_disk_marks_the_epoch() {
+fn late_third_relay_beside_an_empty_disk_marks_nothing() {
     let data_loss = Some(DataLoss::RelayDisks);
     let mut simulation = start_fleet(50, 10, RelayScenario { data_loss, ..FLEET });
     assert_eq!(simulation.run_sessions(30, 50), 30);
@@ -406,31 +404,82 @@ fn known_issue_late_third_relay_beside_an_empty_disk_marks_the_epoch() {
     simulation.block_relay_links(RELAYS[0], 15_000, |other| {
         [0.0, f64::from(matches!(other, Address::Node(_)))]
     });
-    simulation.get_relay_host(RELAYS[0]).has_lost_data = true;
     let marked_epochs = simulation.finish_relay_run();
     assert_eq!(marked_epochs, [], "a complete epoch is marked");
 }
 
-/// See `journal/relay-witness-across-starts.md`.
 #[test]
-#[should_panic(expected = "P1: epoch 0 is not marked incomplete")]
-fn known_issue_snapshot_of_a_stopped_fleet_is_not_marked_if_the_first_directive_is_lost() {
+fn snapshot_of_a_stopped_fleet_is_marked_if_the_first_directive_is_lost() {
     let mut simulation = restore_snapshot_of_stopped_fleet(0, true);
     simulation.block_relay_links(RELAYS[1], 12_000, |other| {
         [0.0, f64::from(matches!(other, Address::Node(_)))]
     });
-    simulation.finish_relay_run();
+    assert_eq!(simulation.finish_relay_run(), [EPOCH]);
 }
 
-/// See `journal/relay-rollback-without-a-boot.md`.
 #[test]
-#[should_panic(expected = "P1: epoch 0 is not marked incomplete")]
-fn known_issue_rollback_without_a_boot_is_not_marked_while_the_only_neighbor_is_down() {
-    let mut simulation = start_two_running_relays(2);
-    let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
-    simulation.roll_back_uploads(snapshot, false);
-    simulation.erase_relay_disk(RELAYS[0], 5 * MINUTE_MS);
-    simulation.finish_relay_run();
+fn rollback_without_a_boot_is_marked_while_the_only_neighbor_is_down() {
+    for is_removed in [false, true] {
+        let mut simulation = start_two_running_relays(2);
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        simulation.roll_back_uploads(snapshot, false);
+        simulation.erase_relay_disk(RELAYS[0], 5 * MINUTE_MS);
+        // The close waits, because the neighbor's disk may still have the uploads.
+        simulation.run_for(4 * MINUTE_MS);
+        if is_removed {
+            simulation.replace_relay(RELAYS[0], true);
+        }
+        assert!(simulation.finish_relay_run().contains(&EPOCH));
+    }
+}
+
+#[test]
+fn snapshot_is_marked_although_the_relay_runs_past_its_lost_versions_without_a_collector() {
+    let mut simulation = restore_snapshot_of_stopped_fleet(0, false);
+    simulation.block_relay_links(RELAYS[1], 36_000, |other| {
+        [f64::from(matches!(other, Address::Node(_))); 2]
+    });
+    simulation.run_for(30_000);
+    simulation.kill_relay(RELAYS[1], 1000);
+    assert_eq!(simulation.finish_relay_run(), [EPOCH]);
+}
+
+#[test]
+fn version_from_before_an_outage_of_the_cluster_is_no_witness() {
+    for is_boot in [false, true] {
+        let mut simulation = start_two_running_relays(2);
+        simulation.stop_nodes(5000);
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        assert!(simulation.run_sessions(30, 50) > 20);
+        let host = simulation.get_relay_host(RELAYS[1]);
+        (host.disk, host.has_lost_data) = (snapshot, true);
+        match is_boot {
+            true => simulation.cut_relay_power(RELAYS[1], 2000),
+            false => simulation.kill_relay(RELAYS[1], 2000),
+        }
+        simulation.erase_relay_disk(RELAYS[0], 2000);
+        assert_eq!(simulation.finish_relay_run(), [EPOCH]);
+    }
+}
+
+#[test]
+fn outdated_outage_in_the_metadata_marks_nothing_beside_an_empty_disk() {
+    // During the cluster's outage, the third relay returns, or the second stops too.
+    for has_third_returned in [true, false] {
+        let mut simulation = start_fleet(50, 10, FLEET);
+        assert_eq!(simulation.run_sessions(30, 50), 30);
+        simulation.kill_relay(RELAYS[2], if has_third_returned { 7000 } else { 25_000 });
+        simulation.run_for(6000);
+        simulation.stop_nodes(10_000);
+        if !has_third_returned {
+            simulation.kill_relay(RELAYS[1], 8000);
+        }
+        simulation.run_for(7000);
+        simulation.kill_relay(RELAYS[2], 12_000);
+        simulation.kill_relay(RELAYS[0], 1000);
+        simulation.erase_relay_disk(RELAYS[1], 1000);
+        assert_eq!(simulation.finish_relay_run(), []);
+    }
 }
 
 /// See `journal/relay-rollback-without-a-boot.md`.

@@ -45,6 +45,7 @@ impl Simulation {
             spool: process.spool.create_report(now),
             directive_version: process.spool.get_directive_version(),
             directive_peers: process.spool.list_directive_peers(),
+            checked_disk_version: process.spool.get_checked_disk_version(),
         };
         tracing::debug!(time_ms = self.get_log_time_ms(), %id, ?sync.spool, ?status);
         self.check_disk_id(id, &sync.spool);

@@ -113,6 +113,7 @@ impl Mixing {
             spool,
             directive_version: self.spool.get_directive_version(),
             directive_peers: self.spool.list_directive_peers(),
+            checked_disk_version: self.spool.get_checked_disk_version(),
         }
     }
 }

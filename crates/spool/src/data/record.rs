@@ -41,11 +41,19 @@ pub(crate) struct Record {
     /// For each neighbor that is the only witness of a start, the disk's version at that start.
     #[serde(skip)]
     pub unwitnessed_versions: BTreeMap<String, u64>,
+    /// See [`asterism_envelope::RelaySync::checked_disk_version`].
+    #[serde(skip)]
+    pub checked_version: u64,
 }
 
-/// [`Record::unwitnessed_versions`], which follows [`Progress`] so that release 0.3.0 ignores it.
-#[derive(Default, Deserialize)]
-struct Trailer(#[serde(deserialize_with = "deserialize_or_default")] BTreeMap<String, u64>);
+/// The fields of [`Record`] that follow [`Progress`], so that release 0.3.0 ignores them.
+#[derive(Default, Serialize, Deserialize)]
+struct Trailer {
+    #[serde(deserialize_with = "deserialize_or_default")]
+    unwitnessed_versions: BTreeMap<String, u64>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    checked_version: Option<u64>,
+}
 
 /// The counts that change too often to be saved at once.
 #[derive(Default, Serialize, Deserialize)]
@@ -142,7 +150,8 @@ impl Record {
     pub fn load(disk: &dyn Disk) -> Result<(Self, Progress), StorageError> {
         let (mut record, mut progress, trailer): (Self, Progress, Trailer) =
             read_or_default(disk, FILE_NAME, FORMAT_VERSION)?;
-        record.unwitnessed_versions = trailer.0;
+        record.unwitnessed_versions = trailer.unwitnessed_versions;
+        record.checked_version = trailer.checked_version.unwrap_or(record.disk.version);
         if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
             progress.stored.clear();
         }
@@ -165,8 +174,12 @@ impl Record {
     }
 
     pub fn save(&self, disk: &dyn Disk, progress: &Progress) -> io::Result<()> {
-        let payload = postcard::to_stdvec(&(self, progress, &self.unwitnessed_versions))
-            .expect("a record has an encoding");
+        let trailer = Trailer {
+            unwitnessed_versions: self.unwitnessed_versions.clone(),
+            checked_version: Some(self.checked_version),
+        };
+        let payload =
+            postcard::to_stdvec(&(self, progress, trailer)).expect("a record has an encoding");
         write_atomic(disk, Path::new(FILE_NAME), FORMAT_VERSION, &payload).map_err(|error| {
             match &error {
                 StorageError::Io { source, .. } => io::Error::new(source.kind(), error),

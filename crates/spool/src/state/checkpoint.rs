@@ -37,6 +37,14 @@ impl Checkpoint {
         file.save_number >= Some(self.saved_number)
     }
 
+    /// Returns 0 until the first save, because the loaded record may not be durable.
+    pub fn get_checked_version(&self) -> u64 {
+        match self.saved_number {
+            0 => 0,
+            _ => self.saved_record.checked_version,
+        }
+    }
+
     /// Returns whether the last save has failed. The next may need the space of the listed files.
     pub fn has_failed(&self) -> bool {
         !self.is_saving && self.saved_number < self.started_number
@@ -56,6 +64,9 @@ impl Checkpoint {
                 context.record.disk.version += u64::from(
                     polls::is_disk_checked(context) && !witnesses::awaits_collectors(context),
                 );
+                if context.lease.is_some() {
+                    context.record.checked_version = context.record.disk.version;
+                }
             }
             (self.is_saving, self.started_number) = (true, self.started_number + 1);
             self.started_ms = now_ms;

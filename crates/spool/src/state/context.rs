@@ -271,11 +271,13 @@ impl Context {
     /// Compares the disk with the version that a peer or a collector has seen.
     pub fn check_disk_version(&mut self, known_disk: Option<DiskVersion>) {
         if known_disk.is_some_and(|disk| disk.is_after(self.record.disk)) {
-            tracing::error!(
-                "the spool is an old copy; the peers' copies replace the missing files"
-            );
-            self.replace_disk_id();
+            self.handle_old_copy();
         }
+    }
+
+    pub fn handle_old_copy(&mut self) {
+        tracing::error!("the spool is an old copy; the peers' copies replace the missing files");
+        self.replace_disk_id();
     }
 
     /// Handles every loss of data. The relay counts as missing until its peers have restored their

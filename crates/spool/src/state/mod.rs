@@ -301,7 +301,12 @@ impl SpoolState {
             requested_ms,
             now_ms,
         ));
-        let known_disk = directive.disk;
+        let (known_disk, checked_version) = (directive.disk, directive.checked_disk_version);
+        if known_disk.is_some_and(|disk| disk.disk_id == context.record.disk.disk_id)
+            && checked_version > context.record.checked_version
+        {
+            context.handle_old_copy();
+        }
         context.check_disk_version(known_disk);
         if (directive.disk).is_none_or(|disk| disk.disk_id == context.record.disk.disk_id) {
             let (version, has_unrestored_epochs) =
@@ -316,7 +321,7 @@ impl SpoolState {
         if let Some(membership) = &context.record.membership {
             context.peers.apply_membership(membership, now_ms);
         }
-        witnesses::handle_directive(context, known_disk);
+        witnesses::handle_directive(context, known_disk, checked_version);
         for (name, idle_ms) in idle_times_ms {
             context.peers.record_activity(
                 &context.settings,

@@ -67,7 +67,10 @@ pub(super) fn answer_poll(
         },
         replicated_instance_id: sender
             .filter(|peer| {
-                is_ready && is_disk_checked(context) && peer.ready_ms.is_some_and(has_copies)
+                is_ready
+                    && is_disk_checked(context)
+                    && !witnesses::delays_restoration(context, peer)
+                    && peer.ready_ms.is_some_and(has_copies)
             })
             .map(|peer| peer.status.instance_id),
         sender_disk: sender.and_then(|peer| record.peer_disks.get(&peer.name).copied()),

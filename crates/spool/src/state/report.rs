@@ -87,6 +87,11 @@ impl SpoolState {
         (self.context.record.membership.as_ref()).map_or(0, |membership| membership.version)
     }
 
+    /// Returns [`asterism_envelope::RelaySync::checked_disk_version`].
+    pub fn get_checked_disk_version(&self) -> u64 {
+        self.checkpoint.get_checked_version()
+    }
+
     /// Lists the peers in the directive in use.
     pub fn list_directive_peers(&self) -> Vec<String> {
         let memberships = self.context.record.membership.iter();

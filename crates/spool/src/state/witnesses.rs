@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use asterism_envelope::DiskVersion;
 
 use super::context::Context;
+use super::peers::Peer;
 use crate::message::PollResponse;
 
 const WITNESS_TIMEOUT_MS: i64 = 3000;
@@ -20,6 +21,7 @@ pub(super) struct UncheckedStart {
     version: u64,
     /// The known peers that have not answered with the same disk, or as witnesses.
     pending_names: BTreeSet<String>,
+    peer_disks: BTreeMap<String, DiskVersion>,
 }
 
 pub(super) fn record_start(context: &mut Context) {
@@ -27,6 +29,7 @@ pub(super) fn record_start(context: &mut Context) {
     context.unchecked_start = Some(UncheckedStart {
         version: record.disk.version,
         pending_names: record.peer_disks.keys().cloned().collect(),
+        peer_disks: record.peer_disks.clone(),
     });
     require_witness(context, &context.record.outage_ids.clone());
 }
@@ -48,13 +51,20 @@ fn require_witness(context: &mut Context, outage_ids: &BTreeMap<String, u32>) {
     }
 }
 
-/// Applies a directive whose membership is in the record, and whose collector has seen `known_disk`.
-pub(super) fn handle_directive(context: &mut Context, known_disk: Option<DiskVersion>) {
+/// Applies a directive whose membership is in the record, and whose collector has seen `known_disk`
+/// and saved `checked_version`.
+pub(super) fn handle_directive(
+    context: &mut Context,
+    known_disk: Option<DiskVersion>,
+    checked_version: u64,
+) {
     let Some(membership) = context.record.membership.clone() else {
         return;
     };
-    // The cluster's list can be later than a snapshot.
-    require_witness(context, &membership.outage_ids);
+    // The cluster's list can be later than a snapshot, which a saved version would have shown.
+    if checked_version == 0 {
+        require_witness(context, &membership.outage_ids);
+    }
     if !context.record.is_synchronized {
         let mut outage_ids = context.record.outage_ids.clone();
         outage_ids.retain(|_, _| membership.peers.len() > 1);
@@ -120,6 +130,14 @@ pub(super) fn awaits_collectors(context: &Context) -> bool {
     !have_collectors_answered(context)
         && peers.iterate_neighbors().any(|peer| is_pending(&peer.name))
         && (peers.iterate_neighbors()).all(|peer| is_pending(&peer.name) || !peer.is_reachable())
+}
+
+/// Returns whether `peer` has lost its disk, and no collector has checked this one since the start.
+/// If `peer` counted as restored by then, the cluster would see two separate losses.
+pub(super) fn delays_restoration(context: &Context, peer: &Peer) -> bool {
+    let start = context.unchecked_start.as_ref();
+    (start.and_then(|start| start.peer_disks.get(&peer.name)))
+        .is_some_and(|disk| disk.disk_id != peer.status.disk.disk_id)
 }
 
 fn have_collectors_answered(context: &Context) -> bool {

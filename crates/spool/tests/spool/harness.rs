@@ -529,6 +529,7 @@ impl World {
             incomplete_epochs: self.has_double_loss.then_some(EPOCH).into_iter().collect(),
             role: self.relays[index].role,
             is_synchronized: self.get_report(index).is_synchronized,
+            checked_disk_version: 0,
             has_unrestored_epochs: self.relays[index].has_lost_data,
             outage_ids: self.relays[index].committed_outage_ids.clone(),
             successors: successors.take(2).map(|other| other.to_string()).collect(),

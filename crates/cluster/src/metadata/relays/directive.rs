@@ -64,6 +64,8 @@ impl Metadata {
                 role => role,
             },
             disk: Some(disk),
+            // The node sets it from its own file.
+            checked_disk_version: 0,
             incomplete_epochs: (self.epochs.iter())
                 .filter(|&(&epoch, record)| {
                     (record.has_lost_reports || record.is_incomplete)
