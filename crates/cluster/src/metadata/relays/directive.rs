@@ -24,6 +24,7 @@ impl Metadata {
             spool,
             directive_version,
             directive_peers,
+            ..
         }: &RelaySync,
         tracker: &RelayTracker,
         now_ms: u64,
