@@ -24,6 +24,11 @@ const RETRY_DELAY_MS: u64 = 500;
 const MAX_TIMEOUT_COUNT: u32 = 20;
 /// At a low rate the chunks shrink, so that each of many concurrent downloads progresses often.
 const MIN_CHUNK_COUNT_PER_S: u64 = 20;
+/// A timeout divides the chunk size by this, because the retry queues behind the late chunk.
+const CHUNK_BACKOFF_DIVISOR: u64 = 4;
+const MIN_CHUNK_BYTES: u64 = 16 << 10;
+/// A chunk that arrives within this time doubles the size again.
+const FAST_CHUNK_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(crate) struct Downloader {
@@ -52,6 +57,9 @@ struct Download {
     files: Option<Box<DownloadFiles>>,
     /// The timeouts since the last chunk.
     timeout_count: u32,
+    /// The size to request next, and the time of the last request.
+    chunk_bytes: u64,
+    request_ms: u64,
     timer: Option<(u64, Step)>,
 }
 
@@ -124,6 +132,8 @@ impl Downloader {
             checkpoint: None,
             files: None,
             timeout_count: 0,
+            chunk_bytes: u64::MAX,
+            request_ms: 0,
             timer: None,
         });
     }
@@ -176,6 +186,9 @@ impl Downloader {
             }
             (Response::Chunk(chunk), purpose) if has_offer && targets.is_needed(purpose) => {
                 download.timeout_count = 0;
+                if context.now_ms() < download.request_ms + FAST_CHUNK_MS {
+                    download.chunk_bytes *= 2;
+                }
                 if let Some(checkpoint) = &download.checkpoint
                     && let Some(replica) = targets.find_replica(purpose)
                 {
@@ -190,6 +203,8 @@ impl Downloader {
             (Response::Failed(Unavailable::Timeout), _) => {
                 if has_offer && download.timeout_count < MAX_TIMEOUT_COUNT {
                     download.timeout_count += 1;
+                    download.chunk_bytes =
+                        MIN_CHUNK_BYTES.max(download.chunk_bytes / CHUNK_BACKOFF_DIVISOR);
                     self.delay_step(download, context.now_ms() + RETRY_DELAY_MS, Step::Continue);
                 } else {
                     self.abort_download(context, download);
@@ -272,18 +287,21 @@ impl Downloader {
         }
     }
 
-    fn request_chunk(&mut self, context: &mut Context, download: Download) {
+    fn request_chunk(&mut self, context: &mut Context, mut download: Download) {
         let position = download
             .files
             .as_ref()
             .and_then(|files| files.get_next_position());
         let (transfer_id, (file_index, offset)) =
             (download.transfer_id.zip(position)).expect("the download has an incomplete file");
+        download.chunk_bytes =
+            (download.chunk_bytes).min(get_rate_bytes_per_s(context) / MIN_CHUNK_COUNT_PER_S);
+        download.request_ms = context.now_ms();
         let request = Request::ReadChunk {
             transfer_id,
             file_index,
             offset,
-            max_bytes: get_rate_bytes_per_s(context) / MIN_CHUNK_COUNT_PER_S,
+            max_bytes: download.chunk_bytes,
         };
         let download_id = download.id;
         context.call_node(

@@ -3,7 +3,7 @@
 use asterism_cluster::{JobQueue, LogId, RaftGroupId, Tuning};
 use asterism_cluster_api::{AdminCommand, NodeId};
 
-use super::{create_scenario, get_current_epoch};
+use super::{create_scenario, disk_space, get_current_epoch};
 use crate::simulation::Simulation;
 use crate::{Profile, Scenario, start_simulation};
 
@@ -63,6 +63,25 @@ fn rebuild_over_slow_link(mut simulation: Simulation, bytes_per_ms: u64) {
 #[test]
 fn rebuild_converges_over_a_link_that_is_slower_than_the_log() {
     rebuild_over_slow_link(start_loaded_cluster(Profile::Overlapping), 60);
+}
+
+#[test]
+fn rebuild_finishes_over_a_link_on_which_a_full_chunk_times_out() {
+    let mut scenario = create_scenario(3600, 1);
+    scenario.tuning.lagging_log_bytes = 4096;
+    scenario.tuning.transfer_chunk_bytes = Tuning::default().transfer_chunk_bytes;
+    let mut simulation = disk_space::start_cluster(scenario);
+    for _ in 0..30 {
+        disk_space::submit_reports(&mut simulation, None, Box::new(|_| {}));
+        simulation.run_for(50);
+    }
+    simulation.run_for(5000);
+    simulation.network.bytes_per_ms.insert(FAULTY_NODE, 16);
+    simulation.inject_empty_disk(FAULTY_NODE, 100);
+    simulation.run_for(3000);
+    simulation.wait_for_status("the replicas are rebuilt", 600_000, |status| {
+        status.epochs[0].tolerated_failure_count == 1
+    });
 }
 
 /// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production.
