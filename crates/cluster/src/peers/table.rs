@@ -25,7 +25,7 @@ const LINK_PROBE_TIMEOUT_MS: u64 = 10_000;
 const MAX_UNANSWERED_PROBE_COUNT: u32 = 6;
 const SLOW_LINK_PENALTY: u16 = 1;
 const MISSING_ROUTE_PENALTY: u16 = 2;
-/// The bounds of the time in which a node requests no leadership after slow links have cost it one.
+/// The bounds of the time in which a node requests no leadership after it was too slow for one.
 const LEADERSHIP_BACKOFF_MS: (u64, u64) = (600_000, 9_600_000);
 
 pub(crate) struct PeerTable {
@@ -429,15 +429,15 @@ impl PeerTable {
             .then_some(ping.link_penalty)
     }
 
-    /// Records that this node gives up a leadership for its links. Without that load, a slow link
-    /// answers the probes in time, so only leading again can show whether it has recovered. The time
-    /// until that attempt doubles after each one that fails.
+    pub fn has_slow_link(&self) -> bool {
+        (self.nodes.values()).any(|peer| peer.link_penalty == SLOW_LINK_PENALTY)
+    }
+
+    /// Records that this node gives up a leadership for slow links or a slow disk. Without that load
+    /// they can look fast, so only leading again shows whether they have recovered. The time until
+    /// that attempt doubles after each one that fails.
     pub fn start_leadership_backoff(&mut self, now_ms: u64) {
         let Range { start, end } = self.leadership_backoff_ms;
-        let is_slow = |peer: &Peer| peer.link_penalty == SLOW_LINK_PENALTY;
-        if !self.nodes.values().any(is_slow) {
-            return;
-        }
         let (min_ms, max_ms) = LEADERSHIP_BACKOFF_MS;
         let duration_ms = match now_ms.checked_sub(end) {
             None => end - start,

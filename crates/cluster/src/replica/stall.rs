@@ -1,4 +1,4 @@
-//! Detects a replica whose job or whose links make no progress, although it still exchanges heartbeats.
+//! Detects a replica whose job, log or links make no progress, although it still exchanges heartbeats.
 //!
 //! Such a replica keeps voting, but gives up the leadership. A long computation stalls every replica
 //! of the group, so they refuse each other's leadership, and none of them blames its disk.
@@ -11,6 +11,7 @@ use crate::job::JobQueue;
 use crate::message::ReplicaProgress;
 use crate::peers::PeerTable;
 use crate::time::Interval;
+use crate::tuning::TICK_INTERVAL_MS;
 
 /// A leader resigns once a job has run this long.
 const JOB_TIMEOUT_MS: u64 = 10_000;
@@ -20,12 +21,28 @@ const SUCCESSOR_JOB_TIMEOUT_MS: u64 = JOB_TIMEOUT_MS / 2;
 const RESIGNATION_INTERVAL_MS: u64 = 10_000;
 /// The disk counts as failing if the job still runs this long after a working peer has applied its entries.
 const DISK_TIMEOUT_MS: u64 = 60_000;
+/// An entry is late if the local fsync ends this long after a majority of other voters has it.
+const FSYNC_LAG_TICKS: u64 = 2000 / TICK_INTERVAL_MS;
+/// A leader resigns after this many late entries in sequence, which are at most the interval apart.
+const MAX_LATE_ENTRY_COUNT: u32 = 3;
+const LATE_ENTRY_INTERVAL_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct StallDetector {
     resignation_interval: Interval,
     /// When a peer was first seen to have applied the entries of the overdue job.
     peer_finish_ms: Option<u64>,
+    unpersisted_entry: Option<UnpersistedEntry>,
+    late_entry_count: u32,
+    last_late_entry_ms: u64,
+}
+
+/// A committed entry that this replica has not fsynced.
+struct UnpersistedEntry {
+    index: u64,
+    /// Ticks do not count a pause of the whole process.
+    commit_tick: u64,
+    is_late: bool,
 }
 
 impl Replica {
@@ -86,12 +103,52 @@ impl Replica {
         if has_faster_majority {
             tracing::warn!(group = %self.group, "stepping down, because the links to the peers are slow or broken");
             self.consensus.raft.yield_leadership();
-            peers.start_leadership_backoff(now_ms);
         } else if let Some((_, successor)) = successor
             && (self.stall.resignation_interval).poll_due(now_ms, RESIGNATION_INTERVAL_MS)
         {
             tracing::warn!(group = %self.group, node = %successor.node(), "transferring the leadership, because a link to a peer is slow or broken");
             self.consensus.raft.transfer_leadership(successor);
+        } else {
+            return;
+        }
+        if peers.has_slow_link() {
+            peers.start_leadership_backoff(now_ms);
+        }
+    }
+
+    /// Resigns if the other voters keep committing long before this replica's fsync. A leader applies
+    /// only what it has fsynced, so its reads would time out. A majority is never that late.
+    pub(super) fn tick_fsync_lag(&mut self, context: &Context, peers: &mut PeerTable) {
+        let (now_ms, stall, raft) = (context.now_ms(), &mut self.stall, &self.consensus.raft);
+        let persisted_entry =
+            (stall.unpersisted_entry).take_if(|entry| entry.index <= raft.persisted_index());
+        if persisted_entry.is_some_and(|entry| !entry.is_late)
+            || now_ms >= stall.last_late_entry_ms + LATE_ENTRY_INTERVAL_MS
+        {
+            stall.late_entry_count = 0;
+        }
+        if raft.persisted_index() >= raft.commit_index() {
+            return;
+        }
+        let entry = stall.unpersisted_entry.get_or_insert(UnpersistedEntry {
+            index: raft.commit_index(),
+            commit_tick: context.tick_count,
+            is_late: false,
+        });
+        if context.tick_count < entry.commit_tick + FSYNC_LAG_TICKS {
+            return;
+        }
+        stall.late_entry_count += u32::from(!entry.is_late);
+        (entry.is_late, stall.last_late_entry_ms) = (true, now_ms);
+        if stall.late_entry_count < MAX_LATE_ENTRY_COUNT {
+            return;
+        }
+        self.membership.postpone_leadership_request(now_ms);
+        if raft.is_leader()
+            && (stall.resignation_interval).poll_due(now_ms, RESIGNATION_INTERVAL_MS)
+        {
+            tracing::warn!(group = %self.group, "resigning, because the log's fsync is slower than that of a majority");
+            self.consensus.resign_leadership();
             peers.start_leadership_backoff(now_ms);
         }
     }

@@ -74,6 +74,44 @@ fn elections_complete_with_a_slow_fsync_in_every_majority() {
     }
 }
 
+/// Runs clients for 60 s in which each log write of `slow_nodes` takes 6 s.
+fn delay_log_writes(slow_nodes: &[u16]) -> (Simulation, Vec<Option<NodeId>>) {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(600, 1)
+    });
+    simulation.run_for(10_000);
+    simulation.start_clients();
+    let old_leaders = list_leaders(&simulation.fetch_status().unwrap());
+    for &id in slow_nodes {
+        simulation.get_host_mut(NodeId(id)).get_job_delay_ms =
+            |queue| 6000 * u64::from(matches!(queue, JobQueue::Log(_)));
+    }
+    simulation.run_for(60_000);
+    (simulation, old_leaders)
+}
+
+#[test]
+fn node_with_a_slower_fsync_than_the_majority_leads_no_shard() {
+    let (mut simulation, old_leaders) = delay_log_writes(&[1]);
+    assert_eq!(old_leaders[0], Some(NodeId(1)));
+    for _ in 0..40 {
+        let status = simulation.fetch_status().unwrap();
+        for shard in &status.epochs[0].shards {
+            assert!(shard.leader > Some(NodeId(1)), "leader={:?}", shard.leader);
+        }
+        simulation.run_for(2000);
+    }
+}
+
+#[test]
+fn slow_fsync_of_a_majority_moves_no_leadership() {
+    for slow_nodes in [&[1, 2][..], &[1, 2, 3]] {
+        let (mut simulation, expected) = delay_log_writes(slow_nodes);
+        assert_eq!(list_leaders(&simulation.fetch_status().unwrap()), expected);
+    }
+}
+
 #[test]
 fn remedies_for_a_slow_disk_that_the_majority_needs_keep_its_data() {
     let mut simulation = Simulation::new(Scenario {

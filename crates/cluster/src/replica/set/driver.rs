@@ -142,6 +142,7 @@ impl ReplicaSet {
             replica.apply_queue.applied_index,
         );
         replica.tick_links(context, peers);
+        replica.tick_fsync_lag(context, peers);
         if !replica.is_leader() {
             let known_leader = peers.find_leader(group, context.now_ms());
             let may_lead = sync.is_ready()

@@ -1,0 +1,19 @@
+# A leader with a slow fsync made every read fail
+
+**Found by** an independent, model-run test of the cluster.
+
+**Symptom.** Each fsync of one of three nodes took 4.5 s, under a light load. Reports were acknowledged, but for 610 s every read of the open epoch at another node timed out.
+
+**Cause.** The two followers committed without the leader. A read waits until the leader has applied the commit index, and raft-rs hands it only the entries that it has fsynced, which took longer than a call's 5 s.
+No rule moved the leadership, because no write failed and little was unapplied.
+
+**Fix.** A leader resigns after three sampled entries in sequence that it fsyncs over 2 s after their commit. A commit takes a majority's fsyncs, so a stall of all disks moves nothing.
+The node then requests no leadership for the [backoff of a slow link](slow-node-link.md), nor in a group whose entries it still fsyncs late.
+
+With real processes and fsyncs of 4.5 s, the value was readable after 30 s, and 71 of 74 reads succeeded.
+
+**Tests.** `node_with_a_slower_fsync_than_the_majority_leads_no_shard` and `slow_fsync_of_a_majority_moves_no_leadership`.
+
+**Cost.** The other nodes lead more than their share during the backoff.
+
+**Limit.** `status` names the disk only once a write takes 10 s. Below that, only the node's log shows the resignation.
