@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use asterism_client::{Client, ClientConfig, FileStore, HttpTransport};
+use asterism_client::{BulkSubmitter, Client, ClientConfig, FileStore, HttpTransport, Measurement};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -177,4 +177,35 @@ async fn submit_selects_the_first_rows_before_it_forms_chunks() {
     let command = "submit --metric answer --dry-run rows.csv";
     let output = cluster.directory.run_command(command).await;
     assert_eq!(output, "[\"1\",\"yes\"]\n[\"2\",\"yes\"]\n");
+}
+
+#[tokio::test]
+async fn submit_resumes_an_import_of_release_0_3_that_repeats_a_client() {
+    let cluster = start_cluster().await;
+    let (file, document) = (cluster.load_file(), cluster.get_collector_config().await);
+    let (schedule, metrics) = (document.schedule(), document.metrics);
+    let mut config =
+        ClientConfig::new(file.collector_urls, file.randomness_urls, schedule, metrics);
+    config.minimum_threshold = 2;
+    let store = FileStore::open(cluster.directory.get_path("submit")).unwrap();
+    let connection = BulkSubmitter::connect(config, Arc::new(HttpTransport::new().unwrap()), store);
+    let mut submitter = connection.await.unwrap();
+    // That release's digest covers every row.
+    submitter.begin_import(["1", "yes", "1", "no", "2", "yes", "answer"]);
+    let measurements = ["yes", "no"].map(|value| Measurement {
+        client_id: "1".into(),
+        values: vec![value.into()],
+    });
+    submitter.submit("answer", &measurements).await.unwrap();
+    drop(submitter);
+
+    let directory = &cluster.directory;
+    directory.write_file("rows.csv", "client_id,value\n1,yes\n1,no\n2,yes\n");
+    let output = directory
+        .run_command("submit --metric answer rows.csv")
+        .await;
+    assert!(
+        output.contains("of an interrupted run") && output.contains("\n1 reports of answer"),
+        "{output}"
+    );
 }

@@ -1,12 +1,12 @@
 //! Concurrent requests, with retries for a limited time.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use asterism_client_core::sealing::SealedReport;
 use asterism_client_core::services::{KEY_DESTROYED_STATUS, draw_backoff};
 use asterism_protocol::{Header, MetricId, ReportStatus};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use super::services::Services;
@@ -37,20 +37,25 @@ pub async fn deliver_batch<'a>(
 ) -> Result<Vec<Refusal<'a>>> {
     let mut pending: Vec<_> = reports.iter().collect();
     let mut permanent_refusals = Vec::new();
-    let mut retries = Retries::new();
-    let request_count = AtomicUsize::new(0);
+    // Starts at the first temporary refusal, because a slow link may need longer for one round.
+    let mut retries = None;
+    let has_failed = AtomicBool::new(false);
     loop {
-        let send_batch = || {
-            request_count.fetch_add(1, Ordering::Relaxed);
-            services.send_batch(&pending)
-        };
-        let statuses = retry_request(send_batch).await?;
+        let mut statuses = Vec::new();
+        while statuses.len() < pending.len() {
+            let unsent = &pending[statuses.len()..];
+            let send_batch = || {
+                (services.send_batch(unsent))
+                    .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
+            };
+            statuses.extend(retry_request(send_batch).await?);
+        }
         let mut temporary_refusals = Vec::new();
         for (report, status) in pending.into_iter().zip(statuses) {
             let refusal = Refusal {
                 report,
                 status,
-                is_repeat: request_count.load(Ordering::Relaxed) > 1,
+                is_repeat: retries.is_some() || has_failed.load(Ordering::Relaxed),
             };
             match status {
                 ReportStatus::Accepted => {}
@@ -64,7 +69,12 @@ pub async fn deliver_batch<'a>(
             }
         }
         match describe_refusals(&temporary_refusals) {
-            Some(error) => retries.wait_after(error).await?,
+            Some(error) => {
+                retries
+                    .get_or_insert_with(Retries::new)
+                    .wait_after(error)
+                    .await?
+            }
             None => return Ok(permanent_refusals),
         }
         pending = Vec::from_iter(temporary_refusals.iter().map(|refusal| refusal.report));

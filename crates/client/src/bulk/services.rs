@@ -1,6 +1,8 @@
 //! The bulk submitter's requests. Callers do the retries.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use asterism_client_core::sealing::SealedReport;
 use asterism_client_core::services::{
@@ -10,17 +12,29 @@ use asterism_oprf::{BlindedBatch, Output};
 use asterism_protocol::{
     CollectorConfigDocument, EpochSchedule, ReportStatus, append_to_batch, decode_statuses,
 };
+use tokio::time::Instant;
 
+use super::BATCH_SIZE_BYTES;
 use crate::transport::describe_error;
 use crate::{
     ClientConfig, ClientError, Result, Service, Transport, create_generator, run_blocking,
 };
+
+/// A batch that fails later than this may have timed out, so the next ones are smaller.
+const SLOW_REQUEST_DURATION: Duration = Duration::from_secs(5);
+/// A full batch that is answered within this time doubles the size again.
+const FAST_REQUEST_DURATION: Duration = Duration::from_millis(500);
+/// Two reductions fit in the retry period of one batch.
+const BATCH_SIZE_DIVISOR: usize = 8;
+const MIN_BATCH_SIZE_BYTES: usize = BATCH_SIZE_BYTES / BATCH_SIZE_DIVISOR.pow(2);
 
 pub struct Services {
     collector: Endpoints,
     randomness: Endpoints,
     schedule: EpochSchedule,
     transport: Arc<dyn Transport>,
+    /// A batch ends with the report that reaches this size.
+    batch_size_bytes: AtomicUsize,
 }
 
 impl Services {
@@ -36,6 +50,7 @@ impl Services {
             randomness: Endpoints::new(Service::Randomness, &config.randomness_urls, generator),
             schedule: config.schedule,
             transport,
+            batch_size_bytes: BATCH_SIZE_BYTES.into(),
         })
     }
 
@@ -64,18 +79,30 @@ impl Services {
         Ok(outputs.inspect_err(|_| self.randomness.select_random_url(&mut create_generator()))?)
     }
 
-    /// Returns the collector's status for each report. A proxy cannot produce them by accident.
+    /// Sends as many of `reports` as fit the current batch size, and returns the collector's status
+    /// for each of those. A proxy cannot produce them by accident.
     pub async fn send_batch(&self, reports: &[&SealedReport]) -> Result<Vec<ReportStatus>> {
-        let mut body = Vec::new();
-        for report in reports {
-            append_to_batch(&mut body, &report.bytes);
+        let size_bytes = self.batch_size_bytes.load(Relaxed);
+        let (mut body, mut report_count) = (Vec::new(), 0);
+        while report_count < reports.len() && body.len() < size_bytes {
+            append_to_batch(&mut body, &reports[report_count].bytes);
+            report_count += 1;
         }
+        let (is_full, start_time) = (body.len() >= size_bytes, Instant::now());
         let decode = |response: Vec<u8>| {
-            decode_statuses(&response, reports.len()).map_err(|error| error.to_string())
+            decode_statuses(&response, report_count).map_err(|error| error.to_string())
         };
-        let statuses = self
+        let result = self
             .send_request(&self.collector, "/v1/reports/batch", Some(body), decode)
-            .await?;
+            .await;
+        let duration = start_time.elapsed();
+        if result.is_err() && duration >= SLOW_REQUEST_DURATION {
+            let size_bytes = (size_bytes / BATCH_SIZE_DIVISOR).max(MIN_BATCH_SIZE_BYTES);
+            self.batch_size_bytes.fetch_min(size_bytes, Relaxed);
+        } else if result.is_ok() && is_full && duration < FAST_REQUEST_DURATION {
+            (self.batch_size_bytes).fetch_max((2 * size_bytes).min(BATCH_SIZE_BYTES), Relaxed);
+        }
+        let statuses = result?;
         if (statuses.iter()).any(|&status| status != ReportStatus::Accepted) {
             self.collector.select_random_url(&mut create_generator());
         }

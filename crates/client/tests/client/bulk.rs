@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use asterism_client::*;
 
@@ -382,4 +383,32 @@ async fn store_of_release_0_3_opens_with_its_outbox_import_and_share_marks() {
         .await
         .unwrap();
     assert_eq!(count_shares(&mock), [6, 3, 3]);
+}
+
+/// Each request gets an eighth of a link of 160 kbit/s, and has the timeout of `submit`.
+struct SlowUplink(Arc<Mock>);
+
+#[async_trait::async_trait]
+impl Transport for SlowUplink {
+    async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, TransportError> {
+        let size_bytes = request.body.as_ref().map_or(0, Vec::len);
+        let transfer = tokio::time::sleep(Duration::from_secs(size_bytes as u64) / 2500);
+        tokio::time::timeout(Duration::from_secs(20), transfer).await?;
+        self.0.send_request(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_shrink_until_they_fit_a_slow_uplink() {
+    let mock = Mock::new();
+    let measurements = Vec::from_iter((0..3000).map(|index: u32| Measurement {
+        client_id: index.to_string(),
+        values: VALUES.map(String::from).into(),
+    }));
+    mock.lock().report_statuses = [204, 503].into();
+    let transport = Arc::new(SlowUplink(mock.clone()));
+    let connection = BulkSubmitter::connect(create_config(), transport, MemoryStore::default());
+    let mut submitter = connection.await.unwrap();
+    submitter.submit("m0", &measurements).await.unwrap();
+    assert_eq!(mock.lock().reports.len(), 3000);
 }

@@ -73,7 +73,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let epoch = client.get_status().await?.current_epoch;
     let mut notations = IdNotations::load(directory, &metric, epoch)?;
     // A report cannot be withdrawn, so the whole file is validated before the first is sent.
-    let rows = Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
+    let mut rows = Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
+    let all_rows = rows.omit_later_rows(&metric);
     if arguments.dry_run {
         return (0..rows.len()).try_for_each(|index| {
             let measurement = rows.get_measurement(index);
@@ -87,7 +88,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(error) = submitter.resumption_error() {
         eprintln!("Reports of an interrupted run were refused: {error}");
     }
-    let mut sent_count = submitter.begin_import(rows.iterate_fields().chain([metric.name()]));
+    let mut begin_import =
+        |rows: &Rows| submitter.begin_import(rows.iterate_fields().chain([metric.name()]));
+    // An import of a release up to 0.3.0 has the omitted rows in its digest and its progress.
+    let rows = all_rows
+        .filter(|rows| begin_import(rows) > 0)
+        .unwrap_or(rows);
+    let mut sent_count = begin_import(&rows);
     let unconfirmed_count = match submitter.confirm_reports(metric.name()).await {
         Err(ClientError::Unconfirmed(indexes)) if let Some(action) = arguments.unconfirmed => {
             sent_count = submitter.resolve_unconfirmed(match action {

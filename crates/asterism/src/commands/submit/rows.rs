@@ -29,15 +29,10 @@ impl Rows {
         let file = MeasurementFile::open_for_metric(path, metric, delimiter)?;
         file.require_client_ids()?;
         let mut fields = StringRecord::new();
-        let (mut client_ids, mut omitted_count) = (HashSet::new(), 0);
         file.read_rows(|client_id, values| {
             metric.encode_values(values)?;
             let client_id = client_id.expect("the file has a client_id column");
             notations.check_id(client_id)?;
-            if metric.mode() != Mode::AllValues && !client_ids.insert(client_id.to_owned()) {
-                omitted_count += 1;
-                return Ok(());
-            }
             fields.push_field(client_id);
             fields.extend(values);
             Ok(())
@@ -45,8 +40,31 @@ impl Rows {
         Ok(Self {
             fields,
             column_count: 1 + metric.attributes().len(),
-            omitted_count,
+            omitted_count: 0,
         })
+    }
+
+    /// Keeps only each client's first row if `metric` takes one value per client. Returns the
+    /// original rows if that has removed any.
+    pub fn omit_later_rows(&mut self, metric: &Metric) -> Option<Self> {
+        if metric.mode() == Mode::AllValues {
+            return None;
+        }
+        let mut client_ids = HashSet::new();
+        let first_indexes = Vec::from_iter(
+            (0..self.len())
+                .filter(|index| client_ids.insert(&self.fields[index * self.column_count])),
+        );
+        let omitted_count = self.len() - first_indexes.len();
+        let first_rows = (omitted_count > 0).then(|| Self {
+            fields: first_indexes
+                .iter()
+                .flat_map(|&index| self.get_fields(index))
+                .collect(),
+            column_count: self.column_count,
+            omitted_count,
+        })?;
+        Some(std::mem::replace(self, first_rows))
     }
 
     pub fn len(&self) -> usize {
