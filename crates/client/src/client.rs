@@ -157,11 +157,15 @@ impl Client {
     pub async fn process_pending(&self) -> Progress {
         let mut progress = self.run_pass(false).await;
         for _ in 0..MAX_START_DELAY_COUNT {
-            if progress.last_error.is_some() || !self.stored.lock().core.is_starting() {
+            // Every start reports a lost state until a session has pinned an epoch.
+            let has_failed = !matches!(progress.last_error, None | Some(ClientError::StateLost));
+            if has_failed || !self.stored.lock().core.is_starting() {
                 break;
             }
             sleep(progress.next_delay).await;
+            let earlier_error = progress.last_error;
             progress = self.run_pass(false).await;
+            progress.last_error = progress.last_error.or(earlier_error);
         }
         progress
     }

@@ -349,3 +349,17 @@ async fn known_issue_single_value_after_the_last_session_is_dropped() {
     let report_count = relays.mock.lock().reports.len();
     assert_eq!(report_count, 2, "the single value was dropped");
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_pass_per_process_resumes_reporting_after_a_lost_state() {
+    let (relays, mut store) = (MockRelays::new(), MemoryStore::default());
+    store.save_state(b"").unwrap();
+    for is_lost in [true, false] {
+        let client = relays.open_client(create_relay_config(), &store);
+        client.record("m0", &VALUES).unwrap();
+        let error = client.process_pending().await.last_error;
+        assert_eq!(matches!(error, Some(ClientError::StateLost)), is_lost);
+        sleep(6 * DAY + DAY / 2).await;
+    }
+    assert_eq!(relays.mock.list_epochs(), [101; 2]);
+}
