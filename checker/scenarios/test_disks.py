@@ -1,5 +1,7 @@
 """Lost, stale, damaged, failing and full disks."""
 
+import contextlib
+import itertools
 import os
 import shutil
 import time
@@ -190,6 +192,48 @@ def test_full_disk(create_scenario):
         (node.data_directory / "filler").unlink()
     scenario.wait_for_deletion(epoch)
     scenario.check_promises()
+
+
+def start_without_inodes(create_scenario, *node_ids):
+    """Returns a scenario with sealed data in epoch 0, after which the volumes of `node_ids` are filled."""
+    scenario = create_scenario(
+        "--relays 0 --epoch-length 50s --grace-period 2s --set cluster.disk_reserve_mib=64"
+    )
+    for node in scenario.cluster.nodes.values():
+        node.mount_tmpfs(512)
+    scenario.start_servers()
+    client = scenario.client
+    assert client.deliver_reports(client.seal_cohort(0, generate_values(), 49)) == 49
+    scenario.cluster.wait_until_replicated()
+    for node_id in node_ids:
+        directory = scenario.cluster.nodes[node_id].data_directory / "filler"
+        directory.mkdir()
+        assert shutil.disk_usage(directory).total == 512 << 20
+        with pytest.raises(OSError, match="No space"):
+            for index in itertools.count():
+                (directory / str(index)).touch()
+    return scenario
+
+
+@pytest.mark.short
+def test_one_volume_without_inodes(create_scenario):
+    scenario = start_without_inodes(create_scenario, 3)
+    directory = scenario.cluster.nodes[3].data_directory / "filler"
+
+    def is_disk_low():
+        # The node may have freed an inode.
+        with contextlib.suppress(OSError):
+            (directory / os.urandom(8).hex()).touch()
+        causes = scenario.cluster.wait_for_status()["health"]["causes"]
+        return any((cause["code"], cause["nodes"]) == ("disk_low", [3]) for cause in causes)
+
+    wait_until(is_disk_low, "disk_low names node 3")
+    scenario.wait_for_deletion(0)
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="the reserve holds no inodes for result files")
+def test_known_issue_epoch_does_not_close_without_inodes(create_scenario):
+    start_without_inodes(create_scenario, 1, 2, 3).wait_for_close(0)
 
 
 def test_leak_search_finds_a_planted_value(create_scenario):

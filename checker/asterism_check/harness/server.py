@@ -49,7 +49,8 @@ class Server:
 
     def mount_tmpfs(self, size_mib: int) -> None:
         """The next process has its data on a tmpfs in a private user and mount namespace."""
-        script = f'mv "$0" "$0.initial" && mkdir "$0" && mount -t tmpfs -o size={size_mib}m tmpfs "$0" '
+        script = 'mv "$0" "$0.initial" && mkdir "$0" '
+        script += f'&& mount -t tmpfs -o size={size_mib}m,nr_inodes=16k tmpfs "$0" '
         script += '&& cp -r "$0.initial/." "$0" && exec "$@"'
         self.command[:0] = [
             "unshare",

@@ -35,7 +35,7 @@ pub trait Disk: Send + Sync + Debug {
     fn remove_directory(&self, path: &Path) -> io::Result<()>;
     /// Makes the entries of a directory durable.
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
-    /// Returns the free space that this process may use.
+    /// Returns the free space that this process may use, which is 0 without a free inode.
     fn get_available_bytes(&self) -> io::Result<u64>;
     /// Returns the attributes that tell a file from its copy.
     fn get_file_status(&self, path: &Path) -> io::Result<FileStatus>;

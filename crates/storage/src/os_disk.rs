@@ -32,6 +32,19 @@ impl OsDisk {
         options.open(self.root.join(path))
     }
 
+    /// Returns whether the creation of an unnamed file fails with `ENOSPC`.
+    #[cfg(target_os = "linux")]
+    fn is_creation_refused(&self) -> bool {
+        use rustix::fs::{Mode, OFlags, open};
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        open(&self.root, flags, Mode::empty()).err() == Some(rustix::io::Errno::NOSPC)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn is_creation_refused(&self) -> bool {
+        false
+    }
+
     fn read_entries(&self, path: &Path) -> io::Result<Vec<fs::DirEntry>> {
         ignore_not_found(fs::read_dir(self.root.join(path)).and_then(Iterator::collect))
     }
@@ -108,6 +121,10 @@ impl Disk for OsDisk {
 
     fn get_available_bytes(&self) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(&self.root)?;
+        // Some file systems without a limit report no free inodes either.
+        if statistics.f_files > 0 && statistics.f_favail == 0 && self.is_creation_refused() {
+            return Ok(0);
+        }
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 

@@ -70,7 +70,8 @@ define_codes! {
     MetricsLost = "metrics_lost", Critical Condition,
         "Register them again with `asterism metrics apply`.";
     DiskFull = "disk_full", Critical Condition,
-        "Grow the volumes, add nodes, or run `asterism epoch expire`.";
+        "Grow the volumes, add nodes, or run `asterism epoch expire`. A volume without free inodes \
+         (`df -i`) is full too.";
     RandomnessUnavailable = "randomness_unavailable", Critical Condition,
         "Start a randomness replica. If one runs, `asterism randomness status` prints why it does \
          not serve.";
@@ -117,7 +118,8 @@ define_codes! {
         "Replace the disk. While `no_quorum`, `shard_unavailable` or `results_unavailable` is listed, \
          keep the data directory, and copy it to the new disk. Otherwise start the node without it.";
     DiskLow = "disk_low", Warning Condition,
-        "Grow the volume, or run `asterism epoch expire`.";
+        "Grow the volume, or run `asterism epoch expire`. A volume without free inodes (`df -i`) is \
+         full too.";
     RedundancyReduced = "redundancy_reduced", Warning Condition,
         "Start or replace the nodes that are down. The others catch up by themselves; stop no \
          further node until then.";

@@ -6,6 +6,7 @@ use asterism_storage::{Disk, Result};
 
 use crate::inventory::{self, Inventory};
 use crate::layout::{self, RESERVE_FILE};
+use crate::log::SYNC_MARKER_FILE;
 use crate::metadata::ResultId;
 use crate::stored::WithPath;
 use crate::tuning::{MIB, TICK_INTERVAL_MS};
@@ -54,6 +55,18 @@ fn compute_step_bytes(disk: &dyn Disk, directory: &Path) -> std::io::Result<u64>
     Ok(MIN_STEP_BYTES.max(size_bytes / MAX_STEP_COUNT))
 }
 
+/// If a creation fails, as without a free inode, renames the sync marker among `paths` instead. It has
+/// no sealed data, and its log opens without it.
+fn create_marker(disk: &dyn Disk, marker: &Path, paths: &[PathBuf]) -> std::io::Result<()> {
+    let Err(error) = disk.open_file(marker).or_else(|_| disk.create_file(marker)) else {
+        return Ok(());
+    };
+    match paths.iter().find(|path| path.ends_with(SYNC_MARKER_FILE)) {
+        Some(path) => disk.rename(path, marker).or(Err(error)),
+        None => Err(error),
+    }
+}
+
 /// Frees up to `step_bytes` below `directory`, and returns whether it is gone. `marker` is
 /// durably created first, and kept. A file that cannot be removed fails only the last step.
 fn delete_part(
@@ -65,8 +78,7 @@ fn delete_part(
     let mut paths = Inventory::read_directory(disk, directory)?.files;
     paths.retain(|path| Some(path.as_path()) != marker);
     if let Some(marker) = marker.filter(|_| !paths.is_empty()) {
-        disk.open_file(marker)
-            .or_else(|_| disk.create_file(marker))?;
+        create_marker(disk, marker, &paths)?;
         disk.sync_directory(directory)?;
     }
     let (mut remaining_bytes, mut result) = (step_bytes, Ok(()));
