@@ -212,6 +212,11 @@ impl Inspector<'_> {
         if readings.len() <= voters.len() / 2 {
             readings.extend(retiring.iter().filter_map(read_clock));
         }
+        // The randomness service replaces one missing clock, but never completes a majority.
+        if (voters.len() / 2 + 1..voters.len()).contains(&readings.len()) {
+            let service_ms = self.randomness.read_service_time(self.peers, self.now_ms());
+            readings.extend(service_ms.zip(service_ms));
+        }
         let select_majority = |mut readings: Vec<u64>| {
             readings.sort_unstable();
             readings.into_iter().nth_back(voters.len() / 2)

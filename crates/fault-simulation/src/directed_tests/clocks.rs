@@ -259,3 +259,21 @@ fn operator_confirms_only_a_time_that_the_clocks_have_reached() {
     }
     simulation.wait_for_first_epoch(EpochState::Closed, 10_000);
 }
+
+#[test]
+fn one_wrong_clock_beside_a_node_that_is_down_moves_no_close() {
+    for offset_ms in [-(HOUR_MS as i64), HOUR_MS as i64] {
+        let mut simulation = start_cluster();
+        simulation.inject_crash(NodeId(3), 100_000);
+        simulation
+            .hosts
+            .get_mut(&NodeId(2))
+            .unwrap()
+            .clock_offset_ms = offset_ms;
+        simulation.run_for(40_000);
+        simulation.wait_for_first_epoch(EpochState::Open, 2000);
+        simulation.wait_for_first_epoch(EpochState::Closed, 40_000);
+        simulation.set_clock_offsets(0);
+        simulation.finish_run();
+    }
+}
