@@ -180,6 +180,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Randomness and clocks
 
+- [One clock that was behind stopped the epochs while a node was down](clock-behind-beside-a-dead-node.md)
 - [Replacing `replica.key` revoked nothing](forwarding-token-revocation.md)
 - [A randomness replica with a hung disk answered nothing](hung-randomness-disk.md)
 - [A replica without a key raised the alert for different keys](key-alert-without-a-key.md)
@@ -305,6 +306,8 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Queries and archives
 
+- [Distinct values looked equal in a table](ambiguous-table-cells.md)
+- [A cluster adopted or overwrote another cluster's archive](archive-of-another-cluster.md)
 - [A node served the values of a discarded result file](cached-values-outlive-a-discarded-result-file.md)
 - [Two values had the same text in a CSV export](csv-escape-collision.md)
 - [A cursor selected an older list](cursor-of-an-older-list.md)
@@ -313,22 +316,27 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A sum over rows was shown as a lower bound of clients](distinct-clients-of-a-breakdown.md)
 - [An isolated node resolved `current` and `last-closed` to earlier epochs](epoch-names-at-an-isolated-node.md)
 - [An expiry or an overwrite lost archived results](expiry-and-archives.md)
+- [`--allow-unarchived` did not override a failing archive](expiry-with-a-failing-archive.md)
 - [A failed export emptied the target of a symbolic link](export-through-a-link.md)
 - [A failing archive went unnoticed](failing-archive.md)
+- [An isolated node called an incomplete epoch final, and denied a registered metric](final-counts-at-an-isolated-node.md)
 - [An incomplete epoch expired without being archived](incomplete-epoch-in-a-shared-archive.md)
 - [A resumed node resolved `last-closed` to an earlier epoch](last-closed-at-a-resumed-node.md)
 - [A metric's total fell during a reveal](metric-total-during-a-reveal.md)
 - [A metric was "not collected" while relays had its reports](not-collected-in-the-grace-period.md)
 - [A trend of a number had a share of 0%](number-in-place-of-a-bucket.md)
+- [A private trend's 95% interval missed the true change near the threshold](private-change-near-the-threshold.md)
 - [A published value was refused as a prefix](published-prefix-is-refused.md)
 - [Quantile intervals excluded the truth without a metric's total](quantiles-without-a-total.md)
 - [`query` printed the totals of an incomplete epoch as exact](query-prints-incomplete-totals-as-exact.md)
 - [A trend of a range that is no bucket had a share of 0%](range-in-place-of-a-bucket.md)
 - [A read-only archive directory stopped the nodes](read-only-archive.md)
+- [The sealed remainder was too low while a parent lagged](remainder-of-a-lagging-parent.md)
 - [`query --json` succeeded for a reordered page](reordered-page-as-json.md)
 - [The search missed equivalent spellings](search-folding.md)
 - [An exported breakdown did not say that it was a lower bound](summed-exports.md)
 - [Reads of a metric's totals stopped the counting](totals-without-a-scan.md)
+- [A trend mixed the states of an epoch, and refused a published prefix](trend-across-responses.md)
 - [Routes ignored unknown parameters](unknown-parameters.md)
 
 ### Commands and setup
