@@ -136,8 +136,10 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Clients and `submit`
 
+- [Flushes with a timeout never left a hanging server](aborted-flush-keeps-a-hanging-server.md)
 - [Without relays, the delays of one metric's reports added up](accumulating-delays.md)
 - [A damaged IndexedDB made one client count twice](chromium-recreates-a-damaged-database.md)
+- [Client IDs that were rewritten as numbers split or merged clients](client-ids-rewritten-as-numbers.md)
 - [A backward clock step cancelled a flush](clock-step-and-flush.md)
 - [A test counted more connections on a slow disk](connection-count-on-a-slow-disk.md)
 - [A valid CSV file with bars around a column was refused](csv-column-between-bars.md)
@@ -147,17 +149,25 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A damaged blob file of IndexedDB made `Client.open` reject permanently](damaged-indexed-db-blob-file.md)
 - [A store whose first open met a full disk counted as lost](first-open-on-a-full-disk.md)
 - [A flush slept for up to an hour](flush-and-concurrent-record.md)
+- [A `fork` during another thread's call blocks the C client](fork-during-a-call.md)
 - [A forwarded 410 was retried without a backoff](forwarded-410-loop.md)
+- [One hanging replica cost short sessions their held reports](hanging-replica-holds-reports.md)
 - [Hedged evaluations kept a ready upload waiting](hedged-evaluations-starve-uploads.md)
 - [A held report left while its key still existed](held-report-and-live-key.md)
+- [An interrupted `submit` of 0.3.0 started again if its file repeated a client](import-digest-of-release-0.3.md)
+- [A truncated IndexedDB log gave one client a second secret](indexed-db-rollback.md)
 - [A measurement reached another cluster that shared the store](measurement-for-another-cluster.md)
+- [In Node, a stalled response body had no timeout](node-loses-the-timeout-of-a-body.md)
 - [A failed opt-out undid another tab's later opt-in](opt-out-after-a-later-opt-in.md)
 - [A page with `maxSendDelayMs` expired another page's deferred measurement](page-expires-a-deferred-measurement.md)
+- [A page without callbacks consumed another page's notifications](page-without-callbacks-consumes-notifications.md)
 - [One TypeScript page took all the sessions of another](pages-with-different-metrics.md)
 - [`process_pending` never sent if each pass had its own process](pass-per-process.md)
 - [The client told the application whether it was in a secret sample](private-sample-disclosure.md)
 - [A relay's slow clock moved measurements to the previous epoch](relay-clock-behind-at-the-rollover.md)
+- [The retry of a failed Rust `record` counted twice after a restart](rust-record-fails-after-its-write.md)
 - [The C client did not save an opt-out during the backoff of a failed save](save-backoff-delays-an-opt-out.md)
+- [After a lost state, one pass per process never reported again](single-pass-after-a-lost-state.md)
 - [A wrong clock moved a single value to the next epoch](single-value-and-wrong-clocks.md)
 - [A single value after an epoch's last session is dropped](single-value-at-exit.md)
 - [A slow clock dropped an epoch's first single value](single-value-under-an-old-announcement.md)
@@ -166,6 +176,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A split upload disclosed private samples](split-upload-and-the-sample.md)
 - [A frequent writer starved another process of a TypeScript `FileStore`](starved-file-store-writer.md)
 - [`submit` sent a client's second value in the next epoch](submit-first-rows.md)
+- [`submit` never completed over a slow uplink](submit-over-a-slow-uplink.md)
 - [`submit` counted rows twice](submit-repeated-rows.md)
 - [A restored cluster directory gave each client a second share](submit-restored-directory.md)
 - [The README's example failed on a slow machine](submit-slow-start.md)
@@ -220,6 +231,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A repaired file counted as a lost disk](repaired-relay-damage.md)
 - [A restart in a new mount namespace counted as a boot](restart-in-a-mount-namespace.md)
 - [A retired metric's confirmed reports were discarded in the next epoch](retirement-in-a-reserved-epoch.md)
+- [A restart of all collectors hid a relay's rollback](saved-relay-versions.md)
 - [Uploads that wait longer than 10 minutes](simulator-repeats.md)
 - [A backlog never crossed a slow link](slow-relay-link.md)
 - [One collector throttled every relay](stalled-collector.md)
@@ -251,8 +263,10 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The resets of a long-lived HTTP/2 connection added up to the memory limit](http2-resets-add-up.md)
 - [`/healthz` stayed 200 while the consensus thread hung](hung-consensus-thread.md)
 - [A leader with a hung job kept leading](hung-leader-job.md)
+- [A connection reset restarted the wait after a boot](interrupted-witness-wait.md)
 - [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
 - [A full storage node without replicas kept a closed epoch's key](key-on-a-full-node-without-replicas.md)
+- [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
@@ -261,6 +275,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Two defaults bypassed the quotas](open-defaults.md)
 - [Idle connections to the peer listener took every descriptor](peer-handshakes.md)
 - [A bad sector was retried forever](persistent-read-errors.md)
+- [A rebuild never finished over a slow link](rebuild-over-a-slow-link.md)
 - [A rebuild needed space for two copies](rebuild-space.md)
 - [A report was accepted after the grace period](reports-after-the-grace-period.md)
 - [A hung deletion blocked the release of the reserve file](reserve-behind-a-deletion.md)
@@ -280,12 +295,14 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
 - [A transient read error hid a result file until the next start](transient-result-errors.md)
 - [Unread responses blocked a collector, and escaped the memory limits](unread-responses.md)
+- [A volume without free inodes blocked a deletion](volume-without-inodes.md)
 - [A ping of another disk ended a snapshot's wait for its witness](witness-excluded-by-another-disk.md)
 - [An intact witness was taken for one that had lost its replica](witness-that-is-no-voter.md)
 
 ### Recovery
 
 - [Restored result files emptied a metric's archive file](archived-metric-lost-in-a-recovery.md)
+- [`recover --lost-node` kept the lost nodes' configurations](configuration-of-a-lost-node.md)
 - [A truncated backup replaced intact results for good](damaged-restored-result.md)
 - [A recovery dropped an epoch that its survivor had never seen](epoch-unknown-to-the-survivor.md)
 - [A recovery during a close raised `result_diverged`](false-divergence-after-a-recovery.md)
@@ -350,6 +367,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
 - [`plan`'s likely range missed the truth](plan-range.md)
 - [Two demos or benchmarks selected the same ports](ports-of-concurrent-demos.md)
+- [`status` advised giving up a slow disk that the majority needed](remedies-for-a-slow-disk.md)
 - [`relay remove` could leave one relay](removal-of-the-last-relays.md)
 - [`relay remove` refused a relay whose removal a recovery had undone](repeated-relay-removal.md)
 - [`relay add` reused a removed relay's name](reused-relay-name.md)

@@ -383,6 +383,9 @@ def test_partial_loss_of_the_submit_directory_gives_no_second_share(create_scena
             damage(files[file_index])
             submit_clients(values)
             submit_clients(values)
+            wait_until(
+                lambda values=values: read_added_counts(scenario, values)[0] >= 25, "25 clients are counted"
+            )
             scenario.wait_for_reveal()
             client_counts[name, files[file_index].name] = read_added_counts(scenario, values)[0]
     assert set(client_counts.values()) == {25}, client_counts
