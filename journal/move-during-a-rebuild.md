@@ -22,3 +22,6 @@ The third node's evidence was rejected: it cannot tell two simultaneous crashes 
 
 **Limit.** The epochs are still marked if no node has the evidence: the witness lost its log, or restarted after discarding it, while the moved node was down. The same holds if the removed log was longer than every voter's.
 `known_issue_move_while_the_witness_loses_its_log_marks_the_epoch` shows the first case.
+No rule can omit that mark. In `old_copy_that_looks_like_a_move_marks_its_epoch`, the third node also hears the witness after the other node has stopped, and that node returns with a copy from its stop.
+But the two have acknowledged reports in between, behind a partition, and no remaining disk shows it.
+The simulation therefore exempts the started epochs that a moved node has not deleted while it is unverified, if another node has been damaged before.

@@ -158,12 +158,17 @@ impl Simulation {
     /// `zone_dependency` remains if and only if replacements have left too few nodes in other zones.
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
-        let has_unverified_copy = self.may_have_unverified_copy();
+        let unverified_epochs = self.faults.unverified_epochs.clone();
         let is_expected = |cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
                 || cause.has_code(CauseCode::ZoneDependency)
-                || has_unverified_copy && cause.has_code(CauseCode::OldDiskVoted)
+                || cause.has_code(CauseCode::OldDiskVoted)
+                    && !unverified_epochs.is_empty()
+                    && cause
+                        .epochs
+                        .iter()
+                        .all(|epoch| unverified_epochs.contains(epoch))
                 || has_loss && cause.has_code(CauseCode::RelayEnvelopesLost)
         };
         self.run_until("no cause remains", RECOVERY_TIMEOUT_MS, |simulation| {

@@ -283,6 +283,11 @@ impl Node {
         self.deleter.may_store_epoch(&self.state, epoch)
     }
 
+    /// Returns whether this node runs on copied files that its peers have yet to verify.
+    pub fn has_unverified_copy(&self) -> bool {
+        self.state.current.rollback.risk == crate::message::RollbackRisk::Copied
+    }
+
     /// Returns whether stopping now would delay no request of another node.
     pub fn is_drained(&self) -> bool {
         self.intakes.is_empty() && !self.replicas.values().any(Replica::is_leader)

@@ -268,6 +268,7 @@ impl RollbackDetector {
         // A leader shows that the group has a majority that this copy is not needed for.
         if scope.state.current.rollback.risk == RollbackRisk::Copied
             && (scope.peers.find_leader(group, scope.context.now_ms())).is_none()
+            && !scope.is_future_shard(group)
         {
             let mut awaited_nodes = missing_nodes.clone();
             for node in &(&members.voters & &members.holders) - &missing_nodes {
@@ -300,7 +301,7 @@ impl RollbackDetector {
         // Witnesses that have lost their replicas cannot return, so only the mark remains.
         let is_unverified = members.is_quorum(&lost_nodes)
             || self.quarantine.is_accepted && members.is_quorum(&(&missing_nodes | &lost_nodes));
-        if is_unverified && can_vote {
+        if is_unverified && can_vote && !scope.is_future_shard(group) {
             self.mark_unverified_group(scope, group);
         }
         if members.is_quorum(&missing_nodes)
@@ -487,6 +488,22 @@ fn find_highest_tail<'a>(
 impl RollbackScope<'_> {
     pub(super) fn is_quarantined(&self) -> bool {
         self.state.current.rollback.risk != RollbackRisk::None
+    }
+
+    /// Returns whether the epoch of `group` has started by no node's clock, so that it has no reports.
+    fn is_future_shard(&self, group: RaftGroupId) -> bool {
+        let Some((epoch, metadata)) = group.epoch().zip(self.sync.metadata()) else {
+            return false;
+        };
+        let start_ms = metadata.settings.schedule.start_ms(epoch);
+        let mut peers = self.peers.addresses().keys();
+        self.context.now.unix_ms < start_ms
+            && !self.state.current.tombstone.has_started(epoch)
+            && peers.all(|&node| {
+                self.peers.get_last_ping(node).is_none_or(|(ping, _)| {
+                    ping.unix_ms < start_ms && !ping.tombstone.has_started(epoch)
+                })
+            })
     }
 
     fn get_evidence(&self, node: NodeId) -> Option<&Evidence> {

@@ -828,6 +828,36 @@ fn known_issue_move_while_the_witness_loses_its_log_marks_the_epoch() {
     finish_without_loss(simulation);
 }
 
+/// The remaining disks show the same history as in the previous test. But node 2 has run again behind
+/// a partition, and acknowledged reports with the witness.
+#[test]
+fn old_copy_that_looks_like_a_move_marks_its_epoch() {
+    let mut simulation = start_without_readers(create_outage_scenario(60));
+    simulation.run_for(20_000);
+    simulation.inject_crash(RESTORED_NODE, 2100);
+    let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
+    simulation.run_for(2000);
+    for id in [LAGGING_NODE, COLLECTOR] {
+        simulation.block_links(id, 10_100, [1.0, 1.0]);
+    }
+    let lost_ms = simulation.now_ms..simulation.now_ms + 10_100;
+    simulation.run_for(10_000);
+    simulation.inject_empty_disk(WITNESS, 100);
+    simulation.replace_disk(RESTORED_NODE, old_disk, 3000);
+    simulation.run_for(20_000);
+    finish_with_fork(simulation, lost_ms);
+}
+
+#[test]
+fn move_beside_an_empty_disk_marks_no_epoch_that_has_not_started() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    simulation.run_for(35_000);
+    simulation.inject_moved_directory(RESTORED_NODE, 5000);
+    simulation.inject_empty_disk(WITNESS, 2000);
+    simulation.run_for(40_000);
+    assert!(!simulation.is_incomplete(Epoch(1)));
+}
+
 /// The witness has saved no later log position of node 2, so only its discarded log shows the loss.
 #[test]
 fn old_copy_beside_a_discarded_replica_marks_its_epoch() {

@@ -7,7 +7,10 @@ pub(crate) mod recovery;
 mod replacement;
 mod restore;
 
+use std::collections::BTreeSet;
+
 use asterism_cluster_api::NodeId;
+use asterism_protocol::Epoch;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -63,6 +66,8 @@ pub(crate) struct Faults {
     /// The nodes whose data was damaged on purpose. No other node may discard any.
     pub damaged_nodes: Vec<NodeId>,
     moved_nodes: Vec<NodeId>,
+    /// The epochs that may be marked although they lack nothing.
+    pub unverified_epochs: BTreeSet<Epoch>,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -75,6 +80,7 @@ impl Faults {
             has_hidden_damage: false,
             damaged_nodes: Vec::new(),
             moved_nodes: Vec::new(),
+            unverified_epochs: BTreeSet::new(),
             is_replacing: false,
             active_count: 0,
             has_stopped: false,
@@ -198,12 +204,25 @@ impl Simulation {
         faulty_hosts.count() <= self.scenario.get_minority_size()
     }
 
-    /// Returns whether a moved directory may have started while its witness had lost a replica. That
-    /// cannot be told from an old copy, so epochs may be marked although they lack nothing.
-    pub fn may_have_unverified_copy(&self) -> bool {
-        self.scenario.profile == Profile::Overlapping
-            && (self.faults.moved_nodes.iter())
-                .any(|moved| self.faults.damaged_nodes.iter().any(|id| id != moved))
+    /// A moved directory whose witness has lost a replica cannot be told from an old copy. So until
+    /// node `id` is verified, it may mark the started epochs that it has not deleted.
+    pub fn record_unverified_epochs(&mut self, id: NodeId) {
+        let faults = &mut self.faults;
+        if let Some(process) = &self.hosts[&id].process
+            && self.scenario.profile == Profile::Overlapping
+            && process.node.has_unverified_copy()
+            && faults.moved_nodes.contains(&id)
+            && faults.damaged_nodes.iter().any(|&other| other != id)
+            && let Some(first) = self.model.reports.first()
+        {
+            // By a clock that is ahead, the next epoch has started.
+            let has_clock_jump = self.summary.fault_counts.contains_key("clock jump");
+            let last_number =
+                self.scenario.schedule.epoch_at(self.now_ms).0 + u32::from(has_clock_jump);
+            let epochs = (first.report.epoch.0.saturating_sub(1)..=last_number).map(Epoch);
+            (faults.unverified_epochs)
+                .extend(epochs.filter(|&epoch| process.node.may_store_epoch(epoch)));
+        }
     }
 
     pub fn get_host_mut(&mut self, id: NodeId) -> &mut Host {

@@ -141,8 +141,8 @@ impl Simulation {
                     && cause.epochs.iter().any(is_unexpected)
             });
             let is_marked = (status.epochs.iter())
-                .any(|entry| entry.is_incomplete && is_unexpected(&entry.epoch))
-                && !self.may_have_unverified_copy();
+                .filter(|entry| !self.faults.unverified_epochs.contains(&entry.epoch))
+                .any(|entry| entry.is_incomplete && is_unexpected(&entry.epoch));
             assert!(
                 !is_marked && incident.is_none(),
                 "a loss is reported although the faults are within the tolerance: {incident:?}"

@@ -1,0 +1,13 @@
+# An unverified copy marked an epoch that had not started
+
+**Found by** a scripted case of the fault simulation. It was not shown with real processes.
+
+**Symptom.** A node started on copied files while its witness had [lost its log](move-during-a-rebuild.md). The next epoch was marked incomplete too, although it had not started.
+
+**Cause.** An epoch's shards exist up to an hour before its start, and the node treated them like any others. It waited for the witness's replicas until the start, and then marked the epoch.
+
+**Fix.** It does neither for a shard whose epoch has not started by the clock or the metadata of this node or of any peer that it has heard.
+
+**Test.** `move_beside_an_empty_disk_marks_no_epoch_that_has_not_started`. The random seeds no longer exempt such a mark, except after a clock jump.
+
+**Cost.** If all those clocks are set back before the start, and all that metadata is older, an old copy does not mark the epoch. The same holds for an epoch that the copy lacks.
