@@ -36,7 +36,7 @@ impl Node {
         frame.remove_forbidden(self.sync.is_removed(sender), is_forwarded);
         for message in frame.messages.extract_if(.., |message| message.is_ping()) {
             if let Message::Ping(ping) = message {
-                self.handle_ping(sender, frame.boot_id, ping);
+                self.handle_ping(sender, frame.boot_id, ping, is_forwarded);
             }
         }
         let state = &mut self.state.current;
@@ -49,10 +49,14 @@ impl Node {
         }
     }
 
-    fn handle_ping(&mut self, sender: NodeId, boot_id: u64, ping: Box<Ping>) {
-        let check =
-            self.rollback
-                .exchange_checks(borrow_rollback_scope!(self), sender, boot_id, &ping);
+    fn handle_ping(&mut self, sender: NodeId, boot_id: u64, ping: Box<Ping>, is_forwarded: bool) {
+        let check = self.rollback.exchange_checks(
+            borrow_rollback_scope!(self),
+            sender,
+            boot_id,
+            &ping,
+            is_forwarded,
+        );
         let context = &mut self.context;
         if !check.is_rolled_back && !self.sync.is_removed(sender) {
             self.replicas

@@ -27,6 +27,7 @@ impl RollbackDetector {
         sender: NodeId,
         boot_id: u64,
         ping: &Ping,
+        is_forwarded: bool,
     ) -> RollbackCheck {
         if self.start_ms.is_none() {
             self.get_start_ms(scope, ping.unix_ms);
@@ -56,7 +57,7 @@ impl RollbackDetector {
                 None => {}
             }
             scope.store_unwitnessed_starts(sender, ping);
-            self.record_evidence(scope, sender, boot_id, ping);
+            self.record_evidence(scope, sender, boot_id, ping, is_forwarded);
         }
         RollbackCheck {
             boot_id,

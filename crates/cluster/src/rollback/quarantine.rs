@@ -398,6 +398,7 @@ impl RollbackDetector {
         sender: NodeId,
         boot_id: u64,
         ping: &Ping,
+        is_forwarded: bool,
     ) {
         let now_ms = scope.context.now_ms();
         let run = self.peer_runs.entry(sender).or_default();
@@ -405,7 +406,12 @@ impl RollbackDetector {
         if run.boot_id != boot_id {
             (run.boot_id, run.first_ping_ms) = (boot_id, now_ms);
         }
-        if !ping.rollback.is_quarantined && scope.get_peer_disk_mut(sender, ping.disk_id).is_some()
+        // A paused forwarder may have held the ping since before this process started.
+        let is_current = !is_forwarded
+            || (ping.rollback_check).is_some_and(|check| check.boot_id == self.boot_id);
+        if is_current
+            && !ping.rollback.is_quarantined
+            && scope.get_peer_disk_mut(sender, ping.disk_id).is_some()
         {
             let peers = scope.peers.addresses().keys().copied();
             let down_nodes = peers.filter(|&node| !scope.peers.is_up(node, now_ms));

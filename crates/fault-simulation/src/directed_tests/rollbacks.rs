@@ -421,6 +421,29 @@ fn copy_whose_witness_returns_with_an_empty_disk_marks_its_epoch() {
 }
 
 #[test]
+fn forwarded_ping_from_before_the_start_of_a_witness_verifies_no_copy() {
+    let mut simulation = start_without_readers(create_outage_scenario(120));
+    for link in [(RESTORED_NODE, WITNESS), (WITNESS, RESTORED_NODE)] {
+        (simulation.network.blocked_until_ms).insert(link, simulation.now_ms + 11_000);
+    }
+    simulation.run_for(10_000);
+    // It forwards the next pings after the witness has lost its disk, and before the copy starts.
+    simulation.inject_pause(LAGGING_NODE, 14_000);
+    simulation.run_for(1000);
+    simulation.block_links(LAGGING_NODE, 12_000, [0.0, 1.0]);
+    simulation.run_for(7000);
+    let disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
+    let lost_ms = simulation.now_ms..simulation.now_ms + 3100;
+    simulation.run_for(3000);
+    simulation.replace_disk(RESTORED_NODE, disk, 8000);
+    simulation.inject_empty_disk(WITNESS, 1000);
+    simulation.inject_empty_disk(COLLECTOR, 1000);
+    forget_deletions(&mut simulation);
+    simulation.run_for(30_000);
+    finish_with_fork(simulation, lost_ms);
+}
+
+#[test]
 fn fork_is_found_although_the_restore_has_set_clocks_back() {
     // Only the running start shows its order without a correct clock.
     for (slow_nodes, has_restart) in [
