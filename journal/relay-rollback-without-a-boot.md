@@ -13,6 +13,7 @@ The relay stays synchronized until then, so it still confirms uploads during an 
 
 **Cost.** While only two relays run, a restart of one and of all collectors, together with the loss of the other's disk, marks the open epochs, even if they are complete:
 `known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`. So does a relay that had reached no collector before its restart.
+The simulation has reached that case in the seeds 11006, 45216 and 86096 with relays.
 
 **What remains.** The need for a witness [outlasts further starts](relay-witness-across-starts.md), and the collectors [save the versions](saved-relay-versions.md) that show a rollback.
 If none has heard the relay since the snapshot, the rollback goes unmarked if the epoch closes, or that neighbor is removed, before it returns.

@@ -20,3 +20,5 @@ in which a single disk has failed and nothing may be marked. A third party would
 
 **A further attempt** let the cluster mark every boot beside an empty disk. In 200 seeds with relays, from 86000, it marked epochs in 3 more runs whose faults were within the tolerance.
 It also cannot cover a rollback of both relays by under a second, as in seed 20227 of commit af7d336, which looks like a power loss of the site. So it was not kept.
+Four more runs, with the seeds 11617, 42007, 710057 and 710137, lost an upload when several relays were rolled back by 1 s. In each, the relays whose rollback went unnoticed
+had reported no version above that of their snapshot. The relay's record of the receipt was rolled back too, and a client shows its receipt to nobody.

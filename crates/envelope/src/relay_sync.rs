@@ -142,6 +142,12 @@ pub struct RelayDirective {
     /// The relays with which it may share copies of an epoch that is not closed: its successors, its
     /// predecessors, and those of earlier rings unless removed. It takes copies only from these.
     pub peers: BTreeSet<String>,
+    /// The committed disk ID of each of `peers` that lacks no copies of a lost disk.
+    #[serde(default)]
+    pub intact_peer_disk_ids: BTreeMap<String, u64>,
+    /// Its former peers that were removed by force, until their copies exist elsewhere.
+    #[serde(default)]
+    pub removed_peers: BTreeSet<String>,
     /// For each of `peers` that has sent the answering process a report with
     /// [`SpoolReport::is_forwarding`], the time since the last one. It is not committed, and changes
     /// within a `version`.

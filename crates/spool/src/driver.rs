@@ -108,7 +108,7 @@ impl Spool {
     pub fn handle_directive(&self, directive: RelayDirective, request_time: Instant) {
         let requested_ms = (request_time - self.0.start_time).as_millis() as u64;
         self.0.handle_event(Event::Directive {
-            directive,
+            directive: Box::new(directive),
             requested_ms,
         });
     }

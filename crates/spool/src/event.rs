@@ -27,7 +27,7 @@ pub enum Event {
     Configuration(EpochConfiguration),
     /// A collector has answered the report that was sent at the monotonic time `requested_ms`.
     Directive {
-        directive: RelayDirective,
+        directive: Box<RelayDirective>,
         requested_ms: u64,
     },
     /// A client asks to store `upload`.

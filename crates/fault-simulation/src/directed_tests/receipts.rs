@@ -368,10 +368,63 @@ fn only_neighbor_that_boots_later_with_its_disk_is_a_witness() {
     }
 }
 
-/// See `journal/boot-of-new-relays.md`.
 #[test]
-#[should_panic(expected = "reports a loss of data, but its disk is intact")]
-fn known_issue_boot_of_two_new_relays_counts_as_lost_disks() {
+fn snapshot_from_before_the_first_contact_is_marked_beside_an_empty_disk() {
+    let relays = RelayScenario {
+        relay_count: 2,
+        data_loss: Some(DataLoss::RelayDisks),
+        ..FLEET
+    };
+    let mut simulation = Simulation::new(Scenario {
+        relays: Some(relays),
+        ..create_scenario(60, 10)
+    });
+    simulation.add_relay(RELAYS[1]);
+    simulation.run_for(8000);
+    let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+    simulation.add_relay(RELAYS[0]);
+    simulation.wait_for_healthy_relays();
+    simulation.roll_back_uploads(snapshot, true);
+    for host in simulation.hosts.values() {
+        host.disk.remove_file("relay-versions".as_ref()).unwrap();
+    }
+    simulation.erase_relay_disk(RELAYS[0], 2000);
+    simulation.wait_for_first_close();
+    assert!(simulation.count_waiting_reports() > 0 && simulation.is_incomplete(EPOCH));
+}
+
+#[test]
+fn boot_during_the_handover_for_a_relay_that_was_removed_by_force_marks_only_a_snapshot() {
+    for is_snapshot in [false, true] {
+        let relays = RelayScenario {
+            relay_count: 4,
+            data_loss: Some(DataLoss::RelayDisks),
+            ..FLEET
+        };
+        let mut simulation = start_fleet(50, 10, relays);
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        assert_eq!(simulation.run_sessions(30, 50), 30);
+        // The handover waits for this relay.
+        simulation.kill_relay(RELAYS[2], 30_000);
+        simulation.run_for(5000);
+        // The removal is committed before any poll of the removed relay fails.
+        let (name, is_forced) = (RELAYS[0].to_string(), true);
+        simulation.execute_command(AdminCommand::RemoveRelay { name, is_forced }, |_| {});
+        simulation.run_for(2000);
+        simulation.replace_relay(RELAYS[0], is_forced);
+        simulation.run_for(10_000);
+        if is_snapshot {
+            let host = simulation.get_relay_host(RELAYS[1]);
+            (host.disk, host.has_lost_data) = (snapshot, true);
+        }
+        simulation.cut_relay_power(RELAYS[1], 1000);
+        let expected = Vec::from_iter(is_snapshot.then_some(EPOCH));
+        assert_eq!(simulation.finish_relay_run(), expected);
+    }
+}
+
+#[test]
+fn boot_of_two_new_relays_keeps_their_disk_ids() {
     let relays = RelayScenario {
         relay_count: 2,
         ..FLEET

@@ -64,7 +64,7 @@ impl Simulation {
                     gateways.committed_state = (directive.version, directive.is_synchronized)
                         .max(gateways.committed_state);
                     let event = Event::Directive {
-                        directive,
+                        directive: Box::new(directive),
                         requested_ms,
                     };
                     simulation.drive_spool(id, event);

@@ -7,6 +7,8 @@ use asterism_envelope::{
     BatchQuery, EnvelopeKey, EpochConfiguration, RelayDirective, RelayEpochState, RelayRole,
 };
 use asterism_protocol::{Epoch, EpochSchedule};
+use rand::RngExt;
+use rand::rngs::StdRng;
 
 use crate::data::record::{EpochRecord, Membership, Record};
 use crate::{Refusal, SpoolSettings};
@@ -45,7 +47,7 @@ impl Record {
         }
     }
 
-    pub fn apply_directive(&mut self, directive: RelayDirective) {
+    pub fn apply_directive(&mut self, directive: RelayDirective, rng: &mut StdRng) {
         if (self.membership.as_ref())
             .is_some_and(|membership| directive.version < membership.version)
         {
@@ -67,8 +69,18 @@ impl Record {
             self.epochs.entry(epoch).or_default().is_incomplete = true;
         }
         self.outage_ids.retain(|name, _| {
-            directive.peers.contains(name) || directive.outage_ids.contains_key(name)
+            directive.peers.contains(name)
+                || directive.outage_ids.contains_key(name)
+                || directive.removed_peers.contains(name)
         });
+        // It takes no further copies from these, as in an outage that never ends.
+        for name in directive
+            .removed_peers
+            .into_iter()
+            .filter(|_| self.is_synchronized)
+        {
+            self.outage_ids.entry(name).or_insert_with(|| rng.random());
+        }
         self.peer_disks
             .retain(|name, _| directive.peers.contains(name));
         self.membership = Some(Membership {

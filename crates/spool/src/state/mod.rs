@@ -96,7 +96,7 @@ impl SpoolState {
             Event::Directive {
                 directive,
                 requested_ms,
-            } => self.handle_directive(directive, requested_ms as i64),
+            } => self.handle_directive(*directive, requested_ms as i64),
             Event::Upload { id, upload } => self.intake.handle_upload(context, id, upload),
             Event::PeerRequest { id, request } => {
                 let result = self.handle_peer_request(id, &request).transpose();
@@ -295,6 +295,7 @@ impl SpoolState {
     fn handle_directive(&mut self, mut directive: RelayDirective, requested_ms: i64) {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
         let idle_times_ms = std::mem::take(&mut directive.peer_idle_ms);
+        let intact_disk_ids = std::mem::take(&mut directive.intact_peer_disk_ids);
         context.lease = Some(ClusterLease::renew(
             context.lease,
             &context.settings,
@@ -311,7 +312,7 @@ impl SpoolState {
         if (directive.disk).is_none_or(|disk| disk.disk_id == context.record.disk.disk_id) {
             let (version, has_unrestored_epochs) =
                 (directive.version, directive.has_unrestored_epochs);
-            context.record.apply_directive(directive);
+            context.record.apply_directive(directive, &mut context.rng);
             if (context.record.membership.as_ref())
                 .is_some_and(|membership| membership.version == version)
             {
@@ -322,6 +323,7 @@ impl SpoolState {
             context.peers.apply_membership(membership, now_ms);
         }
         witnesses::handle_directive(context, known_disk, checked_version);
+        witnesses::adopt_unknown_disks(context, intact_disk_ids);
         for (name, idle_ms) in idle_times_ms {
             context.peers.record_activity(
                 &context.settings,

@@ -78,6 +78,20 @@ pub(super) fn handle_directive(
     });
 }
 
+/// A required witness that this disk has never met counts as unchanged if it answers with its entry
+/// in `intact_disk_ids`, because that disk has every copy that they have shared.
+pub(super) fn adopt_unknown_disks(context: &mut Context, intact_disk_ids: BTreeMap<String, u64>) {
+    let record = &mut context.record;
+    for (name, disk_id) in intact_disk_ids {
+        if record.unwitnessed_versions.contains_key(&name) {
+            (record.peer_disks.entry(name)).or_insert(DiskVersion {
+                disk_id,
+                version: 0,
+            });
+        }
+    }
+}
+
 /// Applies what the neighbor at `peer_index` has answered about its own disk and this relay's.
 pub(super) fn handle_response(context: &mut Context, peer_index: usize, response: &PollResponse) {
     let (record, name) = (&mut context.record, &context.peers[peer_index].name);

@@ -187,6 +187,21 @@ fn leaving_relay_has_handed_over_only_when_it_holds_nothing() {
 }
 
 #[test]
+fn handover_waits_only_while_the_receipts_cannot_be_erased() {
+    let mut world = World::start();
+    world.send_uploads(1, 0..20);
+    world.run_for(2 * DELAY_MS);
+    world.relays[1].disk.set_capacity(Some(0));
+    world.relays[1].disk.set_sync_failure(true);
+    world.relays[1].role = RelayRole::Leaving;
+    world.run_for(DELAY_MS);
+    assert!(!world.get_report(1).has_handed_over);
+    // The disk is still full.
+    world.relays[1].disk.set_sync_failure(false);
+    world.wait_until(5000, |world| world.get_report(1).has_handed_over);
+}
+
+#[test]
 fn closed_verdict_on_a_batch_deletes_before_a_directive_says_so() {
     let mut world = World::start();
     world.send_uploads(0, 0..10);

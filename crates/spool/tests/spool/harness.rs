@@ -353,7 +353,7 @@ impl World {
                         index,
                         3,
                         Input::Event(Event::Directive {
-                            directive,
+                            directive: Box::new(directive),
                             requested_ms,
                         }),
                     );
@@ -530,6 +530,8 @@ impl World {
             role: self.relays[index].role,
             is_synchronized: self.get_report(index).is_synchronized,
             checked_disk_version: 0,
+            intact_peer_disk_ids: Default::default(),
+            removed_peers: Default::default(),
             has_unrestored_epochs: self.relays[index].has_lost_data,
             outage_ids: self.relays[index].committed_outage_ids.clone(),
             successors: successors.take(2).map(|other| other.to_string()).collect(),

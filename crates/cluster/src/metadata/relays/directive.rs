@@ -47,6 +47,10 @@ impl Metadata {
         let closed_epochs = closed_epochs.map(|&epoch| (epoch, RelayEpochState::Closed));
         let peers = record.iter().filter(|record| !record.is_new());
         let peers = peers.flat_map(|record| record.peers.keys());
+        let removed_peers = peers.clone().filter(|&name| {
+            self.relays[name].role == RelayRole::Removed
+                && !self.relays[name].stored_epochs.is_empty()
+        });
         // A relay that restarts would wait in vain to synchronize with a removed one.
         let peers = peers.filter(|&name| self.relays[name].is_peer());
         let get_idle_ms = |name| tracker.get_idle_ms(name, self.relays[name].disk_id, now_ms);
@@ -82,6 +86,14 @@ impl Metadata {
                 .map(str::to_owned)
                 .collect(),
             peers: peers.clone().chain(lost_peers).cloned().collect(),
+            intact_peer_disk_ids: (peers.clone())
+                .filter(|&name| {
+                    let peer = &self.relays[name];
+                    peer.role != RelayRole::Joining && peer.unrestored_epochs.is_empty()
+                })
+                .map(|name| (name.clone(), self.relays[name].disk_id))
+                .collect(),
+            removed_peers: removed_peers.cloned().collect(),
             peer_idle_ms: peers
                 .filter_map(|name| Some((name.clone(), get_idle_ms(name)?)))
                 .collect(),
