@@ -9,8 +9,9 @@
 **Fix.** Without `--force`, it also counts the relays in `status` that are not leaving. A test of that fix found that it counted relays that were down,
 and that retiring all relays needed `--force`, which marks complete epochs. So only running relays count, and `--allow-single-relay` skips the check.
 A review of the code found that the admin API lacked the check. It now makes the same one, unless `allow_single_relay` is set.
+It also found that two running relays are not enough in a ring of six or more: one must be among the two successors of the other. The check now requires that.
 
-**Tests.** `clusters_operator_cannot_remove_one_of_the_last_two_relays`, `admin_api_keeps_two_relays` and `removal_that_stops_the_uploads_needs_no_force`.
+**Tests.** `clusters_operator_cannot_remove_one_of_the_last_two_relays`, `admin_api_keeps_two_relays`, `removal_must_leave_two_running_relays_that_share_copies` and `removal_that_stops_the_uploads_needs_no_force`.
 
 **Cost.** Two status requests.
 

@@ -1,5 +1,6 @@
 //! The health of the cluster, as `status` and the dashboard show it.
 
+use asterism_envelope::SUCCESSOR_COUNT;
 use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -49,22 +50,35 @@ pub struct ClusterStatus {
 impl ClusterStatus {
     /// Fails if the removal of relay `name` would leave a relay without a peer, which confirms no upload.
     pub fn check_relay_removal(&self, name: &str) -> Result<(), String> {
-        // A relay of release 0.2 is always `Joining`.
-        let is_active =
-            |relay: &&RelayStatus| matches!(relay.role, RelayRole::Member | RelayRole::Joining);
-        let active_relays = self.relays.iter().filter(is_active);
-        let Some(removed) = (active_relays.clone()).find(|relay| relay.report.name == name) else {
-            return Ok(());
-        };
-        // The removal of a relay that is down stops no running one.
-        let counted_relays = active_relays.filter(|relay| relay.is_up || !removed.is_up);
-        match counted_relays.count() - 1 {
-            2.. => Ok(()),
-            relay_count => Err(format!(
-                "add a relay before removing this one, and start it: the relay count would be \
+        check_remaining_relays(&self.relays, name)
+    }
+}
+
+fn check_remaining_relays(relays: &[RelayStatus], name: &str) -> Result<(), String> {
+    // A relay of release 0.2 is always `Joining`.
+    let is_active =
+        |relay: &&RelayStatus| matches!(relay.role, RelayRole::Member | RelayRole::Joining);
+    let active_relays = relays.iter().filter(is_active);
+    let Some(removed) = (active_relays.clone()).find(|relay| relay.report.name == name) else {
+        return Ok(());
+    };
+    let ring = Vec::from_iter((active_relays.clone()).filter(|relay| relay.report.name != name));
+    let has_running_pair = (0..ring.len()).any(|index| {
+        let successors = ring[index + 1..].iter().chain(&ring[..index]);
+        ring[index].is_up && successors.take(SUCCESSOR_COUNT).any(|relay| relay.is_up)
+    });
+    // The removal of a relay that is down stops no running one.
+    let counted_relays = active_relays.filter(|relay| relay.is_up || !removed.is_up);
+    match counted_relays.count() - 1 {
+        2.. if has_running_pair || !removed.is_up => Ok(()),
+        relay_count @ 2.. => Err(format!(
+            "start the relays that are down before removing this one: none of the other {relay_count} \
+                 that run would have a running relay among its {SUCCESSOR_COUNT} successors in the ring"
+        )),
+        relay_count => Err(format!(
+            "add a relay before removing this one, and start it: the relay count would be \
                  {relay_count}, expected at least 2 that run, because each upload is stored on two"
-            )),
-        }
+        )),
     }
 }
 
@@ -214,5 +228,25 @@ mod optional_since_v2 {
             return i64::deserialize(deserializer).map(Some);
         }
         Option::deserialize(deserializer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removal_must_leave_two_running_relays_that_share_copies() {
+        let may_remove_second = |up_names: &str| {
+            let relays = Vec::from_iter(('a'..='g').map(|name| {
+                let mut relay = RelayStatus::default();
+                (relay.role, relay.is_up) = (RelayRole::Member, up_names.contains(name));
+                relay.report.name = name.into();
+                relay
+            }));
+            check_remaining_relays(&relays, "b").is_ok()
+        };
+        let results = ["abe", "abd", "abf", "ae"].map(may_remove_second);
+        assert_eq!(results, [false, true, true, true]);
     }
 }
