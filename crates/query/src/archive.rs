@@ -25,6 +25,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::documents::{EpochDocument, MetricReports};
 use crate::export::{ExportOptions, start_export};
+use crate::s3_connector::S3Connector;
 use crate::scan::ScanPool;
 use crate::source::{EpochSource, MetricSource};
 use crate::{ArchiveConfig, ExportFormat, S3Config};
@@ -536,6 +537,7 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
         .with_bucket_name(&config.bucket)
         // A bucket with Object Lock refuses a write without a checksum.
         .with_checksum_algorithm(Checksum::SHA256)
+        .with_http_connector(S3Connector)
         .with_retry(RetryConfig {
             retry_timeout: RETRY_TIMEOUT,
             ..RetryConfig::default()
@@ -546,4 +548,62 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
         builder = builder.with_token(session_token);
     }
     Ok(PrefixStore::new(builder.build()?, prefix))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::routing::get;
+    use futures::StreamExt;
+    use tokio::sync::Notify;
+
+    use super::*;
+
+    async fn advance_clock(duration_s: u64) {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(duration_s)).await;
+        tokio::time::resume();
+        // The timers that are now due fire first.
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+
+    async fn start_store(handler: axum::routing::MethodRouter) -> impl ObjectStore {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, handler).into_future());
+        let credentials = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&credentials, "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
+        let config = serde_json::json!({
+            "endpoint": endpoint, "bucket": "results", "credentials_path": credentials.path(),
+        });
+        let config = serde_json::from_value(config).unwrap();
+        Arc::new(open_s3_store(&config).await.unwrap()) as Arc<dyn ObjectStore>
+    }
+
+    #[tokio::test]
+    async fn only_a_large_upload_may_take_minutes() {
+        let store = start_store(axum::routing::put(async |_: Bytes| {
+            advance_clock(300).await;
+            [("etag", "1")]
+        }));
+        let (store, path) = (store.await, Path::from("file"));
+        store.put(&path, vec![0; 1 << 20].into()).await.unwrap();
+        store.put(&path, "small".into()).await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn download_continues_while_bytes_arrive() {
+        static NEXT_BYTE: Notify = Notify::const_new();
+        let store = start_store(get(async || {
+            let bytes = stream::iter(0..10).then(|_| NEXT_BYTE.notified());
+            let body = Body::from_stream(bytes.map(|()| std::io::Result::Ok("x")));
+            ([("content-length", "10"), ("etag", "1")], body)
+        }));
+        let mut chunks = store.await.get(&"file".into()).await.unwrap().into_stream();
+        for _ in 0..10 {
+            advance_clock(10).await;
+            NEXT_BYTE.notify_one();
+            assert_eq!(chunks.try_next().await.unwrap().unwrap(), "x");
+        }
+    }
 }

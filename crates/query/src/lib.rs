@@ -17,6 +17,7 @@ mod metrics;
 mod ranking;
 mod retention;
 mod routes;
+mod s3_connector;
 mod scan;
 mod scope;
 mod server;
