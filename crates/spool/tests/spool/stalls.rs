@@ -95,6 +95,32 @@ fn backlog_is_delivered_over_a_link_on_which_concurrent_or_full_batches_time_out
     }
 }
 
+/// Replaces the disk of a relay whose link carries `max_request_bytes` within a copy's timeout.
+fn restore_copy_over_link(max_request_bytes: usize) {
+    let mut world = World::start_with(1, 2, create_settings());
+    world.batch_permit_count = 0;
+    world.send_uploads(0, 0..900);
+    world.run_for(DELAY_MS);
+    world.max_request_bytes = max_request_bytes;
+    world.replace_disk(1, asterism_storage::MemoryDisk::new(1));
+    world.run_for(300_000);
+    assert!(
+        !world.list_files(1).is_empty() && world.get_status(0).single_copy_count == 0,
+        "the segment has one copy"
+    );
+}
+
+#[test]
+fn copy_is_restored_over_a_link_that_carries_a_segment_in_time() {
+    restore_copy_over_link(2 << 20);
+}
+
+#[test]
+#[should_panic(expected = "the segment has one copy")]
+fn known_issue_copy_is_not_restored_over_a_link_on_which_a_segment_times_out() {
+    restore_copy_over_link(512 << 10);
+}
+
 #[test]
 fn relay_without_its_spool_directory_refuses_uploads_until_it_can_write() {
     let mut world = World::start();
