@@ -18,5 +18,6 @@ That condition now applies only to the conversion to a repeat and to a later end
 `takeover_after_a_short_partition_spreads_the_delivered_part` and `holder_that_restarted_in_the_partition_spreads_the_delivered_part`.
 
 **What remains.** The new window is only in memory until the file is rewritten, so a holder that restarts after the takeover sends the overdue part at once:
-`known_issue_restart_after_a_takeover_repeats_the_delivered_part_at_once`. Saving the window has not been tried.
+`known_issue_restart_after_a_takeover_repeats_the_delivered_part_at_once`. Saving the window in the state file was tried, and did not pass that test: its holder restarts 24 ms after the claim, before the next save.
+A restart before the claim would need the collectors to remember the partition.
 The same burst follows a short or interrupted partition if the takeover is in the last eighth of the window. Extending those windows too failed `relay_that_reports_without_delivering_is_taken_over`.
