@@ -122,7 +122,7 @@ fn list_cluster_causes(
         (
             !metadata.is_upgraded(),
             CauseCode::UpgradePending,
-            "A node runs an earlier release, so relays of this release cannot join",
+            "A node runs an earlier release, so the cluster does not use all rules of this one yet",
         ),
     ])
 }
