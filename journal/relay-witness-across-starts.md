@@ -17,4 +17,4 @@ and `only_neighbor_that_boots_later_with_its_disk_is_a_witness`.
 
 **Cost.** A few bytes at the end of the state file, which release 0.3.0 ignores.
 
-**Superseded in part.** The cluster's outage IDs missed a loss and caused needless marks, so they now count only if the collector has no [saved version](saved-relay-versions.md) of the disk.
+**Superseded in part.** The cluster's outage IDs missed a loss and caused needless marks, so they now count only if the collector has no [saved version](saved-relay-versions.md) of the disk, or if [the disk does not know one](outdated-relay-versions.md).

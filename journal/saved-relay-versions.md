@@ -10,7 +10,7 @@ and does not show whether it is older or newer than the disk.
 
 **Fix.** Each collector saves the versions in `relay-versions`, and a relay whose disk is behind counts it as old. The saved version grows only after a process's first directive,
 so a restored disk cannot overtake it while no collector answers. Until that directive, the relay also does not confirm that it has restored a neighbor's new disk:
-otherwise the cluster would see two separate losses. The cluster's outage IDs count only if the first collector has no version, as one of release 0.3.0.
+otherwise the cluster would see two separate losses. The cluster's outage IDs count only if the first collector has no version, as one of release 0.3.0, or if [the disk does not know one](outdated-relay-versions.md).
 
 **Rejected.** A saved version proves that a disk is old, but not that it is current. As a witness it would end `known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`,
 but a snapshot from the start of a cluster's outage leaves the same versions, and its loss would go unmarked. `version_from_before_an_outage_of_the_cluster_is_no_witness` failed with that attempt.

@@ -1,5 +1,6 @@
 //! Scripted faults between a relay's receipt and the close of its epoch.
 
+use asterism_cluster::JobQueue;
 use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId, Refusal};
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::{Disk, MemoryDisk};
@@ -331,9 +332,25 @@ fn further_start_is_no_witness_of_a_snapshot() {
 /// Takes the snapshot after all relays have stopped `interval_ms` apart. The third stays down until
 /// the rollback, at which the first loses its disk.
 fn restore_snapshot_of_stopped_fleet(interval_ms: u64, is_boot: bool) -> Simulation {
+    restore_snapshot_with_job_delay(interval_ms, is_boot, |_| 0)
+}
+
+/// Keeps the nodes' `relay-versions` older than the snapshot.
+fn get_blocked_save_delay_ms(queue: JobQueue) -> u64 {
+    MINUTE_MS * u64::from(queue == JobQueue::RelayVersions)
+}
+
+fn restore_snapshot_with_job_delay(
+    interval_ms: u64,
+    is_boot: bool,
+    get_job_delay_ms: fn(JobQueue) -> u64,
+) -> Simulation {
     let data_loss = Some(DataLoss::RelayDisks);
     let mut simulation = start_fleet(60, 10, RelayScenario { data_loss, ..FLEET });
     simulation.run_for(3000);
+    for host in simulation.hosts.values_mut() {
+        host.get_job_delay_ms = get_job_delay_ms;
+    }
     for index in [2, 0, 1] {
         simulation.run_for(interval_ms);
         simulation.get_relay_host(RELAYS[index]).process = None;
@@ -354,6 +371,25 @@ fn relay_that_was_down_since_a_snapshot_is_no_witness() {
         let simulation = restore_snapshot_of_stopped_fleet(interval_ms, is_boot);
         assert_eq!(simulation.finish_relay_run(), [EPOCH]);
     }
+}
+
+#[test]
+fn outdated_saved_version_hides_no_outage_since_a_snapshot() {
+    for is_boot in [true, false] {
+        let simulation = restore_snapshot_with_job_delay(0, is_boot, get_blocked_save_delay_ms);
+        assert_eq!(simulation.finish_relay_run(), [EPOCH]);
+    }
+}
+
+/// See `journal/outdated-relay-versions.md`.
+#[test]
+#[should_panic(expected = "P1: epoch 0 is not marked incomplete")]
+fn known_issue_outdated_collector_and_a_lost_directive_hide_a_snapshot() {
+    let mut simulation = restore_snapshot_with_job_delay(0, true, get_blocked_save_delay_ms);
+    simulation.block_relay_links(RELAYS[1], 12_000, |other| {
+        [0.0, f64::from(matches!(other, Address::Node(_)))]
+    });
+    simulation.finish_relay_run();
 }
 
 #[test]

@@ -227,7 +227,11 @@ impl SpoolState {
             if peer.is_responsive != Some(false) || !is_idle {
                 outage_ids.remove(&peer.name);
             } else if !outage_ids.contains_key(&peer.name) {
-                outage_ids.insert(peer.name.clone(), context.rng.random());
+                let outage_id = context.rng.random();
+                outage_ids.insert(peer.name.clone(), outage_id);
+                if let Some(start) = &mut context.unchecked_start {
+                    start.known_outage_ids.insert(outage_id);
+                }
             }
         }
     }

@@ -117,6 +117,7 @@ pub(super) fn load_context(
         || worst_tail == Tail::Damaged
         || !damaged_paths.is_empty()
         || !unreadable_ids.is_empty();
+    let known_outage_ids = super::witnesses::list_outage_ids(record);
     if worst_tail == Tail::Torn {
         // They no longer match the cluster's, but still show which neighbors are no witnesses.
         (record.outage_ids.values_mut()).for_each(|id| *id = id.wrapping_add(1));
@@ -129,7 +130,7 @@ pub(super) fn load_context(
     }
     match has_lost_files {
         true => context.replace_disk_id(),
-        false => super::witnesses::record_start(&mut context),
+        false => super::witnesses::record_start(&mut context, known_outage_ids),
     }
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new

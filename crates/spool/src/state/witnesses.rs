@@ -10,6 +10,7 @@ use asterism_envelope::DiskVersion;
 
 use super::context::Context;
 use super::peers::Peer;
+use crate::data::record::Record;
 use crate::message::PollResponse;
 
 const WITNESS_TIMEOUT_MS: i64 = 3000;
@@ -22,14 +23,24 @@ pub(super) struct UncheckedStart {
     /// The known peers that have not answered with the same disk, or as witnesses.
     pending_names: BTreeSet<String>,
     peer_disks: BTreeMap<String, DiskVersion>,
+    /// The outage IDs that the disk had at the start, or has created since.
+    pub known_outage_ids: BTreeSet<u32>,
 }
 
-pub(super) fn record_start(context: &mut Context) {
+/// Lists the outage IDs in `record` and in its last directive.
+pub(super) fn list_outage_ids(record: &Record) -> BTreeSet<u32> {
+    let memberships = record.membership.iter();
+    let committed_ids = memberships.flat_map(|membership| membership.outage_ids.values());
+    BTreeSet::from_iter(committed_ids.chain(record.outage_ids.values()).copied())
+}
+
+pub(super) fn record_start(context: &mut Context, known_outage_ids: BTreeSet<u32>) {
     let record = &context.record;
     context.unchecked_start = Some(UncheckedStart {
         version: record.disk.version,
         pending_names: record.peer_disks.keys().cloned().collect(),
         peer_disks: record.peer_disks.clone(),
+        known_outage_ids,
     });
     require_witness(context, &context.record.outage_ids.clone());
 }
@@ -61,8 +72,11 @@ pub(super) fn handle_directive(
     let Some(membership) = context.record.membership.clone() else {
         return;
     };
-    // The cluster's list can be later than a snapshot, which a saved version would have shown.
-    if checked_version == 0 {
+    // An unknown ID can be later than a snapshot, which an outdated `checked_version` does not show.
+    let has_unknown_outage = context.unchecked_start.as_ref().is_some_and(|start| {
+        (membership.outage_ids.values()).any(|id| !start.known_outage_ids.contains(id))
+    });
+    if has_unknown_outage || checked_version == 0 {
         require_witness(context, &membership.outage_ids);
     }
     if !context.record.is_synchronized {
