@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{CauseCode, EpochState, NodeId};
 use asterism_protocol::{Epoch, Metric};
+use asterism_storage::FormatVersion;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
@@ -106,6 +107,17 @@ impl Metadata {
     ) -> Self {
         const INVARIANT: &str = "the changes name only members and epochs of this state";
         let mut metadata = self.clone();
+        // Only the lost nodes delay the upgrade, so the rules of this build apply to the recovery.
+        let is_upgraded = |survey: &NodeSurvey| survey.version >= Some(FormatVersion::CURRENT);
+        let mut kept_nodes = self
+            .members
+            .keys()
+            .filter(|node| !lost_nodes.contains(node));
+        if !self.is_upgraded() && kept_nodes.all(|node| surveys.get(node).is_some_and(is_upgraded))
+        {
+            metadata.cluster_version = FormatVersion::CURRENT;
+            return metadata.create_recovered(generation, survivor, lost_nodes, surveys, rng);
+        }
         metadata.version = generation.get_first_counter();
         for (node, survey) in surveys {
             if let Some(record) = metadata.members.get_mut(node) {
@@ -241,6 +253,42 @@ mod tests {
 
     use super::super::tests::create_metadata;
     use super::*;
+    use crate::ids::DiskId;
+
+    #[test]
+    fn recovery_completes_an_upgrade_only_if_every_survivor_is_upgraded() {
+        let mut metadata = create_metadata(5, None).unwrap();
+        metadata.cluster_version = FormatVersion::V3;
+        let rng = &mut StdRng::seed_from_u64(0);
+        let record = create_epoch(&metadata, &Observations::default(), Epoch(0), rng);
+        let changes = vec![Change::CreateEpoch(Epoch(0), record)];
+        let metadata = metadata.apply_changes(changes).unwrap();
+        let create_survey = |version| NodeSurvey {
+            disk_id: DiskId::INITIAL,
+            unix_ms: metadata.settings.schedule.close_ms(Epoch(0)),
+            metadata: None,
+            stored_members: Default::default(),
+            tombstone: Default::default(),
+            replicas: BTreeMap::new(),
+            results: BTreeSet::new(),
+            key_counts: BTreeMap::new(),
+            stored_metadata: None,
+            awaited_nodes: BTreeSet::new(),
+            version,
+        };
+        for version in [None, Some(FormatVersion::CURRENT)] {
+            let surveys = [Some(FormatVersion::CURRENT), version].map(create_survey);
+            let recovered = metadata.create_recovered(
+                Generation::default().get_next(),
+                NodeId(1),
+                &[3, 4, 5].map(NodeId).into(),
+                &(1..).map(NodeId).zip(surveys).collect(),
+                rng,
+            );
+            assert_eq!(recovered.has_lost_close(Epoch(0)), version.is_some());
+            assert_eq!(recovered.is_upgraded(), version.is_some());
+        }
+    }
 
     #[test]
     fn survivor_that_was_being_removed_holds_replicas_again() {

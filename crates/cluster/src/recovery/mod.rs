@@ -13,6 +13,7 @@ use std::sync::Arc;
 use asterism_cluster_api::NodeId;
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardAudit, ShardId};
+use asterism_storage::FormatVersion;
 pub(crate) use plan::{Scope, Step, Surveys};
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +80,9 @@ pub(crate) struct NodeSurvey {
     /// The witnesses for which a replica of the node waits before it votes.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub awaited_nodes: BTreeSet<NodeId>,
+    /// The version of the node's build. `None` before version 4.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub version: Option<FormatVersion>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -82,6 +82,7 @@ impl Inspector<'_> {
             results: self.results.iterate_stored().collect(),
             key_counts: key_counts.clone(),
             awaited_nodes: self.rollback.awaited_nodes().clone(),
+            version: Some(FormatVersion::CURRENT),
             stored_metadata: (self.state.metadata_copy.metadata())
                 .filter(|_| self.sync.metadata().is_none())
                 .cloned(),

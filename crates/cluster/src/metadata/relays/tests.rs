@@ -387,6 +387,7 @@ fn recovery_marks_an_epoch_whose_lost_close_may_not_have_waited_for_the_relays()
             key_counts: BTreeMap::new(),
             stored_metadata: None,
             awaited_nodes: Default::default(),
+            version: Some(FormatVersion::CURRENT),
         }));
         let entry = &fixture.run_at(CLOSE_S + 1, "abc").epochs[0];
         assert_eq!(
