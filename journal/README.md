@@ -218,6 +218,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A relay that had left kept receipts after their deletion was confirmed](receipts-after-a-handover.md)
 - [Expired receipts returned after their epoch's deletion](receipts-after-a-power-loss.md)
 - [A relay on a slow link kept its files](relay-behind-its-schedule.md)
+- [A relay's lost copies are not restored over a slow link](relay-copies-over-a-slow-link.md)
 - [Damage that a start found counted as a lost disk](relay-damage-at-a-start.md)
 - [A read error at a relay's start made an intact file damaged](relay-read-error-at-a-start.md)
 - [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
@@ -248,7 +249,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A relays' backlog overshot the disk reserve](backlog-on-small-disks.md)
 - [A reveal loaded its whole group into memory](bounded-reveal-output.md)
 - [A lagging node stalled without space for the log that it missed](catch-up-without-space-for-the-log.md)
-- [A copied directory marks an epoch while nodes are replaced](copy-during-replacements.md)
+- [A copied directory marked an epoch while nodes were replaced](copy-during-replacements.md)
 - [An old copy of a disk voted after a timeout](copy-without-a-witness.md)
 - [A delayed ping of an earlier start was taken for a fork](delayed-ping-of-an-earlier-start.md)
 - [An expiry hid a pending deletion](deletions-of-expired-epochs.md)
@@ -268,6 +269,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A full storage node without replicas kept a closed epoch's key](key-on-a-full-node-without-replicas.md)
 - [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
+- [An unverified copy marked an epoch that had not started](mark-before-the-start.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
 - [A directory that moved during a rebuild marked a complete epoch](move-during-a-rebuild.md)
@@ -325,6 +327,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 - [Distinct values looked equal in a table](ambiguous-table-cells.md)
 - [A cluster adopted or overwrote another cluster's archive](archive-of-another-cluster.md)
+- [A transfer of over 30 s never reached the archive](archive-over-a-slow-link.md)
 - [A node served the values of a discarded result file](cached-values-outlive-a-discarded-result-file.md)
 - [Two values had the same text in a CSV export](csv-escape-collision.md)
 - [A cursor selected an older list](cursor-of-an-older-list.md)

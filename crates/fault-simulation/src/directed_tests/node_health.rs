@@ -103,24 +103,42 @@ fn replacing_disks_in_turn_by_the_stop_check_loses_no_result() {
 #[test]
 fn approved_erasure_loses_no_majority_to_a_file_that_only_a_start_reads() {
     for name in ["/log/0", "/manifest"] {
-        let mut scenario = create_scenario(120, 1);
-        scenario.tuning.checkpoint_interval_bytes = 64 << 20;
-        let mut simulation = start_cluster(0, scenario);
-        let [_, erased, damaged] = STORAGE_NODES;
-        simulation.run_for(3000);
-        simulation.faults.damaged_nodes.push(damaged);
-        let disk = &simulation.hosts[&damaged].disk;
-        let paths = disk.list_files(Path::new("epochs/0")).unwrap();
-        let path = paths
-            .iter()
-            .find(|path| path.to_str().unwrap().contains(name));
-        disk.flip_bit(path.unwrap(), 0).unwrap();
-        simulation.run_for(30_000);
-        assert_eq!(simulation.list_stop_risks(erased), []);
-        simulation.inject_empty_disk(erased, 100);
-        simulation.inject_crash(damaged, 100);
-        simulation.finish_run();
+        erase_beside_damaged_file(name, 30_000).finish_run();
     }
+}
+
+#[test]
+#[should_panic(expected = "expected that every shard is available")]
+fn known_issue_stop_check_misses_damage_since_the_last_scrub() {
+    let mut simulation = erase_beside_damaged_file("/log/0", 0);
+    simulation.run_for(5000);
+    simulation.wait_for_status("every shard is available", 30_000, |status| {
+        status.epochs[0]
+            .shards
+            .iter()
+            .all(|shard| shard.leader.is_some())
+    });
+}
+
+/// Erases a node with approval, and restarts another whose file `name` was damaged `age_ms` before.
+fn erase_beside_damaged_file(name: &str, age_ms: u64) -> Simulation {
+    let mut scenario = create_scenario(120, 1);
+    scenario.tuning.checkpoint_interval_bytes = 64 << 20;
+    let mut simulation = start_cluster(0, scenario);
+    let [_, erased, damaged] = STORAGE_NODES;
+    simulation.run_for(3000);
+    simulation.faults.damaged_nodes.push(damaged);
+    let disk = &simulation.hosts[&damaged].disk;
+    let paths = disk.list_files(Path::new("epochs/0")).unwrap();
+    let path = paths
+        .iter()
+        .find(|path| path.to_str().unwrap().contains(name));
+    disk.flip_bit(path.unwrap(), 0).unwrap();
+    simulation.run_for(age_ms);
+    assert_eq!(simulation.list_stop_risks(erased), []);
+    simulation.inject_empty_disk(erased, 100);
+    simulation.inject_crash(damaged, 100);
+    simulation
 }
 
 #[test]

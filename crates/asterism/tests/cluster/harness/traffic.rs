@@ -55,8 +55,12 @@ impl Traffic {
                 *counts.client_hello_sizes.entry(size_bytes).or_default() += 1;
             }
         };
-        let count_received =
-            |bytes: &[u8]| self.0.lock().unwrap().received_bytes += bytes.len() as u64;
+        let count_received = |bytes: &[u8]| {
+            // The server's `close_notify` races the client's end of the connection.
+            if !matches!(bytes, [23, 3, 3, 0, 19, alert @ ..] if alert.len() == 19) {
+                self.0.lock().unwrap().received_bytes += bytes.len() as u64;
+            }
+        };
         tokio::select! {
             () = copy_bytes(client_reader, server_writer, count_sent) => {}
             () = copy_bytes(server_reader, client_writer, count_received) => {}
