@@ -17,7 +17,22 @@ The reports on the relays have the same problem, and no rule can count them exac
 In the other it never arrived, and the increment is that of a direct client with the same value. The surviving disks are equal, so counting it is a duplicate in one run, and refusing it a loss in the other.
 A duplicate is worse, because the mark promises lower bounds. Batches that were never sent do not help, since a client may have repeated their upload at another relay.
 
-Reports whose ID shard has survived could count in principle. That needs channels and row numbers that restart beside frozen shards, which is a new format of every shard. It was not built.
+**Attempts.** `experiments/continued-epoch.patch` has three rules that keep such an epoch open. In the simulation, one of three shards lost every replica under a load of direct reports, while the relays held
+60 reports of one value. Each rule ran with 20 seeds, and again with every direct client repeating its reports. The counts were read 35 s after the recovery.
+
+| Rule | Runs that publish the relays' value | Runs with a count above what was sent | With repeats | Runs that close |
+|---|---|---|---|---|
+| Freeze, as shipped | 0 | 0 | 0 | 20 |
+| Ignore the audit | 0 | 0 | 0 | 0 |
+| Resynchronize the channels' sequences | 13, of which 7 with all 60 | 13 | 19 | 20 |
+| The same, and a recovered shard discards every report whose ID it owns | 0 | 0 | 0 | 20 |
+
+Resynchronizing publishes wrong counts. The last rule avoided them in these runs, but it acknowledges and drops a third of all later reports, and the 60 stayed sealed.
+It can still give a row number to a second value. And where every node holds every shard, the default up to five nodes, all shards are recovered, so it would drop every report. None was kept.
+
+```sh
+MODE=resync REPLAY=0 SEED=1 cargo test -p asterism-fault-simulation --lib measure_continued_epoch -- --nocapture
+```
 
 **Tests.** `stopped_epoch_is_closed_neither_to_clients_nor_to_relays`, `epoch_that_a_recovery_has_stopped_is_refused_and_kept_until_its_close`, `totals_of_an_incomplete_epoch_add_up_once_it_is_closed`, and
 `known_issue_stopped_epoch_counts_the_reports_that_relays_have_confirmed`.
