@@ -7,7 +7,7 @@ use asterism_shard::{ShardId, ShardQuery};
 
 use super::create_scenario;
 use crate::simulation::Simulation;
-use crate::{Profile, Scenario, start_simulation};
+use crate::{Profile, RelayScenario, Scenario, start_simulation};
 
 const NODE: NodeId = NodeId(3);
 
@@ -51,6 +51,61 @@ fn revision_is_fetched_only_from_a_majority() {
         let revision = simulation.call_node(id, Event::FetchRevision);
         assert_eq!(revision, Some(old_revision + 1));
     }
+}
+
+/// Stops `down_count` of the five metadata voters of seven nodes, such that the only shard keeps its
+/// majority. Returns whether a value is published within 10 minutes of its 50th receipt.
+fn publishes_relayed_value(down_count: usize) -> bool {
+    const DEADLINE_MS: u64 = 10 * 60_000;
+    let mut simulation = Simulation::new(Scenario {
+        storage_node_count: 7,
+        replication_factor: Some(3),
+        shard_count: 1,
+        relays: Some(RelayScenario {
+            profile: Profile::Overlapping,
+            data_loss: None,
+            relay_count: 3,
+            max_delay_ms: 10_000,
+            max_spool_bytes: 1 << 30,
+            segment_size_bytes: 8 << 20,
+            receipt_loss_probability: 0.0,
+        }),
+        ..create_scenario(3600, 600)
+    });
+    simulation.start_relays();
+    let status = simulation.fetch_status().unwrap();
+    let mut voters = status.metadata.replicas.clone();
+    assert_eq!(voters.len(), 5);
+    voters.sort_by_key(|id| status.epochs[0].shards[0].replicas.contains(id));
+    for &id in &voters[..down_count] {
+        simulation.inject_crash(id, 2 * DEADLINE_MS);
+    }
+    simulation.run_for(5000);
+    // The clients with the lowest indexes upload only in the grace period.
+    for client in 1000..1050 {
+        simulation.start_session(client, vec![(0, vec!["x".into(), "y".into()])], 2000);
+    }
+    simulation.run_for(2000 + DEADLINE_MS);
+    let (_, expected) =
+        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
+    assert_eq!(expected.len(), 2);
+    let process = simulation.select_ready_process().unwrap();
+    simulation.read_results(process, Epoch(0)).1 == expected
+}
+
+#[test]
+fn relayed_reports_count_without_a_minority_of_the_metadata_group() {
+    assert!(publishes_relayed_value(2));
+}
+
+/// See `journal/batches-without-a-metadata-majority.md`.
+#[test]
+#[should_panic(expected = "P3: the relayed value is not published")]
+fn known_issue_relayed_reports_wait_for_the_metadata_majority() {
+    assert!(
+        publishes_relayed_value(3),
+        "P3: the relayed value is not published"
+    );
 }
 
 #[test]
