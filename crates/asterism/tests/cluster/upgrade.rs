@@ -356,7 +356,7 @@ impl Upgrade {
         cluster.terminate_process("node-3").await;
         cluster.directory.binary = self.released_binary;
         let serve = "serve --config node-3/config.toml";
-        let expected = "format version 4, which this build does not support";
+        let expected = "format version 5, which this build does not support";
         cluster.directory.assert_failure(serve, expected).await;
 
         fs::remove_dir_all(cluster.directory.get_path("node-3/data")).unwrap();
