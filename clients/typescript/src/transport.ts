@@ -4,6 +4,8 @@ import { ClientError, ConnectError } from "./errors.js";
 
 export const REQUEST_TIMEOUT_MS = 30_000;
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
+/** The constructor of `Response` refuses a higher one. */
+const MAX_STATUS = 599;
 const NULL_BODY_STATUSES = [204, 205, 304];
 export const MAX_RESPONSE_BYTES = 16 << 20;
 
@@ -43,10 +45,16 @@ export class FetchTransport implements Transport {
       if (!cause || !isConnectFailure(cause)) throw error;
       throw new ConnectError(`request to ${request.url} failed: cannot connect: ${cause.code}`);
     });
-    if (!response.body || NULL_BODY_STATUSES.includes(response.status)) return response;
+    if (
+      !response.body ||
+      response.status > MAX_STATUS ||
+      NULL_BODY_STATUSES.includes(response.status)
+    )
+      return response;
     // After a garbage collection, the `fetch` of Node 20 no longer passes an abort on to the body.
     const body = response.body.pipeThrough(new TransformStream(), { signal: controller.signal });
-    return new Response(body, response);
+    // The constructor refuses some values of `statusText` that `fetch` returns.
+    return new Response(body, { status: response.status, headers: response.headers });
   }
 }
 

@@ -74,3 +74,14 @@ test("an abort ends a stalled response body after a garbage collection", async (
   ]);
   assert.equal(outcome, "aborted", request.url);
 });
+
+test("a reason phrase may have Latin-1 bytes", async (context) => {
+  const server = createServer((_, response) =>
+    response.writeHead(200, "Succ\xe8s").end(Buffer.from("{}")),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const response = await new FetchTransport().sendRequest(new Request(url));
+  assert.equal(await response.text(), "{}");
+});
