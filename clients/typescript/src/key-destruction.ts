@@ -17,18 +17,20 @@ const UNANSWERED_WAIT_DIVISOR = 4;
 const CHECK_TIMEOUT_MS = 3000;
 
 /**
- * Returns the first epoch whose key a replica may still have, or `undefined` if none has answered.
- * @param wasUnanswered Disables `CHECK_TIMEOUT_MS`, which may be why the previous call got no answer.
+ * Returns the first epoch whose key a replica may still have, or 0 if none has answered.
+ * @param isRetry Disables `CHECK_TIMEOUT_MS`, which may be why the previous round got no answer.
  */
 export async function fetchFirstEpochWithKey(
-  { randomnessUrls, schedule, transport, readUnixMs }: Config,
+  config: Config,
   heldEpoch: number,
-  wasUnanswered: boolean,
   reportError: (error: unknown) => void,
-): Promise<number | undefined> {
+  isRetry = false,
+): Promise<number> {
+  const { randomnessUrls, schedule, transport, readUnixMs } = config;
   const waitMs = (schedule.gracePeriodS * 1000) / UNANSWERED_WAIT_DIVISOR;
-  const hasTimeout = !wasUnanswered && schedule.getEpoch(readUnixMs() - waitMs) > heldEpoch;
+  const hasTimeout = !isRetry && schedule.getEpoch(readUnixMs() - waitMs) > heldEpoch;
   const answers: ReturnType<typeof decodeKeysDocument>[] = [];
+  let hasTimedOut = false;
   for (const [index, url] of randomnessUrls.entries()) {
     const exchange = { path: "/v1/keys", decodeBody: decodeKeysDocument };
     const isRequired = answers.length === 0 && index === randomnessUrls.length - 1;
@@ -36,12 +38,15 @@ export async function fetchFirstEpochWithKey(
     try {
       answers.push(await sendExchange(transport, "randomness", url, exchange, signal));
     } catch (error) {
+      if (signal?.aborted) hasTimedOut = true;
       reportError(error);
     }
   }
+  if (hasTimedOut && answers.length === 0)
+    return fetchFirstEpochWithKey(config, heldEpoch, reportError, true);
   const epochs = answers.map(({ oldestKeyEpoch }) => oldestKeyEpoch);
   if (answers.length < randomnessUrls.length) {
     epochs.push(...answers.map(({ timeMs = readUnixMs() }) => schedule.getEpoch(timeMs - waitMs)));
   }
-  return epochs.length > 0 ? Math.min(...epochs) : undefined;
+  return epochs.length > 0 ? Math.min(...epochs) : 0;
 }

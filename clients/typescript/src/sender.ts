@@ -30,8 +30,6 @@ export class Sender {
   private readonly timers: Timers;
   private readonly path: DeliveryPath;
   private hasNetworkChanged = false;
-  /** No replica has answered the latest check of a key's destruction. */
-  private wasCheckUnanswered = false;
   /** They are not stored, so that one wrong announcement cannot end a metric for good. */
   private retiredMetricIds = new Set<string>();
 
@@ -148,15 +146,11 @@ export class Sender {
   private async releaseHeldReports(pass: Pass): Promise<void> {
     const epoch = (await this.stored.readState()).findHeldEpoch();
     if (epoch === undefined) return;
-    const firstEpoch = await fetchFirstEpochWithKey(
-      this.config,
-      epoch,
-      this.wasCheckUnanswered,
-      (error) => pass.reportError(error),
+    const firstEpoch = await fetchFirstEpochWithKey(this.config, epoch, (error) =>
+      pass.reportError(error),
     );
-    this.wasCheckUnanswered = firstEpoch === undefined;
     const heldEpoch = await this.stored.updateState((state) => {
-      state.releaseEpochs(firstEpoch ?? 0);
+      state.releaseEpochs(firstEpoch);
       return state.findHeldEpoch();
     });
     if (heldEpoch === undefined) return;

@@ -72,3 +72,21 @@ test("the request to a hanging replica is aborted after a quarter of the grace p
   await mock.drainClient(client);
   assert.deepEqual([wasAborted, mock.listEpochs()], [true, [100]]);
 });
+
+test("one pass releases held reports if a replica is slow and the last is down", async () => {
+  const mock = new Mock();
+  let hasFault = false;
+  const sendRequest = async (request: Request) => {
+    if (hasFault && request.url.includes("randomness-2")) throw new Error("connection refused");
+    if (hasFault && request.url.includes("randomness-1"))
+      await setTimeout(3500, undefined, { signal: request.signal });
+    return mock.sendRequest(request);
+  };
+  const client = await mock.openClient({ holdUntilKeyDestroyed: true, transport: { sendRequest } });
+  await client.record("m0", ["es"]);
+  await client.processPending();
+  [mock.trueMs, hasFault] = [SCHEDULE.getStartMs(101) + 7 * HOUR_MS, true];
+  assert.notEqual((await client.processPending()).lastError?.code, "key_not_destroyed");
+  await mock.drainClient(client);
+  assert.deepEqual(mock.listEpochs(), [100]);
+});

@@ -27,6 +27,8 @@ pub(super) struct KeyDestruction {
     answers: Vec<Option<(Epoch, u64)>>,
     /// No replica has answered the previous round, possibly because of [`CHECK_TIMEOUT_MS`].
     was_unanswered: bool,
+    /// A request of this round has reached [`CHECK_TIMEOUT_MS`].
+    has_timed_out: bool,
     backoff: Backoff,
 }
 
@@ -77,6 +79,7 @@ impl ClientCore {
     pub(super) fn expire_destruction_check(&mut self, now_ms: u64) {
         if (self.get_destruction_deadline_ms()).is_some_and(|deadline_ms| deadline_ms <= now_ms) {
             let reason = format!("no response within {CHECK_TIMEOUT_MS} ms");
+            self.key_destruction.has_timed_out = true;
             self.handle_response(self.in_flight[0].id, Err(reason), now_ms);
         }
     }
@@ -109,6 +112,11 @@ impl ClientCore {
         let schedule = &self.config.schedule;
         let wait_ms = self.get_unanswered_wait_ms();
         self.key_destruction.was_unanswered = answers.iter().all(Option::is_none);
+        let has_timed_out = std::mem::take(&mut self.key_destruction.has_timed_out);
+        if has_timed_out && self.key_destruction.was_unanswered {
+            // The next round has no timeout, and starts without a backoff.
+            return;
+        }
         let is_complete = answers.iter().all(Option::is_some);
         let epochs = (answers.iter().flatten()).map(|&(epoch, time_ms)| match is_complete {
             true => epoch,

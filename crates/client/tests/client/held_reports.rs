@@ -102,3 +102,20 @@ async fn hanging_or_slow_replica_does_not_outlast_a_short_session() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_pass_releases_reports_if_one_replica_is_slow_and_the_other_fails() {
+    // Each client draws the order of the replicas.
+    for _ in 0..16 {
+        let mut config = create_relay_config();
+        config.hold_until_key_destroyed = true;
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        let client = relays.open_client(config.clone(), &store);
+        client.record("m0", &VALUES).unwrap();
+        run_session(&client, 10 * SECOND).await;
+        sleep(6 * DAY + 7 * HOUR).await;
+        relays.lock().replica_delays = [4 * SECOND, DAY];
+        relays.open_client(config, &store).process_pending().await;
+        assert_eq!(relays.mock.list_epochs(), [100]);
+    }
+}
