@@ -15,3 +15,7 @@ Earlier releases change neither number, so their tabs can share the store, but a
 
 **Cost.** One write to the Cache API per change. `record` takes 15 ms, against 8 ms in 0.3.0 (medians of three runs of 100 calls, at a load average near 60 on 32 cores).
 A rollback that has lost no secret also suspends reporting until the next epoch.
+
+**A regression.** An independent, model-run test cleared the site's data during a loop of `record`. In 14 of 54 trials the page's client hung until a reload, against 3 of 54 before this fix.
+Chromium never settles a Cache API call that is in progress then. The store now waits at most 2 s for a write of the marker, and repeats a read every 2 s.
+After 10 s it continues as without the Cache API, so it detects no rollback. The test is "Cache API calls that never settle block no record".

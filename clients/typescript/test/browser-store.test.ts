@@ -64,6 +64,17 @@ test("one profile in Chromium", async (context) => {
     assert.equal(outcome, "resolved");
   });
 
+  await context.test("Cache API calls that never settle block no record", async () => {
+    const tab = await (await createProfile())();
+    const outcome = await tab.evaluate(`clientPromise.then((client) => {
+      CacheStorage.prototype.has = Cache.prototype.put = () => new Promise(() => null);
+      indexedDB.deleteDatabase("asterism");
+      const recording = client.record("language", ["web", "de"]).then(() => client.countPending());
+      return Promise.race([recording, new Promise((resolve) => setTimeout(resolve, 60_000))]);
+    })`);
+    assert.equal(outcome, 1);
+  });
+
   await context.test("running tabs send a report once", async () => {
     const openTab = await createProfile();
     const tabs = await Promise.all([0, 1, 2].map(() => openTab({ maxSendDelayMs: 300 })));
