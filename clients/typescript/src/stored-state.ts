@@ -60,8 +60,8 @@ export class StoredState {
 
   async readState(): Promise<State> {
     try {
-      const data = decodeState(await this.config.store.readState(), this.config);
-      return this.createState(data ?? createStateData(true));
+      const text = await this.config.store.readState();
+      return this.createState(decodeState(text, this.config) ?? replaceDamagedState(text));
     } catch (error) {
       throw convertError("store", "cannot read the client's state", error);
     }
@@ -77,7 +77,7 @@ export class StoredState {
     try {
       await this.config.store.updateState((text) => {
         const decoded = decodeState(text, this.config);
-        const data = decoded ?? createStateData(true);
+        const data = decoded ?? replaceDamagedState(text);
         applied = this.unsaved;
         removedIds = [...this.retractedIds];
         state = this.createState(data);
@@ -120,6 +120,11 @@ function decodeState(text: string | undefined, config: Config): StateData | unde
   if (version !== STATE_VERSION)
     throw new Error(`state version is ${version}, expected at most ${STATE_VERSION}`);
   return JSON.parse(json) as StateData;
+}
+
+/** Keeps an opt-out that is still legible in `text`. JSON escapes the quotes of a recorded value. */
+function replaceDamagedState(text: string | undefined): StateData {
+  return { ...createStateData(true), isDisabled: text?.includes('"isDisabled":true') ?? false };
 }
 
 function computeChecksum(version: string, json: string): string {

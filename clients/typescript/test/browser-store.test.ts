@@ -109,6 +109,28 @@ test("one profile in Chromium", async (context) => {
     }
   });
 
+  await context.test("a database that is older than its marker keeps its opt-out", async () => {
+    const tab = await (await createProfile())();
+    await tab.evaluate(async () => (await clientPromise).disable());
+    // A database that release 0.3.0 has recreated has no generation.
+    await tab.evaluate(async () => {
+      const opening = indexedDB.open("asterism");
+      await new Promise((resolve) => (opening.onsuccess = resolve));
+      const transaction = opening.result.transaction("client", "readwrite");
+      transaction.objectStore("client").delete("generation");
+      await new Promise((resolve) => (transaction.oncomplete = resolve));
+    });
+    for (const expectedCodes of [["state_lost"], []]) {
+      await tab.reload();
+      const outcome = await tab.evaluate(async () => {
+        const client = await clientPromise;
+        await client.record("language", ["web", "de"]);
+        return [await client.isEnabled(), await client.countPending(), errorCodes];
+      });
+      assert.deepEqual(outcome, [false, 0, expectedCodes]);
+    }
+  });
+
   const runInProfile = async <T>(
     directory: string,
     url: string,

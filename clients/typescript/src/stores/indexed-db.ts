@@ -10,6 +10,8 @@ const NEW_STORE_KEY = "new";
 const GENERATION_KEY = "generation";
 /** The time of the first failure to read the state since its latest update. */
 const UNREADABLE_SINCE_KEY = "unreadable-since";
+/** Turns a state that is older than the marker into damaged text, of which only an opt-out is kept. */
+const OUTDATED_PREFIX = "outdated:";
 const READ_ATTEMPT_COUNT = 3;
 const READ_RETRY_DELAY_MS = 500;
 /** Chromium reports a truncated blob file like a transient failure, so only its duration tells them apart. */
@@ -81,7 +83,8 @@ export class IndexedDbStore implements StateStore {
         this.markedGeneration = undefined;
         return await this.runTransaction(transform, { hasReloadedMarker: true });
       }
-      const previous = isLost ? "" : typeof stored === "string" ? stored : isNew ? undefined : "";
+      const text = typeof stored === "string" ? stored : "";
+      const previous = isLost ? text && OUTDATED_PREFIX + text : isNew ? undefined : text;
       if (!transform) return previous;
       const state = transform(previous);
       let nextGeneration = generation;
