@@ -11,3 +11,6 @@
 **Test.** "an abort ends a stalled response body after a garbage collection" in `slow-links.test.ts`.
 
 **Cost.** One more stream per response.
+
+**A regression.** An independent, model-run test showed that every response with a Latin-1 reason phrase then failed, because the constructor of `Response` refuses what `fetch` had decoded.
+The copy now omits the phrase. The test is "a reason phrase may have Latin-1 bytes".
