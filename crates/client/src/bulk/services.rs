@@ -23,7 +23,7 @@ use crate::{
 /// A batch that fails later than this may have timed out, so the next ones are smaller.
 const SLOW_REQUEST_DURATION: Duration = Duration::from_secs(5);
 /// A full batch that is answered within this time doubles the size again.
-const FAST_REQUEST_DURATION: Duration = Duration::from_millis(500);
+const FAST_REQUEST_DURATION: Duration = Duration::from_secs(2);
 /// Two reductions fit in the retry period of one batch.
 const BATCH_SIZE_DIVISOR: usize = 8;
 const MIN_BATCH_SIZE_BYTES: usize = BATCH_SIZE_BYTES / BATCH_SIZE_DIVISOR.pow(2);

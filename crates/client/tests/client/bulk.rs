@@ -412,3 +412,45 @@ async fn batches_shrink_until_they_fit_a_slow_uplink() {
     submitter.submit("m0", &measurements).await.unwrap();
     assert_eq!(mock.lock().reports.len(), 3000);
 }
+
+/// The first batch fails after 6 s. The others take 1 s, whatever their size.
+struct DistantCollector {
+    mock: Arc<Mock>,
+    batch_sizes: std::sync::Mutex<Vec<usize>>,
+}
+
+#[async_trait::async_trait]
+impl Transport for DistantCollector {
+    async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, TransportError> {
+        if request.url.ends_with("/batch") {
+            (self.batch_sizes.lock().unwrap()).push(request.body.as_ref().map_or(0, Vec::len));
+            if self.batch_sizes.lock().unwrap().len() == 1 {
+                tokio::time::sleep(Duration::from_secs(6)).await;
+                return Err("connection reset".into());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        self.mock.send_request(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_grow_again_after_a_slow_failure_of_a_distant_collector() {
+    let measurements = Vec::from_iter((0..3000).map(|index: u32| Measurement {
+        client_id: index.to_string(),
+        values: VALUES.map(String::from).into(),
+    }));
+    let transport = Arc::new(DistantCollector {
+        mock: Mock::new(),
+        batch_sizes: Default::default(),
+    });
+    let store = MemoryStore::default();
+    let connection = BulkSubmitter::connect(create_config(), transport.clone(), store);
+    let mut submitter = connection.await.unwrap();
+    submitter.submit("m0", &measurements).await.unwrap();
+    let batch_count = transport.batch_sizes.lock().unwrap().len();
+    submitter.submit("m0", &measurements).await.unwrap();
+    let sizes = transport.batch_sizes.lock().unwrap();
+    let (earlier, later) = sizes.split_at(batch_count);
+    assert_eq!(later.iter().max(), earlier.iter().max(), "{sizes:?}");
+}
