@@ -169,12 +169,12 @@ pub(crate) fn is_sampled(metric: &Metric, secret: &SecretBytes) -> bool {
 }
 
 /// Returns the entry of a [`ShareSet`] which says that the epoch has had its one value of `metric`.
-pub(crate) fn derive_mark(metric: &Metric, secret: &SecretBytes) -> ShareId {
+pub fn derive_mark(metric: &Metric, secret: &SecretBytes) -> ShareId {
     derive_share_id(secret, metric.digest())
 }
 
 /// `subject` is a tag or a metric's digest, which differ in length.
-fn derive_share_id(secret: &SecretBytes, subject: &[u8]) -> ShareId {
+pub fn derive_share_id(secret: &SecretBytes, subject: &[u8]) -> ShareId {
     let digest = hash_parts(&[b"asterism-v1 share id", secret.as_slice(), subject]);
     *digest
         .first_chunk()

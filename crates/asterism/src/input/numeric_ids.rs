@@ -13,26 +13,27 @@ const MIN_ROUNDED_BY_FLOAT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 /// The integer client IDs of one file.
 #[derive(Default)]
 pub struct NumericIds {
-    /// The length of each integer's text, and whether it is a floating-point literal.
-    notations: HashMap<i64, (u8, bool)>,
+    /// The length of each integer's text, and its decimal separator or exponent letter.
+    notations: HashMap<i64, (u8, Option<u8>)>,
 }
 
 impl NumericIds {
     /// Fails if `client_id` may be rounded, or is an earlier ID in another notation.
     pub fn check_id(&mut self, client_id: &str) -> Result<()> {
-        let (integer, is_float) = if let Ok(integer) = client_id.parse() {
-            (integer, false)
+        let integer = if let Ok(integer) = client_id.parse() {
+            integer
         } else if let Some(number) = parse_integral_float(client_id) {
             ensure!(
                 !may_be_rounded(client_id, number),
                 "client_id {client_id:?} is a floating-point number that may have lost digits, which \
                  merges clients; export the column again from its source, as text"
             );
-            (number as i64, true)
+            number as i64
         } else {
             return Ok(());
         };
-        let notation = (client_id.len() as u8, is_float);
+        let separator = client_id.bytes().find(|byte| b".,eE".contains(byte));
+        let notation = (client_id.len() as u8, separator);
         ensure!(
             *self.notations.entry(integer).or_insert(notation) == notation,
             "client_id {client_id:?} is the number {integer}, which an earlier row has in another \

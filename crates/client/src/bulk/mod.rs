@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::thread;
 
 use asterism_client_core::sealing::{
-    RandomnessCache, SealedReport, SecretBytes, can_report, generate_header, hash_parts,
-    select_slot,
+    RandomnessCache, SealedReport, SecretBytes, can_report, derive_mark, derive_share_id,
+    generate_header, hash_parts, select_slot,
 };
 use asterism_client_core::services::{EpochKey, KEY_DESTROYED_STATUS, Numbering};
 use asterism_oprf::MAX_INPUT_COUNT;
-use asterism_protocol::{Epoch, EpochSchedule, Header, Metric, MetricId, Mode, ReportStatus};
+use asterism_protocol::{Epoch, EpochSchedule, Header, Metric, MetricId, Mode, ReportStatus, Tag};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sha2::{Digest, Sha256};
@@ -45,6 +45,7 @@ const MIN_MEASUREMENTS_PER_THREAD: usize = 256;
 #[derive(Clone)]
 pub struct Measurement {
     /// Measurements with equal IDs belong to one client. The ID is never sent.
+    /// In separate submissions, so do `7` and `7.0`, which a data frame writes for one integer.
     pub client_id: String,
     /// One value per attribute.
     pub values: Vec<String>,
@@ -223,8 +224,12 @@ impl BulkSubmitter {
                 .try_for_each(|measurement| metric.validate_values(&measurement.values))?;
             let mut client_ids = HashSet::new();
             selected.retain(|measurement| {
-                let secret = derive_client_secret(self.get_root_secret(), measurement);
-                client_ids.insert(&measurement.client_id)
+                let (root_secret, client_id) = (self.get_root_secret(), &measurement.client_id);
+                let secret = derive_client_secret(root_secret, client_id);
+                client_ids.insert(client_id)
+                    && !derive_alias_secret(root_secret, client_id).is_some_and(|alias| {
+                        (self.state.shares).contains_share(&derive_mark(metric, &alias))
+                    })
                     && can_report(metric, &secret, |mark| {
                         self.state.shares.contains_share(mark)
                     })
@@ -380,7 +385,7 @@ impl Sealer<'_> {
                 .derive_layers(self.metric, self.epoch, values, &mut layers)
                 .expect("every prefix was just fetched");
             for measurement in group {
-                let secret = derive_client_secret(self.root_secret, measurement);
+                let secret = self.select_secret(&measurement.client_id, layers[0].tag());
                 let header = generate_header(self.metric, self.epoch, slot, &mut generator);
                 let mark_share = |share_id| self.shares.mark_share(share_id);
                 reports.push(SealedReport::new(
@@ -394,14 +399,35 @@ impl Sealer<'_> {
         }
         reports
     }
+
+    /// Returns the secret of the ID's other notation if only that one has a share of `first_tag`.
+    fn select_secret(&self, client_id: &str, first_tag: Tag) -> SecretBytes {
+        let secret = derive_client_secret(self.root_secret, client_id);
+        let has_share = |secret: &SecretBytes| {
+            (self.shares).contains_share(&derive_share_id(secret, &first_tag.0))
+        };
+        // In the other modes, `select_measurements` has excluded such a client.
+        (self.metric.mode() == Mode::AllValues)
+            .then(|| derive_alias_secret(self.root_secret, client_id))
+            .flatten()
+            .filter(|alias| has_share(alias) && !has_share(&secret))
+            .unwrap_or(secret)
+    }
 }
 
-fn derive_client_secret(root_secret: &SecretBytes, measurement: &Measurement) -> SecretBytes {
-    let client_id = measurement.client_id.as_bytes();
+/// Returns the secret of `7.0` for the `client_id` `7`, and the reverse.
+fn derive_alias_secret(root_secret: &SecretBytes, client_id: &str) -> Option<SecretBytes> {
+    let (integer, suffix) = (client_id.strip_suffix(".0")).map_or((client_id, ".0"), |id| (id, ""));
+    integer.parse::<i64>().ok()?;
+    let alias = [integer, suffix].concat();
+    Some(derive_client_secret(root_secret, &alias))
+}
+
+fn derive_client_secret(root_secret: &SecretBytes, client_id: &str) -> SecretBytes {
     hash_parts(&[
         b"asterism-v1 bulk client",
         root_secret.as_slice(),
-        client_id,
+        client_id.as_bytes(),
     ])
     .into()
 }

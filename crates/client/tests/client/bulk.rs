@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use asterism_client::*;
 
-use crate::mock::{DAY_MS, Mock, VALUES, copy_fixture, create_config};
+use crate::mock::{DAY_MS, Mock, VALUES, copy_fixture, create_config, create_config_with_mode};
 
 /// Submits `VALUES` once for each of `client_ids`, as a new process would.
 async fn submit_values(
@@ -453,4 +453,28 @@ async fn batches_grow_again_after_a_slow_failure_of_a_distant_collector() {
     let sizes = transport.batch_sizes.lock().unwrap();
     let (earlier, later) = sizes.split_at(batch_count);
     assert_eq!(later.iter().max(), earlier.iter().max(), "{sizes:?}");
+}
+
+#[tokio::test]
+async fn integer_id_in_two_notations_sends_one_share() {
+    for (mode, report_count) in [(Mode::AllValues, 3), (Mode::SingleValue, 2)] {
+        for client_ids in [["7", "7.0", "8.0"], ["7.0", "7", "7.1"]] {
+            let (mock, store) = (Mock::new(), MemoryStore::default());
+            mock.lock().mode = mode;
+            for client_id in client_ids {
+                let config = create_config_with_mode(mode);
+                let connection = BulkSubmitter::connect(config, mock.clone(), store.clone());
+                let measurement = Measurement {
+                    client_id: client_id.into(),
+                    values: VALUES.map(String::from).into(),
+                };
+                let mut submitter = connection.await.unwrap();
+                submitter.submit("m0", &[measurement]).await.unwrap();
+            }
+            assert_eq!(mock.lock().reports.len(), report_count);
+            if mode == Mode::AllValues {
+                assert_eq!(count_shares(&mock), [3, 2, 2]);
+            }
+        }
+    }
 }
