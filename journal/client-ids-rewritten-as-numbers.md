@@ -16,3 +16,14 @@ Removing the `.0` instead would give each such client a second identity in the e
 
 **Cost.** A hash table entry per integer ID while a file is read, one more status request, and a small file per metric in `submit/`. Clients that really are named `7` and `007` need other IDs.
 Across runs only `.0` is recognized, so `007` in one file and `7` in another are still two clients.
+
+**Gaps and a regression,** found by an independent, model-run test of this fix:
+
+| Symptom | Fix | Test |
+|---|---|---|
+| `1000` and `1000.0` still counted twice after a run across a rollover, a first file with both notations, or a run of 0.3.0 | The bulk submitter uses the other notation's secret if that has sent a share of the first value. If the metric takes one value, it omits the row. This costs two hashes per row with an integer ID. | `integer_id_in_two_notations_sends_one_share` |
+| One file could have `1000.0` and `1000,0` | The separator is part of the notation. `1,000` and `7.000` are ambiguous, and remain exact text. | `client_ids_that_were_rewritten_as_numbers_are_refused` |
+| An interrupted import of 0.3.0 with `7` and `007` was refused, and the corrected file repeated every row | Such an import resumes with a warning, and still counts `7` and `007` as two clients | `submit_resumes_an_import_of_release_0_3_with_two_notations_of_an_id` |
+| `submit --erase` left the files of notations | It deletes them | `submit_erases_the_notations_of_client_ids` |
+
+The check across runs stays for private metrics: a client outside the sample leaves no record, so its other notation would be sampled again.

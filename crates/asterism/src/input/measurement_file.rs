@@ -93,7 +93,16 @@ impl MeasurementFile {
     /// Calls `visit_row` with the client ID and the attribute values of each row, and adds the
     /// line to its error. The client ID is `None` if the file has no such column.
     pub fn read_rows(
+        self,
+        visit_row: impl FnMut(Option<&str>, &[&str]) -> Result<()>,
+    ) -> Result<()> {
+        self.read_rows_with_handler(Err, visit_row)
+    }
+
+    /// Like [`Self::read_rows`], but passes the first error of [`NumericIds`] to `handle_id_error`.
+    pub fn read_rows_with_handler(
         mut self,
+        mut handle_id_error: impl FnMut(anyhow::Error) -> Result<()>,
         mut visit_row: impl FnMut(Option<&str>, &[&str]) -> Result<()>,
     ) -> Result<()> {
         let spinner = create_spinner("{human_pos} rows read");
@@ -102,7 +111,7 @@ impl MeasurementFile {
         // The index and location of the first row that has the form of a summary row.
         let mut summary_row = None;
         let mut id_forms = ClientIdForms::default();
-        let mut numeric_ids = NumericIds::default();
+        let mut numeric_ids = Some(NumericIds::default());
         let mut period_uses = vec![PeriodUse::default(); self.numeric_indexes.len()];
         while self.csv.advance_record()? {
             let (csv, record) = (&self.csv, self.csv.record());
@@ -114,10 +123,13 @@ impl MeasurementFile {
                 .map(|&index| &record[index])
                 .collect();
             (client_id.map_or(Ok(()), validate_client_id))
-                .and_then(|()| client_id.map_or(Ok(()), |id| numeric_ids.check_id(id)))
                 .and_then(|()| visit_row(client_id, &values))
                 .with_context(|| csv.format_location())?;
             if let Some(client_id) = client_id {
+                if let Some(Err(error)) = numeric_ids.as_mut().map(|ids| ids.check_id(client_id)) {
+                    numeric_ids = None;
+                    handle_id_error(error.context(csv.format_location()))?;
+                }
                 id_forms.check_row(client_id, &values, csv)?;
             }
             if summary_row.is_none() && has_summary_form(record) {
@@ -375,6 +387,7 @@ mod tests {
             (["1000", "1000.0"], "another notation"),
             (["-7,00", "-7"], "another notation"),
             (["1000.0", "1000.000"], "another notation"),
+            (["1000.0", "1000,0"], "another notation"),
             (["007", "7"], "another notation"),
             (["100000", "1e+05"], "another notation"),
             (["12345678", "1.2345678E7"], "another notation"),

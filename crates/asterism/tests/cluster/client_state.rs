@@ -244,3 +244,20 @@ async fn only_the_collector_and_the_age_limit_drop_measurements() {
     run_until_dropped(DropReason::Expired).await;
     assert_eq!(client.count_pending(), 0);
 }
+
+#[tokio::test]
+async fn submit_erases_the_notations_of_client_ids() {
+    let cluster = TestCluster::start("--nodes 1").await;
+    let directory = &cluster.directory;
+    write_rows(directory, 1);
+    for (command, expected_count) in [
+        ("submit --metric extensions rows.csv", 1),
+        ("submit --erase", 0),
+    ] {
+        directory.run_command(command).await;
+        let entries = std::fs::read_dir(directory.get_path("submit")).unwrap();
+        let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        let file_count = names.filter(|name| name.starts_with("notations")).count();
+        assert_eq!(file_count, expected_count, "{command}");
+    }
+}

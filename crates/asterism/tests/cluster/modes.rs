@@ -181,6 +181,17 @@ async fn submit_selects_the_first_rows_before_it_forms_chunks() {
 
 #[tokio::test]
 async fn submit_resumes_an_import_of_release_0_3_that_repeats_a_client() {
+    assert_import_resumes("2").await;
+}
+
+#[tokio::test]
+async fn submit_resumes_an_import_of_release_0_3_with_two_notations_of_an_id() {
+    let cluster = assert_import_resumes("001").await;
+    let (directory, command) = (&cluster.directory, "submit --metric answer rows.csv");
+    directory.assert_failure(command, "line 4: client_id").await;
+}
+
+async fn assert_import_resumes(last_id: &str) -> TestCluster {
     let cluster = start_cluster().await;
     let (file, document) = (cluster.load_file(), cluster.get_collector_config().await);
     let (schedule, metrics) = (document.schedule(), document.metrics);
@@ -191,7 +202,7 @@ async fn submit_resumes_an_import_of_release_0_3_that_repeats_a_client() {
     let connection = BulkSubmitter::connect(config, Arc::new(HttpTransport::new().unwrap()), store);
     let mut submitter = connection.await.unwrap();
     // That release's digest covers every row.
-    submitter.begin_import(["1", "yes", "1", "no", "2", "yes", "answer"]);
+    submitter.begin_import(["1", "yes", "1", "no", last_id, "yes", "answer"]);
     let measurements = ["yes", "no"].map(|value| Measurement {
         client_id: "1".into(),
         values: vec![value.into()],
@@ -200,7 +211,8 @@ async fn submit_resumes_an_import_of_release_0_3_that_repeats_a_client() {
     drop(submitter);
 
     let directory = &cluster.directory;
-    directory.write_file("rows.csv", "client_id,value\n1,yes\n1,no\n2,yes\n");
+    let csv = format!("client_id,value\n1,yes\n1,no\n{last_id},yes\n");
+    directory.write_file("rows.csv", &csv);
     let output = directory
         .run_command("submit --metric answer rows.csv")
         .await;
@@ -208,4 +220,5 @@ async fn submit_resumes_an_import_of_release_0_3_that_repeats_a_client() {
         output.contains("of an interrupted run") && output.contains("\n1 reports of answer"),
         "{output}"
     );
+    cluster
 }

@@ -67,13 +67,20 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = OperatorClient::load_with_retry_period(directory, RETRY_PERIOD)?;
     let Some((metric_name, path)) = arguments.metric.zip(arguments.file) else {
         BulkSubmitter::erase_store(open_submit_store(directory)?)?;
+        IdNotations::erase_files(directory)?;
         return print_line("The clients' secrets and unsent reports were erased.");
     };
     let metric = client.find_metric(&metric_name).await?;
     let epoch = client.get_status().await?.current_epoch;
     let mut notations = IdNotations::load(directory, &metric, epoch)?;
     // A report cannot be withdrawn, so the whole file is validated before the first is sent.
-    let mut rows = Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
+    let (mut rows, mut id_error) =
+        Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
+    if (arguments.dry_run || !has_store_or_marker(directory)?)
+        && let Some(error) = id_error.take()
+    {
+        return Err(error);
+    }
     let all_rows = rows.omit_later_rows(&metric);
     if arguments.dry_run {
         return (0..rows.len()).try_for_each(|index| {
@@ -95,6 +102,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .filter(|rows| begin_import(rows) > 0)
         .unwrap_or(rows);
     let mut sent_count = begin_import(&rows);
+    match id_error {
+        Some(error) if sent_count == 0 => return Err(error),
+        // Releases up to 0.3.0 accepted the file. A corrected one would repeat the rows that are sent.
+        Some(error) => eprintln!("warning: the interrupted import resumes despite: {error:#}"),
+        None => {}
+    }
     let unconfirmed_count = match submitter.confirm_reports(metric.name()).await {
         Err(ClientError::Unconfirmed(indexes)) if let Some(action) = arguments.unconfirmed => {
             sent_count = submitter.resolve_unconfirmed(match action {

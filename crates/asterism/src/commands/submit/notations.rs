@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::files::write_private_file;
 use crate::setup::layout::SUBMIT_DIRECTORY;
 
+const FILE_PREFIX: &str = "notations-";
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Notation {
@@ -30,7 +32,7 @@ pub struct IdNotations {
 
 impl IdNotations {
     pub fn load(directory: &Path, metric: &Metric, epoch: Epoch) -> Result<Self> {
-        let file_name = format!("notations-{}.json", metric.id());
+        let file_name = format!("{FILE_PREFIX}{}.json", metric.id());
         let path = directory.join(SUBMIT_DIRECTORY).join(file_name);
         let read_notations = || match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
@@ -48,6 +50,18 @@ impl IdNotations {
             earlier: earlier.unwrap_or_default(),
             current: BTreeSet::new(),
         })
+    }
+
+    /// Deletes the notations of every metric.
+    pub fn erase_files(directory: &Path) -> Result<()> {
+        for entry in std::fs::read_dir(directory.join(SUBMIT_DIRECTORY))? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(FILE_PREFIX) {
+                std::fs::remove_file(entry.path())
+                    .with_context(|| format!("cannot delete {}", entry.path().display()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails if `client_id` is an integer in another notation than those of the earlier files.

@@ -20,16 +20,22 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// Also returns the error of the first client ID that was rewritten as a number.
     pub fn read_file(
         path: &Path,
         delimiter: Option<u8>,
         metric: &Metric,
         notations: &mut IdNotations,
-    ) -> Result<Self> {
+    ) -> Result<(Self, Option<anyhow::Error>)> {
         let file = MeasurementFile::open_for_metric(path, metric, delimiter)?;
         file.require_client_ids()?;
         let mut fields = StringRecord::new();
-        file.read_rows(|client_id, values| {
+        let mut id_error = None;
+        let defer_error = |error| {
+            id_error = Some(error);
+            Ok(())
+        };
+        file.read_rows_with_handler(defer_error, |client_id, values| {
             metric.encode_values(values)?;
             let client_id = client_id.expect("the file has a client_id column");
             notations.check_id(client_id)?;
@@ -37,11 +43,12 @@ impl Rows {
             fields.extend(values);
             Ok(())
         })?;
-        Ok(Self {
+        let rows = Self {
             fields,
             column_count: 1 + metric.attributes().len(),
             omitted_count: 0,
-        })
+        };
+        Ok((rows, id_error))
     }
 
     /// Keeps only each client's first row if `metric` takes one value per client. Returns the
