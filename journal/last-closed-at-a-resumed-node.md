@@ -17,3 +17,11 @@ Without that, a second model-run test exported the earlier epoch from an isolate
 
 **Cost.** These requests take a round trip to the metadata leader and up to 50 ms more, or 2 s at a node that has not noticed a partition.
 Without a metadata leader, `last-closed` is unavailable, and a closed epoch must be selected by its number. A command sends one more request while a close is due, or with a token for closed epochs only.
+
+**A regression.** The commands accepted a stale list for `current` if its last epoch had not ended by their own clock. In an independent, model-run test, a command whose clock was behind
+read an ended epoch at a partitioned node. They now use their clock only if no node reaches the metadata leader, which costs one more request.
+The test is `command_with_a_clock_behind_resolves_current_at_a_confirmed_node`.
+
+The same test dropped 45% of the packets between one node and its peers. That node confirmed the list of epochs but not the next response, so 6 of 68 commands printed `unconfirmed` counts beside two healthy nodes.
+`query`, `trend`, `export` and `epoch show` now repeat a stale response's request at each other node, which multiplies their requests while no node reaches a metadata leader.
+The test is `commands_print_unconfirmed_counts_only_if_no_node_has_others`.

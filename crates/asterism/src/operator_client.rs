@@ -59,30 +59,44 @@ impl OperatorClient {
 
     /// Returns the metadata leader's status, or one node's view if no node reaches a leader.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
-        let mut queried_urls = HashSet::new();
-        loop {
-            let status: ClusterStatus = self.get_json("/v1/status", &[]).await?;
-            // During an upgrade, only some nodes have a verdict.
-            if status.metadata.leader.is_some() && status.observer.is_some()
-                || !queried_urls.insert(self.preferred_url())
-                || queried_urls.len() == self.node_count()
-            {
-                return Ok(status);
-            }
-            self.prefer_next_node();
-        }
+        // During an upgrade, only some nodes have a verdict.
+        let is_stale =
+            |status: &ClusterStatus| status.metadata.leader.is_none() || status.observer.is_none();
+        self.get_confirmed_json("/v1/status", &[], is_stale).await
     }
 
     /// Sends the next request to a node that reaches the metadata leader. Returns false if none does.
     pub async fn prefer_confirmed_node(&self) -> Result<bool> {
+        let is_stale = |list: &EpochList| list.is_stale;
+        let list = self.get_confirmed_json("/v1/epochs", &[], is_stale).await?;
+        Ok(!list.is_stale)
+    }
+
+    /// Like [`Self::get_json`], with the failover of [`Self::retry_stale_response`].
+    pub async fn get_confirmed_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, String)],
+        is_stale: impl Fn(&T) -> bool,
+    ) -> Result<T> {
+        self.retry_stale_response(|| self.get_json(path, query), is_stale)
+            .await
+    }
+
+    /// Asks each node in turn. Returns a stale response only if no reachable node has another.
+    pub async fn retry_stale_response<T, F: Future<Output = Result<T>>>(
+        &self,
+        fetch_response: impl Fn() -> F,
+        is_stale: impl Fn(&T) -> bool,
+    ) -> Result<T> {
         let mut queried_urls = HashSet::new();
         loop {
-            let list: EpochList = self.get_json("/v1/epochs", &[]).await?;
-            if !list.is_stale
+            let response = fetch_response().await?;
+            if !is_stale(&response)
                 || !queried_urls.insert(self.preferred_url())
                 || queried_urls.len() == self.node_count()
             {
-                return Ok(!list.is_stale);
+                return Ok(response);
             }
             self.prefer_next_node();
         }
@@ -90,11 +104,13 @@ impl OperatorClient {
 
     /// Returns a list that is stale for `selector` only if no node has another within [`RETRY_PERIOD`].
     pub async fn list_epochs(&self, selector: EpochSelector) -> Result<EpochList> {
+        // The shards of the current epoch are readable without a metadata leader.
+        let uses_local_clock =
+            matches!(selector, EpochSelector::Current) && !self.prefer_confirmed_node().await?;
         let deadline = Instant::now() + RETRY_PERIOD;
         loop {
             let mut list: EpochList = self.get_json("/v1/epochs", &[]).await?;
-            // The shards of the current epoch are readable without a metadata leader.
-            if let (EpochSelector::Current, Some(last)) = (selector, list.epochs.last()) {
+            if uses_local_clock && let Some(last) = list.epochs.last() {
                 list.is_stale &= last.end_ms <= get_unix_ms();
             }
             if !list.is_stale || deadline <= Instant::now() {

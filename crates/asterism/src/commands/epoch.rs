@@ -113,8 +113,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 allow_unarchived,
             };
             expire_results(&OperatorClient::load(&cluster.directory)?, request).await?;
+            let suffix = match allow_unarchived {
+                true => {
+                    " An archive may lack them: --allow-unarchived ignores its failures, which the nodes log."
+                }
+                false => "",
+            };
             print_line(format_args!(
-                "The results of the closed epochs through {through} have expired."
+                "The results of the closed epochs through {through} have expired.{suffix}"
             ))
         }
     }
@@ -145,12 +151,14 @@ async fn expire_results(client: &OperatorClient, request: ExpireRequest) -> Resu
 }
 
 pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {
+    let path = format!("/v1/epochs/{epoch}");
+    let is_stale = |document: &EpochDocument| document.summary.is_stale;
     let EpochDocument {
         summary,
         reports,
         row_count,
         ..
-    } = client.get_json(&format!("/v1/epochs/{epoch}"), &[]).await?;
+    } = client.get_confirmed_json(&path, &[], is_stale).await?;
     let suffix = if summary.is_stale {
         ", unconfirmed"
     } else {

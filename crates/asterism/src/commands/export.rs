@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use asterism_query::documents::Finality;
 use clap::Args;
 use indicatif::ProgressBar;
 use reqwest::{Method, Response};
@@ -17,6 +18,7 @@ use crate::operator_client::OperatorClient;
 use crate::terminal::{create_spinner, format_list};
 
 const FORMATS: [&str; 3] = ["jsonl", "csv", "parquet"];
+const FINALITY_HEADER: &str = "asterism-counts";
 const MAX_SYMBOLIC_LINK_COUNT: usize = 40;
 
 #[derive(Args)]
@@ -94,10 +96,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
     let client = OperatorClient::load(&arguments.cluster.directory)?;
     let (epoch, path) = arguments.selection.resolve_path(&client, "export").await?;
-    let response = client
-        .send_request(Method::GET, &path, |request| request.query(&query))
-        .await?;
-    let finality = get_header(&response, "asterism-counts")?.to_owned();
+    let start_export = || client.send_request(Method::GET, &path, |request| request.query(&query));
+    let is_stale = |response: &Response| {
+        get_header(response, FINALITY_HEADER)
+            .is_ok_and(|finality| finality == Finality::Unconfirmed.to_string())
+    };
+    let response = client.retry_stale_response(start_export, is_stale).await?;
+    let finality = get_header(&response, FINALITY_HEADER)?.to_owned();
     let metric = arguments.selection.metric_name();
     let destination = if let Some(mut path) = arguments.output {
         if path.is_dir() {

@@ -52,7 +52,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     query.extend(arguments.attribute.map(|name| ("attribute", name)));
     query.extend(arguments.search.map(|text| ("search", text)));
     query.extend(arguments.cursor.map(|cursor| ("cursor", cursor)));
-    let page: ValuesPage = client.get_json(&path, &query).await?;
+    let is_stale = |page: &ValuesPage| page.is_stale;
+    let page = client.get_confirmed_json(&path, &query, is_stale).await?;
     if arguments.json {
         print_json(&page)?;
     }

@@ -75,7 +75,12 @@ mod tests {
 
     /// Returns the URL of a mock node. Epochs 0 to 2 are due to close.
     fn serve_epoch_list(closed_count: u32, is_stale: bool) -> String {
-        let epochs = (0..=3).map(|epoch| EpochSummary {
+        serve_epochs_until(3, closed_count, is_stale)
+    }
+
+    /// Only `current_epoch` ends in the future by the command's clock.
+    fn serve_epochs_until(current_epoch: u32, closed_count: u32, is_stale: bool) -> String {
+        let epochs = (0..=current_epoch).map(|epoch| EpochSummary {
             epoch: Epoch(epoch),
             state: match epoch < closed_count {
                 true => EpochState::Closed,
@@ -84,11 +89,11 @@ mod tests {
             is_incomplete: false,
             is_stale: false,
             start_ms: 0,
-            end_ms: if epoch < 3 { 0 } else { u64::MAX },
-            close_ms: if epoch < 3 { 0 } else { u64::MAX },
+            end_ms: if epoch < current_epoch { 0 } else { u64::MAX },
+            close_ms: if epoch < current_epoch { 0 } else { u64::MAX },
         });
         let list = EpochList {
-            current_epoch: Epoch(3),
+            current_epoch: Epoch(current_epoch),
             epochs: epochs.collect(),
             is_stale,
         };
@@ -121,6 +126,20 @@ mod tests {
             if let Some(index) = stale_flags.iter().position(|is_stale| !is_stale) {
                 assert_eq!(client.preferred_url(), urls[index]);
             }
+            let epoch = resolve_epoch(&client, EpochSelector::Current).await;
+            assert_eq!(epoch.unwrap(), Epoch(3));
+        }
+    }
+
+    #[tokio::test]
+    async fn command_with_a_clock_behind_resolves_current_at_a_confirmed_node() {
+        let urls = [serve_epochs_until(2, 2, true), serve_epoch_list(3, false)];
+        for indexes in [[0, 1], [1, 0]] {
+            let cluster = ClusterFile {
+                operator_urls: indexes.map(|index| urls[index].clone()).into(),
+                ..ClusterFile::default()
+            };
+            let client = OperatorClient::new(cluster).unwrap();
             let epoch = resolve_epoch(&client, EpochSelector::Current).await;
             assert_eq!(epoch.unwrap(), Epoch(3));
         }

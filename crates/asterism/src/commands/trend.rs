@@ -53,7 +53,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             ("epoch_count", arguments.epoch_count.to_string()),
             ("value", value.clone()),
         ]);
-        match append_trend(&mut trend, client.get_json(&path, &query).await?) {
+        let is_stale = |trend: &Trend| trend.points.iter().any(|point| point.summary.is_stale);
+        let response = client.get_confirmed_json(&path, &query, is_stale).await?;
+        match append_trend(&mut trend, response) {
             Err(_) if restart_count < MAX_RESTART_COUNT => {
                 (trend, restart_count) = (Trend::default(), restart_count + 1);
             }

@@ -129,10 +129,11 @@ async fn results_are_restored_from_a_backup_until_they_expire() {
         .directory
         .assert_failure(&format!("{expire} --yes"), "add --allow-unarchived")
         .await;
-    cluster
+    let output = cluster
         .directory
         .run_command(&format!("{expire} --yes --allow-unarchived"))
         .await;
+    assert!(output.contains("An archive may lack them"), "{output}");
     wait_until_equal("result files of node 3", &count_copies, 0).await;
     cluster
         .directory

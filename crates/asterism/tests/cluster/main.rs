@@ -34,4 +34,5 @@ mod relay_lifecycle;
 mod relay_setup;
 mod setup;
 mod simulation;
+mod stale_responses;
 mod upgrade;
