@@ -13,5 +13,5 @@ An announcement is in the node's memory, and ends after a minute or with the pro
 **Tests.** `stop_check_refuses_a_node_that_is_down_and_may_have_the_last_copies`, `approved_erasure_loses_no_majority_to_a_file_that_only_a_start_reads`,
 `announced_stop_counts_against_other_stops_until_it_ends`, and the checker's `test_health_follows_the_majority_for_every_method`.
 
-**Cost.** The command needs an admin token. After an approval that no stop follows, a conflicting check waits for a minute. Damage that is younger than one pass of the scrub is still unknown.
-Seed 201196 of the simulation lost a shard's majority that way, and `known_issue_stop_check_misses_damage_since_the_last_scrub` shows it. Waiting for a whole pass would only shorten that window; it was not tried.
+**Cost.** The command needs an admin token. After an approval that no stop follows, a conflicting check waits for a minute.
+The check also [requests a scrub](stop-check-after-recent-damage.md).

@@ -78,6 +78,24 @@ def test_health_follows_the_majority_for_every_method(create_scenario):
     assert check_stop(cluster, 1, "--wait=1m").returncode == 0
 
 
+@pytest.mark.short
+def test_check_stop_finds_damage_since_the_last_scrub(create_scenario):
+    scenario = create_scenario()
+    cluster = scenario.start_with_load()
+    cluster.wait_until_replicated()
+    paths = cluster.nodes[3].list_files("epochs/*/*/shard-*/manifest")
+    assert paths
+    for path in paths:
+        cluster.nodes[3].flip_bit(path)
+    result = check_stop(cluster, 2, "--wait=2m")
+    assert result.returncode == 0, result.stderr
+    cluster.kill_nodes(2, 3)
+    cluster.nodes[2].erase_disk()
+    cluster.start_nodes(2, 3)
+    cluster.wait_until_replicated()
+    scenario.check_promises()
+
+
 def test_lost_result_file_is_named_and_stops_no_collector(create_scenario):
     scenario = create_scenario("--epoch-length 5s --grace-period 1s")
     scenario.start_servers()

@@ -68,11 +68,17 @@ pub enum NodeCommand {
     /// Lets a node vote although the witnesses of its disk are down, and marks its open epochs as
     /// incomplete.
     AcceptDisk,
+    /// Verifies all of the node's files at full speed, and then lists this ID in
+    /// [`crate::ScrubStatus::completed_ids`]. A repeat only extends the request, which ends after
+    /// [`Self::SCRUB_REQUEST_DURATION_S`] or when the node restarts.
+    Scrub(u64),
 }
 
 impl NodeCommand {
     /// The time that an operator has to stop a node after `node check-stop`.
     pub const STOP_ANNOUNCEMENT_DURATION_S: u64 = 60;
+    /// The time after which a node forgets a [`Self::Scrub`] that is not repeated.
+    pub const SCRUB_REQUEST_DURATION_S: u64 = 60;
 }
 
 /// An error of [`crate::Cluster::execute_command`].

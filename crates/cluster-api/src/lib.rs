@@ -31,6 +31,7 @@ pub use metric_record::{MetricAnnotations, MetricRecord};
 pub use node_health::{NodeFault, NodeHealth};
 pub use status::{
     Availability, ClusterStatus, Deletion, EpochStatus, GroupStatus, NodeStatus, RelayStatus,
+    ScrubStatus,
 };
 pub use stop_risks::StopRisk;
 use tokio::sync::watch;

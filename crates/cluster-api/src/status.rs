@@ -131,6 +131,18 @@ pub struct NodeStatus {
     /// True from `node add` until the node has joined.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub has_never_started: bool,
+    /// `None` if it is down, or an earlier release is involved.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub scrub: Option<ScrubStatus>,
+}
+
+/// A node's progress with the requests of [`crate::NodeCommand::Scrub`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    /// The reads for all requests since the node's start.
+    pub step_count: u64,
+    /// The requests since which the node has verified every file. The status shows what it found.
+    pub completed_ids: Vec<u64>,
 }
 
 /// The health of one epoch.

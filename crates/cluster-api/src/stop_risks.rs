@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use asterism_protocol::Epoch;
 
-use crate::{CauseCode, ClusterStatus, EpochState, GroupStatus, NodeId, NodeStatus};
+use crate::{CauseCode, ClusterStatus, EpochState, GroupStatus, NodeId, NodeStatus, ScrubStatus};
 
 /// A reason not to stop a node now.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,15 +30,44 @@ pub enum StopRisk {
 }
 
 impl ClusterStatus {
-    /// Lists what stopping `node` would endanger. The list is empty if that is safe.
+    /// Lists what stopping `node` would endanger. The stop is safe if this list and
+    /// [`Self::list_unscrubbed_nodes`] are empty.
     pub fn list_stop_risks(&self, node: NodeId) -> Vec<StopRisk> {
+        self.list_risks(node, &self.list_ready_nodes_except(node))
+    }
+
+    /// Lists the nodes that must get a [`crate::NodeCommand::Scrub`] before `node` stops, because
+    /// damage that no read has found yet may leave too few copies. An earlier release takes none.
+    pub fn list_scrub_targets(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let mut nodes = self.list_ready_nodes_except(node);
+        nodes.retain(|&other| self.find_scrub(other).is_some());
+        nodes
+    }
+
+    /// Lists the targets that have yet to complete `scrub_id`, unless `node` can stop without them.
+    pub fn list_unscrubbed_nodes(&self, node: NodeId, scrub_id: u64) -> BTreeSet<NodeId> {
+        let ready_nodes = self.list_ready_nodes_except(node).into_iter();
+        let (unscrubbed_nodes, remaining_nodes) = ready_nodes.partition(|&other| {
+            (self.find_scrub(other)).is_some_and(|scrub| !scrub.completed_ids.contains(&scrub_id))
+        });
+        match self.list_risks(node, &remaining_nodes).is_empty() {
+            true => BTreeSet::new(),
+            false => unscrubbed_nodes,
+        }
+    }
+
+    /// Returns the progress of the requested scrubs of the member `node`.
+    pub fn find_scrub(&self, node: NodeId) -> Option<&ScrubStatus> {
+        self.find_node(node)?.scrub.as_ref()
+    }
+
+    fn list_risks(&self, node: NodeId, remaining_nodes: &BTreeSet<NodeId>) -> Vec<StopRisk> {
         if self.metadata.leader.is_none() {
             return vec![StopRisk::NoMetadataLeader];
         }
         let Some(target) = self.find_node(node) else {
             return Vec::new();
         };
-        let remaining_nodes = self.list_ready_nodes_except(node);
         // A leader lists a replica as healthy until it notices that its node is down or has
         // restarted with an empty disk.
         let would_be_unavailable = |group: &GroupStatus| {

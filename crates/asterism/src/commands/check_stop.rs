@@ -2,13 +2,17 @@
 //!
 //! A check announces its stop on the node, and then reads a status that shows the announcement. So of
 //! two concurrent checks, at least one counts the other's node as stopped.
+//!
+//! Before that, the nodes that remain verify their files, since any of them may have unnoticed damage.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use asterism_cluster_api::{ClusterStatus, NodeId, StopRisk};
 use asterism_deployment::get_response_status;
+use futures::future::join_all;
 use reqwest::Method;
 use tokio::time::{Instant, sleep};
 
@@ -16,8 +20,10 @@ use crate::operator_client::OperatorClient;
 use crate::terminal::print_line;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A check without risks may exceed its timeout by this much, until a status confirms it.
+/// A check without risks may exceed its timeout by this much, until a status confirms it. The same
+/// time is allowed after each progress of the scrubs.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+const SCRUB_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_PRINTED_RISK_COUNT: usize = 10;
 
 struct StopCheck {
@@ -27,6 +33,10 @@ struct StopCheck {
     is_announced: bool,
     /// Only reports after this time can approve the stop.
     start_time: Instant,
+    scrub_id: u64,
+    scrub_request_time: Option<Instant>,
+    /// The total step count of the awaited scrubs, and when it last changed.
+    scrub_progress: (u64, Instant),
 }
 
 /// Succeeds once `node` is safe to stop, and otherwise fails after `timeout` with the reasons.
@@ -37,6 +47,10 @@ pub async fn check_stop(directory: &Path, node: NodeId, timeout: Duration) -> Re
         announcement_path: format!("/v1/nodes/{node}/stops/{}", rand::random::<u64>()),
         is_announced: false,
         start_time: Instant::now(),
+        // Every JSON parser reads an ID of this size exactly.
+        scrub_id: rand::random_range(0..1 << 53),
+        scrub_request_time: None,
+        scrub_progress: (0, Instant::now()),
     };
     let result = check.wait_for_approval(timeout).await;
     if result.is_err() {
@@ -52,7 +66,8 @@ impl StopCheck {
         let describe_failure = || format!("cannot tell whether node {node} is safe to stop");
         loop {
             let (elapsed, max_age) = (first_time.elapsed(), self.start_time.elapsed());
-            let is_overdue = elapsed >= timeout.saturating_add(CONFIRMATION_TIMEOUT);
+            let is_overdue = elapsed >= timeout.saturating_add(CONFIRMATION_TIMEOUT)
+                && self.scrub_progress.1.elapsed() >= CONFIRMATION_TIMEOUT;
             match self.client.get_status().await {
                 Err(error) if elapsed >= timeout || get_response_status(&error).is_some() => {
                     return Err(error.context(describe_failure()));
@@ -67,9 +82,20 @@ impl StopCheck {
                     let announcement = status
                         .find_node(node)
                         .and_then(|target| target.is_stop_announced);
+                    let unscrubbed_nodes = status.list_unscrubbed_nodes(node, self.scrub_id);
                     if !risks.is_empty() {
                         ensure!(elapsed < timeout, describe_risks(node, &risks));
                         self.withdraw_stop().await;
+                    } else if let Some(other) = unscrubbed_nodes.first() {
+                        ensure!(
+                            !is_overdue,
+                            "{}: node {other} makes no progress in verifying its files",
+                            describe_failure()
+                        );
+                        self.record_scrub_progress(&status, &unscrubbed_nodes);
+                        self.request_scrubs(&status)
+                            .await
+                            .with_context(describe_failure)?;
                     } else if announcement.is_some_and(|is_shown| !is_shown || !self.is_announced) {
                         match self.announce_stop().await {
                             Err(error) if is_overdue || is_refusal(&error) => {
@@ -90,6 +116,31 @@ impl StopCheck {
             // Two checks that have both withdrawn must not announce together again.
             sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         }
+    }
+
+    fn record_scrub_progress(&mut self, status: &ClusterStatus, nodes: &BTreeSet<NodeId>) {
+        let scrubs = nodes.iter().filter_map(|&node| status.find_scrub(node));
+        let step_count = scrubs.map(|scrub| scrub.step_count).sum();
+        if step_count != self.scrub_progress.0 {
+            self.scrub_progress = (step_count, Instant::now());
+        }
+    }
+
+    /// Starts the scrubs, or keeps them from expiring. Fails only if a request is refused.
+    async fn request_scrubs(&mut self, status: &ClusterStatus) -> Result<()> {
+        if (self.scrub_request_time).is_some_and(|time| time.elapsed() < SCRUB_REQUEST_INTERVAL) {
+            return Ok(());
+        }
+        self.scrub_request_time = Some(Instant::now());
+        let (client, scrub_id) = (&self.client, self.scrub_id);
+        let request_scrub = |node| async move {
+            let path = format!("/v1/nodes/{node}/scrubs/{scrub_id}");
+            (client.send_request(Method::PUT, &path, |request| request)).await
+        };
+        let nodes = status.list_scrub_targets(self.node);
+        let results = join_all(nodes.into_iter().map(request_scrub)).await;
+        let refusal = results.into_iter().filter_map(Result::err).find(is_refusal);
+        refusal.map_or(Ok(()), Err)
     }
 
     async fn announce_stop(&mut self) -> Result<()> {

@@ -5,6 +5,7 @@ mod downloader;
 mod key_eraser;
 mod read_prober;
 mod result_store;
+mod scrub_requests;
 mod scrubber;
 mod uploader;
 

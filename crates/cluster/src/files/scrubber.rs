@@ -1,11 +1,14 @@
 //! Verifies all files that a start would read in the background, so that damage is repaired while the
 //! other copies are still intact. The node state needs no scrub, because it is rewritten every 10 s.
+//!
+//! A periodic pass runs one step per tick. A requested pass runs its steps without a delay.
 
 use std::collections::BTreeSet;
 
 use asterism_storage::{Result, StorageError};
 
 use super::ResultStore;
+use super::scrub_requests::ScrubRequests;
 use crate::context::Context;
 use crate::disk_monitor::DiskMonitor;
 use crate::ids::LogId;
@@ -23,6 +26,7 @@ pub(crate) struct Scrubber {
     pass_interval: Interval,
     /// The logs that still have a damaged segment, and would lose their replicas at a start.
     damaged_logs: BTreeSet<LogId>,
+    pub requests: ScrubRequests,
 }
 
 impl Scrubber {
@@ -41,13 +45,15 @@ impl Scrubber {
         if !self.damaged_logs.is_empty() {
             disk.record_failure(context.now_ms());
         }
+        self.requests.handle_tick(context.now_ms());
         if self.is_running {
             return;
         }
-        if self.remaining.is_empty()
-            && self
-                .pass_interval
-                .poll_due(context.now_ms(), context.tuning.scrub_interval_ms)
+        if self.requests.poll_pass()
+            || self.remaining.is_empty()
+                && self
+                    .pass_interval
+                    .poll_due(context.now_ms(), context.tuning.scrub_interval_ms)
         {
             let unreadable_results = results.unreadable_results().iter().copied();
             let result_files = results
@@ -63,10 +69,16 @@ impl Scrubber {
                 .chain(result_files)
                 .collect();
         }
-        if let Some(step) = self.remaining.pop() {
-            self.is_running = true;
-            context.start_job(Task::VerifyPart(step));
-        }
+        self.start_step(context);
+    }
+
+    fn start_step(&mut self, context: &mut Context) {
+        let Some(step) = self.remaining.pop() else {
+            return self.requests.finish_pass();
+        };
+        self.is_running = true;
+        self.requests.record_step();
+        context.start_job(Task::VerifyPart(step));
     }
 
     /// Returns an error that the file's owner must handle. That of a checkpoint's file needs
@@ -79,18 +91,20 @@ impl Scrubber {
         result: Result<Option<u64>>,
     ) -> Option<(FileOwner, StorageError)> {
         self.is_running = false;
+        let mut failure = None;
         match (result, step.target) {
             (Ok(offset), _) => self
                 .remaining
                 .extend(offset.map(|offset| ScrubStep { offset, ..step })),
             (Err(error), ScrubTarget::File(owner @ FileOwner::Result(_))) => {
-                return Some((owner, error));
+                failure = Some((owner, error));
             }
             (Err(error), ScrubTarget::Manifest(group, id)) => {
-                return Some((FileOwner::Replica(group, id), error));
+                failure = Some((FileOwner::Replica(group, id), error));
             }
             // A checkpoint in progress may have removed the file.
             (Err(error), ScrubTarget::File(FileOwner::Replica(group, _))) => {
+                self.requests.start_confirmation();
                 context.start_job(Task::AwaitCheckpoint(group, step, error));
             }
             (Err(error), ScrubTarget::Segment(log_id, _)) => {
@@ -99,7 +113,13 @@ impl Scrubber {
                 }
             }
         }
-        None
+        if failure.is_some() {
+            self.requests.record_error(context.now_ms());
+        }
+        if self.requests.is_pass_running() {
+            self.start_step(context);
+        }
+        failure
     }
 
     /// Checkpoints replace the segments. A replica that has yet to apply a damaged entry fails to
@@ -114,6 +134,7 @@ impl Scrubber {
         tracing::error!(%error, "a log is damaged; replacing it by checkpoints");
         context.counters.repair_count += u64::from(error.is_corrupt());
         self.damaged_logs.insert(log_id);
+        self.requests.record_error(context.now_ms());
         replicas.wake_log(log_id);
         if let Some(log) = replicas.get_log_mut(log_id) {
             log.start_erasure();
@@ -121,11 +142,19 @@ impl Scrubber {
     }
 
     /// Returns the owner of the failed `step`, if its file still belongs to a checkpoint.
-    pub fn confirm_error(replicas: &ReplicaSet, step: &ScrubStep) -> Option<FileOwner> {
+    pub fn confirm_error(
+        &mut self,
+        replicas: &ReplicaSet,
+        step: &ScrubStep,
+        now_ms: u64,
+    ) -> Option<FileOwner> {
+        self.requests.finish_confirmation();
         let ScrubTarget::File(owner) = step.target else {
             return None;
         };
-        (iterate_checkpoint_files(replicas).any(|other| other.path == step.path)).then_some(owner)
+        iterate_checkpoint_files(replicas).find(|other| other.path == step.path)?;
+        self.requests.record_error(now_ms);
+        Some(owner)
     }
 }
 

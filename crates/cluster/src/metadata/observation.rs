@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_cluster_api::{Cause, NodeId};
+use asterism_cluster_api::{Cause, NodeId, ScrubStatus};
 use asterism_protocol::Epoch;
 use asterism_storage::FormatVersion;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,9 @@ pub(crate) struct HealthReport {
     /// The first digits of the verification keys, if the node has just signed a configuration.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub key_prefixes: Option<String>,
+    /// `None` from an earlier release.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pub scrub: Option<ScrubStatus>,
 }
 
 /// A leader's description of its group.

@@ -105,6 +105,7 @@ fn describe_node(
             .count() as u32,
         is_stop_announced: report.health.is_stop_announced,
         has_never_started: record.disk_id.is_none(),
+        scrub: report.health.scrub.clone(),
     }
 }
 

@@ -5,7 +5,6 @@ use asterism_storage::{Result, StorageError};
 
 use super::{Node, borrow_download_targets};
 use crate::event::Action;
-use crate::files::Scrubber;
 use crate::ids::{LogId, RaftGroupId, ReplicaId};
 use crate::job::{FileOwner, Outcome, ScrubTarget, Task, Worker, WorkerOutput};
 use crate::message::{Caller, Response};
@@ -136,7 +135,10 @@ impl Node {
                 }
             }
             Outcome::CheckpointAwaited(step, error) => {
-                if let Some(owner) = Scrubber::confirm_error(&self.replicas, &step) {
+                if let Some(owner) =
+                    self.scrubber
+                        .confirm_error(&self.replicas, &step, context.now_ms())
+                {
                     self.handle_file_error(owner, error);
                 }
             }

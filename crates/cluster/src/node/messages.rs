@@ -257,6 +257,9 @@ impl Node {
         match command {
             NodeCommand::AnnounceStop(id) => self.health.announce_stop(id, self.context.now_ms()),
             NodeCommand::WithdrawStop(id) => self.health.withdraw_stop(id),
+            NodeCommand::Scrub(id) => {
+                (self.scrubber.requests).add_request(id, self.context.now_ms())
+            }
             NodeCommand::AcceptDisk => self.rollback.accept_disk(borrow_rollback_scope!(self))?,
         }
         self.peers.request_pings();

@@ -526,6 +526,7 @@ impl Node {
             replicas: &self.replicas,
             results: &self.results,
             deleter: &self.deleter,
+            scrubber: &self.scrubber,
             rollback: &self.rollback,
             intakes: &self.intakes,
             clock: &self.clock,

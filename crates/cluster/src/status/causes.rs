@@ -43,6 +43,7 @@ impl Inspector<'_> {
             key_prefixes: self.health.get_key_prefixes(self.now_ms()),
             is_starting: !self.sync.is_ready(),
             is_stop_announced: Some(self.health.is_stop_announced(self.now_ms())),
+            scrub: Some(self.scrubber.requests.get_status()),
             relays: self.health.relays().create_observations(
                 self.sync.metadata().map(AsRef::as_ref),
                 self.context.config.expect_relays,

@@ -14,7 +14,7 @@ pub(crate) use node_health::HealthMonitor;
 use crate::context::Context;
 use crate::control::{ConfirmedClock, Controller, HealthTracker, RandomnessObserver};
 use crate::disk_monitor::DiskMonitor;
-use crate::files::{Deleter, ResultStore};
+use crate::files::{Deleter, ResultStore, Scrubber};
 use crate::ids::RaftGroupId;
 use crate::ingest::IntakeRouter;
 use crate::metadata_sync::MetadataSync;
@@ -33,6 +33,7 @@ pub(crate) struct Inspector<'a> {
     pub replicas: &'a ReplicaSet,
     pub results: &'a ResultStore,
     pub deleter: &'a Deleter,
+    pub scrubber: &'a Scrubber,
     pub rollback: &'a RollbackDetector,
     pub intakes: &'a IntakeRouter,
     pub clock: &'a ConfirmedClock,

@@ -1,6 +1,8 @@
 //! What `/healthz` and `node check-stop` tell an operator and a load balancer.
 
+use std::cell::Cell;
 use std::path::Path;
+use std::rc::Rc;
 
 use asterism_cluster::JobQueue;
 use asterism_cluster_api::{
@@ -108,16 +110,18 @@ fn approved_erasure_loses_no_majority_to_a_file_that_only_a_start_reads() {
 }
 
 #[test]
-#[should_panic(expected = "expected that every shard is available")]
-fn known_issue_stop_check_misses_damage_since_the_last_scrub() {
-    let mut simulation = erase_beside_damaged_file("/log/0", 0);
-    simulation.run_for(5000);
-    simulation.wait_for_status("every shard is available", 30_000, |status| {
-        status.epochs[0]
-            .shards
-            .iter()
-            .all(|shard| shard.leader.is_some())
-    });
+fn stop_check_finds_damage_since_the_last_scrub() {
+    for name in ["/log/0", "/manifest"] {
+        let mut simulation = erase_beside_damaged_file(name, 0);
+        simulation.run_for(5000);
+        simulation.wait_for_status("every shard is available", 30_000, |status| {
+            status.epochs[0]
+                .shards
+                .iter()
+                .all(|shard| shard.leader.is_some())
+        });
+        simulation.finish_run();
+    }
 }
 
 /// Erases a node with approval, and restarts another whose file `name` was damaged `age_ms` before.
@@ -136,6 +140,13 @@ fn erase_beside_damaged_file(name: &str, age_ms: u64) -> Simulation {
     disk.flip_bit(path.unwrap(), 0).unwrap();
     simulation.run_for(age_ms);
     assert_eq!(simulation.list_stop_risks(erased), []);
+    // Older damage must be repaired without a request.
+    if age_ms == 0 {
+        let is_approved = Rc::new(Cell::new(false));
+        let flag = is_approved.clone();
+        simulation.check_stop(erased, move |_| flag.set(true));
+        simulation.run_until("the stop is approved", 30_000, |_| is_approved.get());
+    }
     simulation.inject_empty_disk(erased, 100);
     simulation.inject_crash(damaged, 100);
     simulation

@@ -6,6 +6,7 @@ mod process;
 pub(crate) mod recovery;
 mod replacement;
 mod restore;
+mod stop_check;
 
 use std::collections::BTreeSet;
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use asterism_cluster::Event;
 use asterism_cluster_api::NodeId;
 use asterism_storage::MemoryDisk;
 use rand::RngExt;
@@ -119,12 +118,7 @@ impl Simulation {
         let Some((id, operation)) = operations.pop_front() else {
             return;
         };
-        let check_stop = move |report_success: Box<dyn FnOnce(bool)>| {
-            Event::FetchStatus(Box::new(move |status| {
-                report_success(status.is_ok_and(|status| status.list_stop_risks(id).is_empty()))
-            }))
-        };
-        self.retry_request(check_stop, move |simulation| {
+        self.check_stop(id, move |simulation| {
             tracing::warn!(%id, ?operation, "operating on a disk");
             match (operation, copies.get(&id)) {
                 (DiskOperation::Copy(method), _) => {

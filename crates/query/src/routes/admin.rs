@@ -86,6 +86,14 @@ pub async fn withdraw_stop(
     execute_command(&services, AdminCommand::Node(NodeId(id), command)).await
 }
 
+pub async fn request_scrub(
+    State(services): ServiceState,
+    Segments((id, scrub_id)): Segments<(u16, u64)>,
+) -> AdminResponse {
+    let command = NodeCommand::Scrub(scrub_id);
+    execute_command(&services, AdminCommand::Node(NodeId(id), command)).await
+}
+
 pub async fn accept_disk(
     State(services): ServiceState,
     Segments(id): Segments<u16>,

@@ -94,6 +94,10 @@ pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router 
             "/v1/nodes/{id}/stops/{stop_id}",
             put(admin::announce_stop).delete(admin::withdraw_stop),
         )
+        .route(
+            "/v1/nodes/{id}/scrubs/{scrub_id}",
+            put(admin::request_scrub),
+        )
         .route("/v1/nodes/{id}/accept-disk", post(admin::accept_disk))
         .route(
             "/v1/settings/replication-factor",

@@ -232,6 +232,12 @@ async fn admin_routes_execute_their_command_only_with_an_admin_token() {
             Node(NodeId(2), NodeCommand::WithdrawStop(7)),
         ),
         (
+            Method::PUT,
+            "/v1/nodes/2/scrubs/7",
+            Value::Null,
+            Node(NodeId(2), NodeCommand::Scrub(7)),
+        ),
+        (
             Method::POST,
             "/v1/nodes/2/accept-disk",
             Value::Null,

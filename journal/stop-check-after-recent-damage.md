@@ -1,0 +1,18 @@
+# `node check-stop` approved an erasure beside damage that the scrub had not reached
+
+**Found by** seed 201196 of the fault simulation, at commit 0f53909.
+
+**Symptom.** A bit of one node's checkpoint flipped. 14 s later the check approved erasing a second node. The rebuild read the damaged file, and the shard had one replica left, which needs `recover`.
+
+**Cause.** The check took a replica for intact unless a read had failed. The periodic scrub reads at most 20 MiB or 20 files a second, so damage can stay unnoticed for hours.
+
+**Fix.** The check asks the other nodes for a pass of the scrub that starts after the request and runs at full speed. It approves once the nodes that have finished theirs are enough for every group.
+A node reports a pass no sooner than 8 s after the scrub's last error, so that the status shows its effect first. Requests have IDs, so no clock is compared, and expire when the check stops repeating them.
+The simulation's operator makes the same requests.
+
+Waiting for a periodic pass was rejected, because 100 GB take 80 minutes at that rate.
+
+**Tests.** `stop_check_finds_damage_since_the_last_scrub`, and the checker's `test_check_stop_finds_damage_since_the_last_scrub` with real processes.
+
+**Cost.** Each check reads all files of the other nodes once, with one read at a time per node, and takes that long even without `--wait`.
+Damage after a file's verification is a second fault during the replacement, which no check can exclude. Nodes of 0.3.0 are not verified.
