@@ -12,7 +12,7 @@ No request waits for the retries. At first they did, so in a second test an fsyn
 `reseed` reported a failure if a write took over 5 s, although the new seed took effect. It now waits up to 60 s for each replica's write, and after that says that the reseed may still take effect.
 The periodic write of the confirmed time no longer runs on the task that accepts admin connections and polls the peers.
 
-**Tests.** `reseed_waits_for_a_replica_that_stores_the_seed_late`, and `write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys`,
+**Tests.** `hung_write_of_the_confirmed_time_does_not_block_the_task_of_the_timers`, `reseed_waits_for_a_replica_that_stores_the_seed_late`, and `write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys`,
 `retry_of_a_write_that_has_failed_in_time_blocks_no_request` and `retry_of_a_write_that_has_timed_out_and_failed_blocks_no_request` in `crates/randomness/src/replica/tests/mod.rs`.
 
 **Cost.** Requests still wait once, for up to 5 s. If a replica's disk keeps failing, or a replica stops during the command, `reseed` fails only after 60 s.

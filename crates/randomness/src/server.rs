@@ -150,7 +150,7 @@ impl SharedReplica {
     }
 }
 
-async fn tick_periodically(replica: &Arc<SharedReplica>) {
+pub(crate) async fn tick_periodically(replica: &Arc<SharedReplica>) {
     loop {
         tokio::time::sleep(TICK_INTERVAL).await;
         // The calling task also accepts admin connections and polls the peers.

@@ -396,6 +396,47 @@ fn write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys() {
 }
 
 #[test]
+fn hung_write_of_the_confirmed_time_does_not_block_the_task_of_the_timers() {
+    struct FixedClock(ClockReading, mpsc::Sender<()>);
+    impl crate::Clock for FixedClock {
+        fn read_time(&self) -> ClockReading {
+            _ = self.1.send(());
+            self.0
+        }
+    }
+
+    let mut simulation = Simulation::new(1, 0);
+    let replica = simulation.machines[0].replica.take().unwrap();
+    let disk = replica.disk.clone();
+    let hung_write = disk.lock();
+    simulation.true_ms += DAY_MS as u64;
+    let (read_sender, clock_reads) = mpsc::channel();
+    let clock = Arc::new(FixedClock(simulation.read_clock(0), read_sender));
+    let replica = crate::server::SharedReplica::new(replica, clock);
+    let (sender, receiver) = mpsc::channel();
+    // Stands for the admin listener and the polls of the peers, which share the task.
+    let wait_for_tick = async move {
+        while clock_reads.try_recv().is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        _ = sender.send(());
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.spawn(async move {
+        futures::future::join(crate::server::tick_periodically(&replica), wait_for_tick).await
+    });
+    let result = receiver.recv_timeout(Duration::from_secs(60));
+    drop(hung_write);
+    // Waits for the write.
+    drop(runtime);
+    assert_eq!(result, Ok(()));
+    let state = StoredState::load(&*simulation.machines[0].disk)
+        .unwrap()
+        .unwrap();
+    assert_eq!(state.confirmed_ms, simulation.true_ms);
+}
+
+#[test]
 fn retry_of_a_write_that_has_failed_in_time_blocks_no_request() {
     let mut simulation = Simulation::new(1, 0);
     let disk = simulation.get_replica(0).disk.clone();
