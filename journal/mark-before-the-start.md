@@ -8,6 +8,9 @@
 
 **Fix.** It does neither for a shard whose epoch has not started by the clock or the metadata of this node or of any peer that it has heard.
 
-**Test.** `move_beside_an_empty_disk_marks_no_epoch_that_has_not_started`. The random seeds no longer exempt such a mark, except after a clock jump.
+Seed 211389 of the simulation showed the wait at commit 0f53909. During a partition, the clocks of one node and of the randomness service had created two epochs 3.5 days early.
+A moved node then waited for an empty disk's replicas of those epochs, so its removal never finished.
+
+**Tests.** `move_beside_an_empty_disk_marks_no_epoch_that_has_not_started` and `epochs_of_a_wrong_clock_do_not_block_a_moved_node_beside_an_empty_disk`. The random seeds no longer exempt such a mark, except after a clock jump.
 
 **Cost.** If all those clocks are set back before the start, and all that metadata is older, an old copy does not mark the epoch. The same holds for an epoch that the copy lacks.

@@ -277,3 +277,27 @@ fn one_wrong_clock_beside_a_node_that_is_down_moves_no_close() {
         simulation.finish_run();
     }
 }
+
+/// The witness never starts the shards of the epochs that the wrong clocks have created.
+#[test]
+fn epochs_of_a_wrong_clock_do_not_block_a_moved_node_beside_an_empty_disk() {
+    let mut simulation = start_cluster();
+    simulation.set_clock_offsets(100 * HOUR_MS as i64);
+    simulation.run_for(5000);
+    simulation.set_clock_offsets(0);
+    simulation.run_for(5000);
+    simulation.inject_moved_directory(NodeId(2), 5000);
+    simulation.inject_empty_disk(NodeId(3), 2000);
+    simulation.run_for(20_000);
+    simulation.wait_for_status("every shard has all its replicas", 30_000, |status| {
+        assert!(status.epochs.last().unwrap().epoch >= Epoch(6000));
+        status
+            .health
+            .find_cause(CauseCode::WitnessMissing)
+            .is_none()
+            && status
+                .epochs
+                .iter()
+                .all(|entry| entry.tolerated_failure_count >= 1)
+    });
+}
