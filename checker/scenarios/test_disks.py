@@ -232,9 +232,10 @@ def test_one_volume_without_inodes(create_scenario):
 
 
 @pytest.mark.short
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="the reserve holds no inodes for result files")
-def test_known_issue_epoch_does_not_close_without_inodes(create_scenario):
-    start_without_inodes(create_scenario, 1, 2, 3).wait_for_close(0)
+def test_epoch_closes_without_inodes(create_scenario):
+    scenario = start_without_inodes(create_scenario, 1, 2, 3)
+    scenario.wait_for_close(0)
+    scenario.wait_for_deletion(0)
 
 
 def test_leak_search_finds_a_planted_value(create_scenario):

@@ -13,6 +13,7 @@ use crate::metadata::EpochRecord;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::reserve_file::{ReserveFile, ReserveInputs};
+use crate::spare_inodes::SpareInodes;
 use crate::time::Interval;
 use crate::tuning::MIB;
 
@@ -74,6 +75,7 @@ pub(crate) struct DiskMonitor {
     is_cluster_full: bool,
     cluster_scarcity: Option<ScarceResource>,
     reserve_file: ReserveFile,
+    spare_inodes: SpareInodes,
     check_interval: Interval,
     /// The times of the first and the last failure of the latest series.
     series_ms: Option<Range<u64>>,
@@ -92,6 +94,7 @@ pub(crate) struct ReplicaDemand {
 impl DiskMonitor {
     pub fn new(context: &Context, available_bytes: u64, reserve_file_bytes: u64) -> Self {
         let reserve_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
+        let reserve_file = ReserveFile::new(reserve_file_bytes, reserve_bytes);
         Self {
             configured_reserve_bytes: reserve_bytes,
             reserve_bytes,
@@ -110,7 +113,8 @@ impl DiskMonitor {
             should_pause_shards: false,
             is_cluster_full: false,
             cluster_scarcity: None,
-            reserve_file: ReserveFile::new(reserve_file_bytes, reserve_bytes),
+            spare_inodes: SpareInodes::new(reserve_file.base_bytes()),
+            reserve_file,
             check_interval: Interval::default(),
             series_ms: None,
         }
@@ -286,6 +290,8 @@ impl DiskMonitor {
                     .is_some_and(|metadata| metadata.may_store_keys(context.node_id)),
         };
         self.reserve_file.update_size(context, &inputs);
+        let held_bytes = self.reserve_file.get_fixed_bytes(&inputs);
+        self.spare_inodes.update_count(context, held_bytes);
 
         let space = (self.is_low(), self.get_local_scarcity());
         if space.0 != self.announced_space.0 {
@@ -351,10 +357,16 @@ impl DiskMonitor {
         self.is_low() && now_ms < self.needed_until_ms
     }
 
-    pub fn finish_measurement(&mut self, available_bytes: Option<u64>) {
+    pub fn finish_measurement(
+        &mut self,
+        available_bytes: Option<u64>,
+        free_inode_count: Option<u64>,
+    ) {
         let (_, included_bytes) = self.measurement_start.take().unwrap_or_default();
         self.unmeasured_bytes -= included_bytes;
-        self.measured_bytes = available_bytes;
+        self.spare_inodes.record_free_count(free_inode_count);
+        let limit_bytes = self.spare_inodes.get_limit_bytes();
+        self.measured_bytes = available_bytes.map(|bytes| bytes.min(limit_bytes));
     }
 
     fn update_cluster_space(&mut self, context: &Context, sync: &MetadataSync, peers: &PeerTable) {
@@ -380,15 +392,21 @@ impl DiskMonitor {
         });
     }
 
-    /// Frees part of the reserve file after a write failed on a full disk.
+    /// Frees spare inodes, or part of the reserve file, after a write failed on a full disk.
     pub fn shrink_reserve(&mut self, context: &mut Context) {
-        if self.available_bytes() < self.reserve_bytes / 2 {
+        if self.available_bytes() < self.reserve_bytes / 2
+            && !self.spare_inodes.release_part(context)
+        {
             self.reserve_file.release_part(context);
         }
     }
 
     pub fn finish_resize(&mut self, result: std::io::Result<u64>) {
         self.reserve_file.finish_resize(result);
+    }
+
+    pub fn finish_inode_resize(&mut self, result: std::io::Result<u64>) {
+        self.spare_inodes.finish_resize(result);
     }
 }
 

@@ -102,6 +102,10 @@ impl Disk for ErasingDisk {
         self.0.sync_directory(path)
     }
 
+    fn get_free_inode_count(&self) -> Result<Option<u64>> {
+        self.0.get_free_inode_count()
+    }
+
     fn get_available_bytes(&self) -> Result<u64> {
         self.0.get_available_bytes()
     }

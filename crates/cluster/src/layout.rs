@@ -4,6 +4,7 @@
 //! node-state                                 identity, replica list and tombstone
 //! anchor                                     empty; its inode tells the directory from a copy
 //! reserve                                    released when the disk is full
+//! spare-inodes/INDEX                         empty; removed when the volume has no free inodes
 //! relay-versions                             the reported versions of the relays' disks
 //! metadata/DISK/…                            as below
 //! metadata-copy/SEQUENCE                     the last adopted metadata, for a recovery
@@ -30,6 +31,7 @@ use crate::metadata::ResultId;
 pub(crate) const NODE_STATE_FILE: &str = "node-state";
 pub(crate) const ANCHOR_FILE: &str = "anchor";
 pub(crate) const RESERVE_FILE: &str = "reserve";
+pub(crate) const SPARE_INODES_DIRECTORY: &str = "spare-inodes";
 pub(crate) const RELAY_VERSIONS_FILE: &str = "relay-versions";
 pub(crate) const EPOCHS_DIRECTORY: &str = "epochs";
 pub(crate) const RESULTS_DIRECTORY: &str = "results";
@@ -60,11 +62,11 @@ pub(crate) fn get_entry_type(path: &Path) -> Option<EntryType> {
             Some(Directory)
         }
         [DOWNLOADS_DIRECTORY, DOWNLOAD_FILE] => Some(File),
-        [OBSOLETE_DIRECTORY | METADATA_COPY_DIRECTORY] => Some(Directory),
+        [OBSOLETE_DIRECTORY | METADATA_COPY_DIRECTORY | SPARE_INODES_DIRECTORY] => Some(Directory),
         [METADATA_COPY_DIRECTORY, name] => {
             parse_hex_name(name.strip_suffix(".tmp").unwrap_or(name)).map(|_| File)
         }
-        [OBSOLETE_DIRECTORY, name] => parse_hex_name(name).map(|_| File),
+        [OBSOLETE_DIRECTORY | SPARE_INODES_DIRECTORY, name] => parse_hex_name(name).map(|_| File),
         [EPOCHS_DIRECTORY | RESULTS_DIRECTORY, epoch, ..] if !is_epoch(epoch) => None,
         [EPOCHS_DIRECTORY | RESULTS_DIRECTORY, _] => Some(Directory),
         [RESULTS_DIRECTORY, ..] => parse_result_path(path).map(|_| File),
@@ -118,6 +120,10 @@ pub(crate) fn may_hold_key(path: &Path) -> bool {
 pub(crate) fn parse_hex_name(name: &str) -> Option<u64> {
     let number = u64::from_str_radix(name, 16).ok()?;
     (format!("{number:016x}") == name).then_some(number)
+}
+
+pub(crate) fn get_spare_inode_path(index: u64) -> PathBuf {
+    Path::new(SPARE_INODES_DIRECTORY).join(format!("{index:016x}"))
 }
 
 /// Returns the directory of everything that belongs to the groups of `log`.

@@ -61,6 +61,7 @@ mod reserve_file;
 mod revision_reader;
 mod rollback;
 mod runtime;
+mod spare_inodes;
 mod state_file;
 mod status;
 mod stored;

@@ -49,6 +49,11 @@ impl ReserveFile {
             .saturating_sub(self.base_bytes + self.drain_bytes)
     }
 
+    /// Returns the size without the space for result files, or the whole size while that is unknown.
+    pub fn get_fixed_bytes(&self, inputs: &ReserveInputs) -> u64 {
+        self.size_bytes - self.get_result_bytes() * u64::from(inputs.may_shrink)
+    }
+
     pub fn base_bytes(&self) -> u64 {
         self.base_bytes
     }

@@ -37,6 +37,10 @@ pub trait Disk: Send + Sync + Debug {
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the free space that this process may use, which is 0 without a free inode.
     fn get_available_bytes(&self) -> io::Result<u64>;
+    /// Returns the number of files that this process can still create, or `None` without a limit.
+    fn get_free_inode_count(&self) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
     /// Returns the attributes that tell a file from its copy.
     fn get_file_status(&self, path: &Path) -> io::Result<FileStatus>;
     /// Returns a value that changes when the machine boots or the volume is mounted again, as far

@@ -45,6 +45,12 @@ impl OsDisk {
         false
     }
 
+    fn count_free_inodes(&self, statistics: &rustix::fs::StatVfs) -> Option<u64> {
+        // Some file systems without a limit report no free inodes either.
+        (statistics.f_files > 0 && (statistics.f_favail > 0 || self.is_creation_refused()))
+            .then_some(statistics.f_favail)
+    }
+
     fn read_entries(&self, path: &Path) -> io::Result<Vec<fs::DirEntry>> {
         ignore_not_found(fs::read_dir(self.root.join(path)).and_then(Iterator::collect))
     }
@@ -121,11 +127,14 @@ impl Disk for OsDisk {
 
     fn get_available_bytes(&self) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(&self.root)?;
-        // Some file systems without a limit report no free inodes either.
-        if statistics.f_files > 0 && statistics.f_favail == 0 && self.is_creation_refused() {
+        if self.count_free_inodes(&statistics) == Some(0) {
             return Ok(0);
         }
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn get_free_inode_count(&self) -> io::Result<Option<u64>> {
+        Ok(self.count_free_inodes(&rustix::fs::statvfs(&self.root)?))
     }
 
     fn get_file_status(&self, path: &Path) -> io::Result<FileStatus> {

@@ -33,6 +33,7 @@ use crate::metadata::ResultId;
 use crate::metadata_copy::CopyWrite;
 use crate::node_state::NodeState;
 use crate::relay_versions::RelayVersions;
+use crate::spare_inodes;
 
 const QUERY_QUEUE_COUNT: u16 = 8;
 
@@ -63,7 +64,7 @@ pub enum JobQueue {
     RelayVersions,
     /// Measures the free space.
     DiskSpace,
-    /// Resizes the reserve file.
+    /// Resizes the reserve file and the spare inodes.
     Reserve,
     /// Reads and writes files in transfer.
     Transfer,
@@ -82,6 +83,10 @@ pub(crate) enum Task {
     MeasureSpace,
     ResizeReserve {
         size_bytes: u64,
+    },
+    ResizeSpareInodes {
+        max_count: u64,
+        may_create: bool,
     },
     ReadManifest(RaftGroupId, DiskId, ReplicaId),
     RunWorker(RaftGroupId, ReplicaId, WorkerSource, Box<WorkerInput>),
@@ -119,8 +124,10 @@ pub(crate) enum Outcome {
     RelayVersionsSaved(Result<()>),
     SpaceMeasured {
         available_bytes: Option<u64>,
+        free_inode_count: Option<u64>,
     },
     ReserveResized(io::Result<u64>),
+    SpareInodesResized(io::Result<u64>),
     ManifestRead(RaftGroupId, DiskId, ReplicaId, Result<Option<Checkpoint>>),
     WorkerRan(
         RaftGroupId,
@@ -181,7 +188,7 @@ impl Job {
             | Task::WriteChunk(..)
             | Task::PublishDownload(..)
             | Task::RemoveDownload(..) => JobQueue::Transfer,
-            Task::ResizeReserve { .. } => JobQueue::Reserve,
+            Task::ResizeReserve { .. } | Task::ResizeSpareInodes { .. } => JobQueue::Reserve,
             Task::CloseFiles(_)
             | Task::ListDirectories(_)
             | Task::EraseObsoleteFiles
@@ -218,10 +225,15 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
         }
         Task::MeasureSpace => Outcome::SpaceMeasured {
             available_bytes: disk.get_available_bytes().ok(),
+            free_inode_count: disk.get_free_inode_count().ok().flatten(),
         },
         Task::ResizeReserve { size_bytes } => Outcome::ReserveResized(
             deletion::resize_reserve_file(disk, size_bytes).map(|()| size_bytes),
         ),
+        Task::ResizeSpareInodes {
+            max_count,
+            may_create,
+        } => Outcome::SpareInodesResized(spare_inodes::resize_files(disk, max_count, may_create)),
         Task::ReadManifest(group, disk_id, id) => {
             let directory = layout::get_replica_directory(group, disk_id, id);
             Outcome::ManifestRead(

@@ -37,11 +37,16 @@ impl Node {
                 }
             },
             Outcome::RelayVersionsSaved(result) => self.relay_versions.finish_save(result),
-            Outcome::SpaceMeasured { available_bytes } => {
-                self.disk.finish_measurement(available_bytes);
+            Outcome::SpaceMeasured {
+                available_bytes,
+                free_inode_count,
+            } => {
+                self.disk
+                    .finish_measurement(available_bytes, free_inode_count);
                 self.replicas.request_early_checkpoint(&self.disk);
             }
             Outcome::ReserveResized(result) => self.disk.finish_resize(result),
+            Outcome::SpareInodesResized(result) => self.disk.finish_inode_resize(result),
             Outcome::ManifestRead(group, disk_id, id, manifest) => {
                 self.replicas.finish_manifest_read(group);
                 if disk_id == current_disk_id && self.state.current.has_replica(group, id) {
