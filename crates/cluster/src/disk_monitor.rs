@@ -120,7 +120,12 @@ impl DiskMonitor {
         }
     }
 
+    /// Returns the free space for new files.
     pub fn available_bytes(&self) -> u64 {
+        (self.get_appendable_bytes()).min(self.spare_inodes.get_limit_bytes())
+    }
+
+    fn get_appendable_bytes(&self) -> u64 {
         (self.measured_bytes.unwrap_or(0)).saturating_sub(self.unmeasured_bytes)
     }
 
@@ -202,12 +207,18 @@ impl DiskMonitor {
         headroom_bytes / WRITE_AMPLIFICATION
     }
 
-    /// Returns the largest write to an epoch's log that leaves space for the metadata and the node
-    /// state. Without a measurement, only the write itself can tell.
-    pub fn get_shard_write_limit_bytes(&self) -> u64 {
-        self.measured_bytes.map_or(u64::MAX, |_| {
-            (self.available_bytes()).saturating_sub(self.reserve_file.get_remainder_bytes())
-        })
+    /// Returns whether a write of `size_bytes` to an epoch's log leaves space for the metadata and the
+    /// node state. If not, the reserve file makes room for it, because an election needs such writes.
+    pub fn admit_shard_write(&mut self, context: &mut Context, size_bytes: u64) -> bool {
+        let missing_bytes = (size_bytes + self.reserve_file.get_remainder_bytes())
+            .saturating_sub(self.get_appendable_bytes());
+        // Without a measurement of the blocks, only the write itself can tell.
+        let is_measured = self.measured_bytes.is_some() && !self.spare_inodes.is_volume_exhausted();
+        let is_admitted = size_bytes == 0 || missing_bytes == 0 || !is_measured;
+        if !is_admitted && !self.should_pause_shards {
+            self.reserve_file.release_log_space(context, missing_bytes);
+        }
+        is_admitted
     }
 
     pub fn record_log_write(&mut self, size_bytes: u64) {
@@ -365,8 +376,7 @@ impl DiskMonitor {
         let (_, included_bytes) = self.measurement_start.take().unwrap_or_default();
         self.unmeasured_bytes -= included_bytes;
         self.spare_inodes.record_free_count(free_inode_count);
-        let limit_bytes = self.spare_inodes.get_limit_bytes();
-        self.measured_bytes = available_bytes.map(|bytes| bytes.min(limit_bytes));
+        self.measured_bytes = available_bytes;
     }
 
     fn update_cluster_space(&mut self, context: &Context, sync: &MetadataSync, peers: &PeerTable) {

@@ -17,6 +17,8 @@ pub(crate) struct ReserveFile {
     base_bytes: u64,
     /// The part that is held for the relays' backlog.
     drain_bytes: u64,
+    /// True from [`Self::release_log_space`] until the file grows.
+    is_log_space_released: bool,
     is_resizing: bool,
 }
 
@@ -39,6 +41,7 @@ impl ReserveFile {
             size_bytes,
             base_bytes: disk_reserve_bytes / BASE_DIVISOR,
             drain_bytes: 0,
+            is_log_space_released: false,
             is_resizing: false,
         }
     }
@@ -82,6 +85,7 @@ impl ReserveFile {
             && inputs.available_bytes >= (BASE_DIVISOR + 1).saturating_mul(base_bytes)
             && inputs.is_needed
         {
+            self.is_log_space_released = false;
             // A release waits for the job in progress, so each job is short.
             self.resize_file(
                 context,
@@ -92,8 +96,24 @@ impl ReserveFile {
 
     /// Releases half of the base size, or of the file if that is smaller.
     pub fn release_part(&mut self, context: &mut Context) {
-        let released_bytes = self.size_bytes.min(self.base_bytes).div_ceil(2);
-        self.resize_file(context, self.size_bytes - released_bytes);
+        self.resize_file(context, self.size_bytes - self.get_part_bytes());
+    }
+
+    /// Releases one part for the shards' logs, if it covers `missing_bytes`. The close would need that
+    /// space for the same writes.
+    pub fn release_log_space(&mut self, context: &mut Context, missing_bytes: u64) {
+        if !self.is_log_space_released
+            && !self.is_resizing
+            && self.size_bytes >= 2 * self.get_remainder_bytes()
+            && missing_bytes <= self.get_part_bytes()
+        {
+            self.is_log_space_released = true;
+            self.release_part(context);
+        }
+    }
+
+    fn get_part_bytes(&self) -> u64 {
+        self.size_bytes.min(self.base_bytes).div_ceil(2)
     }
 
     fn resize_file(&mut self, context: &mut Context, size_bytes: u64) {

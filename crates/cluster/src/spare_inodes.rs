@@ -44,6 +44,11 @@ impl SpareInodes {
         self.free_count = free_count;
     }
 
+    /// Returns whether the volume has no free inode, and so reports no free space.
+    pub fn is_volume_exhausted(&self) -> bool {
+        self.free_count == Some(0)
+    }
+
     /// Returns the free space that the free inodes stand for.
     pub fn get_limit_bytes(&self) -> u64 {
         match self.free_count {

@@ -7,7 +7,7 @@ use asterism_cluster_api::{
     AdminCommand, EpochState, IntakeOutcome, NodeId, REQUEST_TIMEOUT, ScarceResource, Unavailable,
 };
 use asterism_protocol::{Attribute, Epoch, Metric, split_report};
-use asterism_shard::{IntakeBuilder, ReportIdHasher};
+use asterism_shard::{IntakeBuilder, ReportIdHasher, ShardId, ShardQuery};
 use asterism_storage::Disk;
 use rand::RngExt;
 
@@ -93,6 +93,37 @@ fn shards_leave_the_last_free_bytes_to_the_metadata() {
     for id in STORAGE_NODES {
         let free_bytes = simulation.hosts[&id].disk.get_available_bytes().unwrap();
         assert!(free_bytes >= 16 << 10, "free_bytes={free_bytes}");
+    }
+}
+
+#[test]
+fn shards_elect_leaders_with_the_votes_of_full_disks() {
+    for (full_nodes, downtime_ms) in [(&STORAGE_NODES[2..], 600_000), (&STORAGE_NODES[..], 5000)] {
+        let mut simulation = start_cluster(create_scenario(600, 1));
+        assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
+        simulation.run_for(10_000);
+        // The node state still fits, so no failed save releases space.
+        for &id in full_nodes {
+            set_free_bytes(&simulation, id, 28 << 10);
+        }
+        simulation.run_for(2000);
+        simulation.inject_pause(NodeId(1), downtime_ms);
+        simulation.run_for(30_000);
+        for shard in (0..3).map(ShardId) {
+            let process = simulation.hosts[&NodeId(2)].process.as_ref().unwrap().id;
+            let response = simulation.wait_for_reply(|simulation, reply| {
+                simulation.read_shard(
+                    process,
+                    (EPOCH, shard),
+                    ShardQuery::Counters,
+                    |_, response| reply(response),
+                )
+            });
+            assert!(
+                matches!(response, Some(Ok(_))),
+                "shard {shard} is unreadable with full_nodes={full_nodes:?}"
+            );
+        }
     }
 }
 

@@ -52,7 +52,7 @@ impl ReplicaSet {
                 continue;
             };
             let size_bytes = log.end_position() - log.durable_position();
-            if log_id != LogId::Metadata && size_bytes > disk.get_shard_write_limit_bytes() {
+            if log_id != LogId::Metadata && !disk.admit_shard_write(context, size_bytes) {
                 log.postpone_write(context.now_ms());
             } else if let Some(write) = log.poll_write(context.now_ms()) {
                 disk.record_log_write(size_bytes);
