@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::archive::Archive;
 use crate::source::{EpochSource, get_ready_view, list_closed_epochs};
@@ -26,8 +26,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(3600);
 /// The time for a close to reach every running node, and for their causes to reach the status.
 const CAUSE_PROPAGATION_TIME: Duration = Duration::from_secs(3);
-/// An expiry that requires no archive tries no further epoch once attempts have failed for this long.
-const FAILING_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// An expiry that requires no archive stops archiving after this time. `epoch expire` waits for 120 s.
+const OPTIONAL_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(90);
 const ARCHIVE_SERVICE: &str = "archive";
 
 /// What can change in a closed epoch: `is_incomplete` and `restored_shard_count`.
@@ -306,20 +306,23 @@ impl Retention {
                 "epoch {epoch} is not closed"
             );
         }
-        let mut first_failure_time = None;
+        let deadline = Instant::now() + OPTIONAL_ARCHIVE_TIMEOUT;
         for (&epoch, _) in view.epochs.range(..=last_epoch) {
-            match self.archive_epoch(epoch).await {
-                Err(error) if required == RequiredArchives::None => {
-                    tracing::warn!("allow_unarchived overrides the failure: {error:#}");
-                    if first_failure_time
-                        .get_or_insert_with(Instant::now)
-                        .elapsed()
-                        > FAILING_ARCHIVE_TIMEOUT
-                    {
-                        break;
-                    }
+            if required != RequiredArchives::None {
+                self.archive_epoch(epoch).await?;
+                continue;
+            }
+            match timeout_at(deadline, self.archive_epoch(epoch)).await {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => {
+                    tracing::warn!("allow_unarchived overrides the failure: {error:#}")
                 }
-                result => result?,
+                Err(_) => {
+                    tracing::warn!(
+                        "allow_unarchived overrides the timeout of archiving the epochs {epoch} to {last_epoch}"
+                    );
+                    break;
+                }
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use asterism_cluster_api::{AdminCommand, CauseCode, EpochState};
 use asterism_protocol::{Attribute, Epoch, Metric};
@@ -540,4 +541,51 @@ fn read_manifest(directory: &Path) -> Value {
 fn read_first_row(directory: &Path) -> String {
     let reader = SerializedFileReader::try_from(&*directory.join("usage.parquet")).unwrap();
     reader.into_iter().next().unwrap().unwrap().to_string()
+}
+
+#[tokio::test]
+async fn allow_unarchived_overrides_an_archive_that_never_finishes_a_response() {
+    let (sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+    let handler = axum::routing::any(async move || {
+        sender.send(()).unwrap();
+        let chunks = futures::stream::unfold((), async |()| {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            Some((std::io::Result::Ok(" "), ()))
+        });
+        let body = axum::body::Body::from_stream(chunks);
+        ([("content-length", "1000000")], body)
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, handler).into_future());
+    let credentials = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&credentials, "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
+    let fixture = Fixture::start_with(&["a"], 1, |config| {
+        let s3 = json!({
+            "endpoint": endpoint, "bucket": "results", "credentials_path": credentials.path(),
+        });
+        config.archive = Some(serde_json::from_value(json!({"s3": s3})).unwrap());
+    });
+    let fixture = fixture.await.unwrap();
+    fixture.cluster.set_epoch_state(5, EpochState::Closed);
+    requests.recv().await;
+
+    let request = fixture.build_request(Method::POST, "/v1/results/expire");
+    let body = json!({"through_epoch": 5, "allow_unarchived": true});
+    let response = tokio::spawn(request.bearer_auth(ADMIN_TOKEN).json(&body).send());
+    requests.recv().await;
+    // `epoch expire` waits for 120 s. Each step is below the timeout of one read.
+    for elapsed_s in 0..100 {
+        if elapsed_s == 10 {
+            assert_eq!(*fixture.cluster.commands.lock(), []);
+        }
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        tokio::time::resume();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    wait_until(async || response.is_finished()).await;
+    assert_eq!(response.await.unwrap().unwrap().status(), 204);
+    let expected = AdminCommand::ExpireResults(Epoch(5));
+    assert_eq!(*fixture.cluster.commands.lock(), [expected]);
 }
