@@ -11,7 +11,7 @@ use asterism_protocol::{Epoch, Tag};
 
 use crate::harness::{
     ClientRelease, Fleet, METRIC_NAME, Rows, TestCluster, TestDirectory, build_random_report,
-    build_rows, list_files, read_unix_ms, wait_until_equal,
+    build_rows, list_files, read_unix_ms, send_signal, wait_until_equal,
 };
 use crate::numeric::TABS_DEFINITION;
 use crate::relay_setup::format_relay_options;
@@ -151,6 +151,66 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_3_across_close
     upgrade
         .check_downgrade_is_refused(3, "frame version is 4, expected 1 to 3")
         .await;
+}
+
+const LOST_NAMES: [&str; 2] = ["node-2", "node-3"];
+
+/// Returns a cluster whose upgraded node 1 has recovered from the loss of two nodes of release 0.3.
+async fn recover_without_released_majority() -> TestCluster {
+    let upgrade = Upgrade::initialize("9215673", "--relays 0").await;
+    let mut cluster = upgrade.cluster;
+    cluster.start_missing_processes().await;
+    cluster.terminate_process("node-1").await;
+    cluster.directory.binary = upgrade.new_binary;
+    cluster.start_missing_processes().await;
+    cluster.kill_processes(&LOST_NAMES).await;
+    // The command fails until the survivor has noticed that the others are down.
+    let line = "recover --lost-node 2 --lost-node 3 --yes";
+    let run_recovery = async || {
+        let output = cluster.directory.build_command(line).output().await;
+        output.unwrap().status.success()
+    };
+    wait_until_equal(line, run_recovery, true).await;
+    for name in LOST_NAMES {
+        let path = cluster.directory.get_path(name).join("config.toml");
+        fs::rename(path.with_added_extension("removed"), path).unwrap();
+    }
+    cluster.directory.binary = upgrade.released_binary;
+    cluster
+}
+
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn lost_majority_of_0_3_is_fenced_and_marks_the_epoch_that_it_has_served() {
+    let mut cluster = recover_without_released_majority().await;
+    let epoch = cluster.wait_for_new_epoch().await;
+    let epoch_path = format!("/v1/epochs/{epoch}");
+    (cluster.wait_for_field(&epoch_path, "/is_incomplete", false)).await;
+    let config = cluster.get_collector_config().await;
+    let report = build_random_report(&config.metrics[0], Epoch(epoch), Tag([1; 16]));
+    let url = cluster.load_file().collector_urls[0].clone();
+
+    let lost_config = cluster.directory.read_file("node-2/config.toml");
+    let lost_config: toml::Value = toml::from_str(&lost_config).unwrap();
+    let (scheme, _) = url.split_once("://").unwrap();
+    let address = lost_config["collector"]["listener"]["address"].as_str();
+    let lost_url = format!("{scheme}://{}", address.unwrap());
+    send_signal(cluster.get_process_id("node-1"), "STOP");
+    for name in LOST_NAMES {
+        cluster.start_process(name);
+    }
+    (cluster.wait_for_response(&format!("{lost_url}/healthz"), 200, &[])).await;
+    let post_report = async || cluster.post_report(&lost_url, &report).await;
+    wait_until_equal("status before the contact", post_report, 204).await;
+
+    send_signal(cluster.get_process_id("node-1"), "CONT");
+    (cluster.wait_for_field(&epoch_path, "/is_incomplete", true)).await;
+    for name in LOST_NAMES {
+        let message = "the group was recovered without this replica";
+        let log_path = format!("{name}/serve.log");
+        let is_logged = async || cluster.directory.read_file(&log_path).contains(message);
+        wait_until_equal(message, is_logged, true).await;
+    }
 }
 
 /// The acknowledged clients of each path, by epoch. No two paths share a prefix.

@@ -17,21 +17,25 @@ use crate::requests;
 /// What arrives.
 impl Node {
     pub(super) fn handle_frame(&mut self, sender: NodeId, frame: &Bytes, is_forwarded: bool) {
+        let is_lost = (self.sync.metadata()).is_some_and(|metadata| metadata.is_lost_node(sender));
         let mut frame = match Frame::decode(frame) {
-            Ok(frame) if self.peers.admit_version(sender, frame.version) => frame,
+            Ok(frame) if self.peers.admit_version(sender, frame.version, is_lost) => frame,
             Ok(_) => return,
             Err(FrameError::Downgraded(version)) => {
                 // The ping that this node sends next shows its version.
-                self.peers.admit_version(sender, version);
+                self.peers.admit_version(sender, version, is_lost);
                 return;
             }
             Err(error) => return tracing::warn!(%sender, %error, "ignoring a frame"),
         };
         for message in &frame.messages {
             if let Message::Ping(ping) = message {
-                borrow_rollback_scope!(self)
-                    .record_lost_node_epochs(sender, &ping.rollback.abandoned_epochs);
+                borrow_rollback_scope!(self).record_lost_node_epochs(sender, frame.version, ping);
             }
+        }
+        // A lost node of an earlier release could not store the metadata, and pings suffice to fence it.
+        if frame.version < self.state.current.cluster_version {
+            frame.messages.retain(Message::is_ping);
         }
         frame.remove_forbidden(self.sync.is_removed(sender), is_forwarded);
         for message in frame.messages.extract_if(.., |message| message.is_ping()) {

@@ -59,6 +59,8 @@ struct Peer {
     verified_boot_id: Option<u64>,
     /// The protocol version that the peer's last frame showed.
     version: Option<FormatVersion>,
+    /// True if a recovery had removed the peer at its last frame.
+    is_lost: bool,
     /// The link probes since the last reply in time, or since the peer was down.
     unanswered_probe_count: u32,
     /// This peer's part of [`PeerTable::link_penalty`].
@@ -455,7 +457,8 @@ impl PeerTable {
 /// The protocol version of each peer.
 ///
 /// Until the cluster is upgraded, a node sends version 1 to a peer that has not shown a later one,
-/// followed by its own version. Afterwards it neither sends nor accepts version 1.
+/// followed by its own version. Afterwards it neither sends nor accepts version 1, except
+/// with a node that a recovery has removed, which must learn of the new generation.
 impl PeerTable {
     pub fn set_cluster_version(&mut self, version: FormatVersion) {
         self.cluster_version = version;
@@ -467,23 +470,29 @@ impl PeerTable {
         if node == self.node_id {
             return FormatVersion::CURRENT;
         }
-        let version = self.nodes.get(&node).and_then(|peer| peer.version);
-        version.unwrap_or_default().max(self.cluster_version)
+        let peer = self.nodes.get(&node);
+        let version = peer.and_then(|peer| peer.version).unwrap_or_default();
+        match peer.is_some_and(|peer| peer.is_lost) {
+            true => version,
+            false => version.max(self.cluster_version),
+        }
     }
 
     /// Records the version that `sender` supports. Returns false if the cluster needs a later one.
-    pub fn admit_version(&mut self, sender: NodeId, version: FormatVersion) -> bool {
+    pub fn admit_version(&mut self, sender: NodeId, version: FormatVersion, is_lost: bool) -> bool {
         let cluster_version = self.cluster_version;
+        let is_admitted = is_lost || version >= cluster_version;
         let peer = self.nodes.entry(sender).or_default();
+        peer.is_lost = is_lost;
         if peer.version.replace(version) != Some(version) {
             self.due_pings.insert(sender);
-            if version < cluster_version {
+            if !is_admitted {
                 tracing::error!(
                     "node {sender} has protocol version {version}, expected the cluster version \
                      {cluster_version}; it is ignored until its binary is upgraded"
                 );
             }
         }
-        version >= cluster_version
+        is_admitted
     }
 }

@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 
 use asterism_cluster_api::NodeId;
 use asterism_protocol::Epoch;
+use asterism_storage::FormatVersion;
 
 use super::RollbackScope;
 use crate::ids::LogId;
+use crate::message::Ping;
 use crate::metadata::Metadata;
 use crate::recovery::Generation;
 
@@ -44,14 +46,25 @@ impl RollbackScope<'_> {
         (found_forks.get(&self.context.node_id).cloned()).unwrap_or_default()
     }
 
-    /// Takes the abandoned `epochs` in a ping. The leader reads no report of a removed node.
-    pub fn record_lost_node_epochs(&mut self, sender: NodeId, epochs: &BTreeSet<Epoch>) {
+    /// Takes the abandoned epochs in a `ping` of `version`. The leader reads no report of a removed node.
+    pub fn record_lost_node_epochs(&mut self, sender: NodeId, version: FormatVersion, ping: &Ping) {
         let sync = &self.sync;
         if let Some(metadata) = sync
             .metadata()
             .filter(|own| own.is_lost_node(sender))
             .cloned()
         {
+            let mut epochs = ping.rollback.abandoned_epochs.clone();
+            // An earlier release names none, but only a majority starts an epoch or elects a leader.
+            if version < FormatVersion::V4 {
+                let known_epochs = metadata.epochs.keys().copied();
+                epochs.extend(known_epochs.filter(|&epoch| ping.tombstone.has_started(epoch)));
+                epochs.extend(
+                    ping.led_groups
+                        .iter()
+                        .filter_map(|(group, _)| group.epoch()),
+                );
+            }
             let epochs = epochs.range(..=sync.current_epoch()).copied().collect();
             self.record_unmarked_epochs(&metadata, sender, epochs);
         }

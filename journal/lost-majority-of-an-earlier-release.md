@@ -1,0 +1,15 @@
+# A lost majority of release 0.3.0 was neither fenced nor noticed
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Symptom.** An upgraded survivor ran `recover`, and the two lost nodes of release 0.3.0 were started again. They reached it, but acknowledged 20 values of 50 reports. The epoch closed as complete without them.
+
+**Cause.** The recovery raised the cluster version. The survivor then dropped their frames, and sent only frames that they cannot decode. So its pings did not [fence](survivor-recovery.md#fencing) them.
+That release also does not name the epochs that it has [served](returning-majority.md).
+
+**Fix.** A node exchanges pings, and nothing else, with a lost node in that node's version. From a ping of an earlier release, it marks the epochs that have started in the sender's history, and those in which it leads a shard.
+Both need a majority, so a single lost node marks no later epoch.
+
+**Test.** `lost_majority_of_0_3_is_fenced_and_marks_the_epoch_that_it_has_served`, in the upgrade suite.
+
+**Cost.** None. No format changes. Such a node discards its replicas of the recovered groups, but does not learn of its removal, so its disk must still be erased.
