@@ -14,3 +14,4 @@ By the code, the marks that need it were missing too, such as those of epochs th
 **Cost.** One more field in the survey, which is not sent to earlier releases.
 
 **Limit.** A survivor of an earlier release cannot store the lost history, so its rules apply. The operator upgrades the survivors before `recover`.
+An independent, model-run test showed that this includes nodes with empty disks. `recover` does not refuse such a mix: a node of the earlier release may be the one that runs the command.

@@ -264,6 +264,16 @@ fn allocate_endpoint(
 async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> {
     let client = OperatorClient::load(directory)?;
     let status = client.get_status().await?;
+    let collector_nodes = status.nodes.iter().filter(|node| !node.member.is_storage);
+    if collector_nodes.map(|node| node.member.id).eq([id])
+        && has_collector(&layout::get_node_directory(directory, id))
+    {
+        ensure!(
+            has_other_collector(directory, id)?,
+            "node {id} is the last collector, and `node add` copies its configuration; first run \
+             `asterism node add --role collector`"
+        );
+    }
     client
         .send_request(Method::DELETE, &format!("/v1/nodes/{id}"), |request| {
             request
@@ -282,6 +292,18 @@ async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> 
         "Removed node {id}. Stop its process and delete its directory, which may hold sealed data.\n\
          If it was down, confirm that afterwards with: asterism acknowledge removed_node_not_erased --node {id}"
     ))
+}
+
+fn has_collector(node_directory: &Path) -> bool {
+    read_toml::<Config>(&node_directory.join(layout::CONFIG_FILE))
+        .is_ok_and(|config| config.collector.is_some())
+}
+
+/// Returns whether `directory` has the configuration of a collector besides node `id`.
+pub(super) fn has_other_collector(directory: &Path, id: NodeId) -> Result<bool> {
+    Ok(layout::list_node_directories(directory)?
+        .iter()
+        .any(|path| *path != layout::get_node_directory(directory, id) && has_collector(path)))
 }
 
 /// Without a configuration, `up` and the rotation commands skip the directory of node `id`.

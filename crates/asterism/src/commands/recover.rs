@@ -1,6 +1,5 @@
 //! `recover`: continues the groups that have lost their majority from their surviving replicas.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -9,11 +8,9 @@ use clap::Args;
 use reqwest::Method;
 
 use super::DirectoryArgument;
-use super::node::{disable_node_config, parse_node_id};
-use crate::config::Config;
-use crate::input::read_toml;
+use super::node::{disable_node_config, has_other_collector, parse_node_id};
 use crate::operator_client::OperatorClient;
-use crate::setup::{layout, remove_node_urls};
+use crate::setup::remove_node_urls;
 use crate::terminal::print_line;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -70,17 +67,6 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         print_line(format_args!("{} {}", cause.message, cause.remedy))?;
     }
     Ok(())
-}
-
-/// Returns whether `directory` has the configuration of a collector besides node `id`.
-fn has_other_collector(directory: &Path, id: NodeId) -> Result<bool> {
-    Ok(layout::list_node_directories(directory)?
-        .iter()
-        .any(|path| {
-            *path != layout::get_node_directory(directory, id)
-                && read_toml::<Config>(&path.join(layout::CONFIG_FILE))
-                    .is_ok_and(|config| config.collector.is_some())
-        }))
 }
 
 /// Returns the status once the relays know the recovered cluster's keys. Until then, they confirm

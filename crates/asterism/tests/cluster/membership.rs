@@ -198,6 +198,17 @@ async fn recover_removes_only_the_urls_of_the_lost_nodes() {
 }
 
 #[tokio::test]
+async fn last_collector_is_removed_only_after_its_replacement_is_added() {
+    let options = "--nodes 1 --storage-only --collector-nodes 1 --randomness-nodes 1 --relays 0";
+    let mut cluster = TestCluster::start(options).await;
+    cluster.kill_processes(&["node-2"]).await;
+    let directory = &cluster.directory;
+    (directory.assert_failure("node remove 2", "node 2 is the last collector")).await;
+    directory.run_command("node add --role collector").await;
+    directory.run_command("node remove 2").await;
+}
+
+#[tokio::test]
 async fn repeated_node_add_completes_an_addition_that_was_not_recorded() {
     let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1 --relays 0").await;
     let directory = &cluster.directory;
