@@ -14,6 +14,4 @@ so the remaining neighbor must be a witness.
 
 **Cost.** No format changes. A boot discards the stored directive, so after a further start without a collector an outdated ID is unknown. If the other neighbor has then lost its disk, a complete epoch is marked.
 
-**What remains.** The cluster drops an outage ID that the restored relay does not report. If the relay receives no directive until then, as from a collector that is not ready, and the first one
-comes from an outdated or empty collector, nothing is marked: `known_issue_outdated_collector_and_a_lost_directive_hide_a_snapshot`. That is older than the saved versions.
-A fix would commit the disk's version with each outage ID, which needs a further field in the replicated metadata. It has not been tried.
+The outage IDs alone missed two cases, which a [committed version](committed-relay-versions.md) covers.

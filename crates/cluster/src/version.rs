@@ -156,7 +156,9 @@ impl Versioned for RelayChange {
             | Self::ConfirmDeletion(_)
             | Self::ConfirmHandover
             | Self::SetRole(_) => FormatVersion::V3,
-            Self::MarkNew | Self::MarkFormerDisk | Self::SetSilent(_) => FormatVersion::V4,
+            Self::MarkNew | Self::MarkFormerDisk | Self::SetSilent(_) | Self::SetDiskVersion(_) => {
+                FormatVersion::V4
+            }
         }
     }
 }

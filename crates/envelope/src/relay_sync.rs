@@ -126,6 +126,10 @@ pub struct RelayDirective {
     /// has seen, also before a restart, or 0.
     #[serde(default)]
     pub checked_disk_version: u64,
+    /// A [`RelaySync::checked_disk_version`] of the reported disk from after the last change of
+    /// `outage_ids`, or 0. A disk that is not behind it knows which peers were down.
+    #[serde(default)]
+    pub committed_disk_version: u64,
     /// The role of the reported name and disk.
     pub role: RelayRole,
     /// The committed value of [`SpoolReport::is_synchronized`].

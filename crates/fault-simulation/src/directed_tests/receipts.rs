@@ -381,15 +381,38 @@ fn outdated_saved_version_hides_no_outage_since_a_snapshot() {
     }
 }
 
-/// See `journal/outdated-relay-versions.md`.
 #[test]
-#[should_panic(expected = "P1: epoch 0 is not marked incomplete")]
-fn known_issue_outdated_collector_and_a_lost_directive_hide_a_snapshot() {
-    let mut simulation = restore_snapshot_with_job_delay(0, true, get_blocked_save_delay_ms);
-    simulation.block_relay_links(RELAYS[1], 12_000, |other| {
-        [0.0, f64::from(matches!(other, Address::Node(_)))]
-    });
-    simulation.finish_relay_run();
+fn outdated_collector_and_a_lost_directive_hide_no_snapshot() {
+    for is_boot in [true, false] {
+        let mut simulation = restore_snapshot_with_job_delay(0, is_boot, get_blocked_save_delay_ms);
+        simulation.block_relay_links(RELAYS[1], 12_000, |other| {
+            [0.0, f64::from(matches!(other, Address::Node(_)))]
+        });
+        assert_eq!(simulation.finish_relay_run(), [EPOCH]);
+    }
+}
+
+#[test]
+fn outdated_collector_hides_no_return_of_a_neighbor_since_a_snapshot() {
+    for is_boot in [true, false] {
+        let data_loss = Some(DataLoss::RelayDisks);
+        let mut simulation = start_fleet(60, 10, RelayScenario { data_loss, ..FLEET });
+        simulation.run_for(3000);
+        for host in simulation.hosts.values_mut() {
+            host.get_job_delay_ms = get_blocked_save_delay_ms;
+        }
+        for index in [0, 2] {
+            simulation.get_relay_host(RELAYS[index]).process = None;
+        }
+        simulation.run_for(10_000);
+        let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
+        simulation.start_relay(RELAYS[0]);
+        simulation.run_for(6000);
+        simulation.roll_back_uploads(snapshot, is_boot);
+        simulation.erase_relay_disk(RELAYS[0], 6000);
+        simulation.start_relay(RELAYS[2]);
+        assert_eq!(simulation.finish_relay_run(), [EPOCH]);
+    }
 }
 
 #[test]

@@ -304,7 +304,8 @@ impl SpoolState {
         ));
         let (known_disk, checked_version) = (directive.disk, directive.checked_disk_version);
         if known_disk.is_some_and(|disk| disk.disk_id == context.record.disk.disk_id)
-            && checked_version > context.record.checked_version
+            && checked_version.max(directive.committed_disk_version)
+                > context.record.checked_version
         {
             context.handle_old_copy();
         }

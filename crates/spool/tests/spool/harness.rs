@@ -530,6 +530,7 @@ impl World {
             role: self.relays[index].role,
             is_synchronized: self.get_report(index).is_synchronized,
             checked_disk_version: 0,
+            committed_disk_version: 0,
             intact_peer_disk_ids: Default::default(),
             removed_peers: Default::default(),
             has_unrestored_epochs: self.relays[index].has_lost_data,

@@ -71,6 +71,8 @@ impl Metadata {
             disk: Some(disk),
             // The node sets it from its own file.
             checked_disk_version: 0,
+            committed_disk_version: (record.filter(|record| record.disk_id == spool.disk_id))
+                .map_or(0, |record| record.disk_version),
             incomplete_epochs: (self.epochs.iter())
                 .filter(|&(&epoch, record)| {
                     (record.has_lost_reports || record.is_incomplete)

@@ -26,6 +26,9 @@ use super::{Change, Metadata, Observations};
 const MAX_RELAY_COUNT: usize = 128;
 /// An older report changes no metadata.
 const MAX_REPORT_AGE_MS: u64 = 3000;
+/// The versions of a disk that are committed after a change of its outage IDs. A snapshot from before
+/// the change can have the first, but not the second.
+const COMMITTED_VERSION_COUNT: u8 = 2;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RelayRecord {
@@ -56,6 +59,12 @@ pub(crate) struct RelayRecord {
     /// For a relay that was removed while it ran release 0.2, the size of that fleet. Otherwise 0.
     #[serde(default, with = "asterism_storage::since_v4")]
     old_relay_count: u8,
+    /// See [`asterism_envelope::RelayDirective::committed_disk_version`].
+    #[serde(default, with = "asterism_storage::since_v4")]
+    disk_version: u64,
+    /// The number of further values of `disk_version` that are to be committed.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    pending_version_count: u8,
 }
 
 /// The first two variants have the encoding of a `bool`, which stored metadata has in this field.
@@ -83,6 +92,7 @@ pub(crate) enum RelayChange {
     MarkNew,
     MarkFormerDisk,
     SetSilent(bool),
+    SetDiskVersion(u64),
 }
 
 /// The epochs' states must be current, because a lost disk concerns only those that have started.
@@ -124,7 +134,10 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     let mut relay_count = metadata.iterate_relays().count();
     for (name, spool, _) in reports {
         let mut facts = match metadata.relays.get(name) {
-            Some(record) if record.disk_id == spool.disk_id => record.list_changes(metadata, spool),
+            Some(record) if record.disk_id == spool.disk_id => {
+                let checked_version = observations.find_checked_version(spool.disk_id);
+                record.list_changes(metadata, spool, checked_version)
+            }
             None if relay_count >= MAX_RELAY_COUNT => continue,
             record => {
                 relay_count += usize::from(record.is_none());
@@ -180,7 +193,12 @@ fn plan_silences(metadata: &Metadata, observations: &Observations) -> Vec<Change
 }
 
 impl RelayRecord {
-    fn list_changes(&self, metadata: &Metadata, spool: &SpoolReport) -> Vec<RelayChange> {
+    fn list_changes(
+        &self,
+        metadata: &Metadata,
+        spool: &SpoolReport,
+        checked_version: u64,
+    ) -> Vec<RelayChange> {
         let precedes_readmission =
             self.is_new() && self.role == RelayRole::Member && spool.is_removed;
         if self.has_former_disk || precedes_readmission {
@@ -198,8 +216,12 @@ impl RelayRecord {
             self.peers.contains_key(peer)
                 && (spool.is_synchronized || self.outage_ids.get(peer) == Some(id))
         });
+        let is_version_due = outage_ids != self.outage_ids || self.pending_version_count > 0;
         if outage_ids != self.outage_ids {
             changes.push(RelayChange::SetOutageIds(outage_ids));
+        }
+        if is_version_due && checked_version > self.disk_version && metadata.supports_v4() {
+            changes.push(RelayChange::SetDiskVersion(checked_version));
         }
         // An empty disk says nothing about the envelopes that only a missing peer still has.
         if !spool.is_synchronized {
@@ -246,11 +268,12 @@ impl RelayRecord {
 
 impl Metadata {
     pub(super) fn apply_relay_change(&mut self, name: &str, change: RelayChange) {
-        let current_epoch = self.find_current_epoch();
+        let (current_epoch, supports_v4) = (self.find_current_epoch(), self.supports_v4());
         let record = self.relays.entry(name.to_owned()).or_default();
         match change {
             RelayChange::SetDisk(disk_id) => {
                 (record.disk_id, record.has_former_disk) = (disk_id, false);
+                record.disk_version = 0;
                 record.record_disk_loss();
                 (record.unrestored_epochs).retain(|&epoch| epoch <= current_epoch);
             }
@@ -258,7 +281,18 @@ impl Metadata {
             RelayChange::MarkNew => record.stage = Stage::New,
             RelayChange::MarkFormerDisk => record.has_former_disk = true,
             RelayChange::SetSilent(is_silent) => record.is_silent = is_silent,
-            RelayChange::SetOutageIds(outage_ids) => record.outage_ids = outage_ids,
+            RelayChange::SetOutageIds(outage_ids) => {
+                record.outage_ids = outage_ids;
+                if supports_v4 {
+                    record.pending_version_count = COMMITTED_VERSION_COUNT;
+                }
+            }
+            RelayChange::SetDiskVersion(version) => {
+                if version > record.disk_version {
+                    record.disk_version = version;
+                    record.pending_version_count = record.pending_version_count.saturating_sub(1);
+                }
+            }
             RelayChange::SetSynchronized(is_synchronized) => {
                 (record.is_synchronized, record.may_be_old_copy) =
                     (is_synchronized, !is_synchronized);

@@ -299,6 +299,30 @@ fn boot_during_the_outage_of_a_peer_is_no_loss_if_the_disk_has_the_id_of_that_ou
 }
 
 #[test]
+fn two_versions_of_a_disk_are_committed_after_each_change_of_its_outage_ids() {
+    for (cluster_version, expected) in [
+        (FormatVersion::V3, [0; 7]),
+        (FormatVersion::V4, [0, 102, 103, 103, 105, 106, 106]),
+    ] {
+        let mut fixture = Fixture::new("abc");
+        fixture.metadata.cluster_version = cluster_version;
+        let versions = [101, 102, 103, 104, 105, 106, 107].map(|time_s| {
+            let relay = fixture.get_relay('b');
+            let outage = (102..105).contains(&time_s).then(|| ("a".into(), 7));
+            (relay.checked_disk_version, relay.spool.outage_ids) =
+                (time_s, BTreeMap::from_iter(outage));
+            fixture.run_at(time_s, "bc");
+            fixture.get_directive('b').committed_disk_version
+        });
+        assert_eq!(versions, expected);
+        fixture.replace_disk('b');
+        assert_eq!(fixture.get_directive('b').committed_disk_version, 0);
+        fixture.run_at(120, "bc");
+        assert_eq!(fixture.get_directive('b').committed_disk_version, 0);
+    }
+}
+
+#[test]
 fn any_loss_report_of_release_0_2_marks_the_epoch() {
     let mut fixture = Fixture::new("");
     fixture.get_relay('a').report.lost_envelope_counts = vec![(EPOCH, 9)];

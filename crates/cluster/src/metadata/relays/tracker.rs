@@ -38,6 +38,7 @@ struct Entry {
     forwarding_time_ms: Option<u64>,
     directive_version: u64,
     directive_peers: Vec<String>,
+    checked_disk_version: u64,
 }
 
 /// The part of a node's report that concerns the relays.
@@ -55,6 +56,9 @@ pub(crate) struct RelayObservations {
     /// Those of the relays' [`RelaySync::directive_peers`] that its metadata has lost.
     #[serde(default, with = "asterism_storage::since_v4")]
     peer_names: BTreeSet<String>,
+    /// The relays' [`RelaySync::checked_disk_version`] by disk ID.
+    #[serde(default, with = "asterism_storage::since_v4")]
+    checked_disk_versions: BTreeMap<u64, u64>,
 }
 
 impl RelayTracker {
@@ -71,6 +75,7 @@ impl RelayTracker {
                 |name: &String| (1..=RelaySync::MAX_NAME_SIZE_BYTES).contains(&name.len());
             let names = sync.directive_peers.into_iter().filter(is_valid);
             entry.directive_version = sync.directive_version;
+            entry.checked_disk_version = sync.checked_disk_version;
             entry.directive_peers = names.take(MAX_RELAY_COUNT).collect();
         }
     }
@@ -110,6 +115,7 @@ impl RelayTracker {
             forwarding_time_ms,
             directive_version: 0,
             directive_peers: Vec::new(),
+            checked_disk_version: 0,
         };
         self.entries.insert(key, entry);
         if self.entries.len() > 2 * MAX_RELAY_COUNT
@@ -159,6 +165,9 @@ impl RelayTracker {
             longest_revision: self.longest_revision,
             directive_version: self.directive_version,
             peer_names: peer_names.take(2 * MAX_RELAY_COUNT).cloned().collect(),
+            checked_disk_versions: (self.entries.iter())
+                .filter_map(|(&(_, disk_id), entry)| Some((disk_id?, entry.checked_disk_version)))
+                .collect(),
         }
     }
 
@@ -230,6 +239,14 @@ impl Observations<'_> {
     pub fn iterate_relays(&self) -> impl Iterator<Item = &RelayStatus> {
         let reports = self.nodes.values().filter_map(|node| node.report);
         reports.flat_map(|report| &report.health.relays.relays)
+    }
+
+    /// Returns the highest [`RelaySync::checked_disk_version`] of `disk_id` in any report, or 0.
+    pub(super) fn find_checked_version(&self, disk_id: u64) -> u64 {
+        let reports = self.nodes.values().filter_map(|node| node.report);
+        let versions =
+            reports.filter_map(|report| report.health.relays.checked_disk_versions.get(&disk_id));
+        versions.copied().max().unwrap_or(0)
     }
 }
 
