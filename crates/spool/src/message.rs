@@ -35,6 +35,13 @@ pub(crate) enum Operation {
     WriteSegment { id: FileId, is_new: bool },
     /// The cluster has committed these envelopes.
     Release(Vec<FilePrefix>),
+    /// The file bytes start at `offset` of a stored segment of `size_bytes`. Only the answer to the last
+    /// part confirms a copy. Release 0.3.0 refuses it.
+    WriteSegmentPart {
+        id: FileId,
+        offset: usize,
+        size_bytes: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

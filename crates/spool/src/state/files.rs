@@ -36,7 +36,7 @@ pub(super) struct File {
     pub ownership: Ownership,
     /// Whether a job writes, replaces or copies the file. No other may start.
     pub is_locked: bool,
-    /// Whether a transfer to a peer holds the lock. It only reads, so delivery continues.
+    /// Whether a transfer to a peer holds the lock. It only reads, so delivery and takeovers continue.
     pub is_transferring: bool,
     /// Whether the cluster has committed a part of its current step, which a new owner would repeat.
     pub has_partial_step: bool,

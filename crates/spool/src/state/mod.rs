@@ -14,6 +14,7 @@ mod journal;
 mod lag;
 mod lease;
 mod mixer;
+mod parts;
 mod peers;
 mod polls;
 mod receipts;
@@ -49,6 +50,7 @@ pub struct SpoolState {
     mixer: mixer::Mixer,
     sender: sender::Sender,
     repair: repair::Repair,
+    parts: parts::PartialSegments,
     cleanup: cleanup::Cleanup,
     checkpoint: checkpoint::Checkpoint,
     summary: report::Summary,
@@ -75,6 +77,7 @@ impl SpoolState {
             mixer: Default::default(),
             sender: Default::default(),
             repair: Default::default(),
+            parts: Default::default(),
             cleanup: Default::default(),
             summary: Default::default(),
             clock: clock::SlewedClock::new(now),
@@ -166,6 +169,7 @@ impl SpoolState {
                 context.files.has_files(epoch) || context.receipts.stored_epochs.contains(&epoch)
             });
         context.receipts.expire_receipts(now_ms);
+        self.parts.expire_segments(context);
         witnesses::check_witnesses(context);
         cleanup::discard_finished_files(context);
         self.update_windows();
@@ -259,7 +263,10 @@ impl SpoolState {
                 continue;
             }
             let ownership = arbiter.decide_ownership(file);
-            if file.is_locked && !(is_disk_hung && ownership == Ownership::Backup) {
+            if file.is_locked
+                && !file.is_transferring
+                && !(is_disk_hung && ownership == Ownership::Backup)
+            {
                 continue;
             }
             // Its duplicates would link the reports of an upload, as those of a client's retry do.
@@ -382,6 +389,21 @@ impl SpoolState {
                 copies::check_sender(context, sender_index, file_id)?;
                 copies::receive_segment(context, id, file_id, is_new, payload)
             }
+            Operation::WriteSegmentPart {
+                id: file_id,
+                offset,
+                size_bytes,
+            } => {
+                copies::check_sender(context, sender_index, file_id)?;
+                let key = (sender, file_id);
+                match self
+                    .parts
+                    .add_part(key, offset, size_bytes, &payload, now_ms)?
+                {
+                    Some(pages) => copies::receive_segment(context, id, file_id, false, pages),
+                    None => Ok(Some(encode_message(&()))),
+                }
+            }
         }
     }
 
@@ -412,13 +434,7 @@ impl SpoolState {
                     .record_transfer(id, peer_index, is_stored, now_ms);
                 self.mixer.handle_peer_write(context, id, is_stored);
             }
-            Purpose::Repair(id) => {
-                context
-                    .files
-                    .record_transfer(id, peer_index, is_stored, now_ms);
-                self.repair
-                    .handle_peer_write(context, id, peer_index, is_stored);
-            }
+            Purpose::Repair(id) => self.repair.handle_peer_write(context, id, is_stored),
             Purpose::Release => {}
         }
     }

@@ -3,6 +3,8 @@
 //! This one rule restores a lost or damaged copy, moves copies away from a relay that is down or
 //! leaving, and returns them when it is back.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 
 use super::context::{Context, Purpose};
@@ -15,6 +17,10 @@ use crate::data::{FileId, FileRange, Output, ReadError};
 use crate::message::Operation;
 
 const MAX_TRANSFER_COUNT: usize = 2;
+/// Small enough that polls on the same slow link do not time out.
+const PART_SIZE_BYTES: usize = 128 << 10;
+/// A transfer that ends sooner, by success or refusal, shows no slow link.
+const SLOW_TRANSFER_MS: i64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -23,6 +29,18 @@ pub(super) struct Repair {
     running_transfer_count: usize,
     unverified_files: Vec<FileId>,
     is_verifying: bool,
+    /// The running transfers whose segment has been read.
+    outgoing_segments: BTreeMap<FileId, OutgoingSegment>,
+    /// The peers that get segments in parts, each with its own timeout.
+    slow_peer_indexes: BTreeSet<usize>,
+}
+
+struct OutgoingSegment {
+    peer_index: usize,
+    pages: Bytes,
+    /// The offset of the part in flight. `None` if the request has the whole segment.
+    part_offset: Option<usize>,
+    start_ms: i64,
 }
 
 enum Change {
@@ -83,8 +101,13 @@ impl Repair {
     ) {
         match result {
             Ok(pages) => {
-                let operation = Operation::WriteSegment { id, is_new: false };
-                context.call_peer(peer_index, Purpose::Repair(id), operation, &[pages]);
+                let segment = OutgoingSegment {
+                    peer_index,
+                    pages,
+                    part_offset: self.slow_peer_indexes.contains(&peer_index).then_some(0),
+                    start_ms: context.now_ms(),
+                };
+                self.send_request(context, id, segment);
             }
             Err(error) => {
                 context.handle_read_error(id, &error);
@@ -93,13 +116,59 @@ impl Repair {
         }
     }
 
-    pub fn handle_peer_write(
-        &mut self,
-        context: &mut Context,
-        id: FileId,
-        peer_index: usize,
-        is_stored: bool,
-    ) {
+    fn send_request(&mut self, context: &mut Context, id: FileId, segment: OutgoingSegment) {
+        let size_bytes = segment.pages.len();
+        let (operation, range) = match segment.part_offset {
+            Some(offset) => (
+                Operation::WriteSegmentPart {
+                    id,
+                    offset,
+                    size_bytes,
+                },
+                offset..size_bytes.min(offset + PART_SIZE_BYTES),
+            ),
+            None => (Operation::WriteSegment { id, is_new: false }, 0..size_bytes),
+        };
+        let payload = [segment.pages.slice(range)];
+        context.call_peer(segment.peer_index, Purpose::Repair(id), operation, &payload);
+        self.outgoing_segments.insert(id, segment);
+    }
+
+    pub fn handle_peer_write(&mut self, context: &mut Context, id: FileId, is_stored: bool) {
+        let segment = self.outgoing_segments.remove(&id);
+        let mut segment = segment.expect("a transfer outlives its call");
+        let (now_ms, peer_index) = (context.now_ms(), segment.peer_index);
+        let (duration_ms, size_bytes) = (now_ms - segment.start_ms, segment.pages.len());
+        if let Some(offset) = segment.part_offset
+            && is_stored
+            && offset + PART_SIZE_BYTES < size_bytes
+        {
+            if context.files[id].count_pending() > 0 {
+                segment.part_offset = Some(offset + PART_SIZE_BYTES);
+                return self.send_request(context, id, segment);
+            }
+            return self.finish_transfer(context, id);
+        }
+        match (segment.part_offset, is_stored) {
+            (None, false) if duration_ms >= SLOW_TRANSFER_MS => {
+                self.slow_peer_indexes.insert(peer_index);
+            }
+            // The peer has refused the first part, so it may run release 0.3.0.
+            (Some(0), false)
+                if duration_ms < context.settings.get_copy_timeout_ms()
+                    && context.peers[peer_index].is_reachable() =>
+            {
+                self.slow_peer_indexes.remove(&peer_index);
+            }
+            (_, true)
+                if duration_ms < SLOW_TRANSFER_MS
+                    && !context.settings.is_small_segment(size_bytes as u64) =>
+            {
+                self.slow_peer_indexes.remove(&peer_index);
+            }
+            _ => {}
+        }
+        (context.files).record_transfer(id, peer_index, is_stored, now_ms);
         if !is_stored {
             self.transfers.retain(|&(_, index)| index != peer_index);
         }

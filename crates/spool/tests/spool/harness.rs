@@ -33,6 +33,8 @@ pub const CLOSE_MS: u64 = 1_200_000;
 pub const HANG_MS: u64 = 300_000;
 const GATEWAY_TIMEOUT_MS: u64 = 15_000;
 const UPLINK_STEPS_PER_S: usize = 10;
+const SEGMENT_PART_OPERATION: u8 = 4;
+const UNKNOWN_OPERATION: u8 = 127;
 pub const KEY: EnvelopeKey = EnvelopeKey([1; 32]);
 
 /// The upload number and the index within that upload.
@@ -46,6 +48,9 @@ pub struct World {
     pub link_delays_ms: BTreeMap<(usize, usize), u64>,
     /// The links drop larger peer requests.
     pub max_request_bytes: usize,
+    /// The relays cannot decode a part of a segment, like those of release 0.3.0.
+    pub refuses_segment_parts: bool,
+    pub segment_part_count: usize,
     pub used_links: BTreeSet<(usize, usize)>,
     pub is_cluster_up: bool,
     /// The collectors refuse all batches after this many further ones.
@@ -135,6 +140,8 @@ impl World {
             broken_links: BTreeSet::new(),
             link_delays_ms: BTreeMap::new(),
             max_request_bytes: usize::MAX,
+            refuses_segment_parts: false,
+            segment_part_count: 0,
             used_links: BTreeSet::new(),
             is_cluster_up: true,
             batch_permit_count: u64::MAX,
@@ -435,7 +442,16 @@ impl World {
                     peer,
                     request,
                 } => {
-                    let (id, request) = (self.rng.random(), request.concat().into());
+                    let mut request = request.concat();
+                    // The version, two names with their lengths and a flag precede the operation.
+                    let operation = &mut request[4 + index.to_string().len() + peer.len()];
+                    if *operation == SEGMENT_PART_OPERATION {
+                        self.segment_part_count += 1;
+                        if self.refuses_segment_parts {
+                            *operation = UNKNOWN_OPERATION;
+                        }
+                    }
+                    let (id, request) = (self.rng.random(), request.into());
                     self.callers
                         .insert(id, (index, self.relays[index].process_id, action_id));
                     self.send_event(

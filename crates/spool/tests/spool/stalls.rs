@@ -96,29 +96,76 @@ fn backlog_is_delivered_over_a_link_on_which_concurrent_or_full_batches_time_out
 }
 
 /// Replaces the disk of a relay whose link carries `max_request_bytes` within a copy's timeout.
-fn restore_copy_over_link(max_request_bytes: usize) {
+fn replace_disk_behind_link(max_request_bytes: usize) -> World {
     let mut world = World::start_with(1, 2, create_settings());
     world.batch_permit_count = 0;
     world.send_uploads(0, 0..900);
     world.run_for(DELAY_MS);
     world.max_request_bytes = max_request_bytes;
     world.replace_disk(1, asterism_storage::MemoryDisk::new(1));
+    world
+}
+
+/// Checks that the new disk gets a copy, from which every envelope can be delivered.
+fn check_restored_copy(mut world: World) {
     world.run_for(300_000);
     assert!(
         !world.list_files(1).is_empty() && world.get_status(0).single_copy_count == 0,
         "the segment has one copy"
     );
+    world.kill_relay(0);
+    world.batch_permit_count = u64::MAX;
+    world.run_for(2 * DELAY_MS);
+    assert_eq!(world.count_duplicates(), 0);
 }
 
 #[test]
 fn copy_is_restored_over_a_link_that_carries_a_segment_in_time() {
-    restore_copy_over_link(2 << 20);
+    check_restored_copy(replace_disk_behind_link(2 << 20));
 }
 
 #[test]
-#[should_panic(expected = "the segment has one copy")]
-fn known_issue_copy_is_not_restored_over_a_link_on_which_a_segment_times_out() {
-    restore_copy_over_link(512 << 10);
+fn copy_is_restored_over_a_link_on_which_a_segment_times_out() {
+    check_restored_copy(replace_disk_behind_link(512 << 10));
+}
+
+/// Returns a world in which the second relay has received some parts of a segment.
+fn start_transfer_in_parts() -> World {
+    let mut world = replace_disk_behind_link(512 << 10);
+    world.link_delays_ms.insert((0, 1), 1000);
+    world.wait_until(30_000, |world| world.segment_part_count == 2);
+    assert!(world.list_files(1).is_empty() && !world.get_report(1).is_synchronized);
+    assert_eq!(world.get_status(0).single_copy_count, 1);
+    world
+}
+
+#[test]
+fn transfer_in_parts_starts_again_after_a_restart_of_either_relay() {
+    for index in [0, 1] {
+        let mut world = start_transfer_in_parts();
+        world.restart_relay(index);
+        check_restored_copy(world);
+    }
+}
+
+#[test]
+fn transfer_in_parts_ends_when_the_epoch_closes() {
+    let mut world = start_transfer_in_parts();
+    world
+        .epochs
+        .insert(EPOCH, asterism_envelope::RelayEpochState::Closed);
+    world.wait_until(4000, |world| world.count_files() == 0);
+    world.run_for(DELAY_MS);
+    assert_eq!(world.count_files(), 0);
+}
+
+#[test]
+fn peer_that_refuses_parts_gets_the_whole_segment_once_the_link_is_fast() {
+    let mut world = replace_disk_behind_link(512 << 10);
+    world.refuses_segment_parts = true;
+    world.wait_until(30_000, |world| world.segment_part_count > 0);
+    world.max_request_bytes = usize::MAX;
+    check_restored_copy(world);
 }
 
 #[test]
