@@ -1,5 +1,5 @@
 //! Linearizable reads of the metrics' revision, which show a collector whether its view is current,
-//! and of the whole metadata, which make the view current.
+//! and of the whole metadata, which make an outdated view current.
 //!
 //! A caller is answered only by a read that started after its call. Concurrent callers share one.
 
@@ -26,6 +26,8 @@ pub(crate) struct RevisionReader {
     active_replies: Vec<Reply<Option<u32>>>,
     queued_view_replies: Vec<ViewReply>,
     active_view_replies: Vec<ViewReply>,
+    /// Whether the last read has shown callers of the view that this node's metadata is outdated.
+    is_view_outdated: bool,
     interval: Interval,
 }
 
@@ -55,7 +57,7 @@ impl RevisionReader {
         self.active_replies = std::mem::take(&mut self.queued_replies);
         self.active_view_replies = std::mem::take(&mut self.queued_view_replies);
         let request = match sync.metadata().map(|metadata| metadata.cluster_version) {
-            Some(_) if !self.active_view_replies.is_empty() => Request::ReadMetadata,
+            Some(_) if std::mem::take(&mut self.is_view_outdated) => Request::ReadMetadata,
             Some(version) if Request::ReadRevision.is_supported_by(version) => {
                 Request::ReadRevision
             }
@@ -70,12 +72,25 @@ impl RevisionReader {
         context.call_with_retries(request, Continuation::Revision);
     }
 
-    pub fn handle_response(&mut self, response: &Response) {
-        self.finish_read(match response {
-            Response::Revision(revision) => Some(*revision),
-            Response::Metadata(metadata) => Some(metadata.get_revision()),
+    /// Returns whether the read has succeeded.
+    pub fn handle_response(&mut self, response: &Response, sync: &MetadataSync) -> bool {
+        let revision = match *response {
+            Response::Revision {
+                revision,
+                metadata_version,
+            } => {
+                if metadata_version > sync.get_version() && !self.active_view_replies.is_empty() {
+                    self.queued_view_replies
+                        .append(&mut self.active_view_replies);
+                    self.is_view_outdated = true;
+                }
+                Some(revision)
+            }
+            Response::Metadata(ref metadata) => Some(metadata.get_revision()),
             _ => None,
-        });
+        };
+        self.finish_read(revision);
+        revision.is_some()
     }
 
     fn finish_read(&mut self, revision: Option<u32>) {

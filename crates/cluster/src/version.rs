@@ -84,7 +84,7 @@ impl Versioned for Response {
                 Unavailable::ResultMissing | Unavailable::DiskError | Unavailable::UnknownTransfer,
             )
             | Self::Recovery(_) => FormatVersion::V2,
-            Self::Revision(_) => FormatVersion::V4,
+            Self::Revision { .. } => FormatVersion::V4,
         }
     }
 }

@@ -280,7 +280,10 @@ impl Worker {
                 metadata.clone().map(Response::Metadata)
             }
             (Machine::Metadata(metadata), ReadQuery::Revision) => {
-                (metadata.as_ref()).map(|metadata| Response::Revision(metadata.get_revision()))
+                (metadata.as_ref()).map(|metadata| Response::Revision {
+                    revision: metadata.get_revision(),
+                    metadata_version: metadata.version,
+                })
             }
             (Machine::Shard(_, shard), ReadQuery::State) => Some(Response::Recovery(Box::new(
                 RecoveryResponse::Audit(shard.create_audit()),

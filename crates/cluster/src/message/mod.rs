@@ -301,7 +301,10 @@ pub(crate) enum Response {
     /// After [`Unavailable::Timeout`] the request may still take effect; otherwise it cannot.
     Failed(Unavailable),
     Recovery(Box<RecoveryResponse>),
-    Revision(u32),
+    Revision {
+        revision: u32,
+        metadata_version: u64,
+    },
 }
 
 impl Response {

@@ -341,9 +341,9 @@ impl Node {
                     .finish_fetch(known_version, metadata_result.is_ok());
             }
             Continuation::Revision => {
-                self.revisions.handle_response(&response);
+                let is_confirmed = self.revisions.handle_response(&response, &self.sync);
                 for reply in self.revisions.take_view_replies() {
-                    reply(metadata_result.is_ok().then(|| self.create_view().into()));
+                    reply(is_confirmed.then(|| self.create_view().into()));
                 }
             }
             Continuation::ReadShard(epoch, shard, reply) => {

@@ -175,3 +175,21 @@ fn epoch_that_a_node_has_missed_is_unavailable_there() {
     });
     assert!(matches!(result, Err(ReadError::Unavailable { .. })));
 }
+
+#[test]
+fn read_of_a_current_view_does_not_transfer_the_metadata() {
+    let mut simulation = start_cluster();
+    let attributes = simulation.workload.metrics[0].attributes().to_vec();
+    let metrics = (0..1000)
+        .map(|index| Metric::new(format!("m{index:060}"), 50, attributes.clone()).unwrap());
+    let result = simulation.send_command(NODE, AdminCommand::ApplyMetrics(metrics.collect()));
+    assert_eq!(result, Some(Ok(())));
+    simulation.run_for(5000);
+    for id in Vec::from_iter(simulation.hosts.keys().copied()) {
+        let start_bytes = simulation.network.sent_bytes;
+        assert!(simulation.call_node(id, Event::FetchView).is_some());
+        // The names alone have more. A relay's batch waits for this read.
+        let sent_bytes = simulation.network.sent_bytes - start_bytes;
+        assert!(sent_bytes < 60_000, "sent_bytes={sent_bytes}");
+    }
+}
