@@ -261,4 +261,18 @@ mod tests {
         let results = ["abe", "abd", "abf", "ae"].map(may_remove_second);
         assert_eq!(results, [false, true, true, true]);
     }
+
+    /// See `journal/removal-of-the-last-relays.md`.
+    #[test]
+    #[should_panic(expected = "the removal leaves one running relay")]
+    fn known_issue_removal_counts_a_relay_that_has_just_stopped() {
+        let relays = [("a", 0), ("b", 0), ("c", 7000)].map(|(name, age_ms)| {
+            let mut relay = RelayStatus::default();
+            (relay.role, relay.is_up) = (RelayRole::Member, true);
+            (relay.report.name, relay.last_seen_age_ms) = (name.into(), age_ms);
+            relay
+        });
+        let result = check_remaining_relays(&relays, "a");
+        assert!(result.is_err(), "the removal leaves one running relay");
+    }
 }
