@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use asterism_cluster_api::CauseCode;
 use asterism_deployment::{ClusterFile, get_response_status};
 use asterism_relay::{MixingConfig, RelayConfig, RelayError};
 use clap::{Args, Subcommand, value_parser};
@@ -308,7 +309,28 @@ async fn remove_member(directory: &Path, name: &str, options: RemovalOptions) ->
     while (client.get_status().await?.relays.iter()).any(|relay| relay.report.name == name) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+    if options.force {
+        wait_for_second_copies(&client).await?;
+    }
     print_line(format_args!("Removed {name}. Stop it, and erase its disk."))
+}
+
+/// Warns instead if a relay is down or only one remains, because the next step may be the remedy.
+async fn wait_for_second_copies(client: &OperatorClient) -> Result<()> {
+    loop {
+        let status = client.get_status().await?;
+        let Some(cause) = status.health.find_cause(CauseCode::RelaySingleCopy) else {
+            return Ok(());
+        };
+        if status.relays.len() < 2 || !status.relays.iter().all(|relay| relay.is_up) {
+            eprintln!(
+                "{}. Erase no other relay's disk while `asterism status` reports {}.",
+                cause.message, cause.code
+            );
+            return Ok(());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn parse_relay_name(text: &str) -> Result<String, RelayError> {

@@ -53,7 +53,7 @@ pub(super) fn compute_health(
     }
     causes.extend(list_deletion_causes(metadata, status));
     causes.extend(list_disputed_results(metadata, observations));
-    causes.extend(list_relay_causes(observations, status));
+    causes.extend(list_relay_causes(metadata, observations, status));
     causes.extend(metadata.iterate_open_incidents().cloned());
     let reports = observations.nodes.values().filter_map(|node| node.report);
     let reported = reports.flat_map(|report| &report.health.causes);

@@ -483,6 +483,29 @@ fn boot_during_the_handover_for_a_relay_that_was_removed_by_force_marks_only_a_s
 }
 
 #[test]
+fn unchecked_snapshot_does_not_end_the_handover_for_a_later_neighbor() {
+    let (data_loss, new_id) = (Some(DataLoss::RelayDisks), RelayId(5));
+    let mut simulation = start_fleet(60, 10, RelayScenario { data_loss, ..FLEET });
+    simulation.run_for(2000);
+    let snapshot = simulation.relays.hosts[&RELAYS[0]].disk.create_deep_copy();
+    simulation.add_relay(new_id);
+    simulation.run_for(10_000);
+    for id in RELAYS {
+        simulation.block_relay_links(id, 10_000, |other| [f64::from(other == Address::Client); 2]);
+    }
+    assert!(simulation.run_sessions(30, 51) > 0);
+    simulation.kill_relay(RELAYS[0], 15_000);
+    let host = simulation.get_relay_host(RELAYS[0]);
+    (host.disk, host.has_lost_data) = (snapshot, true);
+    // The collectors hear it before it hears them or any peer.
+    simulation.block_relay_links(RELAYS[0], 20_000, |other| {
+        [f64::from(matches!(other, Address::Relay(_))), 1.0]
+    });
+    simulation.replace_relay(new_id, true);
+    assert_eq!(simulation.finish_relay_run(), [EPOCH]);
+}
+
+#[test]
 fn boot_of_two_new_relays_keeps_their_disk_ids() {
     let relays = RelayScenario {
         relay_count: 2,
@@ -844,6 +867,47 @@ fn deletion_waits_for_a_relay_whose_readmission_is_lost() {
             simulation.execute_command(AdminCommand::AddRelay(id.to_string()), |_| {})
         });
         assert_deletion_waits_after_a_recovery(&mut simulation, id);
+        match does_relay_return {
+            true => simulation.start_relay(id),
+            false => simulation.replace_relay(id, true),
+        }
+        simulation.finish_relay_run();
+    }
+}
+
+#[test]
+fn deletion_waits_for_a_leaving_relay_whose_readmission_is_lost() {
+    for does_relay_return in [true, false] {
+        let (data_loss, id) = (Some(DataLoss::NodeMajority), RELAYS[2]);
+        let mut simulation = start_fleet(60, 5, RelayScenario { data_loss, ..FLEET });
+        let (name, is_forced) = (id.to_string(), false);
+        simulation.relays.hosts.remove(&id);
+        simulation.execute_command(AdminCommand::RemoveRelay { name, is_forced }, |_| {});
+        // The cluster awaits it for the current and the next epoch in any case.
+        let (epoch, schedule) = (Epoch(2), simulation.scenario.schedule);
+        simulation.run_for(schedule.start_ms(epoch) + 10_000 - simulation.now_ms);
+        simulation.schedule_event(1000, move |simulation| {
+            simulation.execute_command(AdminCommand::AddRelay(id.to_string()), |_| {})
+        });
+        simulation.schedule_event(2000, move |simulation| simulation.add_relay(id));
+        simulation.schedule_event(8000, Simulation::start_browsers);
+        simulation.schedule_event(20_000, move |simulation| {
+            simulation.get_relay_host(id).process = None
+        });
+        simulation.recover_from_survivor(25_000);
+        simulation.run_for(schedule.close_ms(epoch) + 20_000 - simulation.now_ms);
+        assert!(
+            simulation.relays.hosts[&id]
+                .list_stored_epochs()
+                .contains(&epoch)
+        );
+        let entries = simulation.fetch_status().unwrap().epochs;
+        let entry = entries.iter().find(|entry| entry.epoch == epoch).unwrap();
+        assert_eq!(
+            (entry.state, entry.deletion),
+            (EpochState::Closed, Deletion::Pending)
+        );
+        assert_eq!(entry.pending_relays, [id.to_string()]);
         match does_relay_return {
             true => simulation.start_relay(id),
             false => simulation.replace_relay(id, true),

@@ -38,6 +38,8 @@ pub(super) struct Context {
     pub unchecked_start: Option<UncheckedStart>,
     /// From the latest directive, and true until the first.
     pub has_unrestored_epochs: bool,
+    /// Whether the latest directive has [`asterism_envelope::RelayDirective::removed_peers`].
+    pub has_removed_peers: bool,
     pub files: Files,
     pub peers: Peers,
     pub sources: Sources,
@@ -81,6 +83,7 @@ impl Context {
             saved_disk_version: 0,
             unchecked_start: None,
             has_unrestored_epochs: true,
+            has_removed_peers: false,
             files: Files::default(),
             receipts: Receipts::default(),
             sources: Sources::default(),

@@ -330,11 +330,13 @@ impl SpoolState {
         if (directive.disk).is_none_or(|disk| disk.disk_id == context.record.disk.disk_id) {
             let (version, has_unrestored_epochs) =
                 (directive.version, directive.has_unrestored_epochs);
+            let has_removed_peers = !directive.removed_peers.is_empty();
             context.record.apply_directive(directive, &mut context.rng);
             if (context.record.membership.as_ref())
                 .is_some_and(|membership| membership.version == version)
             {
                 context.has_unrestored_epochs = has_unrestored_epochs;
+                context.has_removed_peers = has_removed_peers;
             }
         }
         if let Some(membership) = &context.record.membership {

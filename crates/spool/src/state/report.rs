@@ -78,6 +78,7 @@ impl SpoolState {
 
     /// Returns whether the peers have restored any copies that this relay lost. After a loss, a peer
     /// that is down may hold the only copies. Otherwise such a peer counts only once it answers.
+    /// After the forced removal of a neighbor, its files must also have other copies.
     pub fn is_caught_up(&self) -> bool {
         self.summary.is_caught_up
     }
@@ -127,6 +128,7 @@ impl SpoolState {
             lost_epochs: self.list_lost_epochs(),
             is_removed: matches!(record.get_role(), RelayRole::Leaving | RelayRole::Removed),
             has_handed_over: self.context.has_handed_over_files()
+                && self.context.unchecked_start.is_none()
                 && self.context.receipts.stored_epochs.is_empty(),
             copy_holders: self.find_copy_holders(),
             is_forwarding: self.context.is_forwarding,
@@ -201,6 +203,12 @@ impl SpoolState {
             self.summary.peer_indexes = context.peers.neighbors().to_vec();
             self.summary.peers_changed_ms = now_ms;
         }
+        self.summary.is_caught_up &= !context.has_removed_peers
+            || !context.files.iter().any(|(id, file)| {
+                file.stored_ms <= self.summary.peers_changed_ms
+                    && file.lacks_copy(&context.peers)
+                    && !context.record.get_epoch(id.epoch).is_undeliverable()
+            });
         self.summary.is_below_min_sources = context.files.iter().any(|(_, file)| {
             file.window.is_deferred
                 && now_ms < file.window.start_ms
@@ -236,9 +244,11 @@ impl SpoolState {
         }
     }
 
+    /// A disk that no directive has checked may be a snapshot that lacks copies of a removed relay.
     fn find_copy_holders(&self) -> Option<BTreeSet<String>> {
         let (peers, mut files) = (&self.context.peers, self.context.files.iter());
         let is_replicated = polls::is_ready(&self.context)
+            && self.context.unchecked_start.is_none()
             && self.summary.peer_indexes == peers.neighbors()
             && !files.any(|(_, file)| {
                 file.stored_ms <= self.summary.peers_changed_ms && file.lacks_copy(peers)

@@ -1,5 +1,6 @@
 //! Where the two copies are, and how a lost one is restored.
 
+use asterism_envelope::RelayRole;
 use asterism_storage::{Disk, MemoryDisk};
 
 use crate::harness::*;
@@ -544,5 +545,39 @@ fn known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
     world.run_for(2 * DELAY_MS);
     if !world.has_double_loss {
         world.count_duplicates();
+    }
+}
+
+#[test]
+fn neighbor_of_a_removed_relay_is_caught_up_only_once_its_files_have_other_copies() {
+    let mut world = World::start();
+    world.batch_permit_count = 0;
+    world.send_uploads(0, 0..10);
+    world.run_for(5000);
+    world.max_request_bytes = 4096;
+    world.kill_relay(0);
+    world.relays[0].role = RelayRole::Removed;
+    world.removed_peers.insert("0".into());
+    world.run_for(5000);
+    assert!(!world.get_state(1).is_caught_up() && world.get_state(2).is_caught_up());
+    world.max_request_bytes = usize::MAX;
+    world.wait_until(20_000, |world| world.get_state(1).is_caught_up());
+    assert_eq!(world.list_files(2), world.list_files(1));
+}
+
+#[test]
+fn restarted_relay_confirms_no_handover_before_its_first_directive() {
+    let mut world = World::start();
+    world.relays[0].role = RelayRole::Leaving;
+    world.run_for(5000);
+    for is_cluster_up in [false, true] {
+        world.is_cluster_up = is_cluster_up;
+        world.restart_relay(0);
+        world.run_for(5000);
+        let report = world.get_report(0);
+        assert_eq!(
+            [report.has_handed_over, report.copy_holders.is_some()],
+            [is_cluster_up; 2]
+        );
     }
 }

@@ -57,6 +57,8 @@ pub struct World {
     pub batch_permit_count: u64,
     pub epochs: BTreeMap<Epoch, RelayEpochState>,
     pub version: u64,
+    /// The relays that were removed by force, and whose handover has not ended.
+    pub removed_peers: BTreeSet<String>,
     /// Whether two relays have had a new disk ID without being synchronized.
     pub has_double_loss: bool,
     pub deliveries: Vec<Delivery>,
@@ -149,6 +151,7 @@ impl World {
                 .map(|epoch| (epoch, RelayEpochState::Open(KEY)))
                 .into(),
             version: 1,
+            removed_peers: BTreeSet::new(),
             has_double_loss: false,
             deliveries: Vec::new(),
             answers: BTreeMap::new(),
@@ -548,7 +551,7 @@ impl World {
             checked_disk_version: 0,
             committed_disk_version: 0,
             intact_peer_disk_ids: Default::default(),
-            removed_peers: Default::default(),
+            removed_peers: self.removed_peers.clone(),
             has_unrestored_epochs: self.relays[index].has_lost_data,
             outage_ids: self.relays[index].committed_outage_ids.clone(),
             successors: successors.take(2).map(|other| other.to_string()).collect(),

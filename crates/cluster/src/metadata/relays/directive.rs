@@ -47,10 +47,9 @@ impl Metadata {
         let closed_epochs = closed_epochs.map(|&epoch| (epoch, RelayEpochState::Closed));
         let peers = record.iter().filter(|record| !record.is_new());
         let peers = peers.flat_map(|record| record.peers.keys());
-        let removed_peers = peers.clone().filter(|&name| {
-            self.relays[name].role == RelayRole::Removed
-                && !self.relays[name].stored_epochs.is_empty()
-        });
+        let removed_peers = peers
+            .clone()
+            .filter(|&name| self.relays[name].awaits_handover());
         // A relay that restarts would wait in vain to synchronize with a removed one.
         let peers = peers.filter(|&name| self.relays[name].is_peer());
         let get_idle_ms = |name| tracker.get_idle_ms(name, self.relays[name].disk_id, now_ms);

@@ -122,9 +122,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
             metadata.relays[peer].role == RelayRole::Removed
                 || holders.is_some_and(|holders| !holders.contains(name))
         };
-        record.role == RelayRole::Removed
-            && !record.stored_epochs.is_empty()
-            && record.peers.keys().all(has_other_copies)
+        record.awaits_handover() && record.peers.keys().all(has_other_copies)
     });
     let mut changes = Vec::from_iter(
         handovers.map(|(name, _)| Change::Relay(name.clone(), RelayChange::ConfirmHandover)),
@@ -241,6 +239,11 @@ impl RelayRecord {
         self.stage == Stage::New
     }
 
+    /// Returns whether it was removed by force, and its peers have yet to confirm other copies.
+    fn awaits_handover(&self) -> bool {
+        self.role == RelayRole::Removed && !self.stored_epochs.is_empty()
+    }
+
     /// Returns whether other relays may have to synchronize with it.
     fn is_peer(&self) -> bool {
         self.role != RelayRole::Removed && !self.is_new()
@@ -322,9 +325,10 @@ impl Metadata {
         }
     }
 
-    /// A recovery may have lost a removal, so each member joins again with its next report.
+    /// A recovery may have lost a removal or its reversal, so each relay's next report decides its role.
     pub(super) fn clear_ring(&mut self) {
-        for record in (self.relays.values_mut()).filter(|record| record.role == RelayRole::Member) {
+        for record in (self.relays.values_mut()).filter(|record| record.role != RelayRole::Removed)
+        {
             record.role = RelayRole::Joining;
         }
     }

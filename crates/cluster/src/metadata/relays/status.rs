@@ -75,13 +75,23 @@ pub(crate) fn can_upload(observations: &Observations, relays: &[RelayStatus]) ->
     })
 }
 
-pub(crate) fn list_relay_causes(observations: &Observations, status: &ClusterStatus) -> Vec<Cause> {
+pub(crate) fn list_relay_causes(
+    metadata: &Metadata,
+    observations: &Observations,
+    status: &ClusterStatus,
+) -> Vec<Cause> {
     let complete_nodes = Vec::from_iter(observations.nodes.iter().filter_map(|(&id, node)| {
         let known = &node.report?.health.relays;
         known.is_complete.then_some((id, known))
     }));
     let up_relays = status.relays.iter().filter(|relay| relay.is_up);
     let mut causes = Vec::from_iter(up_relays.clone().flat_map(list_faults));
+    for (name, _) in (metadata.relays.iter()).filter(|(_, record)| record.awaits_handover()) {
+        let message = format!(
+            "Relay {name:?} was removed by force, and its neighbors have yet to replace its copies"
+        );
+        causes.push(Cause::new(CauseCode::RelaySingleCopy, message));
+    }
     if complete_nodes.is_empty() {
         return causes;
     }

@@ -304,7 +304,12 @@ fn two_versions_of_a_disk_are_committed_after_each_change_of_its_outage_ids() {
         (FormatVersion::V3, [0; 7]),
         (FormatVersion::V4, [0, 102, 103, 103, 105, 106, 106]),
     ] {
-        let mut fixture = Fixture::new("abc");
+        let mut fixture = Fixture::new("");
+        fixture.get_relay('b').spool.disk_id = 5;
+        fixture.run_at(100, "abc");
+        for record in fixture.metadata.epochs.values_mut() {
+            record.has_v4_rules = false;
+        }
         fixture.metadata.cluster_version = cluster_version;
         let versions = [101, 102, 103, 104, 105, 106, 107].map(|time_s| {
             let relay = fixture.get_relay('b');
@@ -776,6 +781,20 @@ fn replacement_of_a_dead_relay_is_no_loss_once_its_peers_have_other_copies() {
 }
 
 #[test]
+fn forced_removal_has_a_cause_until_the_peers_have_other_copies() {
+    let has_cause = |status: ClusterStatus| {
+        (status.health.causes.iter()).any(|cause| cause.code == "relay_single_copy")
+    };
+    let mut fixture = Fixture::new("abc");
+    fixture.remove_relay('a', true);
+    for (name, holder) in [('b', "c"), ('c', "b")] {
+        assert!(has_cause(fixture.run_at(101, "bc")));
+        fixture.get_relay(name).spool.copy_holders = Some([holder.into()].into());
+    }
+    assert!(!has_cause(fixture.run_at(102, "bc")));
+}
+
+#[test]
 fn close_does_not_wait_for_two_destroyed_disks() {
     let mut fixture = Fixture::new("abcd");
     fixture.remove_relay('a', true);
@@ -867,7 +886,7 @@ fn restarted_collector_expects_relays_that_it_has_never_heard() {
         report.health.relays = tracker.create_observations(None, true, now_ms);
         let observations = create_observations(&report, now_ms);
         status.can_upload = can_upload(&observations, &status.relays);
-        let causes = list_relay_causes(&observations, &status);
+        let causes = list_relay_causes(&create_metadata(1, None).unwrap(), &observations, &status);
         assert_eq!(
             Vec::from_iter(causes.iter().map(|cause| &cause.code)),
             expected
