@@ -206,7 +206,8 @@ impl DedupIndex {
     fn enforce_allowance(&mut self) -> Result<()> {
         let allowance_bytes = self.account.get_allowance_bytes();
         let mut table_bytes = self.sum_table_bytes();
-        if table_bytes > MAX_TABLE_BYTES.min(allowance_bytes / 100 * TABLE_ALLOWANCE_PERCENT) {
+        let limit_bytes = MAX_TABLE_BYTES.min(allowance_bytes / 100 * TABLE_ALLOWANCE_PERCENT);
+        if self.files.is_spill_due(table_bytes, limit_bytes) {
             self.flush_tables()?;
             self.tables.clear();
             table_bytes = 0;

@@ -335,7 +335,7 @@ impl SealedStore {
 
     fn enforce_memory_limits(&mut self) -> Result<()> {
         self.limits = MemoryLimits::from_allowance(self.account.get_allowance_bytes());
-        if self.memtable.get_used_bytes() > self.limits.memtable_bytes {
+        if (self.files).is_spill_due(self.memtable.get_used_bytes(), self.limits.memtable_bytes) {
             self.flush_memtable()?;
         }
         if self.exact_counts.len() * ENTRY_OVERHEAD_BYTES > self.limits.exact_counts_bytes {

@@ -1342,6 +1342,33 @@ fn early_checkpoints_leave_the_drain_space_to_the_backlog() {
 }
 
 #[test]
+fn spill_of_the_sealed_store_leaves_the_drain_space_to_the_close() {
+    let mut simulation = disk_space::start_cluster(Scenario {
+        shard_count: 1,
+        relays: Some(FLEET),
+        tuning: Default::default(),
+        ..create_scenario(30, 28)
+    });
+    simulation.start_relays();
+    let submit_reports = |simulation: &mut Simulation| {
+        let outcome = simulation.wait_for_reply(|simulation, reply| {
+            disk_space::submit_reports(simulation, None, reply)
+        });
+        assert_eq!(outcome, Some(asterism_cluster_api::IntakeOutcome::Accepted));
+    };
+    // The tenth batch fills the memtable, which is then larger than the reserve file.
+    (0..9).for_each(|_| submit_reports(&mut simulation));
+    simulation.run_for(2000);
+    fill_disks(&simulation, 0);
+    for id in RELAYS {
+        simulation.kill_relay(id, 70_000);
+    }
+    simulation.run_for(65_000);
+    submit_reports(&mut simulation);
+    simulation.wait_for_first_close();
+}
+
+#[test]
 fn deletion_stays_unconfirmed_while_a_relay_is_down() {
     let mut simulation = start_loaded_fleet(None);
     simulation.kill_relay(RELAYS[0], 2 * MINUTE_MS);
