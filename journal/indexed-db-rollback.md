@@ -17,5 +17,6 @@ Earlier releases change neither number, so their tabs can share the store, but a
 A rollback that has lost no secret also suspends reporting until the next epoch.
 
 **A regression.** An independent, model-run test cleared the site's data during a loop of `record`. In 14 of 54 trials the page's client hung until a reload, against 3 of 54 before this fix.
-Chromium never settles a Cache API call that is in progress then. The store now waits at most 2 s for a write of the marker, and repeats a read every 2 s.
-After 10 s it continues as without the Cache API, so it detects no rollback. The test is "Cache API calls that never settle block no record".
+Chromium never settles a Cache API call that is in progress then, nor any later one of that page. The store now waits at most 2 s for a write of the marker, and repeats a read every 2 s.
+After 10 s it continues as without the Cache API, so it detects no rollback. With the timeouts alone, each later `record` took 2 s, so the store does not wait again until a call settles.
+The tests are "Cache API calls that never settle block no record" and "only the first record waits for a Cache API that hangs".

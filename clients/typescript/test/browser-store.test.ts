@@ -75,6 +75,18 @@ test("one profile in Chromium", async (context) => {
     assert.equal(outcome, 1);
   });
 
+  await context.test("only the first record waits for a Cache API that hangs", async () => {
+    const tab = await (await createProfile())();
+    const outcome = await tab.evaluate(`clientPromise.then(async (client) => {
+      CacheStorage.prototype.open = () => new Promise(() => null);
+      await client.record("language", ["web", "de"]);
+      const timeout = new Promise((resolve) => setTimeout(resolve, 30_000));
+      globalThis.setTimeout = () => 0;
+      return Promise.race([client.record("language", ["web", "es"]).then(() => "recorded"), timeout]);
+    })`);
+    assert.equal(outcome, "recorded");
+  });
+
   await context.test("running tabs send a report once", async () => {
     const openTab = await createProfile();
     const tabs = await Promise.all([0, 1, 2].map(() => openTab({ maxSendDelayMs: 300 })));

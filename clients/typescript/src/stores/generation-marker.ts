@@ -6,31 +6,38 @@
 /** Only a key, which is never requested. The Cache API refuses the URL scheme of an extension. */
 const ENTRY_URL = "https://asterism.invalid/generation";
 const HEADER_NAME = "generation";
-/** Chromium never settles a call that is in progress while the site's data is cleared. */
-const READ_TIMEOUT_MS = 2000;
+/** If the site's data is cleared during a call, Chromium settles no more calls of that page. */
+const CALL_TIMEOUT_MS = 2000;
 const READ_ATTEMPT_COUNT = 5;
-/** A slow write continues in the background. */
-const WRITE_TIMEOUT_MS = 2000;
 
-/** Returns `undefined` if there is no marker, or if every attempt times out. */
+/** Until any call settles, nothing waits again for an operation that has timed out. */
+const hasTimedOut = { read: false, write: false };
+
+/** Returns `undefined` if there is no marker, or if the Cache API hangs. */
 export async function readMarker(cacheName: string): Promise<number | undefined> {
   const attempts: Promise<{ generation?: number }>[] = [];
-  while (attempts.length < READ_ATTEMPT_COUNT) {
+  while (!hasTimedOut.read && attempts.length < READ_ATTEMPT_COUNT) {
     attempts.push(readEntry(cacheName).then((generation) => ({ generation })));
-    const result = await applyTimeout(Promise.race(attempts), READ_TIMEOUT_MS);
+    const result = await applyTimeout(Promise.race(attempts));
     if (result) return result.generation;
   }
+  hasTimedOut.read = true;
   return undefined;
 }
 
-export function writeMarker(cacheName: string, generation: number): Promise<void> {
-  return applyTimeout(writeEntry(cacheName, generation), WRITE_TIMEOUT_MS);
+/** After a timeout, the write continues in the background. */
+export async function writeMarker(cacheName: string, generation: number): Promise<void> {
+  const writing = applyTimeout(writeEntry(cacheName, generation).then(() => true));
+  if (!hasTimedOut.write && !(await writing)) hasTimedOut.write = true;
 }
 
-function applyTimeout<T>(promise: Promise<T>, timeoutMs: number): Promise<T | undefined> {
+function applyTimeout<T>(promise: Promise<T>): Promise<T | undefined> {
   return new Promise((resolve, reject) => {
-    const timer = setTimeout(() => resolve(undefined), timeoutMs);
-    void promise.then(resolve, reject).finally(() => clearTimeout(timer));
+    const timer = setTimeout(() => resolve(undefined), CALL_TIMEOUT_MS);
+    void promise.then(resolve, reject).finally(() => {
+      clearTimeout(timer);
+      hasTimedOut.read = hasTimedOut.write = false;
+    });
   });
 }
 
