@@ -23,5 +23,6 @@ read an ended epoch at a partitioned node. They now use their clock only if no n
 The test is `command_with_a_clock_behind_resolves_current_at_a_confirmed_node`.
 
 The same test dropped 45% of the packets between one node and its peers. That node confirmed the list of epochs but not the next response, so 6 of 68 commands printed `unconfirmed` counts beside two healthy nodes.
-`query`, `trend`, `export` and `epoch show` now repeat a stale response's request at each other node, which multiplies their requests while no node reaches a metadata leader.
-The test is `commands_print_unconfirmed_counts_only_if_no_node_has_others`.
+`query`, `trend`, `export` and `epoch show` now repeat a stale response's request at each other node. One such round still left 1 of 58 commands unconfirmed, so the rounds continue for 5 s, which covers an election.
+Without a metadata leader, a command that reads a closed epoch takes at least that long.
+The tests are `commands_print_unconfirmed_counts_only_if_no_node_has_others` and `stale_responses_of_all_nodes_are_retried_during_an_election`.

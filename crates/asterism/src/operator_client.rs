@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -19,12 +20,15 @@ const RETRY_PERIOD: Duration = Duration::from_secs(5);
 /// A paused node accepts connections, so only a timeout on a trivial request detects it early.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const STALE_LIST_DELAY: Duration = Duration::from_millis(100);
+const STALE_RESULT_DELAY: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A client of the operator API.
 pub struct OperatorClient {
     nodes: Replicas,
     token: String,
+    /// Lets a command with several requests wait only once for a metadata leader.
+    has_accepted_stale: AtomicBool,
 }
 
 impl OperatorClient {
@@ -54,6 +58,7 @@ impl OperatorClient {
                 READ_TIMEOUT,
             )?,
             token: cluster.operator_token,
+            has_accepted_stale: false.into(),
         })
     }
 
@@ -62,14 +67,15 @@ impl OperatorClient {
         // During an upgrade, only some nodes have a verdict.
         let is_stale =
             |status: &ClusterStatus| status.metadata.leader.is_none() || status.observer.is_none();
-        self.get_confirmed_json("/v1/status", &[], is_stale).await
+        self.query_nodes(|| self.get_json("/v1/status", &[]), is_stale)
+            .await
     }
 
     /// Sends the next request to a node that reaches the metadata leader. Returns false if none does.
     pub async fn prefer_confirmed_node(&self) -> Result<bool> {
         let is_stale = |list: &EpochList| list.is_stale;
-        let list = self.get_confirmed_json("/v1/epochs", &[], is_stale).await?;
-        Ok(!list.is_stale)
+        let fetch_list = || self.get_json("/v1/epochs", &[]);
+        Ok(!self.query_nodes(fetch_list, is_stale).await?.is_stale)
     }
 
     /// Like [`Self::get_json`], with the failover of [`Self::retry_stale_response`].
@@ -83,8 +89,27 @@ impl OperatorClient {
             .await
     }
 
-    /// Asks each node in turn. Returns a stale response only if no reachable node has another.
+    /// Returns a stale response only if no node has another within [`RETRY_PERIOD`].
     pub async fn retry_stale_response<T, F: Future<Output = Result<T>>>(
+        &self,
+        fetch_response: impl Fn() -> F,
+        is_stale: impl Fn(&T) -> bool,
+    ) -> Result<T> {
+        let deadline = Instant::now() + RETRY_PERIOD;
+        loop {
+            let is_last_round = self.has_accepted_stale.load(Relaxed) || deadline <= Instant::now();
+            let response = self.query_nodes(&fetch_response, &is_stale).await?;
+            if is_last_round || !is_stale(&response) {
+                self.has_accepted_stale.store(is_stale(&response), Relaxed);
+                return Ok(response);
+            }
+            drop(response);
+            sleep(STALE_RESULT_DELAY).await;
+        }
+    }
+
+    /// Asks each node in turn, until one has a response that is not stale.
+    async fn query_nodes<T, F: Future<Output = Result<T>>>(
         &self,
         fetch_response: impl Fn() -> F,
         is_stale: impl Fn(&T) -> bool,
@@ -218,4 +243,25 @@ impl OperatorClient {
 
 fn get_unix_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn stale_responses_of_all_nodes_are_retried_during_an_election() {
+        let cluster = ClusterFile {
+            operator_urls: [1, 2, 3]
+                .map(|id| format!("http://node-{id}.invalid"))
+                .into(),
+            ..ClusterFile::default()
+        };
+        let (client, request_count) = (OperatorClient::new(cluster).unwrap(), Cell::new(0));
+        let fetch_index = || async { Ok(request_count.replace(request_count.get() + 1)) };
+        let response = client.retry_stale_response(fetch_index, |&index| index < 3);
+        assert_eq!(response.await.unwrap(), 3);
+    }
 }
