@@ -12,5 +12,8 @@ Unless the manifest describes the same results, a file is copied to `_replaced/`
 
 **Tests.** `archive_of_another_cluster_with_equal_totals_permits_no_expiry`, `shared_archive_keeps_the_incomplete_epochs_of_all_clusters` and `file_that_another_cluster_writes_before_the_manifest_is_kept_and_not_adopted`.
 
-**Cost.** Each written file is downloaded once, or twice if another node wrote it first. A recursive glob must exclude `_replaced`, which can also get a manifest during a rolling upgrade.
+**Cost.** Each written file is downloaded once, or twice if another node wrote it first. A recursive glob must exclude `_replaced`.
 Clusters still must not share a location. A manifest of release 0.3.0 or earlier has no digests, so it is compared by its totals. Writes are not conditional, so a node that dies right after a simultaneous write can leave its file under the other cluster's manifest.
+
+**A false warning.** In an independent, model-run test of a rolling upgrade, a node of 0.3.0 wrote an epoch's manifest while an upgraded one wrote the files. The latter copied it and warned of other results.
+A manifest that differs only by having no digests is now replaced without a copy. The test is `manifest_of_release_0_3_is_copied_only_if_it_has_other_results`.

@@ -78,7 +78,7 @@ struct Manifest {
     has_labels: bool,
     /// Identifies the results: the digest of each shard's result file, or `None` for a lost one.
     /// Empty if release 0.3.0 or earlier wrote the manifest.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     result_digests: Vec<Option<String>>,
     files: Vec<ArchivedFile>,
 }
@@ -182,7 +182,8 @@ impl Archive {
             let name = self.format_file_name(&metric);
             let chunks =
                 start_export(&self.scan_pool, source, self.create_export_options()).await?;
-            let content = (self.store_object(directory, &name, chunks, keeps_replaced)).await?;
+            let content =
+                (self.store_object(directory, &name, chunks, keeps_replaced, None)).await?;
             written.push((build_path(directory, &name), content));
             files.push(ArchivedFile {
                 name,
@@ -191,16 +192,14 @@ impl Archive {
                 reports,
             });
         }
-        let manifest = serde_json::to_vec_pretty(&Manifest {
+        let manifest = Manifest {
             version: MANIFEST_VERSION,
             epoch: epoch.clone(),
             has_labels: true,
             result_digests: format_result_digests(source),
             files,
-        });
-        let chunks = stream::iter([manifest.map(Bytes::from)]);
-        let manifest =
-            (self.store_object(directory, MANIFEST_NAME, chunks, keeps_replaced)).await?;
+        };
+        let manifest = (self.store_manifest(directory, manifest, keeps_replaced)).await?;
         for (path, expected) in written {
             if self.hash_object(&path).await? != expected {
                 // The writer of the last manifest repairs the files.
@@ -387,13 +386,31 @@ impl Archive {
         Ok(hash_chunks(self.store.get(path).await?.into_stream()).await?)
     }
 
-    /// With `keeps_replaced`, an existing object with other content is copied before it is replaced.
+    async fn store_manifest(
+        &self,
+        directory: &Path,
+        mut manifest: Manifest,
+        keeps_replaced: bool,
+    ) -> Result<Content> {
+        let encode_manifest = |manifest: &Manifest| {
+            stream::iter([serde_json::to_vec_pretty(manifest).map(Bytes::from)])
+        };
+        let chunks = encode_manifest(&manifest);
+        // A concurrent writer of release 0.3.0 omits only the digests.
+        manifest.result_digests.clear();
+        let equivalent = Some(hash_chunks(encode_manifest(&manifest)).await?);
+        (self.store_object(directory, MANIFEST_NAME, chunks, keeps_replaced, equivalent)).await
+    }
+
+    /// With `keeps_replaced`, an existing object is copied first, unless it has the new content or
+    /// `equivalent`.
     async fn store_object<E: Into<anyhow::Error>>(
         &self,
         directory: &Path,
         name: &str,
         chunks: impl Stream<Item = Result<Bytes, E>> + Unpin,
         keeps_replaced: bool,
+        equivalent: Option<Content>,
     ) -> Result<Content> {
         let path = &build_path(directory, name);
         let copy_replaced = |new| async move {
@@ -402,7 +419,7 @@ impl Archive {
             }
             let old = (self.hash_object(path).await)
                 .with_context(|| format!("{path} may have other results, but cannot be read"))?;
-            if old != new {
+            if old != new && Some(old) != equivalent {
                 let name = format!("{}-{name}", hex::encode(&old.digest[..8]));
                 let copy_path = build_path(&build_path(directory, REPLACED_DIRECTORY), &name);
                 let chunks = self.store.get(path).await?.into_stream();
@@ -578,6 +595,44 @@ mod tests {
         });
         let config = serde_json::from_value(config).unwrap();
         Arc::new(open_s3_store(&config).await.unwrap()) as Arc<dyn ObjectStore>
+    }
+
+    #[tokio::test]
+    async fn manifest_of_release_0_3_is_copied_only_if_it_has_other_results() {
+        const RELEASED: &str = r#"{
+  "version": 1,
+  "epoch": 2,
+  "state": "closed",
+  "is_incomplete": false,
+  "start_ms": 0,
+  "end_ms": 1,
+  "close_ms": 2,
+  "reports": {
+    "accepted": 0,
+    "duplicate": 0,
+    "counted": 0,
+    "sealed": 0,
+    "invalid": 0
+  },
+  "row_count": 0,
+  "has_labels": true,
+  "files": []
+}"#;
+        for (row_count, expected_count) in [(0, 1), (1, 2)] {
+            let archive = Archive {
+                store: Arc::new(object_store::memory::InMemory::new()),
+                format: ExportFormat::Parquet,
+                scan_pool: ScanPool::default(),
+            };
+            let (directory, store) = (Path::from("2"), &archive.store);
+            let path = build_path(&directory, MANIFEST_NAME);
+            store.put(&path, RELEASED.into()).await.unwrap();
+            let mut manifest: Manifest = serde_json::from_str(RELEASED).unwrap();
+            manifest.result_digests.push(Some("00".into()));
+            manifest.epoch.row_count = row_count;
+            (archive.store_manifest(&directory, manifest, true).await).unwrap();
+            assert_eq!(store.list(None).count().await, expected_count);
+        }
     }
 
     #[tokio::test]
