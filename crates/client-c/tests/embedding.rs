@@ -1,6 +1,8 @@
 //! What a host process can do to a client: fork, share it between threads, and fail its saves.
 #![cfg(unix)]
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use asterism_client_c::AsterismActionKind as Kind;
 use asterism_client_c::*;
 use asterism_client_core::{Attribute, Epoch, EpochSchedule, Metric, Mode};
@@ -33,6 +35,38 @@ fn only_the_first_process_to_use_a_client_after_a_fork_keeps_it() {
     asterism_request_flush(client);
     assert_eq!(asterism_poll_action(client, NOW_MS).kind, Kind::Failed);
     assert_eq!(asterism_poll_action(client, NOW_MS).kind, Kind::Wait);
+}
+
+#[test]
+#[should_panic(expected = "the child blocked")]
+fn known_issue_fork_during_a_call_blocks_the_child() {
+    let _guard = TEST_LOCK.lock();
+    let (client, is_done) = (open_client(), AtomicBool::new(false));
+    let is_child_blocked = |_| {
+        let mut status = 0;
+        // SAFETY: The other thread changes no state, and the child exits without returning.
+        unsafe {
+            let child_id = libc::fork();
+            if child_id == 0 {
+                libc::alarm(3);
+                asterism_count_pending(client);
+                libc::_exit(0);
+            }
+            libc::waitpid(child_id, &mut status, 0);
+        }
+        libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGALRM
+    };
+    let has_blocked = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                asterism_count_pending(client);
+            }
+        });
+        let has_blocked = (0..10_000).any(is_child_blocked);
+        is_done.store(true, Relaxed);
+        has_blocked
+    });
+    assert!(!has_blocked, "the child blocked");
 }
 
 #[test]
