@@ -13,3 +13,6 @@ The Rust and C clients keep their state in memory and have one temporary file, s
 **Tests.** `opt-out.test.ts`.
 
 **Cost.** One more fsync of the directory per write of the `FileStore`.
+
+**A gap.** An independent, model-run test showed that a pass during a pause of the relay path wrote nothing, so the next start uploaded the values from before a failed opt-out.
+Each pass now retries that write first, and the next follows within 5 s while it fails. The test is "a failed disable is retried during the pause after unreachable relays".

@@ -14,6 +14,7 @@ const DEBOUNCE_MS = 2000;
 const MAX_DEBOUNCE_MS = 5000;
 /** Another process cannot signal its changes of the store, so a waiting flush reads it this often. */
 const FLUSH_POLL_INTERVAL_MS = 1000;
+const OPT_OUT_RETRY_DELAY_MS = 5000;
 
 /** Records measurements and delivers each as one report, with one share per tag and epoch. */
 export class Client {
@@ -112,6 +113,8 @@ export class Client {
     const pass = this.previousPass.then(async () => {
       const progress = await this.sender.runPass(isFlushing, signal);
       if (progress.acknowledgedCount > 0) notifyTabs(this.config.store.lockName);
+      if (this.stored.hasUnsavedOptOut())
+        progress.nextDelayMs = Math.min(progress.nextDelayMs, OPT_OUT_RETRY_DELAY_MS);
       return progress;
     });
     this.previousPass = pass.catch(() => undefined);

@@ -49,6 +49,8 @@ export class Sender {
   async runPass(isFlushing: boolean, signal?: AbortSignal): Promise<Progress> {
     const progress: Progress = { acknowledgedCount: 0, nextDelayMs: 0 };
     const pass = this.createPass(progress, signal);
+    // No pause or backoff of the network applies to this write.
+    await this.stored.retryFailedWrite().catch((error: unknown) => pass.reportError(error));
     const earliestMs = await this.path.startPass(pass.startMs, isFlushing);
     if (pass.startMs < earliestMs)
       return {

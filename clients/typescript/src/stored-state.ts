@@ -58,6 +58,15 @@ export class StoredState {
     }
   }
 
+  /** Writes an opt-out or a retraction that is not yet durable. */
+  async retryFailedWrite(): Promise<void> {
+    if (this.unsaved || this.retractedIds.size > 0) await this.updateState(() => undefined);
+  }
+
+  hasUnsavedOptOut(): boolean {
+    return this.unsaved !== undefined;
+  }
+
   async readState(): Promise<State> {
     try {
       const text = await this.config.store.readState();

@@ -86,3 +86,19 @@ test("FileStore removes the generation that an interrupted disable has left", as
   await openClient();
   assert.deepEqual(await readdir(directory), ["initialized", "state.3"]);
 });
+
+test("a failed disable is retried during the pause after unreachable relays", async () => {
+  const mock = new MockRelays();
+  const client = await mock.openClient({
+    transport: { sendRequest: () => Promise.reject(new Error("connection refused")) },
+  });
+  await client.record("m0", ["before"]);
+  await client.processPending();
+  mock.remainingWriteCount = 0;
+  await assert.rejects(client.disable(), { code: "store" });
+  const { nextDelayMs } = await client.processPending();
+  mock.remainingWriteCount = Infinity;
+  await client.processPending();
+  assert.equal(await (await mock.openClient()).isEnabled(), false);
+  assert.ok(nextDelayMs <= 5000, `nextDelayMs=${nextDelayMs}`);
+});
