@@ -99,7 +99,7 @@ impl MeasurementFile {
         self.read_rows_with_handler(Err, visit_row)
     }
 
-    /// Like [`Self::read_rows`], but passes the first error of [`NumericIds`] to `handle_id_error`.
+    /// Like [`Self::read_rows`], but passes the first error of a rewritten client ID to `handle_id_error`.
     pub fn read_rows_with_handler(
         mut self,
         mut handle_id_error: impl FnMut(anyhow::Error) -> Result<()>,
@@ -126,7 +126,14 @@ impl MeasurementFile {
                 .and_then(|()| visit_row(client_id, &values))
                 .with_context(|| csv.format_location())?;
             if let Some(client_id) = client_id {
-                if let Some(Err(error)) = numeric_ids.as_mut().map(|ids| ids.check_id(client_id)) {
+                let check_id = |ids: &mut NumericIds| {
+                    ensure!(
+                        !client_id.starts_with('\u{feff}'),
+                        "client_id starts with a byte order mark, as after concatenating files; remove it"
+                    );
+                    ids.check_id(client_id)
+                };
+                if let Some(Err(error)) = numeric_ids.as_mut().map(check_id) {
                     numeric_ids = None;
                     handle_id_error(error.context(csv.format_location()))?;
                 }
@@ -373,6 +380,16 @@ mod tests {
         ] {
             let result = count_rows("{ name = 'tabs' }", &format!("client_id,tabs\n{body}"));
             assert_eq!(result.unwrap(), body.lines().count());
+        }
+    }
+
+    #[test]
+    fn client_id_with_a_byte_order_mark_is_refused() {
+        for client_id in ["\u{feff}a1", "\u{feff}\"a1\""] {
+            let error = count_rows_of_ids(&["a1", client_id]).unwrap_err();
+            assert!(
+                format!("{error:#}").contains("line 3: client_id starts with a byte order mark")
+            );
         }
     }
 
