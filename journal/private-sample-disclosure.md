@@ -14,3 +14,7 @@ A second test found that the empty report changed the size of an upload with a w
 **Tests.** `private_sample.rs` and `private-sample.test.ts` compare all that profiles in and outside the sample observe.
 
 **Cost.** Every client evaluates a private metric's prefixes and uploads, instead of 10.5% of them. Without relays, a failure of the report's request still occurs only in the sample.
+
+**Open.** An independent, model-run test of mixed releases showed that a client of 0.3.0 without relays posts such an empty report, and tells the application that it was refused. Counts stay exact.
+A new state version would prevent that, but 0.3.0 could then not open the store at all, and it discloses the sample anyway.
+`known_issue_release_0_3_sends_the_empty_report_of_an_unsampled_client` shows the stored report.
