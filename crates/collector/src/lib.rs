@@ -15,6 +15,7 @@
 //! Step 1 is in `server`, and the others are in `ingest`. The collector keeps no durable state, and
 //! acknowledges a report only after the cluster has.
 
+mod certificate_probe;
 mod config;
 mod ingest;
 mod key_file;

@@ -11,10 +11,11 @@ use asterism_cluster_api::{COLLECTOR_SERVICE, Cause, CauseCode};
 use asterism_http::read_body;
 use asterism_http::upstream::{HttpVersion, ReloadingClient, build_url};
 use asterism_protocol::KeysDocument;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use reqwest::Url;
 use reqwest::header::{DATE, HeaderMap};
 
+use crate::certificate_probe::CertificateProbe;
 use crate::{CollectorError, Context};
 
 /// A report under [`COLLECTOR_SERVICE`] would announce another start of the collector.
@@ -29,6 +30,7 @@ pub(crate) struct RandomnessPoller {
     context: Arc<Context>,
     client: ReloadingClient,
     urls: Vec<Url>,
+    probe: CertificateProbe,
 }
 
 impl RandomnessPoller {
@@ -50,11 +52,21 @@ impl RandomnessPoller {
             context,
             client,
             urls,
+            probe: CertificateProbe::default(),
         })
     }
 
     /// Runs until it is aborted.
     pub async fn poll_replicas(self) {
+        let path = self.context.config.randomness_ca_certificate_path.clone();
+        join(
+            self.poll_keys(),
+            self.probe.probe_replicas(&self.urls, path),
+        )
+        .await;
+    }
+
+    async fn poll_keys(&self) {
         let cluster = &self.context.cluster;
         cluster.report_causes(COLLECTOR_SERVICE, Vec::new());
         let mut views = cluster.watch_view();
@@ -66,6 +78,7 @@ impl RandomnessPoller {
             // The cluster has a cause of its own for the outage of all replicas.
             let causes = (replicas.filter(|_| !is_unavailable))
                 .filter_map(|(url, document)| find_replica_cause(url, document.as_ref()));
+            let causes = causes.chain(self.list_certificate_causes(&documents));
             cluster.report_causes(POLLER_SERVICE, causes.collect());
             cluster.report_randomness(documents);
             tokio::time::sleep(MIN_POLL_INTERVAL).await;
@@ -75,6 +88,26 @@ impl RandomnessPoller {
             });
             let _ = tokio::time::timeout(MAX_POLL_INTERVAL - MIN_POLL_INTERVAL, is_urgent).await;
         }
+    }
+
+    /// Lists the replicas that answer the poll only because its connection is older than their fault.
+    fn list_certificate_causes(&self, documents: &[Option<KeysDocument>]) -> Vec<Cause> {
+        let (rejected_urls, valid_urls): (Vec<_>, Vec<_>) = (self.urls.iter().zip(documents))
+            .filter_map(|(url, document)| document.is_some().then_some(url))
+            .partition(|url| self.probe.is_rejected(url));
+        let code = match valid_urls.is_empty() {
+            true => CauseCode::RandomnessUnavailable,
+            false => CauseCode::RandomnessReplicaDown,
+        };
+        let create_cause = |url: &Url| {
+            let origin = url.origin().ascii_serialization();
+            let message = format!(
+                "Randomness replica {origin} has an expired or otherwise invalid certificate, so \
+                 clients cannot connect until its operator renews it"
+            );
+            Cause::new(code, message)
+        };
+        rejected_urls.into_iter().map(create_cause).collect()
     }
 
     /// Counts the epochs in which the replicas differ from each other or from the committed key.

@@ -99,7 +99,12 @@ pub fn start_relay(
         relay_registry,
     )?);
     match &relay.mixing {
-        Some(mixing) => mixing.clone().start_polls(&mut polls),
+        Some(mixing) => {
+            mixing.clone().start_polls(&mut polls);
+            if let Some(files) = &config.listener.tls {
+                polls.spawn((mixing.clone()).watch_certificate(files.certificate_path.clone()));
+            }
+        }
         None => {
             for url in relay.gateways.upstream.base_urls() {
                 polls.spawn(relay.gateways.clone().poll_gateway(url.clone()));

@@ -3,6 +3,7 @@
 mod archives;
 mod bootstrap;
 mod capacity;
+mod certificate_expiry;
 mod client_state;
 mod client_traffic;
 mod closing;

@@ -1,5 +1,6 @@
 //! The mixing part of a relay: its spool, its peers and the configuration that it passes on.
 
+mod certificate;
 pub(crate) mod configuration;
 mod configuration_store;
 mod environment;
@@ -34,6 +35,7 @@ pub(crate) struct Mixing {
     committed_state: Mutex<Option<(u64, bool)>>,
     /// It is the only member, and a peer runs release 0.2.
     is_first_upgraded: AtomicBool,
+    has_certificate_expired: AtomicBool,
 }
 
 impl Mixing {
@@ -58,6 +60,7 @@ impl Mixing {
             environment,
             committed_state: Mutex::default(),
             is_first_upgraded: AtomicBool::default(),
+            has_certificate_expired: AtomicBool::default(),
         })
     }
 

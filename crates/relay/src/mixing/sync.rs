@@ -90,7 +90,7 @@ impl Mixing {
     }
 
     fn build_sync(&self, status: &SpoolStatus, times: &mut ConditionTimes) -> RelaySync {
-        let fault = self.check_health().err();
+        let fault = self.check_certificate().and(self.check_health()).err();
         let is_behind = status.overdue_envelope_count > 0 || !status.can_deliver;
         let usage_percent = (100 * status.size_bytes).checked_div(status.capacity_bytes);
         let upstream = &self.environment.gateways.upstream;
@@ -106,8 +106,9 @@ impl Mixing {
             ..RelayReport::default()
         };
         let mut spool = self.spool.create_report();
-        // A client needs the configuration before it can upload.
-        spool.accepts_uploads &= self.serve_configuration().is_ok();
+        // A client needs the configuration before it can upload, and a valid certificate.
+        spool.accepts_uploads &=
+            self.serve_configuration().is_ok() && self.check_certificate().is_ok();
         RelaySync {
             report,
             spool,
