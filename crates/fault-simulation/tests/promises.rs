@@ -79,3 +79,9 @@ fn three_hundred_epochs_leak_no_file_or_replica() {
 fn promises_hold_in_relay_seed_20039() {
     run_scenario(&Scenario::from_seed_with_relays(20039));
 }
+
+/// See `journal/copy-during-replacements.md`.
+#[test]
+fn promises_hold_in_seed_42734() {
+    run_scenario(&Scenario::from_seed(42734));
+}

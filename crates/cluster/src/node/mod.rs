@@ -105,6 +105,7 @@ macro_rules! borrow_rollback_scope {
             peers: &mut $node.peers,
             replicas: &mut $node.replicas,
             results: &$node.results,
+            randomness: &$node.randomness,
         }
     };
 }

@@ -20,6 +20,7 @@ use rand::RngExt;
 
 use self::quarantine::{PeerRun, Quarantine};
 use crate::context::{Context, Signal};
+use crate::control::RandomnessObserver;
 use crate::files::ResultStore;
 use crate::ids::{DiskId, LogPositions, RaftGroupId};
 use crate::log::{LogSummary, LogTail};
@@ -43,6 +44,7 @@ pub(crate) struct RollbackScope<'a> {
     pub peers: &'a mut PeerTable,
     pub replicas: &'a mut ReplicaSet,
     pub results: &'a ResultStore,
+    pub randomness: &'a RandomnessObserver,
 }
 
 /// The state of one start.

@@ -496,14 +496,17 @@ impl RollbackScope<'_> {
         self.state.current.rollback.risk != RollbackRisk::None
     }
 
-    /// Returns whether the epoch of `group` has started by no node's clock, so that it has no reports.
+    /// Returns whether the epoch of `group` has no reports, because it has started neither by any
+    /// node's clock nor by that of the randomness service.
     fn is_future_shard(&self, group: RaftGroupId) -> bool {
         let Some((epoch, metadata)) = group.epoch().zip(self.sync.metadata()) else {
             return false;
         };
         let start_ms = metadata.settings.schedule.start_ms(epoch);
         let mut peers = self.peers.addresses().keys();
+        let service_ms = (self.randomness).read_service_time(self.peers, self.context.now_ms());
         self.context.now.unix_ms < start_ms
+            && service_ms.is_some_and(|service_ms| service_ms < start_ms)
             && !self.state.current.tombstone.has_started(epoch)
             && peers.all(|&node| {
                 self.peers.get_last_ping(node).is_none_or(|(ping, _)| {

@@ -24,7 +24,7 @@ fn start_with_epoch_length(length_s: u64) -> Simulation {
 }
 
 impl Simulation {
-    fn set_clock_offsets(&mut self, offset_ms: i64) {
+    pub(super) fn set_clock_offsets(&mut self, offset_ms: i64) {
         self.hosts
             .values_mut()
             .for_each(|host| host.clock_offset_ms = offset_ms);

@@ -881,6 +881,43 @@ fn move_beside_an_empty_disk_marks_no_epoch_that_has_not_started() {
     assert!(!simulation.is_incomplete(Epoch(1)));
 }
 
+/// Node 2 returns from before the rollover while the clocks of all nodes are before it too.
+fn check_mark_with_clocks_behind(service_offset_ms: i64) {
+    let mut simulation = start_without_readers(create_outage_scenario(60));
+    let rollover_ms = simulation.scenario.schedule.start_ms(Epoch(1));
+    simulation.run_for(rollover_ms - 1000 - simulation.now_ms);
+    let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
+    for id in [LAGGING_NODE, COLLECTOR] {
+        simulation.inject_crash(id, 7000);
+    }
+    simulation.run_for(6000);
+    let mut reports = simulation.model.reports.iter();
+    assert!(reports.any(|each| each.report.epoch == Epoch(1) && each.acknowledged_ms.is_some()));
+
+    simulation.inject_empty_disk(WITNESS, 100);
+    simulation.replace_disk(RESTORED_NODE, old_disk, 3000);
+    for replica in &mut simulation.randomness.replicas {
+        replica.clock_offset_ms = service_offset_ms;
+    }
+    for (offset_ms, duration_ms) in [(-40_000, 15_000), (0, 15_000)] {
+        simulation.set_clock_offsets(offset_ms);
+        simulation.run_for(duration_ms);
+    }
+    assert!(simulation.is_incomplete(Epoch(1)), "epoch 1 is not marked");
+}
+
+#[test]
+fn old_copy_marks_a_started_epoch_although_the_clocks_of_all_nodes_are_behind() {
+    check_mark_with_clocks_behind(0);
+}
+
+/// See `journal/mark-before-the-start.md`.
+#[test]
+#[should_panic(expected = "epoch 1 is not marked")]
+fn known_issue_clocks_behind_on_all_servers_hide_an_old_copy() {
+    check_mark_with_clocks_behind(-40_000);
+}
+
 /// The witness has saved no later log position of node 2, so only its discarded log shows the loss.
 #[test]
 fn old_copy_beside_a_discarded_replica_marks_its_epoch() {
