@@ -1,7 +1,7 @@
 //! Replicas that are rebuilt, slow or stuck under load.
 
 use asterism_cluster::{JobQueue, LogId, RaftGroupId, Tuning};
-use asterism_cluster_api::{AdminCommand, NodeId};
+use asterism_cluster_api::{AdminCommand, IntakeOutcome, NodeId};
 
 use super::{create_scenario, disk_space, get_current_epoch};
 use crate::simulation::Simulation;
@@ -82,6 +82,33 @@ fn rebuild_finishes_over_a_link_on_which_a_full_chunk_times_out() {
     simulation.wait_for_status("the replicas are rebuilt", 600_000, |status| {
         status.epochs[0].tolerated_failure_count == 1
     });
+}
+
+/// See `journal/repeated-appends.md`.
+#[test]
+#[should_panic(expected = "the follower has not caught up")]
+fn known_issue_follower_catches_up_over_a_link_on_which_an_append_takes_seconds() {
+    let mut scenario = create_scenario(3600, 1);
+    scenario.tuning = Tuning::default();
+    let mut simulation = disk_space::start_cluster(scenario);
+    simulation.inject_crash(FAULTY_NODE, 15_000);
+    simulation.run_for(4000);
+    for _ in 0..30 {
+        disk_space::submit_reports(&mut simulation, None, Box::new(|_| {}));
+        simulation.run_for(200);
+    }
+    simulation.network.bytes_per_ms.insert(FAULTY_NODE, 100);
+    simulation.run_for(5000);
+    simulation.inject_crash(NodeId(1), 600_000);
+    // The log has at most two copies of the 2 MB of reports, which the link carries in 40 s.
+    simulation.run_for(120_000);
+    let outcome = simulation
+        .wait_for_reply(|simulation, reply| disk_space::submit_reports(simulation, None, reply));
+    assert_eq!(
+        outcome,
+        Some(IntakeOutcome::Accepted),
+        "the follower has not caught up"
+    );
 }
 
 /// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production.
