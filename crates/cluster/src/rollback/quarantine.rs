@@ -164,7 +164,9 @@ impl RollbackDetector {
         let replica = scope.replicas.get(&group);
         // The metadata of an old copy may lack the later epochs, and then creates them again.
         if let Some(metadata) = replica.and_then(|replica| replica.metadata.as_ref()) {
-            let unix_ms = scope.context.now.unix_ms.max(self.start_ms.unwrap_or(0));
+            // `start_ms` includes the clock of a single peer, which may be far ahead.
+            let other_ms = scope.read_service_time().or(self.start_ms);
+            let unix_ms = scope.context.now.unix_ms.max(other_ms.unwrap_or(0));
             let last_epoch = metadata.settings.schedule.epoch_at(unix_ms);
             let first_number = last_epoch.0.saturating_sub(MAX_MARKED_EPOCH_COUNT);
             let later_epochs = (first_number.max(metadata.next_epoch.0)..=last_epoch.0).map(Epoch);
@@ -496,6 +498,10 @@ impl RollbackScope<'_> {
         self.state.current.rollback.risk != RollbackRisk::None
     }
 
+    fn read_service_time(&self) -> Option<u64> {
+        (self.randomness).read_service_time(self.peers, self.context.now_ms())
+    }
+
     /// Returns whether the epoch of `group` has no reports, because it has started neither by any
     /// node's clock nor by that of the randomness service.
     fn is_future_shard(&self, group: RaftGroupId) -> bool {
@@ -504,7 +510,7 @@ impl RollbackScope<'_> {
         };
         let start_ms = metadata.settings.schedule.start_ms(epoch);
         let mut peers = self.peers.addresses().keys();
-        let service_ms = (self.randomness).read_service_time(self.peers, self.context.now_ms());
+        let service_ms = self.read_service_time();
         self.context.now.unix_ms < start_ms
             && service_ms.is_some_and(|service_ms| service_ms < start_ms)
             && !self.state.current.tombstone.has_started(epoch)

@@ -881,6 +881,28 @@ fn move_beside_an_empty_disk_marks_no_epoch_that_has_not_started() {
     assert!(!simulation.is_incomplete(Epoch(1)));
 }
 
+#[test]
+fn move_beside_an_empty_disk_marks_no_epoch_of_a_wrong_peer_clock() {
+    for seed in 0..8 {
+        let mut simulation = start_simulation(Scenario {
+            seed,
+            ..create_outage_scenario(60)
+        });
+        simulation.run_for(5000);
+        simulation.get_host_mut(COLLECTOR).clock_offset_ms = 10 * MINUTE_MS as i64;
+        simulation.inject_moved_directory(RESTORED_NODE, 5000);
+        simulation.inject_empty_disk(WITNESS, 2000);
+        simulation.run_for(30_000);
+        let status = simulation.fetch_status().unwrap();
+        let cause = status.health.find_cause(CauseCode::OldDiskVoted).unwrap();
+        // The shards of epoch 1 exist, and may have reports by that clock.
+        assert!(
+            cause.epochs.iter().all(|&epoch| epoch <= Epoch(1)),
+            "seed={seed}: {cause:?}"
+        );
+    }
+}
+
 /// Node 2 returns from before the rollover while the clocks of all nodes are before it too.
 fn check_mark_with_clocks_behind(service_offset_ms: i64) {
     let mut simulation = start_without_readers(create_outage_scenario(60));
