@@ -138,6 +138,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 - [Flushes with a timeout never left a hanging server](aborted-flush-keeps-a-hanging-server.md)
 - [Without relays, the delays of one metric's reports added up](accumulating-delays.md)
+- [A byte order mark made a second client](byte-order-mark-in-a-client-id.md)
 - [A damaged IndexedDB made one client count twice](chromium-recreates-a-damaged-database.md)
 - [Client IDs that were rewritten as numbers split or merged clients](client-ids-rewritten-as-numbers.md)
 - [A backward clock step cancelled a flush](clock-step-and-flush.md)
@@ -151,6 +152,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A flush slept for up to an hour](flush-and-concurrent-record.md)
 - [A `fork` during another thread's call blocks the C client](fork-during-a-call.md)
 - [A forwarded 410 was retried without a backoff](forwarded-410-loop.md)
+- [A hanging randomness replica delays sealed reports](hanging-replica-delays-sealed-reports.md)
 - [One hanging replica cost short sessions their held reports](hanging-replica-holds-reports.md)
 - [Hedged evaluations kept a ready upload waiting](hedged-evaluations-starve-uploads.md)
 - [A held report left while its key still existed](held-report-and-live-key.md)
@@ -159,6 +161,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A measurement reached another cluster that shared the store](measurement-for-another-cluster.md)
 - [In Node, a stalled response body had no timeout](node-loses-the-timeout-of-a-body.md)
 - [A failed opt-out undid another tab's later opt-in](opt-out-after-a-later-opt-in.md)
+- [An opt-out in an outdated database was forgotten](opt-out-in-an-outdated-database.md)
 - [A page with `maxSendDelayMs` expired another page's deferred measurement](page-expires-a-deferred-measurement.md)
 - [A page without callbacks consumed another page's notifications](page-without-callbacks-consumes-notifications.md)
 - [One TypeScript page took all the sessions of another](pages-with-different-metrics.md)
@@ -204,10 +207,15 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Relays
 
+- [Relays' batches wait for a majority of the metadata group](batches-without-a-metadata-majority.md)
+- [A boot long after a forced removal marked a complete epoch](boot-after-a-forced-removal.md)
 - [A boot of two new relays marks a complete epoch](boot-of-new-relays.md)
+- [Outage IDs did not show which of two states was the later one](committed-relay-versions.md)
 - [The drain timeout deleted confirmed reports](drain-timeout-keeps-waiting.md)
 - [Relays with failing disks looked able to take uploads](failing-relay-disks.md)
+- [A forced removal looked complete before the copies existed](forced-relay-removal-and-health.md)
 - [A relay's former disk counted as synchronized](former-relay-disk.md)
+- [A snapshot ended the handover for a removed relay](handover-by-an-unchecked-disk.md)
 - [A relay without its copies answered 200](healthy-relay-without-copies.md)
 - [A disk that hung in a journal's first write blocked the close](hung-first-commit.md)
 - [A relay with a hung disk kept its files](hung-relay-disk.md)
@@ -215,6 +223,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Two ways to postpone a takeover](late-takeover.md)
 - [Two faults made one upload arrive at once](linkable-relay-bursts.md)
 - [Moving two relays at once marks a complete epoch](moving-all-relays.md)
+- [One outdated collector hid a relay's rollback](outdated-relay-versions.md)
 - [A relay that had left kept receipts after their deletion was confirmed](receipts-after-a-handover.md)
 - [Expired receipts returned after their epoch's deletion](receipts-after-a-power-loss.md)
 - [A relay on a slow link kept its files](relay-behind-its-schedule.md)
@@ -243,6 +252,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A snapshot beside an empty disk lost reports without a mark](unwitnessed-relay-disk.md)
 - [The upgrade from 0.3 counted as a boot](upgrade-counted-as-boot.md)
 - [Two gaps in the upgrade of relays of 0.2](upgrade-of-relays-of-0-2.md)
+- [Listing the epochs stopped the relays' deliveries](view-reads-delay-batches.md)
 
 ### Nodes and collectors
 
@@ -270,6 +280,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [An unverified copy marked an epoch that had not started](mark-before-the-start.md)
+- [One peer's wrong clock marked future epochs](marks-by-a-peer-clock.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
 - [A directory that moved during a rebuild marked a complete epoch](move-during-a-rebuild.md)
@@ -279,6 +290,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A bad sector was retried forever](persistent-read-errors.md)
 - [A rebuild never finished over a slow link](rebuild-over-a-slow-link.md)
 - [A rebuild needed space for two copies](rebuild-space.md)
+- [Repeated appends fill a slow link](repeated-appends.md)
 - [A report was accepted after the grace period](reports-after-the-grace-period.md)
 - [A hung deletion blocked the release of the reserve file](reserve-behind-a-deletion.md)
 - [A node deleted restored result files](restored-result-files.md)
@@ -290,14 +302,18 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Shrinking a group with two nodes down stopped the epochs](shrinking-groups.md)
 - [A node with a slow link kept its shards](slow-node-link.md)
 - [A snapshot's sender kept every file open](snapshot-descriptors.md)
+- [A spill took the space of a drain](spill-during-a-drain.md)
 - [A stale collector discarded confirmed reports](stale-collector.md)
+- [A delayed forwarded ping let an old copy pass its witness](stale-forwarded-ping.md)
 - [A node that missed the cluster's growth never voted](stale-voter.md)
 - [A failed start named no path](start-error-without-a-path.md)
+- [`node check-stop` approved an erasure beside damage that the scrub had not reached](stop-check-after-recent-damage.md)
 - [`node check-stop` approved stops that lost a majority](stop-check.md)
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
 - [A transient read error hid a result file until the next start](transient-result-errors.md)
 - [Unread responses blocked a collector, and escaped the memory limits](unread-responses.md)
 - [A volume without free inodes blocked a deletion](volume-without-inodes.md)
+- [A node on a full volume wrote no vote](vote-on-a-full-volume.md)
 - [A ping of another disk ended a snapshot's wait for its witness](witness-excluded-by-another-disk.md)
 - [An intact witness was taken for one that had lost its replica](witness-that-is-no-voter.md)
 
@@ -311,10 +327,13 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A fast clock during `recover` cost an epoch its grace period](fast-clock-during-a-recovery.md)
 - [Restored result files published one metric's rows under another](late-mark-of-a-lost-close.md)
 - [A recovery replaced the final results of a closed epoch](lost-close.md)
+- [A lost majority of release 0.3.0 was neither fenced nor noticed](lost-majority-of-an-earlier-release.md)
 - [A new metric showed the rows of one that a recovery had lost](lost-metric-index.md)
 - [Three commands waited for each other](lost-node-with-a-lost-result.md)
+- [A deletion was confirmed without a relay whose removal had been reversed](lost-readmission-of-a-leaving-relay.md)
 - [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
 - [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
+- [A recovery during an upgrade used the rules of the earlier release](recovery-during-an-upgrade.md)
 - [A deletion was confirmed without a relay that a recovery had lost](relay-unknown-after-a-recovery.md)
 - [A retired metric was active again after a recovery](retirement-lost-in-a-recovery.md)
 - [A lost majority returned and acknowledged reports](returning-majority.md)
@@ -345,6 +364,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A metric's total fell during a reveal](metric-total-during-a-reveal.md)
 - [A metric was "not collected" while relays had its reports](not-collected-in-the-grace-period.md)
 - [A trend of a number had a share of 0%](number-in-place-of-a-bucket.md)
+- [An expiry without an archive printed plain success](plain-success-of-an-unarchived-expiry.md)
 - [A private trend's 95% interval missed the true change near the threshold](private-change-near-the-threshold.md)
 - [A published value was refused as a prefix](published-prefix-is-refused.md)
 - [Quantile intervals excluded the truth without a metric's total](quantiles-without-a-total.md)
@@ -365,12 +385,14 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The checker rejected a configuration with a retired metric](checker-retired-metrics.md)
 - [`up` stopped the cluster after its terminal had closed](closed-terminal.md)
 - [Tests took an epoch's number for its index in the status](epoch-index-in-tests.md)
+- [The verdict was healthy with expired certificates](expired-certificates.md)
 - [Imports accepted files with which no client could report](import-checks.md)
 - [Servers that missed a rotation](missed-rotations.md)
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
 - [`plan`'s likely range missed the truth](plan-range.md)
 - [Two demos or benchmarks selected the same ports](ports-of-concurrent-demos.md)
 - [`status` advised giving up a slow disk that the majority needed](remedies-for-a-slow-disk.md)
+- [Removing the last collector made `node add` fail](removal-of-the-last-collector.md)
 - [`relay remove` could leave one relay](removal-of-the-last-relays.md)
 - [`relay remove` refused a relay whose removal a recovery had undone](repeated-relay-removal.md)
 - [`relay add` reused a removed relay's name](reused-relay-name.md)
