@@ -5,11 +5,13 @@ import json
 import os
 import shutil
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
+from asterism_check.harness.mock_server import MockServer, forward_request
 from asterism_check.polling import wait_until
 
 METHODS = ("GET", "HEAD", "OPTIONS", "POST")
@@ -94,6 +96,40 @@ def test_check_stop_finds_damage_since_the_last_scrub(create_scenario):
     cluster.start_nodes(2, 3)
     cluster.wait_until_replicated()
     scenario.check_promises()
+
+
+@pytest.mark.short
+def test_check_stop_replaces_a_damaged_node_state(create_scenario):
+    scenario = create_scenario()
+    scenario.start_servers()
+    scenario.cluster.wait_until_replicated()
+    path = scenario.cluster.nodes[3].data_directory / "node-state"
+    # The periodic save may coincide with one check.
+    for _ in range(3):
+        path.write_bytes(b"damaged")
+        result = check_stop(scenario.cluster, 2, "--wait=2m")
+        assert result.returncode == 0, result.stderr
+        assert path.read_bytes() != b"damaged"
+
+
+@pytest.mark.short
+def test_check_stop_does_not_wait_for_a_scrub_request_that_hangs(create_scenario):
+    scenario = create_scenario("--relays 0 --nodes 5")
+    scenario.start_servers()
+    cluster = scenario.cluster
+    cluster.wait_until_replicated(2)
+
+    def answer_request(request):
+        if request.path.startswith("/v1/nodes/5/scrubs/"):
+            time.sleep(60)
+        return forward_request(cluster.endpoints, cluster.nodes[1].get_url("operator"), request)
+
+    with MockServer(answer_request) as proxy:
+        path = cluster.directory / "cluster.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"operator_urls": [proxy.url]}))
+        result = check_stop(cluster, 2, "--wait=40s")
+    assert result.returncode == 0, result.stderr
+    assert any(request.path.startswith("/v1/nodes/5/scrubs/") for request in proxy.requests)
 
 
 def test_lost_result_file_is_named_and_stops_no_collector(create_scenario):

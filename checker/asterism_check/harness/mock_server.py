@@ -44,7 +44,7 @@ class MockServer:
                     self.end_headers()
                     self.wfile.write(response.body)
 
-            do_POST = do_GET
+            do_POST = do_PUT = do_DELETE = do_GET
 
         self._server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         self.url = f"http://127.0.0.1:{self._server.server_port}"

@@ -14,7 +14,7 @@ use asterism_cluster_api::{ClusterStatus, NodeId, StopRisk};
 use asterism_deployment::get_response_status;
 use futures::future::join_all;
 use reqwest::Method;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::operator_client::OperatorClient;
 use crate::terminal::print_line;
@@ -24,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// time is allowed after each progress of the scrubs.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 const SCRUB_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
+/// A node that hangs must not delay the next requests to the others until their scrubs expire.
+const SCRUB_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PRINTED_RISK_COUNT: usize = 10;
 
 struct StopCheck {
@@ -66,7 +68,7 @@ impl StopCheck {
         let describe_failure = || format!("cannot tell whether node {node} is safe to stop");
         loop {
             let (elapsed, max_age) = (first_time.elapsed(), self.start_time.elapsed());
-            let is_overdue = elapsed >= timeout.saturating_add(CONFIRMATION_TIMEOUT)
+            let mut is_overdue = elapsed >= timeout.saturating_add(CONFIRMATION_TIMEOUT)
                 && self.scrub_progress.1.elapsed() >= CONFIRMATION_TIMEOUT;
             match self.client.get_status().await {
                 Err(error) if elapsed >= timeout || get_response_status(&error).is_some() => {
@@ -83,6 +85,7 @@ impl StopCheck {
                         .find_node(node)
                         .and_then(|target| target.is_stop_announced);
                     let unscrubbed_nodes = status.list_unscrubbed_nodes(node, self.scrub_id);
+                    is_overdue &= !self.record_scrub_progress(&status, &unscrubbed_nodes);
                     if !risks.is_empty() {
                         ensure!(elapsed < timeout, describe_risks(node, &risks));
                         self.withdraw_stop().await;
@@ -92,7 +95,6 @@ impl StopCheck {
                             "{}: node {other} makes no progress in verifying its files",
                             describe_failure()
                         );
-                        self.record_scrub_progress(&status, &unscrubbed_nodes);
                         self.request_scrubs(&status)
                             .await
                             .with_context(describe_failure)?;
@@ -118,12 +120,15 @@ impl StopCheck {
         }
     }
 
-    fn record_scrub_progress(&mut self, status: &ClusterStatus, nodes: &BTreeSet<NodeId>) {
+    /// Returns whether `status` shows progress of the scrubs of `nodes`.
+    fn record_scrub_progress(&mut self, status: &ClusterStatus, nodes: &BTreeSet<NodeId>) -> bool {
         let scrubs = nodes.iter().filter_map(|&node| status.find_scrub(node));
         let step_count = scrubs.map(|scrub| scrub.step_count).sum();
-        if step_count != self.scrub_progress.0 {
+        let has_progress = step_count != self.scrub_progress.0;
+        if has_progress {
             self.scrub_progress = (step_count, Instant::now());
         }
+        has_progress
     }
 
     /// Starts the scrubs, or keeps them from expiring. Fails only if a request is refused.
@@ -135,11 +140,12 @@ impl StopCheck {
         let (client, scrub_id) = (&self.client, self.scrub_id);
         let request_scrub = |node| async move {
             let path = format!("/v1/nodes/{node}/scrubs/{scrub_id}");
-            (client.send_request(Method::PUT, &path, |request| request)).await
+            let response = client.send_request(Method::PUT, &path, |request| request);
+            timeout(SCRUB_REQUEST_TIMEOUT, response).await.ok()?.err()
         };
         let nodes = status.list_scrub_targets(self.node);
-        let results = join_all(nodes.into_iter().map(request_scrub)).await;
-        let refusal = results.into_iter().filter_map(Result::err).find(is_refusal);
+        let errors = join_all(nodes.into_iter().map(request_scrub)).await;
+        let refusal = errors.into_iter().flatten().find(is_refusal);
         refusal.map_or(Ok(()), Err)
     }
 

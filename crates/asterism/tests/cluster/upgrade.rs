@@ -213,6 +213,27 @@ async fn lost_majority_of_0_3_is_fenced_and_marks_the_epoch_that_it_has_served()
     }
 }
 
+/// `node check-stop` verifies only the nodes whose `scrub` the status shows.
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+#[should_panic(expected = "the status omits the scrub of the upgraded node")]
+async fn known_issue_stop_check_verifies_no_node_under_a_leader_of_0_3() {
+    let upgrade = Upgrade::initialize("9215673", "--relays 0").await;
+    let mut cluster = upgrade.cluster;
+    cluster.start_missing_processes().await;
+    let leader = cluster.get_field("/v1/status", "/metadata/leader").await;
+    let id = if leader == 1 { 2 } else { 1 };
+    cluster.terminate_process(&format!("node-{id}")).await;
+    cluster.directory.binary = upgrade.new_binary;
+    cluster.start_missing_processes().await;
+    cluster.wait_for_success("node check-stop 3").await;
+    let status = cluster.get_field("/v1/status", "").await;
+    assert!(
+        status["metadata"]["leader"] != id && status["nodes"][id - 1]["scrub"].is_object(),
+        "the status omits the scrub of the upgraded node {id} under an earlier leader: {status}"
+    );
+}
+
 /// The acknowledged clients of each path, by epoch. No two paths share a prefix.
 type Model = BTreeMap<u32, BTreeMap<String, u64>>;
 

@@ -32,11 +32,13 @@ pub(crate) struct ScrubRequests {
 }
 
 impl ScrubRequests {
-    /// See [`NodeCommand::Scrub`].
-    pub fn add_request(&mut self, id: u64, now_ms: u64) {
+    /// See [`NodeCommand::Scrub`]. Returns false for a repeat.
+    pub fn add_request(&mut self, id: u64, now_ms: u64) -> bool {
         let state = (self.requests.get(&id)).map_or(RequestState::Queued, |request| request.state);
         let expiry_ms = now_ms + NodeCommand::SCRUB_REQUEST_DURATION_S * 1000;
-        self.requests.insert(id, Request { state, expiry_ms });
+        self.requests
+            .insert(id, Request { state, expiry_ms })
+            .is_none()
     }
 
     pub fn get_status(&self) -> ScrubStatus {
@@ -48,9 +50,12 @@ impl ScrubRequests {
         }
     }
 
-    pub(super) fn handle_tick(&mut self, now_ms: u64) {
+    pub(super) fn handle_tick(&mut self, now_ms: u64, is_state_rewritten: bool) {
         (self.requests).retain(|_, request| now_ms < request.expiry_ms);
-        if self.unconfirmed_error_count == 0 && now_ms >= self.errors_reported_ms {
+        if is_state_rewritten
+            && self.unconfirmed_error_count == 0
+            && now_ms >= self.errors_reported_ms
+        {
             self.change_states(RequestState::Finished, RequestState::Complete);
         }
     }

@@ -1,5 +1,6 @@
 //! Verifies all files that a start would read in the background, so that damage is repaired while the
-//! other copies are still intact. The node state needs no scrub, because it is rewritten every 10 s.
+//! other copies are still intact. The node state needs no scrub, because it is rewritten every 10 s
+//! and for each request.
 //!
 //! A periodic pass runs one step per tick. A requested pass runs its steps without a delay.
 
@@ -16,6 +17,7 @@ use crate::job::{FileOwner, ScrubStep, ScrubTarget, Task};
 use crate::layout;
 use crate::log::SharedLog;
 use crate::replica::ReplicaSet;
+use crate::state_file::StateFile;
 use crate::time::Interval;
 
 #[derive(Default)]
@@ -35,6 +37,7 @@ impl Scrubber {
         context: &mut Context,
         replicas: &ReplicaSet,
         results: &ResultStore,
+        state: &StateFile,
         disk: &mut DiskMonitor,
     ) {
         self.damaged_logs.retain(|&id| {
@@ -45,7 +48,8 @@ impl Scrubber {
         if !self.damaged_logs.is_empty() {
             disk.record_failure(context.now_ms());
         }
-        self.requests.handle_tick(context.now_ms());
+        self.requests
+            .handle_tick(context.now_ms(), !state.is_rewrite_pending());
         if self.is_running {
             return;
         }

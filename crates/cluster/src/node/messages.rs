@@ -262,7 +262,9 @@ impl Node {
             NodeCommand::AnnounceStop(id) => self.health.announce_stop(id, self.context.now_ms()),
             NodeCommand::WithdrawStop(id) => self.health.withdraw_stop(id),
             NodeCommand::Scrub(id) => {
-                (self.scrubber.requests).add_request(id, self.context.now_ms())
+                if (self.scrubber.requests).add_request(id, self.context.now_ms()) {
+                    self.state.request_rewrite();
+                }
             }
             NodeCommand::AcceptDisk => self.rollback.accept_disk(borrow_rollback_scope!(self))?,
         }

@@ -399,8 +399,13 @@ impl Node {
             &self.disk,
         );
         if is_ready {
-            self.scrubber
-                .handle_tick(context, &self.replicas, &self.results, &mut self.disk);
+            self.scrubber.handle_tick(
+                context,
+                &self.replicas,
+                &self.results,
+                &self.state,
+                &mut self.disk,
+            );
         }
     }
 
