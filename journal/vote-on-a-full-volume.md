@@ -13,3 +13,15 @@ A volume without inodes counted as having no space, although an append needs no 
 **Test.** `shards_elect_leaders_with_the_votes_of_full_disks`. With real processes, all four original cases were readable at the first attempt, after 3 s.
 
 **Cost.** Another program can take that part, by default 16 MiB, before the close needs it.
+
+## The second election
+
+**Found by** an independent, model-run test of that fix. If the other program took the released part too, the next vote was postponed with 1.8 MiB free.
+
+**Fix.** What the reserve file holds above its remainder counts toward the margin, because a failed write of the metadata releases it. The logs then leave only 64 KiB.
+
+**Test.** `test_node_votes_in_each_election_with_less_space_than_its_margin` in the checker.
+
+**Not fixed.** A program that leaves no space at all gets the whole reserve file within about a minute, as in 0.3.0, because each failed save of the node state releases a part.
+Smaller parts would only delay that within an epoch of a day. The logs, the node state and the result files would have to be written into preallocated blocks, which was not attempted.
+`known_issue_program_that_keeps_writing_takes_the_reserve_file` shows it.

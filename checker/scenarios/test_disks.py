@@ -194,6 +194,40 @@ def test_full_disk(create_scenario):
     scenario.check_promises()
 
 
+@pytest.mark.short
+def test_node_votes_in_each_election_with_less_space_than_its_margin(create_scenario):
+    scenario = create_scenario("--relays 0 --set cluster.disk_reserve_mib=256")
+    cluster, client, values = scenario.cluster, scenario.client, generate_values()
+    node = cluster.nodes[3]
+    node.mount_tmpfs(512)
+    scenario.start_servers()
+    assert client.deliver_reports(client.seal_cohort(0, values, 50)) == 50
+    cluster.wait_until_replicated()
+    wait_until(
+        lambda: any(path.stat().st_size > 8 << 20 for path in node.list_files("reserve")),
+        "the reserve file has its base size and the space for results",
+    )
+
+    def fill_volume():
+        assert shutil.disk_usage(node.data_directory).total == 512 << 20
+        with (node.data_directory / "filler").open("ab", buffering=0) as file:
+            while shutil.disk_usage(node.data_directory).free > 768 << 10:
+                file.write(bytes(64 << 10))
+
+    def is_published():
+        export = client.read_export(node.get_url("operator"), 0)
+        return export and values in export.get_counts()
+
+    for node_id in (2, 1, 2):
+        fill_volume()
+        time.sleep(3)
+        cluster.kill_nodes(node_id)
+        time.sleep(3)
+        wait_until(is_published, f"the value is readable without node {node_id}", 60)
+        cluster.start_nodes(node_id)
+        time.sleep(5)
+
+
 def start_without_inodes(create_scenario, *node_ids):
     """Returns a scenario with sealed data in epoch 0, after which the volumes of `node_ids` are filled."""
     scenario = create_scenario(

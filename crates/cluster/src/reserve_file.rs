@@ -11,6 +11,8 @@ use crate::job::Task;
 const BASE_DIVISOR: u64 = 32;
 /// This fraction of the base size stays through a close, for the tombstone.
 const REMAINDER_DIVISOR: u64 = 8;
+/// The free space in which an ordinary save of the node state succeeds without a release.
+const MIN_MARGIN_BYTES: u64 = 64 << 10;
 
 pub(crate) struct ReserveFile {
     size_bytes: u64,
@@ -63,6 +65,14 @@ impl ReserveFile {
 
     pub fn get_remainder_bytes(&self) -> u64 {
         self.base_bytes / REMAINDER_DIVISOR
+    }
+
+    /// Returns the free space that the shards' logs must leave to the metadata and the node state. The
+    /// file's size above its remainder counts toward it, because their failed writes release that.
+    pub fn get_margin_bytes(&self) -> u64 {
+        let remainder_bytes = self.get_remainder_bytes();
+        let uncovered_bytes = (2 * remainder_bytes).saturating_sub(self.size_bytes);
+        uncovered_bytes.max(MIN_MARGIN_BYTES).min(remainder_bytes)
     }
 
     pub fn update_size(&mut self, context: &mut Context, inputs: &ReserveInputs) {

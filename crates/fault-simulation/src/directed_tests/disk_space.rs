@@ -315,6 +315,21 @@ fn known_issue_needed_follower_fills_its_disk_with_the_log_that_it_missed() {
     wait_for_close(&mut simulation);
 }
 
+#[test]
+#[should_panic(expected = "expected that the epoch closes")]
+fn known_issue_program_that_keeps_writing_takes_the_reserve_file() {
+    let mut simulation = start_cluster(create_scenario(200, 1));
+    assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
+    simulation.run_for(5000);
+    for _ in 0..150 {
+        for id in STORAGE_NODES {
+            set_free_bytes(&simulation, id, 0);
+        }
+        simulation.run_for(1000);
+    }
+    wait_for_close(&mut simulation);
+}
+
 /// A reveal stores the inner layers of a group before it frees the outer ones.
 #[test]
 #[should_panic(expected = "expected that the epoch closes")]
