@@ -14,9 +14,8 @@ and `age_by_a_clock_that_was_ahead_does_not_outlast_a_restart`.
 
 **Cost.** A few bytes per file at the end of the state file, which release 0.3.0 ignores.
 
-**The downtime.** A relay that took a file back from its peer also waited until its own window had caught up with the peer's progress. For a file of an earlier process, it now moves the window by that lead,
-so the rest is spread over the same length of time: `restart_with_a_clock_behind_continues_at_the_progress_of_the_peer`. Repeats and files that wait for sources keep their window.
-Moving the window of any file failed `peer_delivers_in_time_for_a_relay_whose_batches_all_fail`, whose files have 8 envelopes. The progress of so few is a noisy measure of time.
-
-**What remains.** If no peer has delivered a part, or the file has few envelopes, nothing has measured the downtime. So it is added to the delay, and more than 2 minutes can miss the promised 10. Following a later step forward would release the envelopes together
+**What remains.** No correct clock has measured the downtime, so it is added to the delay, and more than 2 minutes can miss the promised 10. Following a later step forward would release the envelopes together
 whenever that step is the error. See `known_issue_restart_with_a_clock_behind_adds_the_downtime_to_the_delay`.
+
+**A failed attempt.** 046b4d09 moved the window of a reloaded file by the lead of the peer's progress. An independent, model-run test of the relays showed that this leaks: a journal's `released_count`
+is the prefix that the peer has mixed, which measures no time. The last upload of a crashed relay's journal left unmixed, 62 of its 64 envelopes in one batch. The commit was reverted, since it only cured a late delivery.

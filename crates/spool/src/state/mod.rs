@@ -289,16 +289,6 @@ impl SpoolState {
                 if arbiter.find_unseen_delivery(file).is_some() {
                     file.drawn_ms = now_ms;
                 }
-                // The last owner's progress measures a downtime that a clock behind has missed.
-                let lead_ms = file.drawn_ms - now_ms;
-                if lead_ms > context.settings.get_takeover_delay_ms()
-                    && file.previous_age_ms > 0
-                    && file.released_count > 0
-                    && !file.window.is_deferred
-                    && !file.is_repeat
-                {
-                    (file.window, file.drawn_ms) = (file.window.shift_by(-lead_ms), now_ms);
-                }
                 if file.state == FileState::Open {
                     file.state = FileState::Complete;
                 }
