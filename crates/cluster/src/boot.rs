@@ -197,6 +197,13 @@ impl StoredNode {
                 logs.push(LogId::Epoch(epoch));
             }
         }
+        // A copy of a running node may have a later state than logs. It waits for its witnesses.
+        let risk = update_origin(
+            disk,
+            &mut state.rollback.origin.clone(),
+            &list_changing_files(state),
+        );
+        let is_copy = risk.max(state.rollback.risk) == RollbackRisk::Copied;
         for log_id in logs.into_iter().chain([LogId::Metadata]) {
             let directory = layout::get_log_directory(log_id, state.disk_id);
             let segment_bytes = context.tuning.get_segment_bytes(log_id);
@@ -206,15 +213,16 @@ impl StoredNode {
                 segment_bytes,
                 &mut self.recovered_logs,
             );
-            // Without its sync marker, a destroyed log looks empty. The peers would take that for a
-            // rollback of the whole disk.
+            // Without its sync marker, a damaged log looks like a torn write.
             let saved_position = state.get_own_position(log_id);
             let result = result.and_then(|log| {
                 let mut replicas = self.recovered_logs.keys();
-                if log.end_position() < saved_position
-                    && replicas.all(|(group, _)| group.log_id() != log_id)
+                let end_position = log.end_position();
+                if end_position < saved_position
+                    && (!is_copy || replicas.all(|(group, _)| group.log_id() != log_id))
                 {
-                    let reason = format!("the log is empty, expected position {saved_position}");
+                    let reason =
+                        format!("valid records end at {end_position}, expected {saved_position}");
                     return Err(StorageError::corrupt(&directory, reason));
                 }
                 Ok(log)
@@ -241,6 +249,9 @@ impl StoredNode {
         }
         self.recovered_logs
             .retain(|&(group, id), _| state.has_replica(group, id));
+        // The replicas may acknowledge recovered records that no sync marker covers.
+        let positions = self.logs.iter().map(|(&id, log)| (id, log.end_position()));
+        state.record_own_positions(positions.collect());
         Ok(())
     }
 
@@ -248,10 +259,8 @@ impl StoredNode {
     /// written yet.
     fn inspect_disk(&mut self, disk: &dyn Disk) {
         let state = &mut self.state;
-        let mut changing_files = vec![layout::NODE_STATE_FILE.into()];
+        let changing_files = list_changing_files(state);
         for (&group, record) in &state.replicas {
-            let log_directory = layout::get_log_directory(group.log_id(), state.disk_id);
-            changing_files.push(log_directory.join(SYNC_MARKER_FILE));
             let log = self.recovered_logs.get(&(group, record.id));
             let mut summary = log.map(|log| log.summarize()).unwrap_or_default();
             // The start of the replica reports an unreadable manifest.
@@ -281,6 +290,16 @@ impl StoredNode {
             tracing::warn!("the data directory is a copy; its replicas catch up before they vote");
         }
     }
+}
+
+/// Lists the files that the node rewrites in every run.
+fn list_changing_files(state: &NodeState) -> Vec<PathBuf> {
+    let groups = state.replicas.keys();
+    groups
+        .map(|group| layout::get_log_directory(group.log_id(), state.disk_id))
+        .map(|directory| directory.join(SYNC_MARKER_FILE))
+        .chain([layout::NODE_STATE_FILE.into()])
+        .collect()
 }
 
 fn read_state(

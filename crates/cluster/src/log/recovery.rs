@@ -34,6 +34,7 @@ pub(crate) fn recover_log(
     let mut segments = list_segments(disk, &directory)?;
     let mut end_position = segments.front().map_or(0, |first| first.start_position);
     let mut content = Vec::new();
+    let mut valid_bytes = 0;
     for segment in &segments {
         read_file(disk, &segment.path, &mut content)
             .map_err(|error| StorageError::read(&segment.path, 0..u64::MAX, error))?;
@@ -45,9 +46,17 @@ pub(crate) fn recover_log(
             let reason = format!("the valid records before it end at position {end_position}");
             return Err(StorageError::corrupt(&segment.path, reason));
         }
-        end_position += index_segment(segment, &content, replicas) as u64;
+        valid_bytes = index_segment(segment, &content, replicas);
+        end_position += valid_bytes as u64;
     }
-    let synced_position = read_sync_marker(disk, &directory).unwrap_or(0);
+    let synced_position = match read_sync_marker(disk, &directory) {
+        SyncMarker::Valid(position) => position,
+        SyncMarker::Damaged if content[valid_bytes..].iter().any(|&byte| byte != 0) => {
+            let reason = format!("the sync marker and the record at {end_position} are invalid");
+            return Err(StorageError::corrupt(directory, reason));
+        }
+        SyncMarker::Missing | SyncMarker::Damaged => 0,
+    };
     if end_position < synced_position {
         let reason = format!("valid records end at {end_position}, expected {synced_position}");
         return Err(StorageError::corrupt(directory, reason));
@@ -190,14 +199,21 @@ fn read_file(disk: &dyn Disk, path: &Path, content: &mut Vec<u8>) -> std::io::Re
     file.read_at(0, content)
 }
 
-/// The marker is not fsynced with each write, so a power loss may leave it missing or torn.
-fn read_sync_marker(disk: &dyn Disk, directory: &Path) -> Option<u64> {
+pub(super) enum SyncMarker {
+    Valid(u64),
+    /// Absent, unreadable, short or zeroed, as after a power loss during its creation.
+    Missing,
+    /// No torn write explains its content, because it lies within one sector.
+    Damaged,
+}
+
+pub(super) fn read_sync_marker(disk: &dyn Disk, directory: &Path) -> SyncMarker {
     let mut marker = [0; 12];
-    disk.open_file(&directory.join(SYNC_MARKER_FILE))
-        .ok()?
-        .read_at(0, &mut marker)
-        .ok()?;
-    decode_sync_marker(&marker)
+    let file = disk.open_file(&directory.join(SYNC_MARKER_FILE));
+    if file.and_then(|file| file.read_at(0, &mut marker)).is_err() || marker == [0; 12] {
+        return SyncMarker::Missing;
+    }
+    decode_sync_marker(&marker).map_or(SyncMarker::Damaged, SyncMarker::Valid)
 }
 
 /// Makes `tail`, which the segment holds at `offset`, its durable end.

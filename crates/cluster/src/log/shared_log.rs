@@ -9,10 +9,8 @@ use bytes::Bytes;
 
 use super::record::{SEGMENT_HEADER, Segment, get_padding};
 use super::writer::{Extent, LogWriter};
-use crate::time::Interval;
 
 const RETRY_DELAY_MS: u64 = 500;
-const MARKER_SYNC_INTERVAL_MS: u64 = 1000;
 /// A write that takes longer counts as a failure of the disk.
 const WRITE_TIMEOUT_MS: u64 = 10_000;
 
@@ -21,10 +19,8 @@ pub(crate) struct SharedLog {
     segment_bytes: u64,
     segments: VecDeque<Arc<Segment>>,
     end_position: u64,
+    /// Both the records and the sync marker are fsynced up to this position.
     durable_position: u64,
-    /// The position that the fsynced marker holds.
-    marked_position: u64,
-    marker_interval: Interval,
     /// The replicas release every record below this position as soon as they have applied it.
     erasure_position: u64,
     pending: VecDeque<Extent>,
@@ -40,7 +36,7 @@ pub(crate) struct LogWrite {
     writer: LogWriter,
     extents: VecDeque<Extent>,
     obsolete: VecDeque<Arc<Segment>>,
-    should_sync_marker: bool,
+    end_position: u64,
     durable_position: u64,
 }
 
@@ -62,8 +58,6 @@ impl SharedLog {
             segments,
             end_position,
             durable_position: end_position,
-            marked_position: end_position,
-            marker_interval: Interval::default(),
             erasure_position: 0,
             pending: VecDeque::new(),
             obsolete: VecDeque::new(),
@@ -216,13 +210,7 @@ impl SharedLog {
             return None;
         }
         self.append_padding();
-        let should_sync_marker = self.marked_position < self.end_position
-            && self
-                .marker_interval
-                .poll_due(now_ms, MARKER_SYNC_INTERVAL_MS);
-        if should_sync_marker {
-            self.marked_position = self.end_position;
-        } else if self.pending.is_empty() && self.obsolete.is_empty() && !self.has_failed {
+        if self.pending.is_empty() && self.obsolete.is_empty() && !self.has_failed {
             return None;
         }
         self.write_start_ms = now_ms;
@@ -230,7 +218,7 @@ impl SharedLog {
             writer: self.writer.take()?,
             extents: std::mem::take(&mut self.pending),
             obsolete: std::mem::take(&mut self.obsolete),
-            should_sync_marker,
+            end_position: self.end_position,
             durable_position: self.durable_position,
         })
     }
@@ -251,11 +239,12 @@ impl LogWrite {
     pub fn execute(&mut self, disk: &dyn Disk) -> Result<()> {
         while let Some(extent) = self.extents.front() {
             self.writer.write_extent(disk, extent)?;
-            self.durable_position = extent.end_position;
             self.extents.pop_front();
         }
-        if self.should_sync_marker {
-            self.writer.sync_marker()?;
+        // A retry truncates the remaining extents, so the marker must not cover one of them.
+        if self.durable_position < self.end_position {
+            self.writer.save_marker(disk, self.end_position)?;
+            self.durable_position = self.end_position;
         }
         // One removal per write bounds the delay of the acknowledgements that wait for it.
         if let Some(segment) = self.obsolete.front() {

@@ -244,6 +244,60 @@ fn every_flipped_bit_and_truncation_of_a_segment_is_detected() {
     }
 }
 
+/// Flips a bit in the payload of the entry at `index`, which must be in the last segment.
+fn damage_entry(log: &TestLog, index: u64) {
+    let start_position = log.shared.current_segment_position();
+    let path = record::Segment::new(Path::new(DIRECTORY), start_position).path;
+    let offset = log.entries.get_entry(index).unwrap().position() - start_position;
+    log.disk.flip_bit(&path, 8 * offset).unwrap();
+}
+
+#[test]
+fn damage_of_the_last_write_before_a_power_loss_is_detected() {
+    for seed in 0..50 {
+        let mut log = create_log(seed, 2);
+        log.append_entries(3..=3, 1);
+        log.flush_writes(0).unwrap();
+        log.disk.lose_power();
+        damage_entry(&log, 3);
+        let result = TestLog::open(&log.disk);
+        assert!(result.is_err_and(|error| error.is_corrupt()), "seed={seed}");
+    }
+}
+
+#[test]
+fn damaged_marker_is_corruption_only_beside_an_invalid_record() {
+    let log = create_log(0, 3);
+    let marker_path = Path::new(DIRECTORY).join(record::SYNC_MARKER_FILE);
+    log.disk.flip_bit(&marker_path, 48).unwrap();
+    assert_eq!(TestLog::open(&log.disk).unwrap().read_entries().len(), 3);
+    damage_entry(&log, 3);
+    assert!(TestLog::open(&log.disk).is_err_and(|error| error.is_corrupt()));
+}
+
+#[test]
+fn power_loss_at_any_step_of_a_write_or_its_retry_is_no_damage() {
+    for seed in 0..2560 {
+        let mut log = TestLog::open(&create_log(seed, 2).disk).unwrap();
+        let expected = log.read_entries();
+        log.append_entries(3..=12, 1);
+        for (now_ms, operation_count) in [(0, seed % 16), (1000, seed / 16 % 16)] {
+            log.disk.set_operation_limit(Some(operation_count));
+            _ = log.flush_writes(now_ms);
+        }
+        log.disk.lose_power();
+        let reopened = TestLog::open(&log.disk).unwrap();
+        assert!(
+            reopened.read_entries().starts_with(&expected),
+            "seed={seed}"
+        );
+        assert!(
+            reopened.shared.end_position() >= log.shared.durable_position(),
+            "seed={seed}"
+        );
+    }
+}
+
 #[test]
 fn purged_log_opens_only_with_a_checkpoint_that_covers_the_gap() {
     let mut log = create_log(0, 40);

@@ -7,6 +7,7 @@ use asterism_storage::{Disk, File, Result};
 use bytes::Bytes;
 
 use super::record::{BLOCK_BYTES, SYNC_MARKER_FILE, Segment, encode_sync_marker};
+use super::recovery::{SyncMarker, read_sync_marker};
 use crate::stored::WithPath;
 
 /// The largest single write.
@@ -67,18 +68,22 @@ impl LogWriter {
             .with_path(&segment.path)?;
         self.preallocate_blocks(&*file, extent);
         file.sync().with_path(&segment.path)?;
-        self.write_marker(disk, extent.end_position)
-            .with_path(&self.directory)?;
         self.current = Some((segment.start_position, file));
         Ok(())
     }
 
-    /// Makes the marker survive a power loss. Without this it only survives a crash.
-    pub fn sync_marker(&self) -> Result<()> {
-        self.marker
-            .as_ref()
-            .map_or(Ok(()), |marker| marker.sync())
-            .with_path(&self.directory)
+    /// Durably records that the log is fsynced up to `position`. Until then, damage of the latest
+    /// records would look like a torn write, so they must not be acknowledged.
+    pub fn save_marker(&mut self, disk: &dyn Disk, position: u64) -> Result<()> {
+        let marker = match self.marker.take() {
+            Some(marker) => marker,
+            None => self.open_marker(disk).with_path(&self.directory)?,
+        };
+        (marker.write_at(0, &encode_sync_marker(position)))
+            .and_then(|()| marker.sync())
+            .with_path(&self.directory)?;
+        self.marker = Some(marker);
+        Ok(())
     }
 
     /// Removes the oldest segment. Each removal is durable, so the rest stay contiguous.
@@ -155,15 +160,14 @@ impl LogWriter {
         file.write_at(offset, &buffer[..filled])
     }
 
-    fn write_marker(&mut self, disk: &dyn Disk, position: u64) -> std::io::Result<()> {
-        let marker = match &self.marker {
-            Some(marker) => marker,
-            None => {
-                let marker = disk.create_file(&self.directory.join(SYNC_MARKER_FILE))?;
-                disk.sync_directory(&self.directory)?;
-                self.marker.insert(marker)
-            }
+    /// Never truncates a valid marker, because a crash would then lose its position.
+    fn open_marker(&self, disk: &dyn Disk) -> std::io::Result<Arc<dyn File>> {
+        let path = self.directory.join(SYNC_MARKER_FILE);
+        let marker = match read_sync_marker(disk, &self.directory) {
+            SyncMarker::Valid(_) => disk.open_file(&path)?,
+            SyncMarker::Missing | SyncMarker::Damaged => disk.create_file(&path)?,
         };
-        marker.write_at(0, &encode_sync_marker(position))
+        disk.sync_directory(&self.directory)?;
+        Ok(marker)
     }
 }

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod commit_rate;
+mod damaged_logs;
 mod deletion;
 mod disk_space;
 mod failing_files;
