@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use asterism_storage::{Disk, Result};
 use bytes::Bytes;
@@ -11,7 +12,8 @@ use super::record::{SEGMENT_HEADER, Segment, get_padding};
 use super::writer::{Extent, LogWriter};
 
 const RETRY_DELAY_MS: u64 = 500;
-/// A write that takes longer counts as a failure of the disk.
+/// A write that takes longer counts as a failure of the disk. One that completes no fsync for this
+/// long suspends the replicas too.
 const WRITE_TIMEOUT_MS: u64 = 10_000;
 
 pub(crate) struct SharedLog {
@@ -28,6 +30,10 @@ pub(crate) struct SharedLog {
     /// `None` while a write is in progress.
     writer: Option<LogWriter>,
     write_start_ms: u64,
+    /// The flag that the writer sets after each fsync.
+    has_progress: Arc<AtomicBool>,
+    /// When the write in progress has started or last completed an fsync.
+    last_progress_ms: u64,
     has_failed: bool,
 }
 
@@ -51,8 +57,11 @@ impl SharedLog {
         segments: VecDeque<Arc<Segment>>,
         end_position: u64,
     ) -> Self {
+        let has_progress = Arc::new(AtomicBool::new(false));
         Self {
-            writer: Some(LogWriter::new(directory.clone())),
+            writer: Some(LogWriter::new(directory.clone(), has_progress.clone())),
+            has_progress,
+            last_progress_ms: 0,
             directory,
             segment_bytes,
             segments,
@@ -87,7 +96,8 @@ impl SharedLog {
 
     /// Returns false while writes fail or hang.
     pub fn is_writable(&self, now_ms: u64) -> bool {
-        !self.has_failed && !self.has_write_timed_out(now_ms)
+        !self.has_failed
+            && (self.writer.is_some() || now_ms < self.last_progress_ms + WRITE_TIMEOUT_MS)
     }
 
     /// Returns whether the write in progress has exceeded its timeout.
@@ -205,6 +215,10 @@ impl SharedLog {
 
     /// Returns the next write, if there is work and no write is in progress.
     pub fn poll_write(&mut self, now_ms: u64) -> Option<LogWrite> {
+        // Suspended replicas resume only at the end of the write.
+        if self.has_progress.swap(false, Ordering::Relaxed) && self.is_writable(now_ms) {
+            self.last_progress_ms = now_ms;
+        }
         if self.writer.is_none() || self.has_failed && now_ms < self.write_start_ms + RETRY_DELAY_MS
         {
             return None;
@@ -213,7 +227,7 @@ impl SharedLog {
         if self.pending.is_empty() && self.obsolete.is_empty() && !self.has_failed {
             return None;
         }
-        self.write_start_ms = now_ms;
+        (self.write_start_ms, self.last_progress_ms) = (now_ms, now_ms);
         Some(LogWrite {
             writer: self.writer.take()?,
             extents: std::mem::take(&mut self.pending),

@@ -203,6 +203,24 @@ fn write_is_repeated_after_failed_fsync() {
 }
 
 #[test]
+fn log_stays_writable_while_its_write_completes_fsyncs() {
+    let mut log = create_log(0, 2);
+    log.append_entries(3..=20, 1);
+    let mut write = log.shared.poll_write(1000).unwrap();
+    assert!(log.shared.poll_write(5000).is_none());
+    assert!(!log.shared.is_writable(11_000));
+
+    // The write stays in progress until `finish_write`.
+    write.execute(&log.disk).unwrap();
+    for now_ms in [9000, 18_999] {
+        assert!(log.shared.poll_write(now_ms).is_none());
+        assert!(log.shared.is_writable(now_ms), "now_ms={now_ms}");
+    }
+    assert!(log.shared.has_write_timed_out(11_000));
+    assert!(!log.shared.is_writable(19_000));
+}
+
+#[test]
 fn entries_recovered_after_failed_fsync_survive_power_loss() {
     for seed in 0..20 {
         let mut log = create_log(seed, 2);

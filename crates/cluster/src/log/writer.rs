@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use asterism_storage::{Disk, File, Result};
 use bytes::Bytes;
@@ -35,16 +36,18 @@ pub(super) struct LogWriter {
     preallocated_offset: u64,
     marker: Option<Arc<dyn File>>,
     buffer: Vec<u8>,
+    has_progress: Arc<AtomicBool>,
 }
 
 impl LogWriter {
-    pub fn new(directory: PathBuf) -> Self {
+    pub fn new(directory: PathBuf, has_progress: Arc<AtomicBool>) -> Self {
         Self {
             directory,
             current: None,
             preallocated_offset: 0,
             marker: None,
             buffer: Vec::new(),
+            has_progress,
         }
     }
 
@@ -59,6 +62,7 @@ impl LogWriter {
                 let file = self
                     .open_segment(disk, segment, offset)
                     .with_path(&segment.path)?;
+                self.report_progress();
                 file.enable_direct_io();
                 self.preallocated_offset = 0;
                 file
@@ -68,6 +72,7 @@ impl LogWriter {
             .with_path(&segment.path)?;
         self.preallocate_blocks(&*file, extent);
         file.sync().with_path(&segment.path)?;
+        self.report_progress();
         self.current = Some((segment.start_position, file));
         Ok(())
     }
@@ -82,6 +87,7 @@ impl LogWriter {
         (marker.write_at(0, &encode_sync_marker(position)))
             .and_then(|()| marker.sync())
             .with_path(&self.directory)?;
+        self.report_progress();
         self.marker = Some(marker);
         Ok(())
     }
@@ -89,8 +95,14 @@ impl LogWriter {
     /// Removes the oldest segment. Each removal is durable, so the rest stay contiguous.
     pub fn remove_segment(&self, disk: &dyn Disk, segment: &Segment) -> Result<()> {
         disk.remove_file(&segment.path).with_path(&segment.path)?;
+        self.report_progress();
         disk.sync_directory(&self.directory)
             .with_path(&self.directory)
+    }
+
+    /// Must follow each operation that may fsync, so that a slow write does not count as hanging.
+    fn report_progress(&self) {
+        self.has_progress.store(true, Ordering::Relaxed);
     }
 
     fn open_segment(
@@ -104,7 +116,11 @@ impl LogWriter {
             file.set_size(size_bytes)?;
             return Ok(file);
         }
-        disk.create_directory(&self.directory)?;
+        // This fsyncs every ancestor. A directory with a file is durable already.
+        if disk.list_directory(&self.directory)?.is_empty() {
+            disk.create_directory(&self.directory)?;
+            self.report_progress();
+        }
         let file = disk.create_file(&segment.path)?;
         disk.sync_directory(&self.directory)?;
         Ok(file)
@@ -168,6 +184,7 @@ impl LogWriter {
             SyncMarker::Missing | SyncMarker::Damaged => disk.create_file(&path)?,
         };
         disk.sync_directory(&self.directory)?;
+        self.report_progress();
         Ok(marker)
     }
 }
