@@ -207,22 +207,22 @@ impl StoredNode {
         for log_id in logs.into_iter().chain([LogId::Metadata]) {
             let directory = layout::get_log_directory(log_id, state.disk_id);
             let segment_bytes = context.tuning.get_segment_bytes(log_id);
+            let saved_position = state.get_own_position(log_id);
             let result = recover_log(
                 disk,
                 directory.clone(),
                 segment_bytes,
+                if is_copy { 0 } else { saved_position },
                 &mut self.recovered_logs,
             );
-            // Without its sync marker, a damaged log looks like a torn write.
-            let saved_position = state.get_own_position(log_id);
+            // Even in a copy, an empty log is destroyed. The peers would take that for a rollback
+            // of the whole disk.
             let result = result.and_then(|log| {
                 let mut replicas = self.recovered_logs.keys();
-                let end_position = log.end_position();
-                if end_position < saved_position
-                    && (!is_copy || replicas.all(|(group, _)| group.log_id() != log_id))
+                if log.end_position() < saved_position
+                    && replicas.all(|(group, _)| group.log_id() != log_id)
                 {
-                    let reason =
-                        format!("valid records end at {end_position}, expected {saved_position}");
+                    let reason = format!("the log is empty, expected position {saved_position}");
                     return Err(StorageError::corrupt(&directory, reason));
                 }
                 Ok(log)

@@ -24,11 +24,13 @@ const REPLACED_LOG_GAP_BYTES: u64 = 1 << 40;
 pub(crate) type RecoveredLogs = BTreeMap<(RaftGroupId, ReplicaId), RaftLog>;
 
 /// Opens the log in `directory`, and adds the entries of its replicas to `replicas`. Everything
-/// that it finds is durable when it returns.
+/// that it finds is durable when it returns. The log must reach `minimum_position`, whatever its
+/// sync marker holds.
 pub(crate) fn recover_log(
     disk: &dyn Disk,
     directory: PathBuf,
     segment_bytes: u64,
+    minimum_position: u64,
     replicas: &mut RecoveredLogs,
 ) -> Result<SharedLog> {
     let mut segments = list_segments(disk, &directory)?;
@@ -49,7 +51,7 @@ pub(crate) fn recover_log(
         valid_bytes = index_segment(segment, &content, replicas);
         end_position += valid_bytes as u64;
     }
-    let synced_position = match read_sync_marker(disk, &directory) {
+    let marked_position = match read_sync_marker(disk, &directory) {
         SyncMarker::Valid(position) => position,
         SyncMarker::Damaged if content[valid_bytes..].iter().any(|&byte| byte != 0) => {
             let reason = format!("the sync marker and the record at {end_position} are invalid");
@@ -57,6 +59,7 @@ pub(crate) fn recover_log(
         }
         SyncMarker::Missing | SyncMarker::Damaged => 0,
     };
+    let synced_position = marked_position.max(minimum_position);
     if end_position < synced_position {
         let reason = format!("valid records end at {end_position}, expected {synced_position}");
         return Err(StorageError::corrupt(directory, reason));
@@ -107,7 +110,7 @@ pub(crate) fn replace_damaged_log(
         disk.sync_directory(&damaged_directory)
     };
     replace_files().with_path(&directory)?;
-    recover_log(disk, directory, segment_bytes, &mut RecoveredLogs::new())
+    recover_log(disk, directory, segment_bytes, 0, &mut RecoveredLogs::new())
 }
 
 fn list_segments(disk: &dyn Disk, directory: &Path) -> Result<VecDeque<Arc<Segment>>> {

@@ -20,7 +20,13 @@ struct TestLog {
 impl TestLog {
     fn open(disk: &MemoryDisk) -> Result<Self> {
         let mut replicas = RecoveredLogs::new();
-        let shared = recover_log(disk, PathBuf::from(DIRECTORY), SEGMENT_BYTES, &mut replicas)?;
+        let shared = recover_log(
+            disk,
+            PathBuf::from(DIRECTORY),
+            SEGMENT_BYTES,
+            0,
+            &mut replicas,
+        )?;
         let entries = replicas
             .remove(&KEY)
             .unwrap_or_else(|| RaftLog::new(KEY.0, KEY.1));
@@ -224,7 +230,7 @@ fn log_stays_writable_while_its_write_completes_fsyncs() {
 fn entries_recovered_after_failed_fsync_survive_power_loss() {
     for seed in 0..20 {
         let mut log = create_log(seed, 2);
-        log.shared = recover_log(&log.disk, DIRECTORY.into(), u64::MAX, &mut [].into()).unwrap();
+        log.shared = recover_log(&log.disk, DIRECTORY.into(), u64::MAX, 0, &mut [].into()).unwrap();
         log.disk.set_sync_failure(true);
         log.append_entries(3..=4, 1);
         assert!(log.flush_writes(0).is_err());
