@@ -99,7 +99,7 @@ every claim of an unnamed disk stalled a real fork, whose witness has just taken
 
 After each fsync the writer puts the position into a 12-byte marker file, without fsyncing it. A log that
 ends before the marker is damaged. The marker survives a crash at once and a power loss after at most a
-second. Fsyncing it each time would double the fsyncs on the acknowledgement path.
+second. Fsyncing it each time would double the fsyncs on the acknowledgement path. That [lost reports](damaged-sync-marker.md), so it is now done.
 
 The replacement of a damaged log starts at a higher position, which at first was only in memory. After a restart before its first write, witnesses
 saw a rollback. In seed 8988 the node then blamed an earlier unwitnessed start, in which no witness found a fork, so none admitted it again. The new

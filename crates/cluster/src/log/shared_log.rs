@@ -10,8 +10,10 @@ use bytes::Bytes;
 
 use super::record::{SEGMENT_HEADER, Segment, get_padding};
 use super::writer::{Extent, LogWriter};
+use crate::time::Interval;
 
 const RETRY_DELAY_MS: u64 = 500;
+const MARKER_SYNC_INTERVAL_MS: u64 = 1000;
 /// A write that takes longer counts as a failure of the disk. One that completes no fsync for this
 /// long suspends the replicas too.
 const WRITE_TIMEOUT_MS: u64 = 10_000;
@@ -23,6 +25,9 @@ pub(crate) struct SharedLog {
     end_position: u64,
     /// Both the records and the sync marker are fsynced up to this position.
     durable_position: u64,
+    /// The end of the log at the last periodic save of the marker.
+    marked_position: u64,
+    marker_interval: Interval,
     /// The replicas release every record below this position as soon as they have applied it.
     erasure_position: u64,
     pending: VecDeque<Extent>,
@@ -42,6 +47,7 @@ pub(crate) struct LogWrite {
     writer: LogWriter,
     extents: VecDeque<Extent>,
     obsolete: VecDeque<Arc<Segment>>,
+    should_sync_marker: bool,
     end_position: u64,
     durable_position: u64,
 }
@@ -67,6 +73,8 @@ impl SharedLog {
             segments,
             end_position,
             durable_position: end_position,
+            marked_position: end_position,
+            marker_interval: Interval::default(),
             erasure_position: 0,
             pending: VecDeque::new(),
             obsolete: VecDeque::new(),
@@ -224,7 +232,13 @@ impl SharedLog {
             return None;
         }
         self.append_padding();
-        if self.pending.is_empty() && self.obsolete.is_empty() && !self.has_failed {
+        let should_sync_marker = self.marked_position < self.end_position
+            && self
+                .marker_interval
+                .poll_due(now_ms, MARKER_SYNC_INTERVAL_MS);
+        if should_sync_marker {
+            self.marked_position = self.end_position;
+        } else if self.pending.is_empty() && self.obsolete.is_empty() && !self.has_failed {
             return None;
         }
         (self.write_start_ms, self.last_progress_ms) = (now_ms, now_ms);
@@ -232,6 +246,7 @@ impl SharedLog {
             writer: self.writer.take()?,
             extents: std::mem::take(&mut self.pending),
             obsolete: std::mem::take(&mut self.obsolete),
+            should_sync_marker,
             end_position: self.end_position,
             durable_position: self.durable_position,
         })
@@ -256,7 +271,7 @@ impl LogWrite {
             self.extents.pop_front();
         }
         // A retry truncates the remaining extents, so the marker must not cover one of them.
-        if self.durable_position < self.end_position {
+        if self.should_sync_marker || self.durable_position < self.end_position {
             self.writer.save_marker(disk, self.end_position)?;
             self.durable_position = self.end_position;
         }

@@ -1,0 +1,16 @@
+# A slow log write suspended replicas that the majority needed
+
+**Found by** an independent, model-run test of the nodes.
+
+**Symptom.** With one of three nodes dead, fsyncs of 3 s on another and 100 direct reports per second, a confirmed value was unreadable for over 610 s.
+
+**Cause.** A write that starts a segment has many fsyncs, so it exceeded the timeout of 10 s although each succeeded. The replicas of that log were suspended,
+and the elections lasted until the next segment started.
+
+**Fix.** Replicas are suspended only after 10 s without a completed step of the write. Only a log's first segment fsyncs the ancestors of its directory.
+A write of over 10 s still counts as a failure of the disk. In one run of the same script, the value appeared after 105 s.
+
+**Tests.** `log_stays_writable_while_its_write_completes_fsyncs`.
+
+**Cost.** A disk that hangs in the middle of a write is suspended 10 s after its last fsync, instead of 10 s after the start of the write.
+The four fsyncs that create an epoch's log directory are one step, so fsyncs above 2.5 s can still suspend its replicas once.
