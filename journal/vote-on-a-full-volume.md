@@ -19,6 +19,7 @@ A volume without inodes counted as having no space, although an append needs no 
 **Found by** an independent, model-run test of that fix. If the other program took the released part too, the next vote was postponed with 1.8 MiB free.
 
 **Fix.** What the reserve file holds above its remainder counts toward the margin, because a failed write of the metadata releases it. The logs then leave only 64 KiB.
+Without that file, a write leaves at most 64 times its size, so a vote still fits.
 
 **Test.** `test_node_votes_in_each_election_with_less_space_than_its_margin` in the checker.
 

@@ -210,7 +210,7 @@ impl DiskMonitor {
     /// Returns whether a write of `size_bytes` to an epoch's log leaves space for the metadata and the
     /// node state. If not, the reserve file makes room for it, because an election needs such writes.
     pub fn admit_shard_write(&mut self, context: &mut Context, size_bytes: u64) -> bool {
-        let missing_bytes = (size_bytes + self.reserve_file.get_margin_bytes())
+        let missing_bytes = (size_bytes + self.reserve_file.get_margin_bytes(size_bytes))
             .saturating_sub(self.get_appendable_bytes());
         // Without a measurement of the blocks, only the write itself can tell.
         let is_measured = self.measured_bytes.is_some() && !self.spare_inodes.is_volume_exhausted();

@@ -13,6 +13,8 @@ const BASE_DIVISOR: u64 = 32;
 const REMAINDER_DIVISOR: u64 = 8;
 /// The free space in which an ordinary save of the node state succeeds without a release.
 const MIN_MARGIN_BYTES: u64 = 64 << 10;
+/// A write need not leave more than this multiple of its size, so that votes are not postponed.
+const MAX_MARGIN_FACTOR: u64 = 64;
 
 pub(crate) struct ReserveFile {
     size_bytes: u64,
@@ -67,12 +69,15 @@ impl ReserveFile {
         self.base_bytes / REMAINDER_DIVISOR
     }
 
-    /// Returns the free space that the shards' logs must leave to the metadata and the node state. The
-    /// file's size above its remainder counts toward it, because their failed writes release that.
-    pub fn get_margin_bytes(&self) -> u64 {
+    /// Returns the free space that a shard's log write of `write_bytes` must leave to the metadata and
+    /// the node state. The file's size above its remainder counts, because their failures release it.
+    pub fn get_margin_bytes(&self, write_bytes: u64) -> u64 {
         let remainder_bytes = self.get_remainder_bytes();
         let uncovered_bytes = (2 * remainder_bytes).saturating_sub(self.size_bytes);
-        uncovered_bytes.max(MIN_MARGIN_BYTES).min(remainder_bytes)
+        uncovered_bytes
+            .min(MAX_MARGIN_FACTOR * write_bytes)
+            .max(MIN_MARGIN_BYTES)
+            .min(remainder_bytes)
     }
 
     pub fn update_size(&mut self, context: &mut Context, inputs: &ReserveInputs) {
