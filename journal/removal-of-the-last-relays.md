@@ -16,5 +16,6 @@ It also found that two running relays are not enough in a ring of six or more: o
 **Cost.** Two status requests.
 
 **Limit.** Two removals at different nodes pass if both are checked before either commits. `relay readmit` reverses one.
+The test is `known_issue_concurrent_removals_at_different_nodes_leave_too_few_relays`. A fix needs `allow_single_relay` in the replicated command, and was not attempted.
 An independent, model-run test of the relays found that a relay counts as running for 10 s after it has stopped: `known_issue_removal_counts_a_relay_that_has_just_stopped`.
 No change was attempted. A shorter timeout only narrows the window, and a relay that stops just after the check has the same effect.

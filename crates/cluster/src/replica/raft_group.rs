@@ -21,7 +21,7 @@ pub(super) const ELECTION_TICKS: Range<usize> = 20..40;
 const MAX_ELECTION_BACKOFF: usize = 16;
 /// With the message size, this bounds what a follower's catch-up reads from disk at once.
 pub(super) const MAX_INFLIGHT_MESSAGE_COUNT: usize = 32;
-/// The minimum time between two appends that exceed a follower's window.
+/// The minimum time between two empty appends to a follower whose window is full.
 const RETRANSMISSION_TICKS: u32 = 10;
 
 /// One member's Raft state.
@@ -192,9 +192,26 @@ impl RaftGroup {
 impl RaftGroup {
     /// Ignores a message whose sender is not a member.
     pub fn handle_message(&mut self, message: Message) {
+        let (sender, is_probe_accepted) = (message.from, self.accepts_empty_probe(&message));
         if !self.would_split_vote(&message) {
             let _ = self.node.step(message);
         }
+        if is_probe_accepted && let Some(progress) = self.node.raft.mut_prs().get_mut(sender) {
+            progress.become_replicate();
+            self.node.raft.send_append(sender);
+        }
+    }
+
+    /// raft-rs ends a probe only if its response raises the matched index.
+    fn accepts_empty_probe(&self, message: &Message) -> bool {
+        message.msg_type == MessageType::MsgAppendResponse
+            && !message.reject
+            && message.term == self.term()
+            && self.is_leader()
+            && (self.node.raft.prs().get(message.from)).is_some_and(|progress| {
+                progress.state == ProgressState::Probe
+                    && (progress.matched, progress.next_idx - 1) == (message.index, message.index)
+            })
     }
 
     /// raft-rs lets two members that time out together grant each other's pre-vote. Each then votes
@@ -209,20 +226,25 @@ impl RaftGroup {
     }
 
     /// raft-rs answers each heartbeat response with an append, even if the follower's window is full.
-    /// Every read causes a heartbeat, so those appends can saturate the link with duplicates.
+    /// Those appends can saturate the link with duplicates, so such a follower gets an empty one. Its
+    /// response shows whether an earlier append was lost.
     pub fn handle_heartbeat_response(&mut self, message: Message) {
         let follower = message.from;
-        let timers = &mut self.retransmission_ticks;
+        let probe = (self.is_leader() && message.term == self.term())
+            .then(|| self.create_empty_probe(follower));
         let mut saved_state = None;
-        if let Some(progress) = self.node.raft.mut_prs().get_mut(follower)
-            && progress.is_paused()
+        if let Some(probe) = probe.flatten()
+            && let Some(progress) = self.node.raft.mut_prs().get_mut(follower)
         {
-            if timers.contains_key(&follower) {
-                // In the snapshot state, the response counts for reads and liveness only.
-                saved_state = Some((progress.state, progress.paused));
-                progress.state = ProgressState::Snapshot;
-            }
-            timers.entry(follower).or_insert(RETRANSMISSION_TICKS);
+            // In the snapshot state, the response counts for reads and liveness only.
+            saved_state = Some((progress.state, progress.paused));
+            progress.state = ProgressState::Snapshot;
+            self.retransmission_ticks
+                .entry(follower)
+                .or_insert_with(|| {
+                    self.node.raft.msgs.push(probe);
+                    RETRANSMISSION_TICKS
+                });
         }
         self.handle_message(message);
         if let Some(saved_state) = saved_state
@@ -230,6 +252,25 @@ impl RaftGroup {
         {
             (progress.state, progress.paused) = saved_state;
         }
+    }
+
+    /// Returns `None` if `follower` may get entries, or needs a snapshot.
+    fn create_empty_probe(&self, follower: u64) -> Option<Message> {
+        let progress = (self.node.raft.prs().get(follower))
+            .filter(|progress| progress.is_paused() && progress.state != ProgressState::Snapshot)?;
+        let index = progress.next_idx - 1;
+        let log = &self.node.raft.raft_log;
+        let is_in_log = (log.first_index() - 1..=log.last_index()).contains(&index);
+        Some(Message {
+            msg_type: MessageType::MsgAppend,
+            from: self.node.raft.id,
+            to: follower,
+            term: self.term(),
+            index,
+            log_term: is_in_log.then(|| log.term(index))?.ok()?,
+            commit: self.commit_index(),
+            ..Message::default()
+        })
     }
 
     pub fn report_unreachable(&mut self, member: ReplicaId) {

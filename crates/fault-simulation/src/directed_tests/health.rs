@@ -33,7 +33,7 @@ impl Simulation {
         self.hosts[&id].process.as_ref().unwrap().id
     }
 
-    fn fetch_status_from(&mut self, id: NodeId) -> Result<ClusterStatus, Health> {
+    pub(super) fn fetch_status_from(&mut self, id: NodeId) -> Result<ClusterStatus, Health> {
         let process = self.get_process_id(id);
         let reply = self.wait_for_reply(|simulation, reply| {
             simulation.schedule_input(process, 0, Event::FetchStatus(reply))

@@ -86,8 +86,7 @@ fn rebuild_finishes_over_a_link_on_which_a_full_chunk_times_out() {
 
 /// See `journal/repeated-appends.md`.
 #[test]
-#[should_panic(expected = "the follower has not caught up")]
-fn known_issue_follower_catches_up_over_a_link_on_which_an_append_takes_seconds() {
+fn follower_catches_up_over_a_link_on_which_an_append_takes_seconds() {
     let mut scenario = create_scenario(3600, 1);
     scenario.tuning = Tuning::default();
     let mut simulation = disk_space::start_cluster(scenario);

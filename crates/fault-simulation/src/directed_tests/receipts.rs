@@ -1484,3 +1484,26 @@ fn restart_with_a_clock_behind_continues_the_delay() {
         restart_relays_with_clock_offset(offset_ms);
     }
 }
+
+/// Takes the two steps of the admin API for each removal. See `journal/removal-of-the-last-relays.md`.
+#[test]
+#[should_panic(expected = "the removals leave fewer than two relays")]
+fn known_issue_concurrent_removals_at_different_nodes_leave_too_few_relays() {
+    let mut simulation = start_fleet(60, 5, FLEET);
+    let names = [RELAYS[0], RELAYS[1]].map(|id| id.to_string());
+    for (node, name) in (1..).map(NodeId).zip(&names) {
+        let status = simulation.fetch_status_from(node).unwrap();
+        status.check_relay_removal(name).unwrap();
+    }
+    for name in names {
+        let is_forced = false;
+        simulation.execute_command(AdminCommand::RemoveRelay { name, is_forced }, |_| {});
+    }
+    simulation.run_for(5000);
+    let mut relays = simulation.fetch_status().unwrap().relays;
+    relays.retain(|relay| relay.role == asterism_cluster_api::RelayRole::Member);
+    assert!(
+        relays.len() >= 2,
+        "the removals leave fewer than two relays"
+    );
+}

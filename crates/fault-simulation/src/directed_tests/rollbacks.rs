@@ -705,9 +705,23 @@ fn start_without_fifth_node(replication_factor: u8, downtime_ms: u64) -> Simulat
 
 fn wait_for_shard_leaders(simulation: &mut Simulation) {
     simulation.run_for(RESTART_TIMEOUT_MS);
-    simulation.wait_for_status("each shard has a leader", RESTART_TIMEOUT_MS, |status| {
-        (status.epochs[0].shards.iter()).all(|shard| shard.leader.is_some())
-    });
+    // A request to a paused node would take longer than `RESTART_TIMEOUT_MS`.
+    let running_nodes: Vec<_> = (simulation.hosts.iter())
+        .filter(|(_, host)| host.process.is_some() && host.paused_until_ms <= simulation.now_ms)
+        .map(|(&id, _)| id)
+        .collect();
+    assert!(running_nodes.len() >= 3, "no majority runs");
+    simulation.run_until(
+        "each shard has a leader",
+        RESTART_TIMEOUT_MS,
+        |simulation| {
+            running_nodes.iter().all(|&id| {
+                simulation.fetch_status_from(id).is_ok_and(|status| {
+                    (status.epochs[0].shards.iter()).all(|shard| shard.leader.is_some())
+                })
+            })
+        },
+    );
 }
 
 /// See `journal/growth-without-a-node.md`.
