@@ -13,5 +13,9 @@ By the code, the marks that need it were missing too, such as those of epochs th
 
 **Cost.** One more field in the survey, which is not sent to earlier releases.
 
-**Limit.** A survivor of an earlier release cannot store the lost history, so its rules apply. The operator upgrades the survivors before `recover`.
+**Mixed releases.** A node of an earlier release cannot store the lost history. A test of this fix found that such a node with an empty disk silently brought back the old rules.
+So the recovery of the metadata group is now refused, with the nodes to upgrade. The command reads `/metrics` to select an upgraded node, because an earlier one would not refuse.
+The test is `recovery_is_refused_while_empty_nodes_run_0_3_beside_an_upgraded_survivor`. The cost is that the outage lasts until those nodes are upgraded.
+
+**Limit.** A request that reaches only nodes of an earlier release follows the rules of that release.
 An independent, model-run test showed that this includes nodes with empty disks. `recover` does not refuse such a mix: a node of the earlier release may be the one that runs the command.

@@ -78,6 +78,17 @@ impl OperatorClient {
         Ok(!self.query_nodes(fetch_list, is_stale).await?.is_stale)
     }
 
+    /// Sends the next request to a node that runs the release of this binary, if one answers.
+    pub async fn prefer_upgraded_node(&self) -> Result<()> {
+        const BUILD_INFO: &str = concat!("build_info{version=\"", env!("CARGO_PKG_VERSION"), "\"");
+        let fetch_metrics = || async {
+            let response = self.send_request(Method::GET, "/metrics", |request| request);
+            Ok(response.await?.text().await?)
+        };
+        let is_outdated = |metrics: &String| !metrics.contains(BUILD_INFO);
+        self.query_nodes(fetch_metrics, is_outdated).await.map(drop)
+    }
+
     /// Like [`Self::get_json`], with the failover of [`Self::retry_stale_response`].
     pub async fn get_confirmed_json<T: DeserializeOwned>(
         &self,

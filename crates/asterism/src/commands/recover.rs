@@ -36,6 +36,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "a recovery permanently gives up every report that only the erased, damaged and lost disks held; if none of them can be restored, add --yes"
     );
     let client = OperatorClient::load(&arguments.cluster.directory)?;
+    // A node of an earlier release would recover by its own rules, although others are upgraded.
+    client.prefer_upgraded_node().await?;
     let request = serde_json::json!({ "lost_nodes": arguments.lost_nodes });
     client
         .send_json(Method::POST, "/v1/recover", &request)

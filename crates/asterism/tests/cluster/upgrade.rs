@@ -153,6 +153,43 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_from_0_3_across_close
         .await;
 }
 
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn recovery_is_refused_while_empty_nodes_run_0_3_beside_an_upgraded_survivor() {
+    const EMPTY_NAMES: [&str; 2] = ["node-1", "node-2"];
+    let upgrade = Upgrade::initialize("9215673", "--relays 0").await;
+    let mut cluster = upgrade.cluster;
+    cluster.start_missing_processes().await;
+    cluster.terminate_process("node-3").await;
+    cluster.directory.binary = upgrade.new_binary.clone();
+    cluster.start_missing_processes().await;
+    let refusal = "an earlier release runs on node 1, node 2";
+    for (binary, is_upgraded) in [
+        (&upgrade.released_binary, false),
+        (&upgrade.new_binary, true),
+    ] {
+        cluster.kill_processes(&EMPTY_NAMES).await;
+        cluster.directory.binary = binary.clone();
+        for name in EMPTY_NAMES {
+            fs::remove_dir_all(cluster.directory.get_path(name).join("data")).unwrap();
+            cluster.start_process(name);
+        }
+        cluster.directory.binary = upgrade.new_binary.clone();
+        // The command fails for another reason until every node has started.
+        let run_recovery = async || {
+            let output = cluster
+                .directory
+                .build_command("recover --yes")
+                .output()
+                .await;
+            let output = output.unwrap();
+            let is_refused = String::from_utf8_lossy(&output.stderr).contains(refusal);
+            (is_refused || output.status.success()).then_some(output.status.success())
+        };
+        wait_until_equal("the success of `recover`", run_recovery, Some(is_upgraded)).await;
+    }
+}
+
 const LOST_NAMES: [&str; 2] = ["node-2", "node-3"];
 
 /// Returns a cluster whose upgraded node 1 has recovered from the loss of two nodes of release 0.3.

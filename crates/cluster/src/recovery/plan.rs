@@ -7,6 +7,7 @@ use std::sync::Arc;
 use asterism_cluster_api::{AdminCommand, EpochState, NodeId};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardAudit, ShardId};
+use asterism_storage::FormatVersion;
 
 use super::{Generation, NodeSurvey, Promotion, ReplicaSurvey};
 use crate::ids::RaftGroupId;
@@ -67,6 +68,12 @@ pub(crate) enum RecoveryError {
          copy; start that node, or if it will never return, run `asterism node accept-disk {0} --yes`"
     )]
     WitnessMissing(NodeId),
+    #[error(
+        "an earlier release runs on {}, and cannot record what the cluster has lost; upgrade each, \
+         even if its disk is empty, and repeat the command",
+        format_nodes(.0)
+    )]
+    NodesOutdated(BTreeSet<NodeId>),
     #[error("no node has a replica of the metadata group, so a new cluster must be created")]
     NoMetadata,
     #[error("the metadata group has lost its majority; run `asterism recover`")]
@@ -303,6 +310,18 @@ impl Surveys {
         Err(RecoveryError::NodesDown(down_nodes))
     }
 
+    /// Fails if a surveyed member of `metadata` cannot store the lost history.
+    fn check_versions(&self, metadata: &Metadata) -> Result<(), RecoveryError> {
+        let is_outdated = |node: &NodeId| {
+            (self.0.get(node)).is_some_and(|survey| survey.version < Some(FormatVersion::CURRENT))
+        };
+        let nodes = BTreeSet::from_iter(metadata.members.keys().copied().filter(is_outdated));
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        Err(RecoveryError::NodesOutdated(nodes))
+    }
+
     /// Returns the promotion of `survivor`, whose whole log yields `inspected`.
     pub fn plan_metadata_promotion(
         &self,
@@ -324,6 +343,7 @@ impl Surveys {
             .unwrap_or(inspected);
         check_lost_nodes(base, scope)?;
         self.check_members(scope, base.members.keys())?;
+        self.check_versions(base)?;
         let versions = self.0.values().map(|node| node.stored_members.0);
         let highest_counter = versions.fold(base.version.max(survivor.last_entry.0), u64::max);
         let generation = Generation::from_counter(highest_counter).get_next();
@@ -407,6 +427,10 @@ fn check_lost_nodes(metadata: &Metadata, scope: &Scope) -> Result<(), RecoveryEr
     let mut nodes = scope.lost_nodes.iter();
     let unknown = nodes.find(|&&node| node.0 == 0 || node >= metadata.next_node_id);
     unknown.map_or(Ok(()), |&node| Err(RecoveryError::UnknownNode(node)))
+}
+
+fn format_nodes(nodes: &BTreeSet<NodeId>) -> String {
+    Vec::from_iter(nodes.iter().map(|node| format!("node {node}"))).join(", ")
 }
 
 fn format_lost_nodes(nodes: &BTreeSet<NodeId>) -> String {
