@@ -10,7 +10,7 @@ use asterism_protocol::Epoch;
 use asterism_storage::FormatVersion;
 
 use super::RollbackScope;
-use crate::ids::LogId;
+use crate::ids::{LogId, RaftGroupId};
 use crate::message::Ping;
 use crate::metadata::Metadata;
 use crate::recovery::Generation;
@@ -59,11 +59,13 @@ impl RollbackScope<'_> {
             if version < FormatVersion::V4 {
                 let known_epochs = metadata.epochs.keys().copied();
                 epochs.extend(known_epochs.filter(|&epoch| ping.tombstone.has_started(epoch)));
-                epochs.extend(
-                    ping.led_groups
-                        .iter()
-                        .filter_map(|(group, _)| group.epoch()),
-                );
+                let mut lost_peers = Vec::from_iter((1..metadata.next_node_id.0).map(NodeId));
+                lost_peers.retain(|&node| node != sender && metadata.is_lost_node(node));
+                epochs.extend(list_led_epochs(
+                    &ping.led_groups,
+                    &ping.unreachable_peers,
+                    &lost_peers,
+                ));
             }
             let epochs = epochs.range(..=sync.current_epoch()).copied().collect();
             self.record_unmarked_epochs(&metadata, sender, epochs);
@@ -86,5 +88,40 @@ impl RollbackScope<'_> {
             found_forks.entry(node).or_default().extend(epochs);
             self.state.request_save();
         }
+    }
+}
+
+/// Returns the epochs of a lost node's `led_groups`, unless it hears none of `lost_peers`. A node
+/// that resumes from a pause still leads until its election timeout, but commits nothing alone.
+fn list_led_epochs(
+    led_groups: &[(RaftGroupId, u64)],
+    unreachable_peers: &[NodeId],
+    lost_peers: &[NodeId],
+) -> Vec<Epoch> {
+    if lost_peers
+        .iter()
+        .all(|node| unreachable_peers.contains(node))
+    {
+        return Vec::new();
+    }
+    Vec::from_iter(led_groups.iter().filter_map(|(group, _)| group.epoch()))
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_shard::ShardId;
+
+    use super::*;
+
+    const LED_GROUPS: [(RaftGroupId, u64); 1] = [(RaftGroupId::Shard(Epoch(1), ShardId(0)), 2)];
+
+    #[test]
+    fn lost_leader_marks_its_epoch_only_if_it_hears_another_lost_node() {
+        let lost_peers = [2, 3].map(NodeId);
+        assert_eq!(list_led_epochs(&LED_GROUPS, &lost_peers, &lost_peers), []);
+        assert_eq!(
+            list_led_epochs(&LED_GROUPS, &lost_peers[..1], &lost_peers),
+            [Epoch(1)]
+        );
     }
 }
