@@ -20,3 +20,7 @@ A rollback that has lost no secret also suspends reporting until the next epoch.
 Chromium never settles a Cache API call that is in progress then, nor any later one of that page. The store now waits at most 2 s for a write of the marker, and repeats a read every 2 s.
 After 10 s it continues as without the Cache API, so it detects no rollback. With the timeouts alone, each later `record` took 2 s, so the store does not wait again until a call settles.
 The tests are "Cache API calls that never settle block no record" and "only the first record waits for a Cache API that hangs".
+
+**A regression of the timeout,** found by another such test: a read of 13 s beside a deleted database counted as "no marker", and the profile got a second secret.
+A page's first read now rejects after 30 s instead. A later one that has seen the cache returns the previous marker. The tests are in `generation-marker.test.ts`.
+The cost: a page whose site data is cleared during its first read gets `store` errors until it is reloaded.

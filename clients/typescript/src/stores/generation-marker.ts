@@ -9,20 +9,36 @@ const HEADER_NAME = "generation";
 /** If the site's data is cleared during a call, Chromium settles no more calls of that page. */
 const CALL_TIMEOUT_MS = 2000;
 const READ_ATTEMPT_COUNT = 5;
+const FIRST_READ_ATTEMPT_COUNT = 15;
 
 /** Until any call settles, nothing waits again for an operation that has timed out. */
 const hasTimedOut = { read: false, write: false };
 
-/** Returns `undefined` if there is no marker, or if the Cache API hangs. */
+/** By cache name, once a read has finished. */
+const latestReads = new Map<string, number | undefined>();
+/** The caches whose existence the latest read has confirmed, even if it has timed out afterwards. */
+const existingNames = new Set<string>();
+
+/**
+ * Returns `undefined` if there is no marker, or if the Cache API has stopped answering since an earlier
+ * read. The first read rejects instead, because only the marker shows damage from before this page.
+ */
 export async function readMarker(cacheName: string): Promise<number | undefined> {
+  const laterAttemptCount = hasTimedOut.read ? 0 : READ_ATTEMPT_COUNT;
+  const attemptCount = latestReads.has(cacheName) ? laterAttemptCount : FIRST_READ_ATTEMPT_COUNT;
+  if (attemptCount > 0) existingNames.delete(cacheName);
   const attempts: Promise<{ generation?: number }>[] = [];
-  while (!hasTimedOut.read && attempts.length < READ_ATTEMPT_COUNT) {
+  while (attempts.length < attemptCount) {
     attempts.push(readEntry(cacheName).then((generation) => ({ generation })));
     const result = await applyTimeout(Promise.race(attempts));
-    if (result) return result.generation;
+    if (!result) continue;
+    latestReads.set(cacheName, result.generation);
+    return result.generation;
   }
+  if (!latestReads.has(cacheName))
+    throw new Error(`the Cache API did not answer within ${attemptCount * CALL_TIMEOUT_MS} ms`);
   hasTimedOut.read = true;
-  return undefined;
+  return existingNames.has(cacheName) ? (latestReads.get(cacheName) ?? 0) : undefined;
 }
 
 /** After a timeout, the write continues in the background. */
@@ -47,6 +63,7 @@ async function readEntry(cacheName: string): Promise<number | undefined> {
   } catch {
     return undefined;
   }
+  existingNames.add(cacheName);
   const entry = await caches.match(ENTRY_URL, { cacheName }).catch(() => undefined);
   return Number(entry?.headers.get(HEADER_NAME)) || 0;
 }

@@ -44,7 +44,11 @@ export class IndexedDbStore implements StateStore {
     { hasReloadedMarker = false, attemptCount = 1 } = {},
   ): Promise<string | undefined> {
     // Read before the transaction, so that another tab's later write is not taken for a loss.
-    const markedGeneration = await (this.markedGeneration ??= readMarker(this.markerName));
+    this.markedGeneration ??= readMarker(this.markerName).catch((error: unknown) => {
+      this.markedGeneration = undefined;
+      throw error;
+    });
+    const markedGeneration = await this.markedGeneration;
     const opening = indexedDB.open(this.databaseName, DATABASE_VERSION);
     opening.onupgradeneeded = (event: IDBVersionChangeEvent & { dataLoss?: string }) => {
       const objectStore = opening.result.createObjectStore(OBJECT_STORE_NAME);
