@@ -11,3 +11,5 @@
 **Test.** `client_id_with_a_byte_order_mark_is_refused`.
 
 **Cost.** Such a file must be corrected.
+
+**A gap,** found by another such test: if an attribute was the first column, the mark became a part of its value. That is refused too (`first_value_with_a_byte_order_mark_is_refused`).

@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use asterism_protocol::{MAX_ATTRIBUTE_COUNT, Metric};
 use csv::StringRecord;
 
@@ -96,22 +96,25 @@ impl MeasurementFile {
         self,
         visit_row: impl FnMut(Option<&str>, &[&str]) -> Result<()>,
     ) -> Result<()> {
-        self.read_rows_with_handler(Err, visit_row)
+        self.read_rows_with_handler(|result| result, |_| Ok(()), visit_row)
     }
 
-    /// Like [`Self::read_rows`], but passes the first error of a rewritten client ID to `handle_id_error`.
+    /// Like [`Self::read_rows`], but passes the result of each plausibility check to `handle_check`.
+    /// `check_id` is one more such check.
     pub fn read_rows_with_handler(
         mut self,
-        mut handle_id_error: impl FnMut(anyhow::Error) -> Result<()>,
+        mut handle_check: impl FnMut(Result<()>) -> Result<()>,
+        mut check_id: impl FnMut(&str) -> Result<()>,
         mut visit_row: impl FnMut(Option<&str>, &[&str]) -> Result<()>,
     ) -> Result<()> {
         let spinner = create_spinner("{human_pos} rows read");
         let mut has_warned = false;
+        let mut is_plausible = true;
         let mut row_count = 0;
         // The index and location of the first row that has the form of a summary row.
         let mut summary_row = None;
         let mut id_forms = ClientIdForms::default();
-        let mut numeric_ids = Some(NumericIds::default());
+        let mut numeric_ids = NumericIds::default();
         let mut period_uses = vec![PeriodUse::default(); self.numeric_indexes.len()];
         while self.csv.advance_record()? {
             let (csv, record) = (&self.csv, self.csv.record());
@@ -122,23 +125,23 @@ impl MeasurementFile {
             let values: Vec<_> = (self.attribute_indexes.iter())
                 .map(|&index| &record[index])
                 .collect();
-            (client_id.map_or(Ok(()), validate_client_id))
-                .and_then(|()| visit_row(client_id, &values))
-                .with_context(|| csv.format_location())?;
-            if let Some(client_id) = client_id {
-                let check_id = |ids: &mut NumericIds| {
-                    ensure!(
-                        !client_id.starts_with('\u{feff}'),
-                        "client_id starts with a byte order mark, as after concatenating files; remove it"
-                    );
-                    ids.check_id(client_id)
+            // Each error's location costs a second read of the file.
+            if is_plausible {
+                let check_client_id = |client_id| {
+                    validate_client_id(client_id)?;
+                    check_id(client_id)?;
+                    numeric_ids.check_id(client_id)
                 };
-                if let Some(Err(error)) = numeric_ids.as_mut().map(check_id) {
-                    numeric_ids = None;
-                    handle_id_error(error.context(csv.format_location()))?;
-                }
-                id_forms.check_row(client_id, &values, csv)?;
+                let result = (self.check_byte_order_mark())
+                    .and_then(|()| client_id.map_or(Ok(()), check_client_id))
+                    .with_context(|| csv.format_location())
+                    .and_then(|()| {
+                        client_id.map_or(Ok(()), |id| id_forms.check_row(id, &values, csv))
+                    });
+                is_plausible = result.is_ok();
+                handle_check(result)?;
             }
+            visit_row(client_id, &values).with_context(|| csv.format_location())?;
             if summary_row.is_none() && has_summary_form(record) {
                 summary_row = Some((row_count, csv.format_location()));
             }
@@ -159,20 +162,37 @@ impl MeasurementFile {
         }
         // Spreadsheets avoid the comma as a delimiter in the locales where a period groups thousands.
         if self.csv.delimiter() != b',' {
-            period_uses
-                .iter()
-                .try_for_each(PeriodUse::check_unambiguous)?;
+            handle_check(
+                period_uses
+                    .iter()
+                    .try_for_each(PeriodUse::check_unambiguous),
+            )?;
         }
         // Outside the client_id column a label can be a real value, as it is in any earlier row.
         if let Some((_, location)) = summary_row.filter(|&(index, _)| index + 1 == row_count) {
-            bail!("{location}: delete this summary row, or move it up if it is a report");
+            handle_check(Err(anyhow!(
+                "{location}: delete this summary row, or move it up if it is a report"
+            )))?;
         }
-        id_forms.check_outer_rows()?;
+        handle_check(id_forms.check_outer_rows())?;
         ensure!(
             row_count > 0,
             "{} has no row below its header",
             self.csv.path().display()
         );
+        Ok(())
+    }
+
+    /// Checks the client ID of the current record, and its first field if that is an attribute.
+    fn check_byte_order_mark(&self) -> Result<()> {
+        let first_index = self.attribute_indexes.contains(&0).then_some(0);
+        for index in self.client_index.into_iter().chain(first_index) {
+            ensure!(
+                !(self.csv.record()[index].trim_start()).starts_with('\u{feff}'),
+                "{} starts with a byte order mark, as after concatenating files; remove it",
+                self.csv.columns()[index]
+            );
+        }
         Ok(())
     }
 }
@@ -391,6 +411,13 @@ mod tests {
                 format!("{error:#}").contains("line 3: client_id starts with a byte order mark")
             );
         }
+    }
+
+    #[test]
+    fn first_value_with_a_byte_order_mark_is_refused() {
+        let error =
+            count_rows("{ name = 'tabs' }", "tabs,client_id\n5,1\n\u{feff}5,2\n").unwrap_err();
+        assert!(format!("{error:#}").contains("line 3: tabs starts with a byte order mark"));
     }
 
     fn count_rows_of_ids(client_ids: &[&str]) -> Result<usize> {

@@ -191,6 +191,13 @@ async fn submit_resumes_an_import_of_release_0_3_with_two_notations_of_an_id() {
     directory.assert_failure(command, "line 4: client_id").await;
 }
 
+#[tokio::test]
+async fn submit_resumes_an_import_of_release_0_3_with_an_id_that_resembles_a_subtotal() {
+    let cluster = assert_import_resumes("1 kiosk").await;
+    let (directory, command) = (&cluster.directory, "submit --metric answer rows.csv");
+    directory.assert_failure(command, "line 4: client_id").await;
+}
+
 async fn assert_import_resumes(last_id: &str) -> TestCluster {
     let cluster = start_cluster().await;
     let (file, document) = (cluster.load_file(), cluster.get_collector_config().await);

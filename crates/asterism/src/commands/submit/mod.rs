@@ -74,10 +74,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let epoch = client.get_status().await?.current_epoch;
     let mut notations = IdNotations::load(directory, &metric, epoch)?;
     // A report cannot be withdrawn, so the whole file is validated before the first is sent.
-    let (mut rows, mut id_error) =
+    let (mut rows, mut check_error) =
         Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
     if (arguments.dry_run || !has_store_or_marker(directory)?)
-        && let Some(error) = id_error.take()
+        && let Some(error) = check_error.take()
     {
         return Err(error);
     }
@@ -102,7 +102,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .filter(|rows| begin_import(rows) > 0)
         .unwrap_or(rows);
     let mut sent_count = begin_import(&rows);
-    match id_error {
+    match check_error {
         Some(error) if sent_count == 0 => return Err(error),
         // Releases up to 0.3.0 accepted the file. A corrected one would repeat the rows that are sent.
         Some(error) => eprintln!("warning: the interrupted import resumes despite: {error:#}"),

@@ -1,5 +1,6 @@
 //! The measurements in the CSV file of `submit`.
 
+use std::cell::OnceCell;
 use std::collections::HashSet;
 use std::path::Path;
 
@@ -20,7 +21,7 @@ pub struct Rows {
 }
 
 impl Rows {
-    /// Also returns the error of the first client ID that was rewritten as a number.
+    /// Also returns the first error of a plausibility check, which must not block a resumption.
     pub fn read_file(
         path: &Path,
         delimiter: Option<u8>,
@@ -30,25 +31,30 @@ impl Rows {
         let file = MeasurementFile::open_for_metric(path, metric, delimiter)?;
         file.require_client_ids()?;
         let mut fields = StringRecord::new();
-        let mut id_error = None;
-        let defer_error = |error| {
-            id_error = Some(error);
+        let first_error = OnceCell::new();
+        let defer_error = |result: Result<()>| {
+            if let Err(error) = result {
+                first_error.get_or_init(|| error);
+            }
             Ok(())
         };
-        file.read_rows_with_handler(defer_error, |client_id, values| {
+        let check_id = |client_id: &str| notations.check_id(client_id);
+        let result = file.read_rows_with_handler(defer_error, check_id, |client_id, values| {
             metric.encode_values(values)?;
             let client_id = client_id.expect("the file has a client_id column");
-            notations.check_id(client_id)?;
             fields.push_field(client_id);
             fields.extend(values);
             Ok(())
-        })?;
+        });
+        if let Err(error) = result {
+            return Err(first_error.into_inner().unwrap_or(error));
+        }
         let rows = Self {
             fields,
             column_count: 1 + metric.attributes().len(),
             omitted_count: 0,
         };
-        Ok((rows, id_error))
+        Ok((rows, first_error.into_inner()))
     }
 
     /// Keeps only each client's first row if `metric` takes one value per client. Returns the
