@@ -25,5 +25,8 @@ Across runs only `.0` is recognized, so `007` in one file and `7` in another are
 | One file could have `1000.0` and `1000,0` | The separator is part of the notation. `1,000` and `7.000` are ambiguous, and remain exact text. | `client_ids_that_were_rewritten_as_numbers_are_refused` |
 | An interrupted import of 0.3.0 with `7` and `007` was refused, and the corrected file repeated every row | Such an import resumes with a warning, and still counts `7` and `007` as two clients | `submit_resumes_an_import_of_release_0_3_with_two_notations_of_an_id` |
 | `submit --erase` left the files of notations | It deletes them | `submit_erases_the_notations_of_client_ids` |
+| The checks for summary rows and across runs also refused an interrupted import of 0.3.0 | Every plausibility check of the rows yields only a warning for a resumption. The checks of the CSV syntax and the header still refuse. | `submit_resumes_an_import_of_release_0_3_with_an_id_that_resembles_a_subtotal` |
+| A private metric sampled `7` and `7.0` separately, and 10,001 clients were estimated as 19,371 | An integer ID outside the sample gets its mark too, so the store grows as for a single value | `integer_id_in_two_notations_is_sampled_once` |
 
-The check across runs stays for private metrics: a client outside the sample leaves no record, so its other notation would be sampled again.
+Release 0.3.0 left no record of a client outside the sample. In the epoch of an upgrade, its other notation is thus sampled again.
+Sampling by the ID without `.0` would instead sample an unchanged `7.0` again in that epoch.

@@ -164,7 +164,8 @@ pub fn can_report(
         || (is_sampled(metric, secret) && !is_marked(&derive_mark(metric, secret)))
 }
 
-pub(crate) fn is_sampled(metric: &Metric, secret: &SecretBytes) -> bool {
+/// Returns false for a client outside the sample of a private metric.
+pub fn is_sampled(metric: &Metric, secret: &SecretBytes) -> bool {
     metric.mode() != Mode::DifferentiallyPrivate || ClientSecret::new(secret).is_sampled(metric)
 }
 

@@ -12,7 +12,7 @@ use std::thread;
 
 use asterism_client_core::sealing::{
     RandomnessCache, SealedReport, SecretBytes, can_report, derive_mark, derive_share_id,
-    generate_header, hash_parts, select_slot,
+    generate_header, hash_parts, is_sampled, select_slot,
 };
 use asterism_client_core::services::{EpochKey, KEY_DESTROYED_STATUS, Numbering};
 use asterism_oprf::MAX_INPUT_COUNT;
@@ -187,6 +187,7 @@ impl BulkSubmitter {
                 result => break result.map(|()| (key.epoch, selected))?,
             }
         };
+        self.mark_unsampled_clients(epoch, &metric, &measurements)?;
         self.fill_outbox(epoch, &metric, &selected);
         self.excluded_count += measurements.len() - selected.len();
         let pending_id = (!selected.is_empty()).then(|| metric.id());
@@ -236,6 +237,27 @@ impl BulkSubmitter {
             });
         }
         Ok(selected)
+    }
+
+    /// Marks the integer IDs outside a private sample, or their other notation would be sampled again.
+    fn mark_unsampled_clients(
+        &mut self,
+        epoch: Epoch,
+        metric: &Metric,
+        measurements: &[Measurement],
+    ) -> Result<()> {
+        if metric.mode() != Mode::DifferentiallyPrivate {
+            return Ok(());
+        }
+        let (root_secret, shares) = (self.get_root_secret(), &self.state.shares);
+        let marks = Vec::from_iter(measurements.iter().filter_map(|measurement| {
+            let alias = derive_alias_secret(root_secret, &measurement.client_id)?;
+            let secret = derive_client_secret(root_secret, &measurement.client_id);
+            let marks = [&secret, &alias].map(|secret| derive_mark(metric, secret));
+            let is_marked = marks.iter().any(|mark| shares.contains_share(mark));
+            (!is_marked && !is_sampled(metric, &secret)).then_some(marks[0])
+        }));
+        (self.state.shares).append_marks(&mut *self.store, epoch, marks)
     }
 
     fn get_root_secret(&self) -> &SecretBytes {

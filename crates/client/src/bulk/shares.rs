@@ -99,6 +99,29 @@ impl SegmentedShareSet {
             .filter(|share_id| self.contains_share(share_id))
             .copied()
             .collect();
+        self.write_segment(store, epoch, share_ids)
+    }
+
+    /// Saves and adds `marks`, which belong to no report.
+    pub fn append_marks(
+        &mut self,
+        store: &mut dyn SegmentStore,
+        epoch: Epoch,
+        marks: Vec<ShareId>,
+    ) -> Result<()> {
+        self.write_segment(store, Some(epoch), marks.clone())?;
+        for mark in marks {
+            self.mark_share(mark);
+        }
+        Ok(())
+    }
+
+    fn write_segment(
+        &mut self,
+        store: &mut dyn SegmentStore,
+        epoch: Option<Epoch>,
+        share_ids: Vec<ShareId>,
+    ) -> Result<()> {
         if !share_ids.is_empty() {
             let segment = encode_state(STORE_VERSION, &Segment { epoch, share_ids });
             (store.save_segment(self.segment_count, &segment)).map_err(ClientError::Store)?;
