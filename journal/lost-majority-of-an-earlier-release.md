@@ -10,7 +10,8 @@ That release also does not name the epochs that it has [served](returning-majori
 **Fix.** A node exchanges pings, and nothing else, with a lost node in that node's version. From a ping of an earlier release, it marks the epochs that have started in the sender's history, and those in which it leads a shard.
 Both need a majority. A test of this fix found that a single lost leader that resumes from a pause marked a complete epoch, so leadership counts only while the sender hears another lost node.
 Ignoring it altogether would hide a loss: after a long downtime, a majority serves an epoch before its confirmed time starts it.
+That test also found that shards which the lost majority had created kept acknowledging reports after the contact. A ping to such a node now names each group that it leads as recovered.
 
-**Tests.** `lost_majority_of_0_3_is_fenced_and_marks_the_epoch_that_it_has_served`, in the upgrade suite, and `lost_leader_marks_its_epoch_only_if_it_hears_another_lost_node`.
+**Tests.** `lost_majority_of_0_3_is_fenced_and_marks_the_epoch_that_it_has_served` and `lost_majority_of_0_3_is_fenced_in_the_shards_that_it_has_created`, in the upgrade suite, and `lost_leader_marks_its_epoch_only_if_it_hears_another_lost_node`.
 
-**Cost.** None. No format changes. Such a node discards its replicas of the recovered groups, but does not learn of its removal, so its disk must still be erased.
+**Cost.** None. No format changes. Such a node discards its replicas of the recovered groups and of those that it leads, but does not learn of its removal, so its disk must still be erased.

@@ -219,7 +219,19 @@ async fn recover_without_released_majority() -> TestCluster {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn lost_majority_of_0_3_is_fenced_and_marks_the_epoch_that_it_has_served() {
-    let mut cluster = recover_without_released_majority().await;
+    check_return_of_lost_majority(recover_without_released_majority().await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn lost_majority_of_0_3_is_fenced_in_the_shards_that_it_has_created() {
+    let cluster = recover_without_released_majority().await;
+    // The shards of the next epoch may be older than the recovery.
+    cluster.wait_for_new_epoch().await;
+    check_return_of_lost_majority(cluster).await;
+}
+
+async fn check_return_of_lost_majority(mut cluster: TestCluster) {
     let epoch = cluster.wait_for_new_epoch().await;
     let epoch_path = format!("/v1/epochs/{epoch}");
     (cluster.wait_for_field(&epoch_path, "/is_incomplete", false)).await;
@@ -248,6 +260,12 @@ async fn lost_majority_of_0_3_is_fenced_and_marks_the_epoch_that_it_has_served()
         let is_logged = async || cluster.directory.read_file(&log_path).contains(message);
         wait_until_equal(message, is_logged, true).await;
     }
+    let post_without_retry = async || {
+        let request = (cluster.create_http_client()).post(format!("{lost_url}/v1/reports"));
+        let response = request.body(report.clone()).send().await;
+        response.map_or(0, |response| response.status().as_u16())
+    };
+    wait_until_equal("status after the contact", post_without_retry, 503).await;
 }
 
 /// `node check-stop` verifies only the nodes whose `scrub` the status shows.

@@ -31,6 +31,7 @@ impl Node {
         for message in &frame.messages {
             if let Message::Ping(ping) = message {
                 borrow_rollback_scope!(self).record_lost_node_epochs(sender, frame.version, ping);
+                self.peers.record_lost_leaderships(sender, ping);
             }
         }
         // A lost node of an earlier release could not store the metadata, and pings suffice to fence it.

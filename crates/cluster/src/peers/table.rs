@@ -61,6 +61,8 @@ struct Peer {
     version: Option<FormatVersion>,
     /// True if a recovery had removed the peer at its last frame.
     is_lost: bool,
+    /// The `led_groups` of the last ping, if the peer is lost and runs an earlier release.
+    lost_leaderships: Vec<(RaftGroupId, u64)>,
     /// The link probes since the last reply in time, or since the peer was down.
     unanswered_probe_count: u32,
     /// This peer's part of [`PeerTable::link_penalty`].
@@ -494,5 +496,18 @@ impl PeerTable {
             }
         }
         is_admitted
+    }
+
+    /// Must follow [`Self::admit_version`] for the frame of `ping`.
+    pub fn record_lost_leaderships(&mut self, sender: NodeId, ping: &Ping) {
+        let peer = self.nodes.entry(sender).or_default();
+        peer.lost_leaderships.clear();
+        if peer.is_lost && peer.version < Some(FormatVersion::V4) {
+            peer.lost_leaderships.extend(&ping.led_groups);
+        }
+    }
+
+    pub fn get_lost_leaderships(&self, node: NodeId) -> &[(RaftGroupId, u64)] {
+        (self.nodes.get(&node)).map_or(&[], |peer| &peer.lost_leaderships)
     }
 }
