@@ -12,5 +12,6 @@ but a follower that has just failed still counts as active.
 A group without such a majority keeps its former voters until a node returns or is replaced. Dropping the nodes that are down first would not cover a failure that nobody has detected.
 
 **Tests.** `shard_that_shrinks_just_after_a_second_failure_keeps_its_majority`, which pauses the second node.
+It also passes without the check of the empty entry, so `shard_that_is_assigned_to_two_failed_nodes_keeps_its_majority` guards that.
 
 **Cost.** One empty entry and one round trip for each change of a placement. Earlier releases know that kind of entry.

@@ -751,6 +751,18 @@ fn shard_that_shrinks_just_after_a_second_failure_keeps_its_majority() {
     }
 }
 
+/// Shard 4 is assigned to the nodes 5, 1 and 3. See `journal/shrinking-after-a-failure.md`.
+#[test]
+fn shard_that_is_assigned_to_two_failed_nodes_keeps_its_majority() {
+    for delay_ms in (3000..4000).step_by(200) {
+        let mut simulation = start_without_fifth_node(5, 10 * MINUTE_MS);
+        simulation.run_for(delay_ms);
+        simulation.execute_command(AdminCommand::SetReplicationFactor(3), |_| {});
+        simulation.inject_pause(NodeId(3), 10 * MINUTE_MS);
+        wait_for_shard_leaders(&mut simulation);
+    }
+}
+
 #[test]
 fn former_holder_becomes_ready_while_an_assigned_node_is_down() {
     let mut simulation = start_without_fifth_node(5, 10 * MINUTE_MS);
