@@ -280,7 +280,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [An unverified copy marked an epoch that had not started](mark-before-the-start.md)
-- [One peer's wrong clock marked future epochs](marks-by-a-peer-clock.md)
+- [One node's wrong clock marked future epochs](marks-by-a-peer-clock.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
 - [A directory that moved during a rebuild marked a complete epoch](move-during-a-rebuild.md)
@@ -311,6 +311,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`node check-stop` approved stops that lost a majority](stop-check.md)
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
 - [A transient read error hid a result file until the next start](transient-result-errors.md)
+- [An old copy did not mark an epoch that it lacked](unmarked-epoch-that-a-copy-lacks.md)
 - [Unread responses blocked a collector, and escaped the memory limits](unread-responses.md)
 - [A volume without free inodes blocked a deletion](volume-without-inodes.md)
 - [A node on a full volume wrote no vote](vote-on-a-full-volume.md)

@@ -158,17 +158,16 @@ impl Simulation {
     /// `zone_dependency` remains if and only if replacements have left too few nodes in other zones.
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
-        let unverified_epochs = self.faults.unverified_epochs.clone();
-        let is_expected = |cause: &Cause| {
+        let is_expected = |simulation: &Self, cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
                 || cause.has_code(CauseCode::ZoneDependency)
                 || cause.has_code(CauseCode::OldDiskVoted)
-                    && !unverified_epochs.is_empty()
+                    && simulation.has_unverified_epochs()
                     && cause
                         .epochs
                         .iter()
-                        .all(|epoch| unverified_epochs.contains(epoch))
+                        .all(|&epoch| simulation.is_unverified(epoch))
                 || has_loss && cause.has_code(CauseCode::RelayEnvelopesLost)
         };
         self.run_until("no cause remains", RECOVERY_TIMEOUT_MS, |simulation| {
@@ -179,7 +178,11 @@ impl Simulation {
                 let zones = Vec::from_iter(nodes.map(|node| node.member.zone.as_str()));
                 let depends_on_zone = zones.iter().any(|&zone| zone != zones[0])
                     && find_zone_tolerant_count(zones, replica_count) != Some(replica_count);
-                status.health.causes.iter().all(is_expected)
+                status
+                    .health
+                    .causes
+                    .iter()
+                    .all(|cause| is_expected(simulation, cause))
                     && status
                         .health
                         .find_cause(CauseCode::ZoneDependency)

@@ -289,15 +289,20 @@ impl Node {
         self.state.current.rollback.risk == crate::message::RollbackRisk::Copied
     }
 
+    /// Returns the time of the randomness service, if a collector has read it recently.
+    pub fn read_service_time(&self) -> Option<u64> {
+        (self.randomness).read_service_time(&self.peers, self.context.now_ms())
+    }
+
     /// Returns whether stopping now would delay no request of another node.
     pub fn is_drained(&self) -> bool {
         self.intakes.is_empty() && !self.replicas.values().any(Replica::is_leader)
     }
 
     fn handle_tick(&mut self) {
+        let witness_ms = self.read_service_time();
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
         context.tick_count += 1;
-        let witness_ms = self.randomness.read_service_time(&self.peers, now_ms);
         self.clock
             .handle_tick(context.now, &mut self.state, witness_ms);
         if self.disk.poll_check(now_ms) {

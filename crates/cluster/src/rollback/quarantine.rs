@@ -21,6 +21,8 @@ use crate::node_state::NodeState;
 
 /// P3 allows 10 minutes. The rest is for the elections, the replay of the logs and the reveal.
 const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
+/// How long the marks wait for the time of the randomness service, which no node has at its start.
+const SERVICE_TIMEOUT_MS: u64 = 5000;
 /// Bounds the marks for the epochs that a copy has missed. Only the last few are created again.
 const MAX_MARKED_EPOCH_COUNT: u32 = 256;
 /// Lets a node that was paused read the pings that arrived meanwhile.
@@ -41,6 +43,8 @@ pub(super) struct Quarantine {
     /// True once a message has come for a replica of this disk. A replica that was replaced gets
     /// none, so it cannot vote, and must not tell its witnesses that it did.
     has_received_message: bool,
+    /// When the first group was found to be unverifiable.
+    service_wait_start_ms: Option<u64>,
     /// The nodes that a replica waits for.
     awaited_nodes: BTreeSet<NodeId>,
 }
@@ -164,9 +168,10 @@ impl RollbackDetector {
         let replica = scope.replicas.get(&group);
         // The metadata of an old copy may lack the later epochs, and then creates them again.
         if let Some(metadata) = replica.and_then(|replica| replica.metadata.as_ref()) {
-            // `start_ms` includes the clock of a single peer, which may be far ahead.
-            let other_ms = scope.read_service_time().or(self.start_ms);
-            let unix_ms = scope.context.now.unix_ms.max(other_ms.unwrap_or(0));
+            let unix_ms = match scope.read_service_time() {
+                Some(service_ms) => service_ms.max(scope.read_second_latest_clock()),
+                None => scope.context.now.unix_ms.max(self.start_ms.unwrap_or(0)),
+            };
             let last_epoch = metadata.settings.schedule.epoch_at(unix_ms);
             let first_number = last_epoch.0.saturating_sub(MAX_MARKED_EPOCH_COUNT);
             let later_epochs = (first_number.max(metadata.next_epoch.0)..=last_epoch.0).map(Epoch);
@@ -303,15 +308,22 @@ impl RollbackDetector {
         // Witnesses that have lost their replicas cannot return, so only the mark remains.
         let is_unverified = members.is_quorum(&lost_nodes)
             || self.quarantine.is_accepted && members.is_quorum(&(&missing_nodes | &lost_nodes));
-        if is_unverified && can_vote && !scope.is_future_shard(group) {
-            self.mark_unverified_group(scope, group);
+        if is_unverified && can_vote {
+            let now_ms = scope.context.now_ms();
+            let wait_start_ms = *self.quarantine.service_wait_start_ms.get_or_insert(now_ms);
+            if scope.read_service_time().is_none() && now_ms < wait_start_ms + SERVICE_TIMEOUT_MS {
+                return Participation::Waiting(BTreeSet::new());
+            } else if !scope.is_future_shard(group) {
+                self.mark_unverified_group(scope, group);
+            }
         }
         if members.is_quorum(&missing_nodes)
             && !(can_vote && self.record_unwitnessed_group(scope, group, known_tail))
         {
             return Participation::Waiting(BTreeSet::new());
         }
-        if matches!(participation, Participation::Full) {
+        // An unverified group is marked at the first message, so it must be examined again then.
+        if matches!(participation, Participation::Full) && (can_vote || !is_unverified) {
             self.admitted_groups.insert(group);
         }
         participation
@@ -500,6 +512,17 @@ impl RollbackScope<'_> {
 
     fn read_service_time(&self) -> Option<u64> {
         (self.randomness).read_service_time(self.peers, self.context.now_ms())
+    }
+
+    /// Returns the latest time that the clocks of two nodes have reached, since one may be far ahead.
+    fn read_second_latest_clock(&self) -> u64 {
+        let mut readings: Vec<u64> = (self.peers.addresses().keys())
+            .filter(|&&node| node != self.context.node_id)
+            .filter_map(|&node| Some(self.peers.get_last_ping(node)?.0.unix_ms))
+            .chain([self.context.now.unix_ms])
+            .collect();
+        readings.sort_unstable();
+        readings[readings.len().saturating_sub(2)]
     }
 
     /// Returns whether the epoch of `group` has no reports, because it has started neither by any

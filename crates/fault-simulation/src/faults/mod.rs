@@ -68,7 +68,9 @@ pub(crate) struct Faults {
     pub damaged_nodes: Vec<NodeId>,
     moved_nodes: Vec<NodeId>,
     /// The epochs that may be marked although they lack nothing.
-    pub unverified_epochs: BTreeSet<Epoch>,
+    unverified_epochs: BTreeSet<Epoch>,
+    /// The inclusive ranges of such epochs that have started only by a wrong clock.
+    unverified_future_epochs: BTreeSet<(Epoch, Epoch)>,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -82,6 +84,7 @@ impl Faults {
             damaged_nodes: Vec::new(),
             moved_nodes: Vec::new(),
             unverified_epochs: BTreeSet::new(),
+            unverified_future_epochs: BTreeSet::new(),
             is_replacing: false,
             active_count: 0,
             has_stopped: false,
@@ -218,12 +221,36 @@ impl Simulation {
         {
             // By a clock that is ahead, the next epoch has started.
             let has_clock_jump = self.summary.fault_counts.contains_key("clock jump");
-            let last_number =
-                self.scenario.schedule.epoch_at(self.now_ms).0 + u32::from(has_clock_jump);
+            // A node waits 5 s for its first reading.
+            let is_waiting = self.now_ms < process.start_ms + 5000;
+            let service_ms = process
+                .node
+                .read_service_time()
+                .or(is_waiting.then_some(self.now_ms));
+            let schedule = &self.scenario.schedule;
+            let current_number = schedule.epoch_at(self.now_ms).0;
+            let last_number = current_number + u32::from(has_clock_jump || service_ms.is_none());
+            // The node must trust the service's clock, and without it the clock of any node.
+            let trusted_ms = service_ms
+                .unwrap_or(self.now_ms + u64::from(has_clock_jump) * process::WEEK_MS as u64);
+            faults
+                .unverified_future_epochs
+                .insert((Epoch(current_number + 1), schedule.epoch_at(trusted_ms)));
             let epochs = (first.report.epoch.0.saturating_sub(1)..=last_number).map(Epoch);
             (faults.unverified_epochs)
                 .extend(epochs.filter(|&epoch| process.node.may_store_epoch(epoch)));
         }
+    }
+
+    /// Returns whether `epoch` may be marked although it lacks nothing.
+    pub fn is_unverified(&self, epoch: Epoch) -> bool {
+        let mut ranges = self.faults.unverified_future_epochs.iter();
+        self.faults.unverified_epochs.contains(&epoch)
+            || ranges.any(|&(first, last)| (first..=last).contains(&epoch))
+    }
+
+    pub fn has_unverified_epochs(&self) -> bool {
+        !self.faults.unverified_epochs.is_empty()
     }
 
     pub fn get_host_mut(&mut self, id: NodeId) -> &mut Host {

@@ -141,7 +141,7 @@ impl Simulation {
                     && cause.epochs.iter().any(is_unexpected)
             });
             let is_marked = (status.epochs.iter())
-                .filter(|entry| !self.faults.unverified_epochs.contains(&entry.epoch))
+                .filter(|entry| !self.is_unverified(entry.epoch))
                 .any(|entry| entry.is_incomplete && is_unexpected(&entry.epoch));
             assert!(
                 !is_marked && incident.is_none(),

@@ -42,7 +42,7 @@ pub(crate) struct Process {
     pub id: ProcessId,
     pub node: Node,
     disk: Arc<dyn Disk>,
-    start_ms: u64,
+    pub start_ms: u64,
     /// A queue is present while one of its jobs runs.
     jobs: BTreeMap<JobQueue, VecDeque<Job>>,
     pub view: Arc<ClusterView>,
