@@ -10,7 +10,11 @@ and the elections lasted until the next segment started.
 **Fix.** Replicas are suspended only after 10 s without a completed step of the write. Only a log's first segment fsyncs the ancestors of its directory.
 A write of over 10 s still counts as a failure of the disk. In one run of the same script, the value appeared after 105 s.
 
-**Tests.** `log_stays_writable_while_its_write_completes_fsyncs`.
+An independent, model-run test of that fix found that one node with fsyncs of 6 to 9.5 s then kept its leaderships for up to 108 s, because the suspension used to move them.
+A leader now resigns once it has not fsynced an entry 10 s after a majority has.
+
+**Tests.** `log_stays_writable_while_its_write_completes_fsyncs` and `leader_resigns_at_the_first_entry_that_is_ten_seconds_late`.
+No test covers the progress of steps other than the marker's fsync, or the omitted fsyncs of the ancestors.
 
 **Cost.** A disk that hangs in the middle of a write is suspended 10 s after its last fsync, instead of 10 s after the start of the write.
 The four fsyncs that create an epoch's log directory are one step, so fsyncs above 2.5 s can still suspend its replicas once.

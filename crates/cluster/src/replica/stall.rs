@@ -25,6 +25,8 @@ const DISK_TIMEOUT_MS: u64 = 60_000;
 const FSYNC_LAG_TICKS: u64 = 2000 / TICK_INTERVAL_MS;
 /// A leader resigns after this many late entries in sequence, which are at most the interval apart.
 const MAX_LATE_ENTRY_COUNT: u32 = 3;
+/// A single entry that is this late makes a leader resign.
+const MAX_FSYNC_LAG_TICKS: u64 = 10_000 / TICK_INTERVAL_MS;
 const LATE_ENTRY_INTERVAL_MS: u64 = 60_000;
 
 #[derive(Default)]
@@ -140,7 +142,9 @@ impl Replica {
         }
         stall.late_entry_count += u32::from(!entry.is_late);
         (entry.is_late, stall.last_late_entry_ms) = (true, now_ms);
-        if stall.late_entry_count < MAX_LATE_ENTRY_COUNT {
+        if stall.late_entry_count < MAX_LATE_ENTRY_COUNT
+            && context.tick_count < entry.commit_tick + MAX_FSYNC_LAG_TICKS
+        {
             return;
         }
         self.membership.postpone_leadership_request(now_ms);

@@ -105,6 +105,18 @@ fn node_with_a_slower_fsync_than_the_majority_leads_no_shard() {
 }
 
 #[test]
+fn leader_resigns_at_the_first_entry_that_is_ten_seconds_late() {
+    let (mut simulation, old_leaders) = delay_log_writes(&[]);
+    assert_eq!(old_leaders[0], Some(NodeId(1)));
+    simulation.get_host_mut(NodeId(1)).get_job_delay_ms =
+        |queue| 9500 * u64::from(matches!(queue, JobQueue::Log(_)));
+    simulation.run_for(20_000);
+    for shard in &simulation.fetch_status().unwrap().epochs[0].shards {
+        assert!(shard.leader > Some(NodeId(1)), "leader={:?}", shard.leader);
+    }
+}
+
+#[test]
 fn slow_fsync_of_a_majority_moves_no_leadership() {
     for slow_nodes in [&[1, 2][..], &[1, 2, 3]] {
         let (mut simulation, expected) = delay_log_writes(slow_nodes);
