@@ -170,6 +170,12 @@ impl Context {
         (self.disk).has_hung_job(self.settings.get_takeover_delay_ms(), self.now_ms())
     }
 
+    /// No peer takes a copy of an epoch that is stopped or whose key is lost, and that epoch is
+    /// already marked.
+    pub fn needs_copy(&self, id: FileId, file: &File) -> bool {
+        file.lacks_copy(&self.peers) && !self.record.get_epoch(id.epoch).is_undeliverable()
+    }
+
     pub fn has_handed_over_files(&self) -> bool {
         self.record.get_role() == RelayRole::Leaving && self.files.iter().next().is_none()
     }

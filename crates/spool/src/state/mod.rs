@@ -223,6 +223,7 @@ impl SpoolState {
             ..
         } = &mut self.context;
         for (id, file) in files.iter_mut() {
+            let previous_end_ms = file.window.end_ms;
             if sources.are_sufficient(settings, id.epoch) {
                 file.window.end_deferral(settings, file.is_repeat, now_ms);
             }
@@ -236,6 +237,11 @@ impl SpoolState {
                     deadline_ms = deadline_ms.min(system_deadline_ms.max(earliest_ms));
                 }
                 file.window.apply_deadline(settings, deadline_ms);
+            }
+            // A `drawn_ms` estimated in the previous window may be after the new end, at which all
+            // pending envelopes would then leave together.
+            if file.window.end_ms < previous_end_ms {
+                file.drawn_ms = file.drawn_ms.min(now_ms);
             }
         }
     }

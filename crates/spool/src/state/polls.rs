@@ -40,12 +40,10 @@ pub(super) fn answer_poll(
     } = context;
     let is_ready = is_ready(context);
     let sender = sender_index.map(|index| &peers[index]);
-    // No peer takes a copy of an epoch that is stopped or whose key is lost, and that epoch is already marked.
     let has_copies = |time_ms| {
         !files
             .iter()
-            .filter(|(id, _)| !record.get_epoch(id.epoch).is_undeliverable())
-            .any(|(_, file)| file.stored_ms <= time_ms && file.lacks_copy(peers))
+            .any(|(id, file)| file.stored_ms <= time_ms && context.needs_copy(id, file))
     };
     let epochs = record.epochs.keys().copied();
     PollResponse {

@@ -149,6 +149,9 @@ impl Repair {
             }
             return self.finish_transfer(context, id);
         }
+        // At this rate, concurrent segments of the full size take at most half of their timeout.
+        let max_duration_ms = context.settings.get_copy_timeout_ms() * size_bytes as i64
+            / (2 * MAX_TRANSFER_COUNT * context.settings.segment_size_bytes) as i64;
         match (segment.part_offset, is_stored) {
             (None, false) if duration_ms >= SLOW_TRANSFER_MS => {
                 self.slow_peer_indexes.insert(peer_index);
@@ -161,9 +164,13 @@ impl Repair {
                 self.slow_peer_indexes.remove(&peer_index);
             }
             (_, true)
-                if duration_ms < SLOW_TRANSFER_MS
+                if duration_ms < max_duration_ms.max(SLOW_TRANSFER_MS)
                     && !context.settings.is_small_segment(size_bytes as u64) =>
             {
+                self.slow_peer_indexes.remove(&peer_index);
+            }
+            // Parts cannot distinguish latency from low bandwidth, so the next repair tests the link again.
+            (_, true) if !self.has_transfers(peer_index) => {
                 self.slow_peer_indexes.remove(&peer_index);
             }
             _ => {}
@@ -173,6 +180,11 @@ impl Repair {
             self.transfers.retain(|&(_, index)| index != peer_index);
         }
         self.finish_transfer(context, id);
+    }
+
+    fn has_transfers(&self, peer_index: usize) -> bool {
+        self.transfers.iter().any(|&(_, index)| index == peer_index)
+            || (self.outgoing_segments.values()).any(|segment| segment.peer_index == peer_index)
     }
 
     fn finish_transfer(&mut self, context: &mut Context, id: FileId) {

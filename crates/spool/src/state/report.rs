@@ -146,9 +146,9 @@ impl SpoolState {
         let (settings, size_bytes) = (&context.settings, context.files.size_bytes());
         let disk_bytes = size_bytes.saturating_add(context.disk.available_bytes);
         // The holder of a new backup learns of the other copy only with its next poll.
-        let single_copies = context.files.iter().filter(|(_, file)| {
+        let single_copies = context.files.iter().filter(|&(id, file)| {
             file.is_segment
-                && file.lacks_copy(&context.peers)
+                && context.needs_copy(id, file)
                 && file.inputs.is_empty()
                 && now_ms - file.stored_ms >= 3 * settings.get_poll_interval_ms()
         });
@@ -205,9 +205,7 @@ impl SpoolState {
         }
         self.summary.is_caught_up &= !context.has_removed_peers
             || !context.files.iter().any(|(id, file)| {
-                file.stored_ms <= self.summary.peers_changed_ms
-                    && file.lacks_copy(&context.peers)
-                    && !context.record.get_epoch(id.epoch).is_undeliverable()
+                file.stored_ms <= self.summary.peers_changed_ms && context.needs_copy(id, file)
             });
         self.summary.is_below_min_sources = context.files.iter().any(|(_, file)| {
             file.window.is_deferred
@@ -250,8 +248,8 @@ impl SpoolState {
         let is_replicated = polls::is_ready(&self.context)
             && self.context.unchecked_start.is_none()
             && self.summary.peer_indexes == peers.neighbors()
-            && !files.any(|(_, file)| {
-                file.stored_ms <= self.summary.peers_changed_ms && file.lacks_copy(peers)
+            && !files.any(|(id, file)| {
+                file.stored_ms <= self.summary.peers_changed_ms && self.context.needs_copy(id, file)
             });
         let names = peers.iterate_neighbors().map(|peer| peer.name.to_string());
         is_replicated.then(|| names.collect())

@@ -293,3 +293,21 @@ fn epoch_that_a_recovery_has_stopped_is_refused_and_kept_until_its_close() {
     world.epochs.insert(EPOCH, RelayEpochState::Closed);
     world.wait_until(10_000, |world| world.count_files() == 0);
 }
+
+#[test]
+fn file_whose_key_is_lost_needs_no_second_copy() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    world.send_uploads(2, 10..20);
+    world.run_for(3000);
+    world.epochs.insert(
+        EPOCH,
+        RelayEpochState::Open(asterism_envelope::EnvelopeKey([2; 32])),
+    );
+    world.run_for(3000);
+    world.kill_relay(1);
+    world.run_for(DELAY_MS);
+    assert!(!world.list_files(0).is_empty());
+    assert_eq!(world.get_status(0).single_copy_count, 0);
+    assert!(world.get_report(0).copy_holders.is_some());
+}

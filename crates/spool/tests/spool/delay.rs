@@ -338,3 +338,50 @@ fn known_issue_restart_with_a_clock_behind_adds_the_downtime_to_the_delay() {
     world.run_until(deadline_ms);
     world.count_duplicates();
 }
+
+fn assert_deliveries_are_spread(world: &World) {
+    world.count_duplicates();
+    let count = world.deliveries.len() / 4;
+    assert!(
+        (world.deliveries.windows(count + 1))
+            .all(|burst| burst[count].time_ms - burst[0].time_ms > 100),
+        "a quarter of the envelopes arrive within 100 ms"
+    );
+}
+
+#[test]
+fn partly_delivered_file_that_waits_for_sources_again_is_spread() {
+    let mut world = World::start_with(
+        1,
+        3,
+        SpoolSettings {
+            min_source_count: 5,
+            ..create_settings()
+        },
+    );
+    world.send_uploads(0, 0..4);
+    world.run_for(4000);
+    for numbers in [10..15, 20..25] {
+        world.restart_relay(0);
+        world.run_for(2000);
+        world.send_uploads(0, numbers);
+        world.run_for(DELAY_MS / 4);
+    }
+    world.run_for(6 * DELAY_MS);
+    let deliveries = world.deliveries.iter().filter(|delivery| delivery.id.0 < 4);
+    let times_ms = Vec::from_iter(deliveries.map(|delivery| delivery.time_ms));
+    assert!(times_ms.len() >= 32 && times_ms.windows(12).all(|burst| burst[11] - burst[0] > 100));
+}
+
+/// See `journal/relay-bursts-after-a-takeover.md`.
+#[test]
+#[should_panic(expected = "a quarter of the envelopes arrive within 100 ms")]
+fn known_issue_takeover_with_a_clock_ahead_sends_a_file_at_once() {
+    let mut world = World::start();
+    world.relays[1].clock_offset_ms = 2 * DELAY_MS as i64;
+    world.send_uploads(0, 0..30);
+    world.run_for(3000);
+    world.kill_relay(0);
+    world.run_for(2 * DELAY_MS);
+    assert_deliveries_are_spread(&world);
+}

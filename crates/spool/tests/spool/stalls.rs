@@ -226,3 +226,15 @@ fn peer_delivers_in_time_for_a_relay_whose_link_is_too_slow() {
     world.run_until(570_000);
     assert!(world.count_duplicates() < 3000 * 8 / 100);
 }
+
+#[test]
+fn repair_after_a_transfer_in_parts_starts_with_a_whole_segment() {
+    let mut world = start_transfer_in_parts();
+    world.wait_until(30_000, |world| world.get_status(0).single_copy_count == 0);
+    world.run_for(2000);
+    world.link_delays_ms.clear();
+    (world.max_request_bytes, world.segment_part_count) = (usize::MAX, 0);
+    world.replace_disk(1, asterism_storage::MemoryDisk::new(2));
+    world.wait_until(30_000, |world| !world.list_files(1).is_empty());
+    assert_eq!(world.segment_part_count, 0);
+}
