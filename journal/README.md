@@ -227,11 +227,13 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A relay that had left kept receipts after their deletion was confirmed](receipts-after-a-handover.md)
 - [Expired receipts returned after their epoch's deletion](receipts-after-a-power-loss.md)
 - [A relay on a slow link kept its files](relay-behind-its-schedule.md)
-- [A relay's lost copies are not restored over a slow link](relay-copies-over-a-slow-link.md)
+- [Bursts after a relay's restart or takeover](relay-bursts-after-a-takeover.md)
+- [A relay's lost copies were not restored over a slow link](relay-copies-over-a-slow-link.md)
 - [Damage that a start found counted as a lost disk](relay-damage-at-a-start.md)
 - [A read error at a relay's start made an intact file damaged](relay-read-error-at-a-start.md)
 - [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
 - [Receipts outlived the deletion of their epoch](relay-receipts-after-deletion.md)
+- [Two states of a relay's repair did not end](relay-repairs-that-did-not-end.md)
 - [A relay that restarted with its clock behind repeated the delay](relay-restart-with-a-slow-clock.md)
 - [A rollback without a boot needed no witness](relay-rollback-without-a-boot.md)
 - [A further start, or a relay that was down since the snapshot, counted as a witness](relay-witness-across-starts.md)
@@ -261,6 +263,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A lagging node stalled without space for the log that it missed](catch-up-without-space-for-the-log.md)
 - [A copied directory marked an epoch while nodes were replaced](copy-during-replacements.md)
 - [An old copy of a disk voted after a timeout](copy-without-a-witness.md)
+- [A damaged log passed for a torn write](damaged-sync-marker.md)
 - [A delayed ping of an earlier start was taken for a fork](delayed-ping-of-an-earlier-start.md)
 - [An expiry hid a pending deletion](deletions-of-expired-epochs.md)
 - [A destroyed log cost all replicas of its node](destroyed-log.md)
@@ -270,6 +273,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A node that was cut off denied an epoch that had started](epoch-unknown-to-a-stale-node.md)
 - [One file that could not be removed stopped all deletions](failed-unlink.md)
 - [A node waited to catch up on shards that it had left](former-holder-stays-unready.md)
+- [Three gaps in the scrub that `node check-stop` requests](gaps-in-the-requested-scrub.md)
 - [A shard that grew without its fifth node tolerated only one more failure](growth-without-a-node.md)
 - [The resets of a long-lived HTTP/2 connection added up to the memory limit](http2-resets-add-up.md)
 - [`/healthz` stayed 200 while the consensus thread hung](hung-consensus-thread.md)
@@ -290,7 +294,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A bad sector was retried forever](persistent-read-errors.md)
 - [A rebuild never finished over a slow link](rebuild-over-a-slow-link.md)
 - [A rebuild needed space for two copies](rebuild-space.md)
-- [Repeated appends fill a slow link](repeated-appends.md)
+- [Repeated appends filled a slow link](repeated-appends.md)
 - [A report was accepted after the grace period](reports-after-the-grace-period.md)
 - [A hung deletion blocked the release of the reserve file](reserve-behind-a-deletion.md)
 - [A node deleted restored result files](restored-result-files.md)
@@ -310,6 +314,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`node check-stop` approved an erasure beside damage that the scrub had not reached](stop-check-after-recent-damage.md)
 - [`node check-stop` approved stops that lost a majority](stop-check.md)
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
+- [A slow log write suspended replicas that the majority needed](timeout-of-a-slow-log-write.md)
 - [A transient read error hid a result file until the next start](transient-result-errors.md)
 - [An old copy did not mark an epoch that it lacked](unmarked-epoch-that-a-copy-lacks.md)
 - [Unread responses blocked a collector, and escaped the memory limits](unread-responses.md)
