@@ -284,7 +284,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [An unverified copy marked an epoch that had not started](mark-before-the-start.md)
-- [One node's wrong clock marked future epochs](marks-by-a-peer-clock.md)
+- [A clock that is ahead marks future epochs](marks-by-a-clock-ahead.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
 - [A directory that moved during a rebuild marked a complete epoch](move-during-a-rebuild.md)

@@ -13,6 +13,9 @@ No cost shows at this rate. No fix aimed at speed, and the medians differ by les
 The same comparison of commit `eaa46ef`, on a busier host, gave 9,424, 9,188 and 9,279 reports per CPU-second against 9,380, 9,829 and 9,506 for 0.3.0. The ranges overlap, and the median p99s are within 1 ms.
 The three nodes used 963 to 990 MiB of disk instead of 860 to 888. [The drain's part of the reserve file](drain-on-filled-disks.md) should account for 96 MiB of that.
 
+Commit `4f91e37`, which has [two fsyncs per log write](damaged-sync-marker.md), gave 12,915, 12,641 and 14,136 against 13,682, 12,320 and 11,601, again with median p99s within 1 ms.
+Relays send those confirmations, so they do not show the second fsync. With an injected 150 ms per fsync, the median acknowledgement by the nodes rose from 0.3 to 0.5 s, in one run each.
+
 The costs are in availability. Each of these now waits where it used to guess:
 
 | What waits | For |

@@ -168,10 +168,9 @@ impl RollbackDetector {
         let replica = scope.replicas.get(&group);
         // The metadata of an old copy may lack the later epochs, and then creates them again.
         if let Some(metadata) = replica.and_then(|replica| replica.metadata.as_ref()) {
-            let unix_ms = match scope.read_service_time() {
-                Some(service_ms) => service_ms.max(scope.read_second_latest_clock()),
-                None => scope.context.now.unix_ms.max(self.start_ms.unwrap_or(0)),
-            };
+            // The latest clock counts: one that is ahead adds marks, but one that is behind hides a loss.
+            let other_ms = self.start_ms.max(scope.read_service_time());
+            let unix_ms = scope.context.now.unix_ms.max(other_ms.unwrap_or(0));
             let last_epoch = metadata.settings.schedule.epoch_at(unix_ms);
             let first_number = last_epoch.0.saturating_sub(MAX_MARKED_EPOCH_COUNT);
             let later_epochs = (first_number.max(metadata.next_epoch.0)..=last_epoch.0).map(Epoch);
@@ -512,17 +511,6 @@ impl RollbackScope<'_> {
 
     fn read_service_time(&self) -> Option<u64> {
         (self.randomness).read_service_time(self.peers, self.context.now_ms())
-    }
-
-    /// Returns the latest time that the clocks of two nodes have reached, since one may be far ahead.
-    fn read_second_latest_clock(&self) -> u64 {
-        let mut readings: Vec<u64> = (self.peers.addresses().keys())
-            .filter(|&&node| node != self.context.node_id)
-            .filter_map(|&node| Some(self.peers.get_last_ping(node)?.0.unix_ms))
-            .chain([self.context.now.unix_ms])
-            .collect();
-        readings.sort_unstable();
-        readings[readings.len().saturating_sub(2)]
     }
 
     /// Returns whether the epoch of `group` has no reports, because it has started neither by any

@@ -907,50 +907,26 @@ fn move_beside_an_empty_disk_marks_no_epoch_that_has_not_started() {
     assert!(!simulation.is_incomplete(Epoch(1)));
 }
 
-fn check_marks_with_a_clock_ahead(set_clock_offset: impl Fn(&mut Simulation, i64)) {
-    for seed in 0..8 {
-        let mut simulation = start_simulation(Scenario {
-            seed,
-            ..create_outage_scenario(60)
-        });
-        simulation.run_for(5000);
-        set_clock_offset(&mut simulation, 10 * MINUTE_MS as i64);
-        simulation.inject_moved_directory(RESTORED_NODE, 5000);
-        simulation.inject_empty_disk(WITNESS, 2000);
-        simulation.run_for(30_000);
-        let status = simulation.fetch_status().unwrap();
-        let cause = status.health.find_cause(CauseCode::OldDiskVoted).unwrap();
-        // The shards of epoch 1 exist, and may have reports by that clock.
-        let last_epoch = cause.epochs.iter().max();
-        assert!(
-            last_epoch <= Some(&Epoch(1)),
-            "a future epoch is marked: seed={seed} last_epoch={last_epoch:?}"
-        );
-    }
-}
-
-#[test]
-fn move_beside_an_empty_disk_marks_no_epoch_of_one_wrong_node_clock() {
-    [RESTORED_NODE, COLLECTOR].into_par_iter().for_each(|id| {
-        check_marks_with_a_clock_ahead(|simulation, offset_ms| {
-            simulation.get_host_mut(id).clock_offset_ms = offset_ms;
-        });
-    });
-}
-
-/// See `journal/marks-by-a-peer-clock.md`.
+/// See `journal/marks-by-a-clock-ahead.md`.
 #[test]
 #[should_panic(expected = "a future epoch is marked")]
-fn known_issue_service_clock_ahead_extends_the_mark_of_a_move() {
-    check_marks_with_a_clock_ahead(|simulation, offset_ms| {
-        for replica in &mut simulation.randomness.replicas {
-            replica.clock_offset_ms = offset_ms;
-        }
-    });
+fn known_issue_clock_ahead_extends_the_mark_of_a_move() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    simulation.run_for(5000);
+    simulation.get_host_mut(RESTORED_NODE).clock_offset_ms = 10 * MINUTE_MS as i64;
+    simulation.inject_moved_directory(RESTORED_NODE, 5000);
+    simulation.inject_empty_disk(WITNESS, 2000);
+    simulation.run_for(30_000);
+    let status = simulation.fetch_status().unwrap();
+    let cause = status.health.find_cause(CauseCode::OldDiskVoted).unwrap();
+    assert!(
+        cause.epochs.iter().max() <= Some(&Epoch(0)),
+        "a future epoch is marked"
+    );
 }
 
 /// All nodes restart, and the copy of node 2 lacks the current epoch.
-fn check_mark_of_a_missing_epoch(clock_offset_ms: i64, service_outage_ms: u64) {
+fn restore_copy_without_the_current_epoch() -> Simulation {
     let mut simulation = start_without_readers(create_outage_scenario(60));
     simulation.run_for(2000);
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
@@ -961,9 +937,15 @@ fn check_mark_of_a_missing_epoch(clock_offset_ms: i64, service_outage_ms: u64) {
     simulation.inject_empty_disk(COLLECTOR, 2000);
     simulation.replace_disk(RESTORED_NODE, old_disk, 100);
     forget_deletions(&mut simulation);
+    simulation
+}
+
+/// The clocks of all nodes are before the current epoch.
+fn check_mark_of_a_missing_epoch(service_outage_ms: u64) {
+    let mut simulation = restore_copy_without_the_current_epoch();
     for (is_down, offset_ms, duration_ms) in [
-        (true, clock_offset_ms, service_outage_ms),
-        (false, clock_offset_ms, 15_000),
+        (true, -40_000, service_outage_ms),
+        (false, -40_000, 15_000),
         (false, 0, 15_000),
     ] {
         for replica in &mut simulation.randomness.replicas {
@@ -977,12 +959,26 @@ fn check_mark_of_a_missing_epoch(clock_offset_ms: i64, service_outage_ms: u64) {
 
 #[test]
 fn old_copy_that_is_examined_before_its_first_message_marks_an_epoch_that_it_lacks() {
-    check_mark_of_a_missing_epoch(-40_000, 0);
+    check_mark_of_a_missing_epoch(0);
 }
 
 #[test]
 fn old_copy_waits_for_the_first_time_of_the_randomness_service() {
-    check_mark_of_a_missing_epoch(-40_000, 5000);
+    check_mark_of_a_missing_epoch(5000);
+}
+
+#[test]
+fn old_copy_marks_an_epoch_that_it_lacks_if_only_its_own_clock_is_correct() {
+    let mut simulation = restore_copy_without_the_current_epoch();
+    for offset_ms in [-40_000, 0] {
+        for replica in &mut simulation.randomness.replicas {
+            replica.clock_offset_ms = offset_ms;
+        }
+        simulation.set_clock_offsets(offset_ms);
+        simulation.get_host_mut(RESTORED_NODE).clock_offset_ms = 0;
+        simulation.run_for(15_000);
+    }
+    assert!(simulation.is_incomplete(Epoch(2)));
 }
 
 /// Node 2 returns from before the rollover while the clocks of all nodes are before it too.

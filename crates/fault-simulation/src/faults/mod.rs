@@ -230,9 +230,9 @@ impl Simulation {
             let schedule = &self.scenario.schedule;
             let current_number = schedule.epoch_at(self.now_ms).0;
             let last_number = current_number + u32::from(has_clock_jump || service_ms.is_none());
-            // The node must trust the service's clock, and without it the clock of any node.
-            let trusted_ms = service_ms
-                .unwrap_or(self.now_ms + u64::from(has_clock_jump) * process::WEEK_MS as u64);
+            // The node must trust the latest clock (`journal/marks-by-a-clock-ahead.md`).
+            let node_ms = self.now_ms + u64::from(has_clock_jump) * process::WEEK_MS as u64;
+            let trusted_ms = node_ms.max(service_ms.unwrap_or(0));
             faults
                 .unverified_future_epochs
                 .insert((Epoch(current_number + 1), schedule.epoch_at(trusted_ms)));
