@@ -15,3 +15,5 @@ That test also found that shards which the lost majority had created kept acknow
 **Tests.** `lost_majority_of_0_3_is_fenced_and_marks_the_epoch_that_it_has_served` and `lost_majority_of_0_3_is_fenced_in_the_shards_that_it_has_created`, in the upgrade suite, and `lost_leader_marks_its_epoch_only_if_it_hears_another_lost_node`.
 
 **Cost.** None. No format changes. Such a node discards its replicas of the recovered groups and of those that it leads, but does not learn of its removal, so its disk must still be erased.
+
+**What remains.** If the other lost node died just after the pause began, the resumed one can still mark a complete epoch (5 of 17 runs), probably because it reads buffered frames. No test shows this.

@@ -10,3 +10,6 @@
 
 **What remains.** A clock ahead makes a copied or reloaded file overdue: `known_issue_takeover_with_a_clock_ahead_sends_a_file_at_once`. No fix was tried.
 A real backlog looks the same, and restarting every overdue window would delay it and change its order.
+
+A holder with enough sources also ends the deferral of a copy whose owner still waits, so that file is overdue at a takeover: `known_issue_takeover_of_a_file_that_waits_for_sources_sends_it_at_once`.
+Ending the deferral only at the owner has not been tried.

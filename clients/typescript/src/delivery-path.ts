@@ -4,8 +4,6 @@ import type { Exchange } from "./requests.js";
 import type { TimeBounds } from "./single-values.js";
 import type { EpochKey } from "./state-data.js";
 
-export const RANDOMNESS_HEDGE_DELAY_MS = 1000;
-
 /** The current epoch, according to the cluster. */
 export interface Announcement extends EpochKey {
   /** Includes each configured metric that the cluster has registered. */
@@ -41,8 +39,6 @@ export interface DeliveryPath {
   sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T>;
   /** Returns the time at which the next report is due. */
   sendDueReports(pass: Pass): Promise<number>;
-  /** Sends what must not wait for a slow replica, and returns when the next such report is due. */
-  sendSealedReports(pass: Pass, announcement?: Announcement): Promise<number>;
   /** The announcement was outdated, or the network has changed. */
   endSession?(): void;
 }

@@ -11,13 +11,10 @@ import { buildEvaluation, Status } from "./requests.js";
 import type { State } from "./state.js";
 import type { StoredState } from "./stored-state.js";
 import { runWithLock } from "./tabs.js";
-import { Timers, waitUntilSettled, type Step } from "./timers.js";
-import { REQUEST_TIMEOUT_MS } from "./transport.js";
+import { Timers, type Step } from "./timers.js";
 
 /** Below the protocol's limit of 1024, because a batch is verified without yielding the thread. */
 const MAX_BATCH_SIZE = 128;
-/** Exceeds the delay of a hedge, so that one hanging replica does not split an upload. */
-const MAX_REPLICA_WAIT_MS = 2000;
 
 /** The outcome of `Client.processPending`. */
 export interface Progress {
@@ -118,7 +115,7 @@ export class Sender {
     let announcement = this.timers.getAnnouncement(nowMs, state.hasUnassignedSingleValue());
     try {
       if (!announcement && state.needsCurrentEpoch(nowMs))
-        announcement = await this.waitForReplica(pass, pass.getAnnouncement());
+        announcement = await pass.getAnnouncement();
     } finally {
       await this.stored.updateState((state) => {
         // Another tab may have recorded them since the announcement.
@@ -127,19 +124,6 @@ export class Sender {
       });
     }
     if (!announcement || this.path.exceedsBudget) return;
-    await this.waitForReplica(
-      pass,
-      this.assignMeasurements(pass, state, announcement),
-      announcement,
-    );
-  }
-
-  private async assignMeasurements(
-    pass: Pass,
-    state: State,
-    announcement: Announcement,
-  ): Promise<void> {
-    await this.decideSingleValues(announcement);
     // Later measurements wait for the next pass, or continuous recording would postpone sending.
     const ids = this.selectRegisteredIds(pass, state, announcement);
     while (!pass.signal?.aborted && ids.size > 0) {
@@ -161,33 +145,6 @@ export class Sender {
     }
   }
 
-  /** Sends sealed reports while `request` is slow, because they need no replica. */
-  private async waitForReplica<T>(
-    pass: Pass,
-    request: Promise<T>,
-    announcement?: Announcement,
-  ): Promise<T> {
-    let delayMs = MAX_REPLICA_WAIT_MS;
-    while (delayMs < REQUEST_TIMEOUT_MS && !(await waitUntilSettled(request, delayMs))) {
-      if (pass.signal?.aborted) break;
-      delayMs = Infinity;
-      await this.runStep(pass, "sending", async () => {
-        const dueMs = await this.path.sendSealedReports(pass, announcement);
-        delayMs = Math.max(0, dueMs - this.config.readUnixMs());
-      });
-    }
-    return request;
-  }
-
-  private async decideSingleValues(announcement: Announcement): Promise<void> {
-    if (!this.path.fetchServiceTime) return;
-    if (!(await this.stored.readState()).hasUndecidedSingleValue()) return;
-    const timeMs = await this.path.fetchServiceTime(announcement);
-    await this.stored.updateState((state) =>
-      state.expireSingleValues(announcement.epoch, [timeMs, timeMs]),
-    );
-  }
-
   private async releaseHeldReports(pass: Pass): Promise<void> {
     const epoch = (await this.stored.readState()).findHeldEpoch();
     if (epoch === undefined) return;
@@ -207,11 +164,17 @@ export class Sender {
 
   private async pinCurrentEpoch(nowMs: number): Promise<Announcement> {
     const announcement = await this.path.fetchAnnouncement();
-    const isPinned = await this.stored.updateState((state) => {
+    const [isPinned, isUndecided] = await this.stored.updateState((state) => {
       state.pinEpoch(announcement, nowMs);
       state.dropRetiredMetrics(announcement.retiredMetricIds);
-      return state.isEnabled();
+      return [state.isEnabled(), state.hasUndecidedSingleValue()];
     });
+    if (isUndecided && this.path.fetchServiceTime && !this.path.exceedsBudget) {
+      const timeMs = await this.path.fetchServiceTime(announcement);
+      await this.stored.updateState((state) =>
+        state.expireSingleValues(announcement.epoch, [timeMs, timeMs]),
+      );
+    }
     this.retiredMetricIds = announcement.retiredMetricIds;
     if (isPinned) this.timers.cacheAnnouncement(announcement, nowMs);
     return announcement;

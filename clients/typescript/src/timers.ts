@@ -108,15 +108,3 @@ export function drawBackoffMs({ maxIntervalMs }: Config, failureCount: number): 
   const backoffMs = Math.min(1000 * 2 ** (failureCount - 1), maxIntervalMs);
   return backoffMs - drawInteger(backoffMs / 2);
 }
-
-/** Returns whether `promise` resolves or rejects within `timeoutMs`. */
-export function waitUntilSettled(promise: Promise<unknown>, timeoutMs: number): Promise<boolean> {
-  return new Promise((resolve) => {
-    const timeout = setTimeout(() => resolve(false), timeoutMs);
-    const finishWait = () => {
-      clearTimeout(timeout);
-      resolve(true);
-    };
-    promise.then(finishWait, finishWait);
-  });
-}

@@ -239,3 +239,26 @@ test("the delays of one metric's reports do not add up", async () => {
   assert.ok(timesMs[29] <= 600_000 && timesMs[29] - timesMs[0] > 120_000, timesMs.join());
   assert.equal(mock.listShareFlags().lastIndexOf(true), 0);
 });
+
+test("known_issue_hanging_replica_delays_a_sealed_report", async () => {
+  const mock = Object.assign(new Mock(), { reportStatuses: [503] });
+  const first = await mock.openClient();
+  await first.record("m0", ["es"]);
+  await first.processPending();
+  mock.trueMs += 3_600_000;
+  let endHang!: () => void;
+  const hang = new Promise<void>((resolve) => (endHang = resolve));
+  const sendRequest = async (request: Request) => {
+    if (request.url.includes("randomness")) await hang;
+    return mock.sendRequest(request);
+  };
+  const second = await mock.openClient({ transport: { sendRequest } });
+  await second.record("m0", ["de"]);
+  const pass = second.processPending();
+  await new Promise((resolve) => globalThis.setTimeout(resolve, 10_000));
+  const reportCount = mock.reports.length;
+  endHang();
+  await pass;
+  assert.equal(mock.reports.length, 2);
+  assert.throws(() => assert.equal(reportCount, 1, "the sealed report waited"), /waited/);
+});

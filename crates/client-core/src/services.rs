@@ -204,10 +204,6 @@ impl Endpoints {
         result.inspect_err(|_| self.select_next_url(index))
     }
 
-    pub(crate) fn select_url(&self, index: usize) {
-        self.selected_index.store(index, Relaxed);
-    }
-
     pub(crate) fn select_next_url(&self, previous_index: usize) {
         (self.selected_index).store((previous_index + 1) % self.urls.len(), Relaxed);
     }

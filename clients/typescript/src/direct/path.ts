@@ -7,10 +7,9 @@ import { scheduleRetry } from "../entry-timers.js";
 import { hasProblemType } from "../errors.js";
 import type { Exchange } from "../requests.js";
 import type { SealedReport } from "../state-data.js";
-import { isSealed } from "../state.js";
 import type { StoredState } from "../stored-state.js";
 import type { Timers } from "../timers.js";
-import { SendTimers, type EntryFilter } from "./send-timers.js";
+import { SendTimers } from "./send-timers.js";
 import { Services } from "./services.js";
 
 export class DirectPath implements DeliveryPath {
@@ -37,13 +36,7 @@ export class DirectPath implements DeliveryPath {
     return this.services.randomness.sendExchange(buildExchange());
   }
 
-  /** The others wait, because the announcement may move them out of a closed epoch. */
-  async sendSealedReports(pass: Pass): Promise<number> {
-    const entries = (await this.stored.readState()).listReadyEntries();
-    return entries.some(isSealed) ? this.sendDueReports(pass, isSealed) : Infinity;
-  }
-
-  async sendDueReports(pass: Pass, isEligible: EntryFilter = () => true): Promise<number> {
+  async sendDueReports(pass: Pass): Promise<number> {
     // One attempt per report, so that a pass ends even if every request times out.
     const attemptedIds = new Set<string>();
     while (!pass.signal?.aborted) {
@@ -53,11 +46,9 @@ export class DirectPath implements DeliveryPath {
         const timers = new SendTimers(this.config, state.listReadyEntries(), nowMs);
         if (attemptedIds.size === 0) timers.countMisses(pass.startMs);
         timers.startTimers(this.timers.getPauseEndMs("collector"));
-        const entry = timers.leaseDueEntry(
-          (entry) => isEligible(entry) && !attemptedIds.has(entry.id),
-        );
+        const entry = timers.leaseDueEntry(attemptedIds);
         const lease = entry && { id: entry.id, report: state.sealMeasurement(entry, nowMs) };
-        return { lease, dueMs: timers.getNextDueMs(isEligible) };
+        return { lease, dueMs: timers.getNextDueMs() };
       });
       if (!lease) return dueMs;
       attemptedIds.add(lease.id);

@@ -8,8 +8,6 @@ import { getAttemptCount, getDueMs, isOverdue, leaseEntry, setTimer } from "../e
 /** Each miss divides the bound of the next delay by 10: by default 600 s, 60 s, then 6 s. */
 const MAX_MISSED_COUNT = 2;
 
-export type EntryFilter = (entry: Entry) => boolean;
-
 /** The timers of the ready `entries` at `nowMs`, within one transition of the state. */
 export class SendTimers {
   /** The first entry of each metric. The others wait for it, because it may carry their shares. */
@@ -66,17 +64,17 @@ export class SendTimers {
   }
 
   /** Returns the entry that has been due for longest, and defers it for the other tabs. */
-  leaseDueEntry(isEligible: EntryFilter): Entry | undefined {
+  leaseDueEntry(excludedIds: Set<string>): Entry | undefined {
     const entry = [...this.heads]
-      .filter((entry) => getDueMs(entry) <= this.nowMs && isEligible(entry))
+      .filter((entry) => getDueMs(entry) <= this.nowMs && !excludedIds.has(entry.id))
       .sort((left, right) => getDueMs(left) - getDueMs(right))
       .at(0);
     if (entry) leaseEntry(entry, this.nowMs);
     return entry;
   }
 
-  getNextDueMs(isEligible: EntryFilter): number {
-    return Math.min(...[...this.heads].filter(isEligible).map(getDueMs));
+  getNextDueMs(): number {
+    return Math.min(...[...this.heads].map(getDueMs));
   }
 
   private drawDelay(entry: Entry, offsetMs = 0): void {

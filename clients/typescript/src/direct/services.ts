@@ -2,7 +2,7 @@
 
 import { convertKeysToCamelCase } from "../config-document.js";
 import type { Config } from "../config.js";
-import { RANDOMNESS_HEDGE_DELAY_MS, type Announcement } from "../delivery-path.js";
+import type { Announcement } from "../delivery-path.js";
 import { ClientError, convertError, StatusError } from "../errors.js";
 import { Metric, type MetricDefinition } from "../protocol/metric.js";
 import { validatePublicKey } from "../protocol/oprf.js";
@@ -17,7 +17,7 @@ import {
   type JsonObject,
 } from "../requests.js";
 import { MAX_UNVERIFIED_AGE_MS, readServiceTimeMs } from "../single-values.js";
-import { waitUntilSettled, type Timers } from "../timers.js";
+import type { Timers } from "../timers.js";
 import type { Service, Transport } from "../transport.js";
 
 export class Services {
@@ -35,7 +35,7 @@ export class Services {
 
   async fetchAnnouncement(): Promise<Announcement> {
     const requests = [
-      this.randomness.fetchHedgedDocument("/v1/keys"),
+      this.randomness.fetchDocument("/v1/keys"),
       this.collector.fetchDocument("/v1/config"),
     ];
     await Promise.allSettled(requests);
@@ -137,33 +137,15 @@ class Endpoints {
     return this.sendExchange({ path, decodeBody: parseDocument });
   }
 
-  /** Also asks the next server if the selected one is slow, and selects the one that answers. */
-  async fetchHedgedDocument(path: string): Promise<JsonObject> {
-    const controller = new AbortController();
-    const sendAttempt = async (index: number) => {
-      const exchange = { path, decodeBody: parseDocument };
-      return { index, document: await this.sendExchange(exchange, index, controller.signal) };
-    };
-    const hedgeIndex = (this.selectedIndex + 1) % this.urls.length;
-    const first = sendAttempt(this.selectedIndex);
-    const attempts = [first];
-    if (this.urls.length > 1 && !(await waitUntilSettled(first, RANDOMNESS_HEDGE_DELAY_MS)))
-      attempts.push(sendAttempt(hedgeIndex));
-    const { index, document } = await Promise.any(attempts).catch(() => first);
-    controller.abort();
-    this.selectedIndex = index;
-    return document;
-  }
-
-  async sendExchange<T>(
-    exchange: Exchange<T>,
-    index = this.selectedIndex,
-    signal?: AbortSignal,
-  ): Promise<T> {
+  async sendExchange<T>(exchange: Exchange<T>): Promise<T> {
     try {
-      return await sendExchange(this.transport, this.service, this.urls[index], exchange, signal);
+      return await sendExchange(
+        this.transport,
+        this.service,
+        this.urls[this.selectedIndex],
+        exchange,
+      );
     } catch (error) {
-      if (signal?.aborted) throw error;
       if (error instanceof StatusError && error.retryAfterMs > 0)
         this.timers.pauseService(this.service, error.retryAfterMs);
       this.selectNextUrl();

@@ -2,12 +2,7 @@
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Config, RelaySettings } from "../config.js";
-import {
-  RANDOMNESS_HEDGE_DELAY_MS,
-  type Announcement,
-  type DeliveryPath,
-  type Pass,
-} from "../delivery-path.js";
+import type { Announcement, DeliveryPath, Pass } from "../delivery-path.js";
 import {
   getAttemptCount,
   isOverdue,
@@ -33,6 +28,7 @@ import { countUploadAttempt, getUploadLimit, uncountUploadAttempt } from "./uplo
 const MAX_SESSION_MS = 600_000;
 /** Browsers delay the timers of a hidden tab by up to a minute. */
 const SUSPENSION_TOLERANCE_MS = 120_000;
+const RANDOMNESS_HEDGE_DELAY_MS = 1000;
 /** The wait for a replica if only the epoch is disputed. A longer one would outlast short sessions. */
 const EPOCH_CHECK_TIMEOUT_MS = 5000;
 /** Outlasts an attempt, because a second tab must not hedge an upload. */
@@ -202,37 +198,29 @@ export class RelayPath implements DeliveryPath {
     return dueMs;
   }
 
-  /**
-   * Includes the measurements of an ended epoch, which have their own upload. Those of the current
-   * epoch start no upload, or each session on a slow link would have two.
-   */
-  async sendSealedReports(pass: Pass, announcement?: Announcement): Promise<number> {
-    return announcement ? this.sendUploads(pass, true) : Infinity;
-  }
-
-  private async sendUploads(pass: Pass, isPreparing = false): Promise<number> {
+  private async sendUploads(pass: Pass): Promise<number> {
     const announcement = await pass.getAnnouncement();
     if (this.exceedsBudget) return Infinity;
-    const excludedEpochs = new Set<number>();
+    const failedEpochs = new Set<number>();
     let hasReceipt = false;
     while (!pass.signal?.aborted) {
       const lease = await this.stored.updateState((state) =>
-        this.leaseReports(state, announcement, excludedEpochs, isPreparing),
+        this.leaseReports(state, announcement, failedEpochs),
       );
       if (!lease) break;
       if (await this.sendReports(pass, lease)) hasReceipt = true;
-      else excludedEpochs.add(lease.epoch);
+      else failedEpochs.add(lease.epoch);
     }
-    const nextDueMs = this.getNextDueMs(await this.stored.readState(), announcement, isPreparing);
+    const nextDueMs = this.getNextDueMs(await this.stored.readState(), announcement);
     // Fewer uploads need less padding and fewer connections. A retry does not wait for that.
-    if (hasReceipt && !isPreparing && nextDueMs === Infinity && !this.timers.hasFailedStep())
+    if (hasReceipt && nextDueMs === Infinity && !this.timers.hasFailedStep())
       this.timers.startPause("upload_interval", this.config.maxSendDelayMs);
     return nextDueMs;
   }
 
-  private getNextDueMs(state: State, announcement?: Announcement, isPreparing = false): number {
+  private getNextDueMs(state: State, announcement?: Announcement): number {
     const nowMs = this.timers.observeTime();
-    const queues = [...this.groupByEpoch(state, announcement, isPreparing).values()];
+    const queues = [...this.groupByEpoch(state, announcement).values()];
     return Math.min(...queues.map(([oldest]) => getRetryMs(oldest, nowMs)));
   }
 
@@ -240,10 +228,9 @@ export class RelayPath implements DeliveryPath {
     state: State,
     announcement: Announcement,
     excludedEpochs: Set<number>,
-    isPreparing: boolean,
   ): Lease | undefined {
     const nowMs = this.timers.observeTime();
-    for (const [epoch, queue] of this.groupByEpoch(state, announcement, isPreparing)) {
+    for (const [epoch, queue] of this.groupByEpoch(state, announcement)) {
       const envelopeKey = state.getEnvelopeKey(epoch);
       if (!envelopeKey || excludedEpochs.has(epoch) || getRetryMs(queue[0], nowMs) > nowMs)
         continue;
@@ -285,11 +272,7 @@ export class RelayPath implements DeliveryPath {
   }
 
   /** Without `announcement`, includes the entries that only a configuration can unblock. */
-  private groupByEpoch(
-    state: State,
-    announcement: Announcement | undefined,
-    isPreparing: boolean,
-  ): Map<number, Entry[]> {
+  private groupByEpoch(state: State, announcement?: Announcement): Map<number, Entry[]> {
     const queues = new Map<number, Entry[]>();
     for (const entry of state.listReadyEntries()) {
       const { epoch = 0, metricId } = entry;
@@ -301,8 +284,6 @@ export class RelayPath implements DeliveryPath {
       if (isBlocked) continue;
       if (!queues.get(epoch)?.push(entry)) queues.set(epoch, [entry]);
     }
-    if (isPreparing && announcement && !queues.get(announcement.epoch)?.some(isSealed))
-      queues.delete(announcement.epoch);
     return queues;
   }
 

@@ -2,7 +2,6 @@
 //!
 //! No request leaves while the state has unsaved changes, so a restart forgets nothing that was sent.
 //! One request at a time is in flight, together with at most one hedge at another server.
-//! While they wait for the randomness service, one more request may deliver sealed reports.
 
 mod key_destruction;
 mod mixing;
@@ -411,11 +410,6 @@ impl ClientCore {
 
     fn cancel_requests(&mut self) {
         self.in_flight.clear();
-    }
-
-    fn cancel_preparation_requests(&mut self) {
-        (self.in_flight)
-            .retain(|request| matches!(request.step, Step::Report(_) | Step::Upload(_)));
     }
 
     fn take_request(&mut self, id: RequestId) -> Option<InFlight> {

@@ -8,8 +8,8 @@ use asterism_protocol::{
 };
 use zeroize::Zeroizing;
 
-use super::{ClientCore, Event, InFlight, PlannedRequest, Step};
-use crate::failover::{EVALUATION_HEDGE_MS, Failure};
+use super::{ClientCore, Event, PlannedRequest, Step};
+use crate::failover::Failure;
 use crate::services::{
     CONFIG_PATH, Destination, Endpoints, EpochKey, KEY_DESTROYED_STATUS, KEYS_PATH, OK_STATUS,
     RequestResult, decode_document,
@@ -26,8 +26,6 @@ pub(super) struct Preparation {
     pub keys: Option<KeysDocument>,
     /// The local time at which `keys` arrived.
     keys_ms: u64,
-    /// The latest request for `keys` was a hedge.
-    has_hedged_keys: bool,
     /// The metrics that the collector lists. No other is assigned to an epoch.
     registered_ids: BTreeSet<MetricId>,
     /// They are not stored, so that one wrong announcement cannot end a metric for good.
@@ -57,12 +55,6 @@ pub(super) enum PreparationStep {
     Evaluation(EpochKey, Zeroizing<Vec<Vec<u8>>>, BlindedBatch),
 }
 
-impl InFlight {
-    fn is_for_keys(&self) -> bool {
-        matches!(self.step, Step::Preparation(PreparationStep::Keys))
-    }
-}
-
 impl ClientCore {
     pub(super) fn plan_epoch_request(&self, now_ms: u64) -> Option<PlannedRequest> {
         let is_due = self.timers.get_preparation_due_ms() <= now_ms
@@ -70,16 +62,6 @@ impl ClientCore {
             && self.state.active.needs_current_epoch(&self.config, now_ms);
         let plan = (self.preparation.keys.as_ref()).map_or(Plan::Keys, |_| Plan::Config);
         is_due.then_some(PlannedRequest::Preparation(plan))
-    }
-
-    /// Returns when to repeat the request for the keys at the next replica.
-    pub(super) fn get_keys_hedge_ms(&self) -> Option<u64> {
-        let request = self
-            .in_flight
-            .iter()
-            .find(|request| request.is_for_keys())?;
-        (self.randomness.urls.len() > 1 && !self.preparation.has_hedged_keys)
-            .then(|| request.start_ms.saturating_add(EVALUATION_HEDGE_MS))
     }
 
     /// Assigns the measurements that have their randomness, and plans to fetch that of the others.
@@ -108,14 +90,10 @@ impl ClientCore {
                 PreparationStep::Config(keys),
                 self.collector.build_request(CONFIG_PATH, None),
             ),
-            (Plan::Keys | Plan::Config, _) => {
-                self.preparation.has_hedged_keys = self.in_flight.iter().any(InFlight::is_for_keys);
-                if self.preparation.has_hedged_keys {
-                    self.randomness.advance_url();
-                }
-                let request = self.randomness.build_request(KEYS_PATH, None);
-                (PreparationStep::Keys, request)
-            }
+            (Plan::Keys | Plan::Config, _) => (
+                PreparationStep::Keys,
+                self.randomness.build_request(KEYS_PATH, None),
+            ),
             (Plan::Evaluation(key, inputs, server), _) => {
                 let batch = BlindedBatch::new(inputs.iter(), &mut *self.generator)
                     .expect("the number and the size of the inputs are within the limits");
@@ -147,8 +125,6 @@ impl ClientCore {
             PreparationStep::Keys => (self.randomness)
                 .decode_response(destination, result, OK_STATUS, decode_document)
                 .map(|keys| {
-                    self.in_flight.retain(|request| !request.is_for_keys());
-                    self.randomness.select_url(server.1);
                     (self.preparation.keys, self.preparation.keys_ms) = (Some(keys), now_ms)
                 }),
             PreparationStep::Config(keys) => (self.collector)
@@ -166,16 +142,8 @@ impl ClientCore {
             self.finish_session_evaluation(server, failure, now_ms);
         }
         let Err(error) = result else {
-            if !is_epoch_request && !self.in_flight.is_empty() {
-                // Assigns the measurements now, because the concurrent request may outlast the process.
-                self.plan_evaluation(None, now_ms);
-            }
             return;
         };
-        if self.in_flight.iter().any(InFlight::is_for_keys) {
-            // The other replica may still answer.
-            return;
-        }
         if is_epoch_request {
             self.expire_by_local_clock(now_ms);
         } else if server.0 == Service::Randomness {
@@ -315,7 +283,7 @@ impl ClientCore {
             .active
             .insert_outputs(key.epoch, inputs, &outputs);
         self.timers.reset_preparation();
-        self.cancel_preparation_requests();
+        self.cancel_requests();
         Ok(())
     }
 }

@@ -7,17 +7,14 @@
 use asterism_protocol::{Epoch, MetricId, ProblemType, ReportStatus};
 use rand::RngExt;
 
-use super::preparation::Plan;
 use super::{ClientCore, Event, PlannedRequest, Step};
+use crate::HttpRequest;
 use crate::services::{Destination, RequestResult, parse_problem_type, read_problem_member};
 use crate::state::Entry;
-use crate::{HttpRequest, Service};
 
 const REPORTS_PATH: &str = "/v1/reports";
 /// A report that is overdue by more than this has missed its time.
 const OVERDUE_TOLERANCE_MS: u64 = 1000;
-/// How long a sealed report waits for a replica's response. It must not become overdue meanwhile.
-const MAX_REPLICA_WAIT_MS: u64 = OVERDUE_TOLERANCE_MS / 2;
 const WINDOW_DIVISOR: u64 = 10;
 /// Bounds the shrinking: the default window of 600 s ends at 6 s.
 const MAX_MISSED_COUNT: u8 = 2;
@@ -30,7 +27,7 @@ pub(super) struct ReportStep {
 impl ClientCore {
     pub(super) fn plan_separate_request(&mut self, now_ms: u64) -> Option<PlannedRequest> {
         if !self.in_flight.is_empty() {
-            return self.plan_concurrent_request(now_ms);
+            return None;
         }
         self.schedule_reports(now_ms);
         if let Some(request) = self.plan_epoch_request(now_ms) {
@@ -44,33 +41,9 @@ impl ClientCore {
         (self.plan_report(now_ms).or(evaluation)).or_else(|| self.plan_destruction_check(now_ms))
     }
 
-    /// Keeps a replica that hangs from outlasting a short session.
-    fn plan_concurrent_request(&mut self, now_ms: u64) -> Option<PlannedRequest> {
-        if self.get_keys_hedge_ms().is_some_and(|ms| ms <= now_ms) {
-            return Some(PlannedRequest::Preparation(Plan::Keys));
-        }
-        self.get_concurrent_report_ms().filter(|&ms| ms <= now_ms)?;
-        self.timers.was_busy = true;
-        self.schedule_reports(now_ms);
-        self.plan_report(now_ms)
-    }
-
-    /// Returns when to send a sealed report, if only the preparation waits, and only for replicas.
-    /// A collector's configuration could drop the report, whose response would then remove another.
-    fn get_concurrent_report_ms(&mut self) -> Option<u64> {
-        let start_ms = self.in_flight.first()?.start_ms;
-        let is_allowed = self.in_flight.iter().all(|request| {
-            matches!(request.step, Step::Preparation(_))
-                && request.destination.service == Service::Randomness
-        });
-        let (due_ms, _) = self.find_next_report().filter(|_| is_allowed)?;
-        Some(due_ms.max(start_ms.saturating_add(MAX_REPLICA_WAIT_MS)))
-    }
-
     pub(super) fn get_separate_due_ms(&mut self, now_ms: u64) -> Option<u64> {
         if !self.in_flight.is_empty() {
-            let times = [self.get_keys_hedge_ms(), self.get_concurrent_report_ms()];
-            return times.into_iter().flatten().min();
+            return None;
         }
         let report_ms = self.find_next_report().map(|(due_ms, _)| due_ms);
         let preparation_ms = Some(self.timers.get_preparation_due_ms()).filter(|&ms| ms > now_ms);
@@ -124,14 +97,13 @@ impl ClientCore {
         }
     }
 
-    /// Returns the earliest due time, and the index of its metric. During the preparation only
-    /// sealed reports count, because the announcement may move the others out of a closed epoch.
+    /// Returns the earliest due time, and the index of its metric.
     fn find_next_report(&mut self) -> Option<(u64, usize)> {
         let held_epoch = self.get_first_held_epoch();
         let metrics = self.config.metrics.iter().enumerate();
         let due_times = metrics.filter_map(|(index, metric)| {
             let entry = self.state.active.list_sendable(metric, held_epoch).next()?;
-            (self.in_flight.is_empty() || entry.is_sealed()).then_some((entry.due_ms?, index))
+            Some((entry.due_ms?, index))
         });
         due_times.min()
     }

@@ -5,7 +5,6 @@ mod delivery;
 mod epochs;
 mod flushes;
 mod forwarding;
-mod hanging_replicas;
 mod held_reports;
 mod measurement_loss;
 mod mock;

@@ -385,3 +385,32 @@ fn known_issue_takeover_with_a_clock_ahead_sends_a_file_at_once() {
     world.run_for(2 * DELAY_MS);
     assert_deliveries_are_spread(&world);
 }
+
+/// See `journal/relay-bursts-after-a-takeover.md`.
+#[test]
+#[should_panic(expected = "the deferred envelopes arrive in one burst")]
+fn known_issue_takeover_of_a_file_that_waits_for_sources_sends_it_at_once() {
+    let mut world = World::start_with(
+        1,
+        3,
+        SpoolSettings {
+            min_source_count: 5,
+            ..create_settings()
+        },
+    );
+    world.send_uploads(0, 0..4);
+    world.run_for(4000);
+    world.send_uploads(1, 10..20);
+    world.send_uploads(2, 20..30);
+    world.run_for(2 * DELAY_MS);
+    assert!(world.deliveries.iter().all(|delivery| delivery.id.0 >= 4));
+    world.kill_relay(0);
+    world.run_for(6 * DELAY_MS);
+    let deliveries = world.deliveries.iter().filter(|delivery| delivery.id.0 < 4);
+    let times_ms = Vec::from_iter(deliveries.map(|delivery| delivery.time_ms));
+    assert!(times_ms.len() >= 32);
+    assert!(
+        times_ms.windows(12).all(|burst| burst[11] - burst[0] > 100),
+        "the deferred envelopes arrive in one burst"
+    );
+}

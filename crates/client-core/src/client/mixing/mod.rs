@@ -31,8 +31,6 @@ const MAX_SESSION_MS: u64 = 600_000;
 /// An older evaluation is not hedged, because overlapping hedges would keep the uploads waiting.
 /// It exceeds the age at which a first hedge reaches its connect timeout.
 const MAX_HEDGED_AGE_MS: u64 = 15_000;
-/// Exceeds the delay of a hedge, so that one hanging replica does not split an upload.
-const MAX_REPLICA_WAIT_MS: u64 = 2 * EVALUATION_HEDGE_MS;
 /// These backoffs outlast the `max_delay` for which a relay keeps its list of metrics.
 const MAX_REGISTRATION_RETRY_COUNT: u32 = 12;
 
@@ -57,8 +55,6 @@ struct Session {
     /// That relay, if it forwards evaluations and has failed none.
     forwarder_index: Option<usize>,
     uploads: BTreeMap<Epoch, PendingUpload>,
-    /// When an upload stops waiting for the randomness service, or is retried meanwhile.
-    concurrent_upload_ms: Option<u64>,
 }
 
 impl Mixing {
@@ -120,7 +116,7 @@ impl ClientCore {
         }
         self.expire_epoch_check(now_ms);
         if !self.in_flight.is_empty() {
-            return (self.plan_hedge(now_ms)).or_else(|| self.plan_concurrent_upload(now_ms));
+            return self.plan_hedge(now_ms);
         }
         (self.mixing.session).take_if(|session| was_suspended || session.end_ms <= now_ms);
         let pending_count = self.count_pending();
@@ -199,9 +195,7 @@ impl ClientCore {
             return Some(self.mixing.schedule.get_due_ms());
         }
         let hedge_ms = self.find_hedge(now_ms).map(|hedge| hedge.start_ms);
-        let upload_ms =
-            (self.mixing.session.as_ref()).and_then(|session| session.concurrent_upload_ms);
-        let times = [hedge_ms, upload_ms, self.get_epoch_check_deadline_ms()];
+        let times = [hedge_ms, self.get_epoch_check_deadline_ms()];
         times.into_iter().flatten().filter(|&ms| ms > now_ms).min()
     }
 
@@ -254,46 +248,11 @@ impl ClientCore {
         if let Some(request) = evaluation.take_if(|_| !self.was_last_request_an_evaluation) {
             return Ok(request);
         }
-        let epochs = self.state.active.list_epochs();
-        self.plan_upload(epochs, now_ms).or_else(|upload_ms| {
+        self.plan_upload(now_ms).or_else(|upload_ms| {
             let check_ms = self.get_destruction_check_ms().unwrap_or(u64::MAX);
             (evaluation.or(self.plan_destruction_check(now_ms)))
                 .ok_or(retry_ms.min(upload_ms).min(check_ms))
         })
-    }
-
-    /// Uploads sealed reports and ended epochs while the randomness service is slow. Other measurements
-    /// start no upload, or each session on a slow link would have two.
-    fn plan_concurrent_upload(&mut self, now_ms: u64) -> Option<PlannedRequest> {
-        let is_preparing = (self.in_flight.iter())
-            .all(|request| matches!(request.step, Step::Preparation(_) | Step::Time));
-        if !is_preparing || !self.has_current_session(now_ms) {
-            return None;
-        }
-        let epochs = Some(self.list_backlog_epochs()).filter(|epochs| !epochs.is_empty())?;
-        let request = self.in_flight.first()?;
-        let mut plan = Err(request.start_ms.saturating_add(MAX_REPLICA_WAIT_MS));
-        if now_ms.saturating_sub(request.start_ms) >= MAX_REPLICA_WAIT_MS {
-            if request.destination.service == Service::Collector {
-                // An upload to a frozen or dead relay would have an unknown outcome.
-                self.mixing.relays.demote_server(request.destination.index);
-            }
-            plan = self.plan_upload(epochs, now_ms);
-        }
-        self.mixing.session.as_mut()?.concurrent_upload_ms = plan.as_ref().err().copied();
-        plan.ok()
-    }
-
-    /// Returns the epochs that have ended or have a sealed report, unless they are held.
-    fn list_backlog_epochs(&self) -> Vec<Epoch> {
-        let (partition, held_epoch) = (&self.state.active, self.get_first_held_epoch());
-        let mut epochs = partition.list_epochs();
-        epochs.retain(|&epoch| {
-            let assigned = partition.list_assigned(self.config.metrics.iter(), epoch);
-            held_epoch.is_none_or(|held| epoch < held)
-                && (assigned.iter()).any(|entry| entry.is_sealed || partition.has_ended(epoch))
-        });
-        epochs
     }
 
     /// Repeats the request in flight at another server, if it has taken too long.
@@ -466,7 +425,6 @@ impl ClientCore {
             features,
             forwarder_index: None,
             uploads: BTreeMap::new(),
-            concurrent_upload_ms: None,
         })
     }
 

@@ -90,7 +90,7 @@ impl ClientCore {
             && let Some(session) = &mut self.mixing.session
         {
             session.time.is_epoch_disputed = false;
-            self.cancel_preparation_requests();
+            self.cancel_requests();
         }
     }
 
@@ -130,12 +130,12 @@ impl ClientCore {
                 let (relay_index, generator) = (session.time.relay_index, &mut *self.generator);
                 (self.mixing.relays).handle_failure(relay_index, failure, now_ms, generator);
                 self.events.push_back(Event::Failed(disagreement));
-                self.cancel_preparation_requests();
+                self.cancel_requests();
                 self.mixing.end_session();
             }
             Ok(Ok(time_ms)) => {
                 let time_ms = time_ms.max(session.time.slot_start_ms);
-                self.cancel_preparation_requests();
+                self.cancel_requests();
                 self.mixing.replicas.prefer_server(index);
                 self.apply_service_time(time_ms, now_ms);
             }

@@ -37,13 +37,9 @@ pub(in crate::client) struct UploadStep {
 
 impl ClientCore {
     /// Prepares the upload of the oldest epoch that is due, or returns when one will be.
-    pub(super) fn plan_upload(
-        &mut self,
-        epochs: Vec<Epoch>,
-        now_ms: u64,
-    ) -> Result<PlannedRequest, u64> {
+    pub(super) fn plan_upload(&mut self, now_ms: u64) -> Result<PlannedRequest, u64> {
         let mut next_due_ms = u64::MAX;
-        for epoch in epochs {
+        for epoch in self.state.active.list_epochs() {
             let mut attempt = (self.mixing.relays).plan_upload(&UploadAttempts::new(epoch), now_ms);
             if attempt.start_ms <= now_ms {
                 self.prepare_upload(epoch, now_ms);
