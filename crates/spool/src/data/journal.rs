@@ -84,9 +84,9 @@ pub(super) fn read_journal(
     source: &(impl Source + ?Sized),
     batches: &mut Vec<Bytes>,
 ) -> Result<u64, ReadError> {
-    let alignment_bytes = match decoder.header.layout {
-        Layout::Version1 { .. } => 1,
-        _ => DIRECT_IO_ALIGNMENT_BYTES as u64,
+    let (marker_bytes, alignment_bytes) = match decoder.header.layout {
+        Layout::Version1 { .. } => (0, 1),
+        _ => (END_MARKER.len(), DIRECT_IO_ALIGNMENT_BYTES as u64),
     };
     let mut offset = decoder.body_offset;
     loop {
@@ -94,7 +94,7 @@ pub(super) fn read_journal(
             Err(ReadError::Damaged) => return Ok(offset),
             result => result?,
         };
-        offset += (BLOCK_OVERHEAD_BYTES + batch.len()) as u64;
+        offset += (BLOCK_OVERHEAD_BYTES + batch.len() + marker_bytes) as u64;
         offset = offset.next_multiple_of(alignment_bytes);
         batches.push(batch);
     }

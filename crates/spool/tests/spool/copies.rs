@@ -208,6 +208,29 @@ fn journal_damage_is_a_loss_only_if_every_copy_is_damaged() {
 }
 
 #[test]
+fn journal_is_read_past_a_block_that_leaves_no_space_for_the_end_marker() {
+    // The second block ends from 2 bytes after the end of a page to 8 bytes before it.
+    let counts = (567..=882).step_by(63);
+    for (envelope_count, is_takeover) in counts.flat_map(|count| [(count, true), (count, false)]) {
+        let mut world = World::start();
+        world.send_uploads(0, 0..1);
+        world.submit_envelopes(0, 1, EPOCH, false, envelope_count);
+        world.await_answer(1).unwrap();
+        world.send_uploads(0, 2..3);
+        match is_takeover {
+            true => world.kill_relay(0),
+            false => (0..2).for_each(|index| world.restart_relay(index)),
+        }
+        world.run_for(2 * DELAY_MS);
+        assert_eq!(
+            (world.has_double_loss, world.deliveries.len() as u32),
+            (false, envelope_count + 16),
+            "envelope_count={envelope_count}"
+        );
+    }
+}
+
+#[test]
 fn incomplete_last_commit_is_a_loss_only_if_a_save_has_counted_it() {
     type Damage = fn(&dyn asterism_storage::File) -> std::io::Result<()>;
     let damages: [Damage; 3] = [

@@ -246,12 +246,23 @@ impl World {
 
     /// The upload has 8 envelopes, and its number is also its source.
     pub fn submit_upload(&mut self, index: usize, number: u32, epoch: Epoch, is_repeat: bool) {
+        self.submit_envelopes(index, number, epoch, is_repeat, 8);
+    }
+
+    pub fn submit_envelopes(
+        &mut self,
+        index: usize,
+        number: u32,
+        epoch: Epoch,
+        is_repeat: bool,
+        envelope_count: u32,
+    ) {
         let build_envelope = |index: u32| [number, index].map(u32::to_le_bytes).concat().repeat(16);
         let upload = Upload {
             epoch,
             is_repeat,
             envelope_size: Some(EnvelopeSize::for_report_size(1)),
-            envelopes: &Vec::from_iter((0..8).flat_map(build_envelope)),
+            envelopes: &Vec::from_iter((0..envelope_count).flat_map(build_envelope)),
         };
         let (id, upload) = (number.into(), PreparedUpload::new(upload, number.into()));
         self.answers.remove(&number);
