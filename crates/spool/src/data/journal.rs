@@ -1,4 +1,11 @@
 //! Files that grow by one block per commit.
+//!
+//! ```text
+//! commit = block || padding || footer || END_MARKER
+//! footer = u32le(envelopes of the journal so far) || u32le(CRC-32 of the name, the size and that count)
+//! ```
+//!
+//! Release 0.3.0 has padding instead of the footer, and so does a commit that has no space for it.
 
 use std::io;
 use std::ops::Range;
@@ -9,10 +16,11 @@ use bytes::Bytes;
 
 use super::directory::{create_file, write_uncached};
 use super::format::{BLOCK_OVERHEAD_BYTES, PageEncoder, Source, create_cipher};
-use super::{FileDecoder, FileId, Header, Layout, ReadError};
+use super::{FileDecoder, FileId, FilePrefix, Header, Layout, ReadError};
 
 /// The last bytes of each commit. With nonzero padding, they show that all of it was written.
 const END_MARKER: &[u8] = b"ASTS-END";
+const FOOTER_BYTES: usize = 8;
 /// The smallest unit that a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
 
@@ -46,8 +54,12 @@ impl JournalEncoder {
         self.size_bytes
     }
 
-    /// Returns the pages that append `batches` to the journal.
-    pub fn encode_commit<'a>(&mut self, batches: impl Iterator<Item = &'a Bytes> + Clone) -> Bytes {
+    /// Returns the pages that append `batches` to the journal, which then holds `prefix`.
+    pub fn encode_commit<'a>(
+        &mut self,
+        prefix: FilePrefix,
+        batches: impl Iterator<Item = &'a Bytes> + Clone,
+    ) -> Bytes {
         let block_bytes = BLOCK_OVERHEAD_BYTES + batches.clone().map(Bytes::len).sum::<usize>();
         let header = std::mem::take(&mut self.header);
         let mut encoder = PageEncoder::new(
@@ -57,10 +69,34 @@ impl JournalEncoder {
             block_bytes + END_MARKER.len(),
         );
         encoder.append_block(|block| batches.for_each(|batch| block.extend_from_slice(batch)));
-        let pages = encoder.into_pages(0xff, END_MARKER);
-        self.size_bytes += pages.len() as u64;
-        pages
+        let used_bytes = header.len() + block_bytes + END_MARKER.len();
+        let commit_bytes = used_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES);
+        self.size_bytes += commit_bytes as u64;
+        // A further page would move the next block.
+        match commit_bytes - used_bytes {
+            FOOTER_BYTES.. => encoder.into_pages(0xff, &encode_suffix(prefix, self.size_bytes)),
+            _ => encoder.into_pages(0xff, END_MARKER),
+        }
     }
+}
+
+/// Returns the footer and the end marker of a journal that holds `prefix` in `size_bytes`.
+fn encode_suffix(prefix: FilePrefix, size_bytes: u64) -> Vec<u8> {
+    let count = prefix.envelope_count.to_le_bytes();
+    let content = [&prefix.id.suffix[..], &size_bytes.to_le_bytes(), &count].concat();
+    [&count, &crc32fast::hash(&content).to_le_bytes(), END_MARKER].concat()
+}
+
+/// Returns the number of envelopes in the journal `id` if it ends with an intact footer. It needs
+/// neither the header nor any block.
+pub(crate) fn read_envelope_count(disk: &dyn Disk, id: FileId) -> Option<u32> {
+    let file = disk.open_file(&id.to_path()).ok()?;
+    let (size_bytes, suffix_bytes) = (file.get_size().ok()?, FOOTER_BYTES + END_MARKER.len());
+    let offset = size_bytes.checked_sub(suffix_bytes as u64)?;
+    let suffix = file.read_range(offset, suffix_bytes).ok()?;
+    let envelope_count = suffix.read_u32(0).ok()?;
+    let prefix = FilePrefix { id, envelope_count };
+    (suffix == encode_suffix(prefix, size_bytes)).then_some(envelope_count)
 }
 
 /// Makes `pages` durable at `offset`, which is the size of the journal.

@@ -100,13 +100,12 @@ impl Journal {
 
     pub fn start_commit(&mut self, context: &mut Context, uploads: Vec<PreparedUpload>) {
         let offset = self.encoder.size_bytes();
-        let pages = self
-            .encoder
-            .encode_commit(uploads.iter().map(|upload| &upload.batch));
         self.prefix.envelope_count += uploads
             .iter()
             .map(|upload| upload.envelope_count)
             .sum::<u32>();
+        let batches = uploads.iter().map(|upload| &upload.batch);
+        let pages = self.encoder.encode_commit(self.prefix, batches);
         self.parts.push(pages.clone());
         self.commit = Some(Commit {
             uploads,

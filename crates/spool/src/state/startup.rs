@@ -8,7 +8,7 @@ use super::context::Context;
 use super::files::FileState;
 use super::receipts::Receipts;
 use crate::data::directory::{FailedFiles, erase_path, load_files, overwrite_key, parse_file_id};
-use crate::data::journal::Tail;
+use crate::data::journal::{Tail, read_envelope_count};
 use crate::data::record::{Origin, Record};
 use crate::data::{FileId, FilePrefix, Layout, Pool};
 use crate::window::Window;
@@ -39,9 +39,10 @@ pub(super) fn load_context(
     let saved_files = BTreeMap::from_iter(saved_files.map(|saved| (saved.0.id, saved)));
     // Only this number can show that a peer has all envelopes of a damaged file.
     let find_envelope_count = |id, size_bytes| {
-        let (prefix, details) = saved_files.get(&id)?;
-        let is_current = (details.journal_bytes).is_none_or(|bytes| bytes == size_bytes);
-        is_current.then_some(prefix.envelope_count)
+        (saved_files.get(&id))
+            .filter(|(_, details)| (details.journal_bytes).is_none_or(|bytes| bytes == size_bytes))
+            .map(|(prefix, _)| prefix.envelope_count)
+            .or_else(|| read_envelope_count(disk, id))
     };
     let FailedFiles {
         mut damaged_paths,
@@ -57,8 +58,9 @@ pub(super) fn load_context(
             file.previous_age_ms = details.age_ms;
             file.window = file.window.limit_receipt_time(now_ms - details.age_ms);
         }
-        match find_envelope_count(loaded.id, loaded.size_bytes) {
-            Some(count) if loaded.tail == Tail::Damaged => {
+        let is_damaged = loaded.tail == Tail::Damaged;
+        match is_damaged.then(|| find_envelope_count(loaded.id, loaded.size_bytes)) {
+            Some(Some(count)) => {
                 (file.state, file.envelope_count) =
                     (FileState::Unreadable { since_ms: now_ms }, count)
             }
@@ -69,7 +71,7 @@ pub(super) fn load_context(
             id: loaded.id,
             envelope_count: loaded.trimmed_count,
         });
-        if loaded.tail == Tail::Damaged {
+        if is_damaged {
             tracing::error!(file = %loaded.id, "a spool file is damaged; a peer's copy replaces it");
             context.files.damaged_file_total += 1;
         }

@@ -464,11 +464,40 @@ fn damaged_file_that_a_peer_delivers_beside_a_dead_relay_is_no_lost_disk() {
 }
 
 #[test]
+fn damaged_journal_of_the_last_second_is_no_lost_disk() {
+    for (index, offset_bytes) in [0, 1]
+        .into_iter()
+        .flat_map(|index| [20, 500, 4096 + 500].map(|offset| (index, offset)))
+    {
+        let mut world = World::start();
+        (0..2).for_each(|number| world.send_uploads(0, number..number + 1));
+        check_delivery_beside_a_dead_relay(world, index, offset_bytes, 0);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the disk counts as lost")]
 fn known_issue_damaged_file_of_the_last_second_counts_as_a_lost_disk() {
     let mut world = World::start();
     world.send_uploads(0, 0..1);
+    world.damage_footer(0);
     check_delivery_beside_a_dead_relay(world, 0, 500, 0);
+}
+
+#[test]
+fn damaged_footer_does_not_hide_a_commit_that_only_a_dead_relay_has() {
+    let mut world = World::start();
+    let disk_id = world.get_report(0).disk_id;
+    world.send_uploads(0, 0..1);
+    world.relays[1].disk.set_sync_failure(true);
+    world.send_uploads(0, 1..2);
+    world.kill_relay(2);
+    world.relays[1].disk.set_sync_failure(false);
+    world.damage_footer(0);
+    let (disk, path) = (&world.relays[0].disk, &world.list_files(0)[0]);
+    disk.flip_bit(path, 8 * (4096 + 500)).unwrap();
+    world.restart_relay(0);
+    assert_ne!(world.get_report(0).disk_id, disk_id);
 }
 
 fn check_delivery_beside_a_dead_relay(
@@ -493,7 +522,7 @@ fn check_delivery_beside_a_dead_relay(
 
 #[test]
 fn damage_at_a_start_is_a_loss_if_the_other_copy_is_damaged_or_erased() {
-    for (age_ms, offset_bytes) in [(1500, 20), (1500, 500), (3500, 20)] {
+    for (age_ms, offset_bytes) in [(0, 20), (0, 500), (1500, 20), (1500, 500), (3500, 20)] {
         for is_erased in [false, true] {
             let mut world = World::start();
             world.send_uploads(0, 0..1);

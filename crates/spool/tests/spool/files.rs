@@ -87,6 +87,7 @@ fn key_of_a_damaged_file_is_destroyed_on_a_full_disk() {
         world.get_report(0).disk_id,
     );
     disk.flip_bit(&path, 8 * 30).unwrap();
+    world.damage_footer(0);
     disk.set_capacity(Some(disk.get_used_bytes()));
     world.restart_relay(0);
     assert_ne!(read_file(&disk, &path)[8..24], key);

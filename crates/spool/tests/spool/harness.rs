@@ -310,6 +310,13 @@ impl World {
             .unwrap()
     }
 
+    /// Flips the bit for 16 in the envelope count at the end of the relay's only journal.
+    pub fn damage_footer(&self, index: usize) {
+        let (disk, path) = (&self.relays[index].disk, &self.list_files(index)[0]);
+        let size_bytes = disk.open_file(path).unwrap().get_size().unwrap();
+        disk.flip_bit(path, 8 * (size_bytes - 16) + 4).unwrap();
+    }
+
     pub fn count_files(&self) -> usize {
         (0..self.relays.len())
             .map(|index| self.list_files(index).len())
