@@ -289,6 +289,20 @@ async fn known_issue_stop_check_verifies_no_node_under_a_leader_of_0_3() {
     );
 }
 
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn epoch_closes_after_a_first_start_under_a_leader_of_0_3() {
+    let upgrade = Upgrade::initialize("9215673", "--relays 0").await;
+    let mut cluster = upgrade.cluster;
+    cluster.start_process("node-1");
+    cluster.directory.binary = upgrade.new_binary;
+    cluster.start_missing_processes().await;
+    let epoch = cluster.get_collector_config().await.current_epoch;
+    cluster.terminate_process("node-1").await;
+    cluster.start_missing_processes().await;
+    wait_for_close(&cluster, epoch.0).await;
+}
+
 /// The acknowledged clients of each path, by epoch. No two paths share a prefix.
 type Model = BTreeMap<u32, BTreeMap<String, u64>>;
 

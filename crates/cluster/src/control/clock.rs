@@ -52,7 +52,9 @@ impl ConfirmedClock {
     pub fn advance_to(&mut self, now: Timestamp, metadata: Option<&Metadata>) {
         let committed_ms = metadata.map_or(0, |metadata| metadata.time_ms);
         if self.record.is_none() {
-            self.record = metadata.filter(|_| committed_ms > 0).map(ClockRecord::new);
+            self.record = metadata
+                .filter(|metadata| metadata.has_time())
+                .map(ClockRecord::new);
         }
         let limit_ms = self.compute_limit_ms(now.monotonic_ms);
         let Some(record) = &mut self.record else {

@@ -388,6 +388,13 @@ impl Metadata {
         }
     }
 
+    /// Returns whether `time_ms` is a reading of the clocks. Until then it is 0, or the age of a ping,
+    /// which a leader of 0.3.0 adds to the 0 that a new disk reports as its confirmed time.
+    pub fn has_time(&self) -> bool {
+        const MIN_TIME_MS: u64 = 60_000;
+        self.time_ms >= MIN_TIME_MS
+    }
+
     fn is_past_close(&self, epoch: Epoch, time: ClusterTime) -> bool {
         time.confirmed_ms >= self.settings.schedule.close_ms(epoch)
     }

@@ -348,7 +348,7 @@ impl Node {
             let changes = self.create_inspector().plan_changes(&metadata, &mut rng);
             Controller::propose_changes(&mut self.replicas, &changes);
         }
-        if let Some(metadata) = self.sync.metadata().filter(|metadata| metadata.time_ms > 0)
+        if let Some(metadata) = self.sync.metadata().filter(|metadata| metadata.has_time())
             && let Some(time) = self.create_inspector().compute_cluster_time(metadata)
         {
             self.clock.observe_majority(time.confirmed_ms);

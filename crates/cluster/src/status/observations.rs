@@ -236,9 +236,9 @@ impl Inspector<'_> {
         Some(ClusterTime {
             wall_ms,
             // The first time of a cluster closes nothing, and starts the nodes' estimates.
-            confirmed_ms: match metadata.time_ms {
-                0 => wall_ms,
-                _ => select_majority(confirmed_readings)?,
+            confirmed_ms: match metadata.has_time() {
+                false => wall_ms,
+                true => select_majority(confirmed_readings)?,
             },
         })
     }
