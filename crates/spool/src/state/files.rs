@@ -372,12 +372,15 @@ impl Files {
         }
     }
 
-    /// Keeps the tombstones of the files that existed when some peer last answered.
+    /// Keeps the tombstones of the files that existed when some peer last answered, or last sent a
+    /// request. A peer that returns may answer before it asks about its own files.
     pub fn expire_tombstones(&mut self, peers: &Peers) {
         self.tombstones.retain(|_, tombstone| {
             let period_ms = tombstone.stored_ms - TOMBSTONE_MARGIN_MS
                 ..tombstone.removed_ms + TOMBSTONE_MARGIN_MS;
-            (peers.iterate_neighbors()).any(|peer| period_ms.contains(&peer.answered_ms))
+            peers.iterate_neighbors().any(|peer| {
+                period_ms.contains(&peer.answered_ms) || period_ms.contains(&peer.requested_ms)
+            })
         });
     }
 

@@ -48,6 +48,22 @@ fn peer_remembers_its_deliveries_across_a_restart_until_the_relay_returns() {
 }
 
 #[test]
+fn peer_remembers_its_deliveries_until_the_returning_relay_asks() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    world.kill_relay(0);
+    world.run_for(5 * DELAY_MS);
+    // After a boot it answers polls at once, but sends none before its first directive.
+    world.relays[0].disk.remount();
+    world.relays[0].reaches_cluster = false;
+    world.restart_relay(0);
+    world.run_for(5000);
+    world.relays[0].reaches_cluster = true;
+    world.run_for(DELAY_MS);
+    assert_eq!((world.count_duplicates(), world.count_files()), (0, 0));
+}
+
+#[test]
 fn peer_continues_where_a_relay_without_collectors_stopped() {
     let mut world = World::start();
     world.send_uploads(0, 0..50);
