@@ -24,3 +24,7 @@ The tests are "Cache API calls that never settle block no record" and "only the 
 **A regression of the timeout,** found by another such test: a read of 13 s beside a deleted database counted as "no marker", and the profile got a second secret.
 A page's first read now rejects after 30 s instead. A later one that has seen the cache returns the previous marker. The tests are in `generation-marker.test.ts`.
 The cost: a page whose site data is cleared during its first read gets `store` errors until it is reloaded.
+
+**A later read,** found by a review of the code: if `caches.has` took over 10 s, that still counted as "no marker". A database that was deleted under the open page then gave the profile a second secret.
+Every later read that times out now returns the marker that the page has last read or written. The test is "a later read that cannot tell whether the cache exists returns the latest marker".
+The cost: a page whose site data is cleared during a call reports `state_lost`, and the profile's measurements wait for the next epoch.

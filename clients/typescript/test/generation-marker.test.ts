@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { readMarker } from "../src/stores/generation-marker.js";
+import { readMarker, writeMarker } from "../src/stores/generation-marker.js";
 
 /** Reads a marker of generation 7 in virtual time, with the given durations of the two calls. */
 async function readSlowMarker(
@@ -41,4 +41,12 @@ test("a later read that times out in an existing cache returns the previous mark
   context.mock.timers.enable({ apis: ["setTimeout"] });
   assert.equal(await readSlowMarker(context, 0, 0), 7);
   assert.equal(await readSlowMarker(context, 0, 100_000), 7);
+});
+
+test("a later read that cannot tell whether the cache exists returns the latest marker", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  assert.equal(await readSlowMarker(context, 0, 0), 7);
+  assert.equal(await readSlowMarker(context, 100_000, 0), 7);
+  await writeMarker(context.name, 8);
+  assert.equal(await readSlowMarker(context, 100_000, 0), 8);
 });

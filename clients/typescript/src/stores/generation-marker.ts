@@ -14,35 +14,33 @@ const FIRST_READ_ATTEMPT_COUNT = 15;
 /** Until any call settles, nothing waits again for an operation that has timed out. */
 const hasTimedOut = { read: false, write: false };
 
-/** By cache name, once a read has finished. */
-const latestReads = new Map<string, number | undefined>();
-/** The caches whose existence the latest read has confirmed, even if it has timed out afterwards. */
-const existingNames = new Set<string>();
+/** By cache name, the marker that this page has last read or written. */
+const latestMarkers = new Map<string, number | undefined>();
 
 /**
- * Returns `undefined` if there is no marker, or if the Cache API has stopped answering since an earlier
- * read. The first read rejects instead, because only the marker shows damage from before this page.
+ * Returns `undefined` if there is no marker. If the Cache API does not answer, returns the latest known
+ * marker. The first read rejects instead, because only the marker shows damage from before this page.
  */
 export async function readMarker(cacheName: string): Promise<number | undefined> {
   const laterAttemptCount = hasTimedOut.read ? 0 : READ_ATTEMPT_COUNT;
-  const attemptCount = latestReads.has(cacheName) ? laterAttemptCount : FIRST_READ_ATTEMPT_COUNT;
-  if (attemptCount > 0) existingNames.delete(cacheName);
+  const attemptCount = latestMarkers.has(cacheName) ? laterAttemptCount : FIRST_READ_ATTEMPT_COUNT;
   const attempts: Promise<{ generation?: number }>[] = [];
   while (attempts.length < attemptCount) {
     attempts.push(readEntry(cacheName).then((generation) => ({ generation })));
     const result = await applyTimeout(Promise.race(attempts));
     if (!result) continue;
-    latestReads.set(cacheName, result.generation);
+    latestMarkers.set(cacheName, result.generation);
     return result.generation;
   }
-  if (!latestReads.has(cacheName))
+  if (!latestMarkers.has(cacheName))
     throw new Error(`the Cache API did not answer within ${attemptCount * CALL_TIMEOUT_MS} ms`);
   hasTimedOut.read = true;
-  return existingNames.has(cacheName) ? (latestReads.get(cacheName) ?? 0) : undefined;
+  return latestMarkers.get(cacheName);
 }
 
 /** After a timeout, the write continues in the background. */
 export async function writeMarker(cacheName: string, generation: number): Promise<void> {
+  latestMarkers.set(cacheName, generation);
   const writing = applyTimeout(writeEntry(cacheName, generation).then(() => true));
   if (!hasTimedOut.write && !(await writing)) hasTimedOut.write = true;
 }
@@ -63,7 +61,6 @@ async function readEntry(cacheName: string): Promise<number | undefined> {
   } catch {
     return undefined;
   }
-  existingNames.add(cacheName);
   const entry = await caches.match(ENTRY_URL, { cacheName }).catch(() => undefined);
   return Number(entry?.headers.get(HEADER_NAME)) || 0;
 }
