@@ -17,3 +17,5 @@ Each process waits the 5 s again, so shorter flushes deliver nothing: `known_iss
 
 **Attempt.** A timeout of 1.5 s lets that flush deliver, but counts a measurement in the wrong epoch if a relay's clock is behind and the first answer of a replica takes 2 s:
 `replica_that_answers_after_two_seconds_overrules_a_relay_with_a_slow_clock`. Until that answer, the client cannot tell the two cases apart.
+
+**The signal of a TypeScript `flush`** takes effect only after these requests. Aborting them was rejected: an unanswered time request can expire a single value, and short flushes over a slow link would never finish an evaluation.

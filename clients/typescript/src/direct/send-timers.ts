@@ -64,9 +64,9 @@ export class SendTimers {
   }
 
   /** Returns the entry that has been due for longest, and defers it for the other tabs. */
-  leaseDueEntry(excludedIds: Set<string>): Entry | undefined {
+  leaseDueEntry(isEligible: (entry: Entry) => boolean): Entry | undefined {
     const entry = [...this.heads]
-      .filter((entry) => getDueMs(entry) <= this.nowMs && !excludedIds.has(entry.id))
+      .filter((entry) => getDueMs(entry) <= this.nowMs && isEligible(entry))
       .sort((left, right) => getDueMs(left) - getDueMs(right))
       .at(0);
     if (entry) leaseEntry(entry, this.nowMs);

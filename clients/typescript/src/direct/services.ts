@@ -33,13 +33,15 @@ export class Services {
     this.randomness = new Endpoints("randomness", config.randomnessUrls, config.transport, timers);
   }
 
-  async fetchAnnouncement(): Promise<Announcement> {
-    const requests = [
-      this.randomness.fetchDocument("/v1/keys"),
-      this.collector.fetchDocument("/v1/config"),
-    ];
-    await Promise.allSettled(requests);
-    const [keys, config] = await Promise.all(requests);
+  fetchKeys(signal: AbortSignal): Promise<JsonObject> {
+    return this.randomness.fetchDocument("/v1/keys", signal);
+  }
+
+  fetchConfig(): Promise<JsonObject> {
+    return this.collector.fetchDocument("/v1/config");
+  }
+
+  buildAnnouncement(keys: JsonObject, config: JsonObject): Announcement {
     try {
       return this.compareDocuments(keys, config);
     } catch (error) {
@@ -133,17 +135,18 @@ class Endpoints {
     this.urls = shuffleItems(urls);
   }
 
-  fetchDocument(path: string): Promise<JsonObject> {
-    return this.sendExchange({ path, decodeBody: parseDocument });
+  fetchDocument(path: string, signal?: AbortSignal): Promise<JsonObject> {
+    return this.sendExchange({ path, decodeBody: parseDocument }, signal);
   }
 
-  async sendExchange<T>(exchange: Exchange<T>): Promise<T> {
+  async sendExchange<T>(exchange: Exchange<T>, signal?: AbortSignal): Promise<T> {
     try {
       return await sendExchange(
         this.transport,
         this.service,
         this.urls[this.selectedIndex],
         exchange,
+        signal,
       );
     } catch (error) {
       if (error instanceof StatusError && error.retryAfterMs > 0)

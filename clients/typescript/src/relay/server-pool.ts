@@ -13,6 +13,11 @@ const MAX_REFUSAL_COUNT = 3;
 
 export type Attempt<T> = (signal: AbortSignal) => Promise<T>;
 
+export interface AbortOptions {
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
 export class ServerPool {
   /** Is tried first. A server that answers takes its place, because a connection to it is open. */
   preferredUrl?: string;
@@ -45,13 +50,13 @@ export class ServerPool {
   /**
    * Returns the first result of `sendRequest`. Asks the next server after a failure, or after
    * `hedgeDelayMs` with one request in flight, and each at most once. `sendThroughRelay` precedes them.
-   * All attempts are aborted after `timeoutMs`.
+   * All attempts are aborted after `timeoutMs`, or by `signal`.
    */
   async sendHedged<T>(
     hedgeDelayMs: number,
     sendRequest: (url: string, signal: AbortSignal) => Promise<T>,
     sendThroughRelay?: Attempt<T>,
-    timeoutMs?: number,
+    { timeoutMs, signal }: AbortOptions = {},
   ): Promise<T> {
     const controller = new AbortController();
     const queue = this.listAvailableUrls().map((url): Attempt<T> => async (signal) => {
@@ -88,6 +93,7 @@ export class ServerPool {
       queue.length = 0;
       controller.abort();
     };
+    signal?.addEventListener("abort", abortAttempts);
     const abortTimer = timeoutMs === undefined ? undefined : setTimeout(abortAttempts, timeoutMs);
     try {
       while (queue.length > 0 || attempts.size > 0) {

@@ -5,6 +5,7 @@ mod delivery;
 mod epochs;
 mod flushes;
 mod forwarding;
+mod hanging_replicas;
 mod held_reports;
 mod measurement_loss;
 mod mock;

@@ -1,0 +1,153 @@
+//! Short sessions deliver their sealed reports while randomness replicas hang.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use asterism_client::*;
+use tokio::time::{sleep, timeout};
+
+use crate::mock::{VALUES, create_config, create_config_with_mode};
+use crate::mock_relays::{Fault, MockRelays, create_relay_config};
+use crate::uploads::{DAY, SECOND};
+
+const NEW_VALUES: [&str; 2] = ["new", "new"];
+
+/// A store with a sealed report of `m0`, whose attempts had an unknown outcome.
+struct Profile {
+    relays: Arc<MockRelays>,
+    config: ClientConfig,
+    store: MemoryStore,
+    report_path: &'static str,
+}
+
+impl Profile {
+    async fn create(has_relays: bool, mode: Mode) -> Self {
+        let (mut config, report_path) = match has_relays {
+            true => (create_relay_config(), "/uploads"),
+            false => (create_config(), "/reports"),
+        };
+        config.metrics = create_config_with_mode(mode).metrics;
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        relays.mock.lock().mode = mode;
+        relays.lock().faults = [(report_path, Fault::Status(502)); 50].into();
+        let client = relays.open_client(config.clone(), &store);
+        client.record("m0", &VALUES).unwrap();
+        timeout(SECOND / 4, client.flush()).await.unwrap_err();
+        relays.lock().faults.clear();
+        // A new process then finds the report due.
+        sleep(3600 * SECOND).await;
+        config.max_send_delay = if has_relays {
+            Duration::MAX
+        } else {
+            600 * SECOND
+        };
+        Self {
+            relays,
+            config,
+            store,
+            report_path,
+        }
+    }
+
+    fn open_client(&self) -> Client {
+        self.relays.open_client(self.config.clone(), &self.store)
+    }
+
+    /// Records a value of `m1`, and runs for `duration` with replicas that take `replica_delay`.
+    async fn run_session(&self, replica_delay: Duration, duration: Duration) {
+        self.relays.lock().replica_delays = [replica_delay; 2];
+        let client = self.open_client();
+        client.record("m1", &NEW_VALUES).unwrap();
+        timeout(duration, client.run()).await.unwrap_err();
+        self.relays.lock().replica_delays = Default::default();
+    }
+
+    /// The epoch's key is destroyed by then, so only measurements with randomness count in it.
+    async fn flush_in_grace_period(&self) {
+        self.relays.lock().faults.clear();
+        sleep(6 * DAY).await;
+        timeout(DAY, self.open_client().flush()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_replicas_do_not_delay_a_sealed_report() {
+    // In the report's epoch, and in its grace period.
+    for offline_duration in [DAY, 6 * DAY] {
+        for has_relays in [false, true] {
+            let profile = Profile::create(has_relays, Mode::AllValues).await;
+            sleep(offline_duration).await;
+            profile.run_session(60 * SECOND, 10 * SECOND).await;
+            assert_eq!(profile.relays.mock.list_epochs(), [100], "{has_relays}");
+            assert_eq!(profile.open_client().count_pending(), 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sealed report waited")]
+async fn known_issue_hanging_replica_delays_a_sealed_report_beside_a_single_value() {
+    let profile = Profile::create(false, Mode::SingleValue).await;
+    profile.run_session(60 * SECOND, 10 * SECOND).await;
+    assert_eq!(
+        profile.relays.mock.list_epochs(),
+        [100],
+        "the sealed report waited"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_report_does_not_expire_a_single_value_behind_slow_replicas() {
+    for has_relays in [false, true] {
+        let profile = Profile::create(has_relays, Mode::SingleValue).await;
+        profile.relays.lock().faults = [(profile.report_path, Fault::Frozen)].into();
+        profile.run_session(6 * SECOND, 15 * SECOND).await;
+        profile.flush_in_grace_period().await;
+        assert_eq!(
+            profile.relays.mock.list_epochs(),
+            [100, 100],
+            "{has_relays}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_reports_do_not_starve_a_slow_preparation() {
+    for has_relays in [false, true] {
+        let profile = Profile::create(has_relays, Mode::AllValues).await;
+        profile.relays.lock().faults = [(profile.report_path, Fault::Status(502)); 50].into();
+        profile.run_session(6 * SECOND, 18 * SECOND).await;
+        profile.flush_in_grace_period().await;
+        assert_eq!(
+            profile.relays.mock.list_epochs(),
+            [100, 100],
+            "{has_relays}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_forwarding_does_not_repeat_an_upload_at_a_second_relay() {
+    for _ in 0..16 {
+        let profile = Profile::create(true, Mode::AllValues).await;
+        profile.relays.lock().features.forwards_evaluations = true;
+        profile.relays.lock().faults = [("/evaluate", Fault::Frozen)].into();
+        profile.run_session(6 * SECOND, 10 * SECOND).await;
+        let uploads = &profile.relays.lock().uploads;
+        assert_eq!(uploads.len(), 3);
+        assert_eq!(uploads[0].0, uploads[1].0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_evaluation_does_not_split_an_upload_of_new_measurements() {
+    let relays = MockRelays::new();
+    relays.lock().replica_delays = [6 * SECOND; 2];
+    let client = relays.open_client(create_relay_config(), &MemoryStore::default());
+    client.record("m0", &VALUES).unwrap();
+    client.flush().await;
+    client.record("m0", &VALUES).unwrap();
+    client.record("m1", &NEW_VALUES).unwrap();
+    client.flush().await;
+    assert_eq!(relays.lock().uploads.len(), 2);
+}
