@@ -10,6 +10,8 @@
 outage of shared storage would discard every replica of a group. For the same reason, a running node first checks that the group has a majority on disks that report no failure.
 A starting node cannot ask its peers, so it checks that it can read some other file.
 
-**Tests.** `file_with_a_bad_sector_is_rebuilt_from_the_peers` and `read_errors_that_end_discard_nothing`.
+The scrub does not wait for a log segment: after any failed read, it replaces the log by checkpoints. That discards no replica, so a transient error costs only those checkpoints, and a snapshot for a lagging follower.
+
+**Tests.** `file_with_a_bad_sector_is_rebuilt_from_the_peers`, `read_errors_that_end_discard_nothing` and `read_errors_of_log_segments_that_end_discard_no_replica`.
 
 **Cost.** Such a start takes 30 s longer. A log that is unreadable for that long on a starting majority, while their other files are readable, needs `recover` like a wrong checksum.

@@ -1,9 +1,12 @@
+mod slow_disk;
+
 use std::path::{Path, PathBuf};
 
 use asterism_storage::{Disk, MemoryDisk, Result};
 use raft::Storage;
 use raft::eraftpb::{ConfState, HardState};
 
+use self::slow_disk::SlowDisk;
 use super::*;
 use crate::ids::{RaftGroupId, ReplicaId};
 
@@ -227,6 +230,61 @@ fn log_stays_writable_while_its_write_completes_fsyncs() {
 }
 
 #[test]
+fn log_that_has_hung_is_not_writable_until_its_write_ends() {
+    let mut log = create_log(0, 2);
+    log.append_entries(3..=20, 1);
+    let mut write = log.shared.poll_write(1000).unwrap();
+    write.execute(&log.disk).unwrap();
+    assert!(log.shared.poll_write(11_000).is_none());
+    assert!(!log.shared.is_writable(11_000));
+    log.shared.finish_write(write, false);
+    assert!(log.shared.is_writable(11_000));
+}
+
+#[test]
+fn every_step_of_a_slow_write_counts_as_progress() {
+    // One write creates the directory, several segments and the marker, and removes a segment.
+    let mut log = create_log(0, 0);
+    log.append_entries(1..=20, 1);
+    log.shared.purge_segments(u64::MAX);
+    let disk = SlowDisk::execute_write(log.disk, log.shared, 9999);
+    assert_eq!(disk.count_operations("create_directory"), 1);
+    assert_eq!(disk.count_operations("remove_file"), 1);
+}
+
+#[test]
+fn later_segment_does_not_fsync_the_ancestors_of_the_directory() {
+    let mut log = create_log(0, 2);
+    log.append_entries(3..=20, 1);
+    let disk = SlowDisk::execute_write(log.disk, log.shared, 0);
+    assert!(disk.count_operations("sync_directory") > 1);
+    assert_eq!(disk.count_operations("create_directory"), 0);
+}
+
+#[test]
+fn directory_of_an_interrupted_first_write_survives_a_later_power_loss() {
+    for seed in 0..320 {
+        // The state after a crash between the creation of the directory and the fsync of its parent.
+        let (disk, other_directory) = (MemoryDisk::new(seed), Path::new("other"));
+        disk.create_directory(other_directory).unwrap();
+        disk.rename(other_directory, Path::new(DIRECTORY)).unwrap();
+
+        let mut log = TestLog::open(&disk).unwrap();
+        log.append_entries(1..=1, 1);
+        disk.set_operation_limit(Some(seed % 16));
+        _ = log.flush_writes(0);
+        disk.set_operation_limit(None);
+
+        let mut log = TestLog::open(&disk).unwrap();
+        log.append_entries(1..=20, 2);
+        log.flush_writes(0).unwrap();
+        disk.lose_power();
+        let actual = TestLog::open(&disk).unwrap().read_entries();
+        assert_eq!(actual.len(), 20, "seed={seed}");
+    }
+}
+
+#[test]
 fn entries_recovered_after_failed_fsync_survive_power_loss() {
     for seed in 0..20 {
         let mut log = create_log(seed, 2);
@@ -297,6 +355,45 @@ fn damaged_marker_is_corruption_only_beside_an_invalid_record() {
     assert_eq!(TestLog::open(&log.disk).unwrap().read_entries().len(), 3);
     damage_entry(&log, 3);
     assert!(TestLog::open(&log.disk).is_err_and(|error| error.is_corrupt()));
+}
+
+#[test]
+fn preallocated_zeros_beside_a_damaged_marker_are_no_corruption() {
+    let log = create_log(0, 3);
+    let directory = Path::new(DIRECTORY);
+    let marker_path = directory.join(record::SYNC_MARKER_FILE);
+    log.disk.flip_bit(&marker_path, 48).unwrap();
+    let path = record::Segment::new(directory, log.shared.current_segment_position()).path;
+    let file = log.disk.open_file(&path).unwrap();
+    file.set_size(file.get_size().unwrap() + 4096).unwrap();
+    assert_eq!(TestLog::open(&log.disk).unwrap().read_entries().len(), 3);
+}
+
+/// A power loss leaves both if the first save of the marker has failed, and the retry has more records.
+#[test]
+fn torn_write_beside_a_zeroed_marker_is_no_corruption() {
+    let log = create_log(0, 3);
+    let marker_path = Path::new(DIRECTORY).join(record::SYNC_MARKER_FILE);
+    let marker = log.disk.open_file(&marker_path).unwrap();
+    marker.write_at(0, &[0; 12]).unwrap();
+    damage_entry(&log, 3);
+    let actual = TestLog::open(&log.disk).unwrap().read_entries();
+    assert_eq!(actual, ["1@1", "2@1"]);
+}
+
+#[test]
+fn marker_keeps_its_position_at_any_step_of_the_first_write_after_a_start() {
+    for seed in 0..160 {
+        let mut log = create_log(seed, 2);
+        log.shared = recover_log(&log.disk, DIRECTORY.into(), u64::MAX, 0, &mut [].into()).unwrap();
+        log.append_entries(3..=3, 1);
+        log.disk.set_operation_limit(Some(seed % 16));
+        _ = log.flush_writes(0);
+        log.disk.lose_power();
+        damage_entry(&log, 2);
+        let result = TestLog::open(&log.disk);
+        assert!(result.is_err_and(|error| error.is_corrupt()), "seed={seed}");
+    }
 }
 
 #[test]

@@ -104,3 +104,27 @@ fn read_errors_that_end_discard_nothing() {
         simulation.finish_run();
     }
 }
+
+/// The scrub replaces an unreadable segment by checkpoints, which also removes the entries that a
+/// lagging node needs. The simulation fails if a node discards a replica.
+#[test]
+fn read_errors_of_log_segments_that_end_discard_no_replica() {
+    for has_lagging_node in [false, true] {
+        let mut simulation = start_cluster(120);
+        if has_lagging_node {
+            simulation.inject_crash(STORAGE_NODES[2], 5000);
+        }
+        let nodes = &STORAGE_NODES[..3 - usize::from(has_lagging_node)];
+        let files: Vec<_> = (nodes.iter())
+            .map(|&id| (id, fail_reads(&simulation, id, &["/log/0"])))
+            .collect();
+        simulation.run_for(12_000);
+        for (id, paths) in files {
+            let remaining_paths = find_files(&simulation, id, &["/log/0"]);
+            assert!(paths.iter().all(|path| !remaining_paths.contains(path)));
+        }
+        simulation.run_for(10_000);
+        assert!(STORAGE_NODES.iter().all(|&id| simulation.is_healthy(id)));
+        simulation.finish_run();
+    }
+}
