@@ -26,14 +26,21 @@ old blocks after a power loss would cost the replicas of all nodes at once.
 
 By reading, the other files do not have the mistake: a relay with a torn journal asks its peers, and an invalid trim mark makes it expect more data, not less.
 
-**Limit.** Damage that removes the marker and the log's end leaves no trace if `node-state` was not saved after those records, which takes a second.
-That is the known issue of a rollback without a trace.
+Damage that removes the marker and the records since the last save of `node-state` [needs the witnesses](lost-sync-marker.md).
 
 **Tests.** `truncated_log_without_a_valid_marker_does_not_vote_while_its_witnesses_are_down`, `damage_of_the_last_write_before_a_power_loss_is_detected`,
-`damaged_marker_is_corruption_only_beside_an_invalid_record`.
+`damaged_marker_is_corruption_only_beside_an_invalid_record`. Each of these fails without its part:
 
-**Cost.** Each log write has two fsyncs in sequence instead of one. The effect on latency and throughput is not measured. No format changes.
+| Part | Test |
+|---|---|
+| A valid marker is not truncated | `marker_keeps_its_position_at_any_step_of_the_first_write_after_a_start` |
+| A zeroed marker counts as missing | `torn_write_beside_a_zeroed_marker_is_no_corruption` |
+| Zeros are no invalid record | `preallocated_zeros_beside_a_damaged_marker_are_no_corruption` |
+| A copy stays exempt until it is verified | `unverified_copy_keeps_its_replicas_when_its_log_is_copied_again` |
+| A start records the positions that it has recovered | `damage_of_a_record_that_a_start_has_recovered_without_a_marker_is_detected` |
 
-**Open.** The periodic save of the marker is now redundant. Removing its jobs shifts the schedule of every simulation, and four scripted cases then failed:
-`shard_that_shrinks_just_after_a_second_failure_keeps_its_majority`, `holder_with_older_metadata_serves_no_replaced_result_file` (in its setup),
-`node_with_slow_links_leads_again_only_after_a_backoff` and `queued_appends_of_a_former_leader_delay_no_election`. They are not diagnosed, and may show other bugs. The save stays.
+**Cost.** Each log write has two fsyncs in sequence instead of one. See [the measurements](cost-of-the-fixes.md). No format changes.
+
+**The periodic save** of the marker is redundant, but removing its jobs shifts the schedule of every simulation. Of four scripted cases that once failed without it, two now pass.
+`node_with_slow_links_leads_again_only_after_a_backoff` and `queued_appends_of_a_former_leader_delay_no_election` fail in their common setup, which also fails for 1 of 12 other seeds with the save.
+Its link limit is close to the load. In that seed the link carried the load for 10 minutes, so the leader had no reason to step down. The save stays.

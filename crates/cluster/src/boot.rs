@@ -249,6 +249,19 @@ impl StoredNode {
         }
         self.recovered_logs
             .retain(|&(group, id), _| state.has_replica(group, id));
+        // Without its marker, a log may lack the records since the last save of the node state. One
+        // that has no saved position or no record may never have had a marker.
+        let has_lost_marker = self.recovered_logs.keys().any(|(group, _)| {
+            let log = self.logs.get(&group.log_id());
+            log.is_some_and(SharedLog::was_marker_invalid)
+                && state.get_own_position(group.log_id()) > 0
+        });
+        if has_lost_marker {
+            tracing::warn!(
+                "a log has no valid sync marker; the replicas catch up before they vote"
+            );
+            state.rollback.risk = state.rollback.risk.max(RollbackRisk::Remounted);
+        }
         // The replicas may acknowledge recovered records that no sync marker covers.
         let positions = self.logs.iter().map(|(&id, log)| (id, log.end_position()));
         state.record_own_positions(positions.collect());
@@ -349,4 +362,59 @@ fn list_results(disk: &dyn Disk, paths: &[PathBuf]) -> Result<BTreeSet<ResultId>
             .with_path(directory)?;
     }
     Ok(results)
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_storage::MemoryDisk;
+    use raft::eraftpb::HardState;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::log::{EntryKind, LogEntry, RaftLog};
+
+    const NODE_ID: NodeId = NodeId(1);
+
+    /// Reads `disk` and saves the node state, as a start does before its replicas run.
+    fn start_node(disk: &MemoryDisk) -> StoredNode {
+        let (config, rng) = (ClusterConfig::default(), StdRng::seed_from_u64(0));
+        let mut context = Context::new(NODE_ID, config, Tuning::default(), rng);
+        let stored = StoredNode::read_directory(disk, &mut context, |_| {}).unwrap();
+        stored.state.write_file(disk).unwrap();
+        stored
+    }
+
+    #[test]
+    fn damage_of_a_record_that_a_start_has_recovered_without_a_marker_is_detected() {
+        let (disk, group) = (MemoryDisk::new(0), RaftGroupId::Metadata);
+        let (id, initial_voters) = (ReplicaId::new_initial(NODE_ID), Vec::new());
+        let mut state = NodeState::new(NODE_ID, DiskId::INITIAL);
+        (state.replicas).insert(group, ReplicaRecord { id, initial_voters });
+        update_origin(&disk, &mut state.rollback.origin, &[]);
+        state.write_file(&disk).unwrap();
+
+        // The node crashes after the fsync of two records, before it creates the marker.
+        let directory = layout::get_log_directory(LogId::Metadata, DiskId::INITIAL);
+        let mut log = SharedLog::new(directory.clone(), u64::MAX);
+        let mut entries = RaftLog::new(group, id);
+        for index in [1, 2] {
+            let entry = LogEntry {
+                term: 1,
+                kind: EntryKind::Command,
+                data: "command".into(),
+            };
+            entries.append_entries(&mut log, &HardState::default(), &[entry.into_raft(index)]);
+        }
+        log.poll_write(0).unwrap().execute(&disk).unwrap();
+        disk.remove_file(&directory.join(SYNC_MARKER_FILE)).unwrap();
+        let state = start_node(&disk).state;
+        assert!(state.has_replica(group, id));
+        assert_eq!(state.rollback.risk, RollbackRisk::None);
+
+        let segment_path = &disk.list_files(&directory).unwrap()[0];
+        let offset = entries.get_entry(2).unwrap().position();
+        disk.flip_bit(segment_path, 8 * offset).unwrap();
+        assert!(!start_node(&disk).state.has_replica(group, id));
+    }
 }

@@ -51,7 +51,8 @@ pub(crate) fn recover_log(
         valid_bytes = index_segment(segment, &content, replicas);
         end_position += valid_bytes as u64;
     }
-    let marked_position = match read_sync_marker(disk, &directory) {
+    let marker = read_sync_marker(disk, &directory);
+    let marked_position = match marker {
         SyncMarker::Valid(position) => position,
         SyncMarker::Damaged if content[valid_bytes..].iter().any(|&byte| byte != 0) => {
             let reason = format!("the sync marker and the record at {end_position} are invalid");
@@ -73,12 +74,9 @@ pub(crate) fn recover_log(
         segments.extend((size_bytes > 0).then_some(last));
         end_position += get_padding(end_position).len() as u64;
     }
-    Ok(SharedLog::from_segments(
-        directory,
-        segment_bytes,
-        segments,
-        end_position,
-    ))
+    let mut log = SharedLog::from_segments(directory, segment_bytes, segments, end_position);
+    log.was_marker_invalid = !matches!(marker, SyncMarker::Valid(_));
+    Ok(log)
 }
 
 /// Moves the files of a damaged log to a directory with the unique `suffix`, and returns an empty

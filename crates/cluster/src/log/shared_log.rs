@@ -28,6 +28,8 @@ pub(crate) struct SharedLog {
     /// The end of the log at the last periodic save of the marker.
     marked_position: u64,
     marker_interval: Interval,
+    /// Whether the start has found no valid marker, so that a lost tail has passed for a torn write.
+    pub(super) was_marker_invalid: bool,
     /// The replicas release every record below this position as soon as they have applied it.
     erasure_position: u64,
     pending: VecDeque<Extent>,
@@ -75,6 +77,7 @@ impl SharedLog {
             durable_position: end_position,
             marked_position: end_position,
             marker_interval: Interval::default(),
+            was_marker_invalid: false,
             erasure_position: 0,
             pending: VecDeque::new(),
             obsolete: VecDeque::new(),
@@ -93,6 +96,10 @@ impl SharedLog {
 
     pub fn durable_position(&self) -> u64 {
         self.durable_position
+    }
+
+    pub fn was_marker_invalid(&self) -> bool {
+        self.was_marker_invalid
     }
 
     /// The start of the segment that receives new records.

@@ -82,7 +82,7 @@ pub(crate) enum RollbackRisk {
     /// Only the process has restarted.
     #[default]
     None,
-    /// The machine has booted, or the volume was mounted again.
+    /// The machine has booted, the volume was mounted again, or a log has lost its sync marker.
     Remounted,
     /// The files were copied, which a move to another volume also does.
     Copied,

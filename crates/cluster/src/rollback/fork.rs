@@ -116,9 +116,9 @@ impl RollbackDetector {
         };
         state.rollback.unwitnessed_starts.retain_mut(|start| {
             let is_live = |epoch| !state.tombstone.contains(epoch);
-            start
-                .groups
-                .retain(|group, _| group.epoch().is_none_or(is_live));
+            // A witness needs the tail to mark a closed epoch. Groups after the quarantine have none.
+            (start.groups)
+                .retain(|group, tail| tail.is_some() || group.epoch().is_none_or(is_live));
             start.witnesses.iter().any(is_missing)
         });
         if let Some(metadata) = scope.sync.metadata() {

@@ -5,7 +5,8 @@
 //! that have answered has the entry, and the replica supports only a leader whose log is as recent
 //! as all of theirs. Once its own log is, it is an ordinary voter again.
 //!
-//! After a boot or a new mount the wait has a timeout. For a copy, only the operator ends it.
+//! After a boot, a new mount or the loss of a sync marker, the wait has a timeout. For a copy, only
+//! the operator ends it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

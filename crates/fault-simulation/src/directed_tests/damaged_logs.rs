@@ -1,12 +1,14 @@
 //! Logs that have lost acknowledged records, with a sync marker that does not show it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use asterism_cluster_api::NodeId;
+use asterism_cluster_api::{EpochState, NodeId};
+use asterism_protocol::Epoch;
 use asterism_storage::{Disk, MemoryDisk};
 use rayon::prelude::*;
 
 use super::create_scenario;
+use super::rollbacks::start_without_readers;
 use crate::simulation::Simulation;
 use crate::{Profile, Scenario, start_simulation};
 
@@ -14,29 +16,36 @@ const DAMAGED_NODE: NodeId = NodeId(1);
 const WITNESSES: [NodeId; 2] = [NodeId(2), NodeId(4)];
 const LAGGING_NODE: NodeId = NodeId(3);
 
-fn start_cluster() -> Simulation {
-    let mut scenario = Scenario {
+fn create_single_segment_scenario() -> Scenario {
+    Scenario {
         profile: Profile::Overlapping,
+        // With the default segment size, each log is one file.
+        tuning: Default::default(),
         ..create_scenario(60, 2)
-    };
-    // With the default segment size, each log is one file.
-    scenario.tuning = Default::default();
-    let mut simulation = start_simulation(scenario);
+    }
+}
+
+fn start_cluster() -> Simulation {
+    let mut simulation = start_simulation(create_single_segment_scenario());
     simulation.run_for(3000);
     simulation
 }
 
-/// Removes the second half of the log below `directory`, and passes its marker to `damage_marker`.
-fn truncate_log(disk: &MemoryDisk, directory: &str, damage_marker: fn(&MemoryDisk, &Path)) {
+/// Returns the paths of the segment and the marker of the log below `directory`.
+fn find_log_files(disk: &MemoryDisk, directory: &str) -> [PathBuf; 2] {
     let mut paths = disk.list_files(Path::new(directory)).unwrap();
     paths.retain(|path| path.parent().is_some_and(|parent| parent.ends_with("log")));
     paths.sort();
-    let [segment_path, marker_path] = &paths[..] else {
-        panic!("expected one segment and its marker, found {paths:?}");
-    };
-    let file = disk.open_file(segment_path).unwrap();
+    (paths.try_into())
+        .unwrap_or_else(|paths| panic!("expected one segment and its marker, found {paths:?}"))
+}
+
+/// Removes the second half of the log below `directory`, and passes its marker to `damage_marker`.
+fn truncate_log(disk: &MemoryDisk, directory: &str, damage_marker: fn(&MemoryDisk, &Path)) {
+    let [segment_path, marker_path] = find_log_files(disk, directory);
+    let file = disk.open_file(&segment_path).unwrap();
     file.set_size(file.get_size().unwrap() / 2).unwrap();
-    damage_marker(disk, marker_path);
+    damage_marker(disk, &marker_path);
 }
 
 fn remove_marker(disk: &MemoryDisk, path: &Path) {
@@ -95,4 +104,137 @@ fn copy_with_a_later_state_than_log_keeps_its_replicas() {
         assert_eq!(get_repair_count(&simulation), 0);
         simulation.inject_crash(DAMAGED_NODE, 100);
     }
+}
+
+/// A second pass of the copying program leaves the anchor alone, so only the saved risk shows a copy.
+#[test]
+fn unverified_copy_keeps_its_replicas_when_its_log_is_copied_again() {
+    let mut simulation = start_cluster();
+    simulation.run_for(5000);
+    for id in WITNESSES.into_iter().chain([LAGGING_NODE]) {
+        simulation.inject_crash(id, 15_000);
+    }
+    simulation.inject_moved_directory(DAMAGED_NODE, 100);
+    simulation.run_for(5000);
+    simulation.inject_crash(DAMAGED_NODE, 100);
+    let disk = &simulation.hosts[&DAMAGED_NODE].disk;
+    truncate_log(disk, "epochs/0", remove_marker);
+    simulation.run_for(5000);
+    assert_eq!(get_repair_count(&simulation), 0);
+    // The witnesses reject the shorter log when they return.
+    simulation.faults.damaged_nodes.push(DAMAGED_NODE);
+    simulation.run_for(20_000);
+    simulation.finish_run();
+}
+
+fn read_file(disk: &MemoryDisk, path: &Path) -> Vec<u8> {
+    let file = disk.open_file(path).unwrap();
+    let mut content = vec![0; file.get_size().unwrap() as usize];
+    file.read_at(0, &mut content).unwrap();
+    content
+}
+
+/// Node 1 loses the records since its last save of `node-state`, without a new mount, while its
+/// witnesses are down. `damage_marker` gets the marker's path and its content at that save. Returns
+/// whether epoch 0 counts every acknowledged report, and whether it is marked.
+fn lose_last_writes(
+    witness_delay_ms: u64,
+    damage_marker: impl FnOnce(&MemoryDisk, &Path, &[u8]),
+) -> (bool, bool) {
+    let mut simulation = start_without_readers(create_single_segment_scenario());
+    simulation.run_for(3000);
+    simulation.inject_crash(LAGGING_NODE, 3600);
+    simulation.run_for(2000);
+    let disk = simulation.hosts[&DAMAGED_NODE].disk.clone();
+    let state_path = Path::new("node-state");
+    let old_state = read_file(&disk, state_path);
+    while read_file(&disk, state_path) == old_state {
+        simulation.run_for(1);
+    }
+    let [segment_path, marker_path] = find_log_files(&disk, "epochs/0");
+    let old_marker = read_file(&disk, &marker_path);
+    (0..7).for_each(|_| simulation.send_new_reports());
+    simulation.run_for(500);
+
+    for id in WITNESSES {
+        simulation.inject_crash(id, witness_delay_ms);
+    }
+    simulation.inject_crash(DAMAGED_NODE, 100);
+    (simulation.faults.damaged_nodes).extend([DAMAGED_NODE, WITNESSES[0]]);
+    let old_position = u64::from_le_bytes(*old_marker.first_chunk().unwrap());
+    let segment = disk.open_file(&segment_path).unwrap();
+    segment.set_size(old_position).unwrap();
+    damage_marker(&disk, &marker_path, &old_marker);
+
+    simulation.run_for(witness_delay_ms + 10_000);
+    simulation.wait_for_status("epoch 0 is closed", 90_000, |status| {
+        status.epochs[0].state == EpochState::Closed
+    });
+    let process = simulation.select_ready_process().unwrap();
+    let (counters, _) = simulation.read_results(process, Epoch(0));
+    let (acknowledged_count, _) =
+        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
+    let is_complete = counters.accepted >= acknowledged_count;
+    (is_complete, simulation.is_incomplete(Epoch(0)))
+}
+
+#[test]
+fn log_that_has_lost_its_marker_and_its_last_writes_waits_for_its_witnesses() {
+    [remove_marker, flip_marker_bit]
+        .into_par_iter()
+        .for_each(|damage_marker| {
+            let outcome = lose_last_writes(20_000, |disk, path, _| damage_marker(disk, path));
+            assert_eq!(outcome, (true, false));
+        });
+}
+
+fn restore_marker(disk: &MemoryDisk, path: &Path, old_marker: &[u8]) {
+    let marker = disk.open_file(path).unwrap();
+    marker.write_at(0, old_marker).unwrap();
+}
+
+/// The witnesses have not saved the lost positions, and return after the epoch has closed.
+#[test]
+fn loss_of_the_last_writes_marks_a_closed_epoch_when_a_late_witness_returns() {
+    [false, true].into_par_iter().for_each(|is_snapshot| {
+        let outcome = lose_last_writes(9 * 60_000, |disk, path, old_marker| {
+            if is_snapshot {
+                restore_marker(disk, path, old_marker);
+                disk.remount();
+            } else {
+                remove_marker(disk, path);
+            }
+        });
+        assert_eq!(outcome, (false, true), "is_snapshot={is_snapshot}");
+    });
+}
+
+/// A disk that has lost nothing takes the same path, and must cause no mark.
+#[test]
+fn lost_marker_of_a_complete_log_marks_no_epoch_when_a_late_witness_returns() {
+    let mut simulation = start_without_readers(create_single_segment_scenario());
+    simulation.run_for(3000);
+    simulation.inject_crash(LAGGING_NODE, 3100);
+    simulation.run_for(3000);
+    for id in WITNESSES {
+        simulation.inject_crash(id, 9 * 60_000);
+    }
+    simulation.inject_crash(DAMAGED_NODE, 100);
+    let disk = &simulation.hosts[&DAMAGED_NODE].disk;
+    let [_, marker_path] = find_log_files(disk, "epochs/0");
+    remove_marker(disk, &marker_path);
+    simulation.run_for(9 * 60_000 + 10_000);
+    assert!(!simulation.is_incomplete(Epoch(0)));
+    simulation.finish_run();
+}
+
+/// The disk equals one whose process has crashed half a second earlier, which must serve.
+#[test]
+#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
+fn known_issue_rollback_of_the_last_second_is_not_marked() {
+    let (is_complete, is_marked) = lose_last_writes(20_000, restore_marker);
+    assert!(
+        is_complete || is_marked,
+        "P1: acknowledged reports are lost without a mark"
+    );
 }

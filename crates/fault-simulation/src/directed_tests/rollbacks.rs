@@ -34,7 +34,7 @@ fn create_outage_scenario(epoch_length_s: u64) -> Scenario {
 }
 
 /// Returns a cluster with clients but no readers, which would see the counts of a fork fall.
-fn start_without_readers(scenario: Scenario) -> Simulation {
+pub(super) fn start_without_readers(scenario: Scenario) -> Simulation {
     let mut simulation = Simulation::new(scenario);
     simulation.run_until("the cluster is ready", 30_000, |simulation| {
         simulation.are_all_ready()
