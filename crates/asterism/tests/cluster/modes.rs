@@ -198,6 +198,35 @@ async fn submit_resumes_an_import_of_release_0_3_with_an_id_that_resembles_a_sub
     directory.assert_failure(command, "line 4: client_id").await;
 }
 
+#[tokio::test]
+async fn submit_asks_before_it_ignores_an_unfinished_import_of_release_0_3() {
+    let cluster = start_cluster().await;
+    let directory = &cluster.directory;
+    // A state of version 2 with only a root secret, and an import's digest with 2 sealed rows.
+    let state = [
+        &[2, 0, 0, 1][..],
+        &[7; 32],
+        &[0, 0, 0, 1],
+        &[9; 32],
+        &[2, 0],
+    ]
+    .concat();
+    let mut store = FileStore::open(directory.get_path("submit")).unwrap();
+    asterism_client::StateStore::save_state(&mut store, &state).unwrap();
+    drop(store);
+    directory.write_file("rows.csv", "client_id,value\n1,yes\n");
+    let command = "submit --metric answer rows.csv";
+    for options in ["", " --unconfirmed skip"] {
+        directory
+            .assert_failure(&format!("{command}{options}"), "interrupted after 2 rows")
+            .await;
+    }
+    directory
+        .run_command(&format!("{command} --unconfirmed resend"))
+        .await;
+    directory.run_command(command).await;
+}
+
 async fn assert_import_resumes(last_id: &str) -> TestCluster {
     let cluster = start_cluster().await;
     let (file, document) = (cluster.load_file(), cluster.get_collector_config().await);

@@ -25,6 +25,8 @@ pub struct Imports {
     #[serde(skip)]
     current_digest: Option<ContentDigest>,
     by_digest: BTreeMap<ContentDigest, Import>,
+    /// The import that the last run of a release up to 0.3.0 left unfinished.
+    migrated_digest: Option<ContentDigest>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -80,6 +82,7 @@ impl Imports {
                 chunk,
             };
             imports.by_digest.insert(current.content_digest, import);
+            imports.migrated_digest = Some(current.content_digest);
         }
         imports
     }
@@ -89,6 +92,15 @@ impl Imports {
         self.current_digest = Some(digest);
         self.by_digest.retain(|_, import| import.sealed_count > 0);
         self.by_digest.entry(digest).or_default().sealed_count
+    }
+
+    pub fn get_migrated_count(&self) -> usize {
+        let import = (self.migrated_digest).and_then(|digest| self.by_digest.get(&digest));
+        import.map_or(0, |import| import.sealed_count)
+    }
+
+    pub fn dismiss_migrated_import(&mut self) {
+        self.migrated_digest = None;
     }
 
     /// Fails unless every report of the current import is acknowledged.
@@ -115,6 +127,7 @@ impl Imports {
     pub fn finish_import(&mut self) {
         if let Some(digest) = self.current_digest.take() {
             self.by_digest.remove(&digest);
+            self.migrated_digest.take_if(|migrated| *migrated == digest);
         }
     }
 

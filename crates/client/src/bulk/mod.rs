@@ -123,6 +123,17 @@ impl BulkSubmitter {
         self.state.imports.begin_import(hasher.finalize().into())
     }
 
+    /// Returns how many measurements the last import of a release up to 0.3.0 has sent, if it is unfinished.
+    /// A caller that now parses the same input differently cannot match it by its content.
+    pub fn get_migrated_import_count(&self) -> usize {
+        self.state.imports.get_migrated_count()
+    }
+
+    /// Makes [`Self::get_migrated_import_count`] return 0. That import can still be resumed.
+    pub fn dismiss_migrated_import(&mut self) {
+        self.state.imports.dismiss_migrated_import();
+    }
+
     /// Returns once every report that the import has sent of `metric_name` is acknowledged.
     ///
     /// [`ClientError::Unconfirmed`] names measurements that a collector has refused after an attempt

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use asterism_client::{BulkSubmitter, ClientConfig, ClientError, UnconfirmedAction};
 use asterism_deployment::ClusterFile;
 use asterism_protocol::Metric;
@@ -107,6 +107,17 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         // Releases up to 0.3.0 accepted the file. A corrected one would repeat the rows that are sent.
         Some(error) => eprintln!("warning: the interrupted import resumes despite: {error:#}"),
         None => {}
+    }
+    let migrated_count = submitter.get_migrated_import_count();
+    if sent_count == 0 && migrated_count > 0 {
+        ensure!(
+            matches!(arguments.unconfirmed, Some(UnconfirmedArgument::Resend)),
+            "an import of an earlier release was interrupted after {migrated_count} rows, and does not \
+             match this file. If it read another file, submit that first. If it read this one, or one \
+             that you have since corrected, delete the first {migrated_count} rows, which would count \
+             twice. `--unconfirmed resend` then sends the file as it is"
+        );
+        submitter.dismiss_migrated_import();
     }
     let unconfirmed_count = match submitter.confirm_reports(metric.name()).await {
         Err(ClientError::Unconfirmed(indexes)) if let Some(action) = arguments.unconfirmed => {
