@@ -11,5 +11,14 @@
 **What remains.** A clock ahead makes a copied or reloaded file overdue: `known_issue_takeover_with_a_clock_ahead_sends_a_file_at_once`. No fix was tried.
 A real backlog looks the same, and restarting every overdue window would delay it and change its order.
 
-A holder with enough sources also ends the deferral of a copy whose owner still waits, so that file is overdue at a takeover: `known_issue_takeover_of_a_file_that_waits_for_sources_sends_it_at_once`.
-Ending the deferral only at the owner has not been tried.
+## A file that waits for sources
+
+**Symptom.** A relay that waited for `min_sources` stopped, and its neighbor sent all files older than `max_delay` in one batch.
+
+**Cause.** A holder with enough sources ended the deferral of its copies too. Their windows passed while the owner still waited, so they were overdue at the takeover.
+
+**Fix.** A holder ends the deferral only of a file that it owns, or of which the owner has released envelopes. The second condition keeps the deadline of a file whose header lacks the new window.
+
+**Tests.** `takeover_of_a_file_that_waits_for_sources_spreads_it` and `takeover_keeps_the_deadline_of_a_file_whose_wait_for_sources_has_ended`.
+
+**Cost.** Such a file leaves within `max_delay` after the takeover, and still within 6 times `max_delay` of its receipt.

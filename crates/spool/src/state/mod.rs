@@ -224,7 +224,10 @@ impl SpoolState {
         } = &mut self.context;
         for (id, file) in files.iter_mut() {
             let previous_end_ms = file.window.end_ms;
-            if sources.are_sufficient(settings, id.epoch) {
+            // The window of a copy must not pass while its owner still waits for sources.
+            if sources.are_sufficient(settings, id.epoch)
+                && (file.ownership == Ownership::Owner || file.released_count > 0)
+            {
                 file.window.end_deferral(settings, file.is_repeat, now_ms);
             }
             if let Some(schedule) = &record.schedule {

@@ -386,19 +386,9 @@ fn known_issue_takeover_with_a_clock_ahead_sends_a_file_at_once() {
     assert_deliveries_are_spread(&world);
 }
 
-/// See `journal/relay-bursts-after-a-takeover.md`.
 #[test]
-#[should_panic(expected = "the deferred envelopes arrive in one burst")]
-fn known_issue_takeover_of_a_file_that_waits_for_sources_sends_it_at_once() {
-    let mut world = World::start_with(
-        1,
-        3,
-        SpoolSettings {
-            min_source_count: 5,
-            ..create_settings()
-        },
-    );
-    world.send_uploads(0, 0..4);
+fn takeover_of_a_file_that_waits_for_sources_spreads_it() {
+    let mut world = start_below_min_sources();
     world.run_for(4000);
     world.send_uploads(1, 10..20);
     world.send_uploads(2, 20..30);
@@ -413,4 +403,23 @@ fn known_issue_takeover_of_a_file_that_waits_for_sources_sends_it_at_once() {
         times_ms.windows(12).all(|burst| burst[11] - burst[0] > 100),
         "the deferred envelopes arrive in one burst"
     );
+    assert!(times_ms[times_ms.len() - 1] - times_ms[0] > DELAY_MS / 2);
+}
+
+#[test]
+fn takeover_keeps_the_deadline_of_a_file_whose_wait_for_sources_has_ended() {
+    let mut world = start_below_min_sources();
+    world.run_for(4000);
+    // After a restart, no rewrite stores the new window in the segment's header.
+    world.restart_relay(0);
+    world.run_for(2000);
+    world.send_uploads(0, 10..15);
+    world.send_uploads(1, 20..25);
+    let deadline_ms = world.now_ms + DELAY_MS * 10 / 8;
+    world.run_for(DELAY_MS * 3 / 4);
+    world.kill_relay(0);
+    world.run_until(deadline_ms);
+    let deliveries = world.deliveries.iter().filter(|delivery| delivery.id.0 < 4);
+    let ids = BTreeSet::from_iter(deliveries.map(|delivery| delivery.id));
+    assert_eq!(ids.len(), 32);
 }
