@@ -15,7 +15,17 @@ It also found that two running relays are not enough in a ring of six or more: o
 
 **Cost.** Two status requests.
 
-**Limit.** Two removals at different nodes pass if both are checked before either commits. `relay readmit` reverses one.
-The test is `known_issue_concurrent_removals_at_different_nodes_leave_too_few_relays`. A fix needs `allow_single_relay` in the replicated command, and was not attempted.
-An independent, model-run test of the relays found that a relay counts as running for 10 s after it has stopped: `known_issue_removal_counts_a_relay_that_has_just_stopped`.
-No change was attempted. A shorter timeout only narrows the window, and a relay that stops just after the check has the same effect.
+## Two races of the check
+
+**Found by** a review of the code, and an independent, model-run test of the relays.
+
+**Symptom.** Two removals at different nodes both passed if both were checked before either had committed. And a relay counted as running for 10 s after it had stopped. Uploads then failed.
+
+**Cause.** The check read a status, and the command was unconditional.
+
+**Fix.** The command `RemoveCheckedRelay` names the other relays that the check has counted, and the metadata group rejects it if one of them has been removed since. The node then repeats the check.
+The check counts only relays whose last report is newer than the request, and waits up to 10 s for those reports.
+
+**Tests.** `concurrent_removals_at_different_nodes_leave_two_relays`, `removal_counts_only_relays_that_have_reported_since_the_request` and `removal_does_not_count_a_relay_that_has_just_stopped`.
+
+**Cost.** A removal takes up to 3 s longer. The command needs cluster version 4, so during an upgrade only the removals at one node are serialized.

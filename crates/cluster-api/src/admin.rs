@@ -55,6 +55,14 @@ pub enum AdminCommand {
     ApplyAnnotatedMetrics(Vec<Metric>, BTreeMap<String, MetricAnnotations>),
     /// Goes to one node instead of the metadata group, and needs no majority.
     Node(NodeId, NodeCommand),
+    /// Like [`Self::RemoveRelay`] without `is_forced`, but fails after a concurrent removal. Below
+    /// cluster version 4, it is unconditional.
+    RemoveCheckedRelay {
+        /// The relay's name.
+        name: String,
+        /// The other relays that the check has counted. None may be leaving or removed.
+        remaining_names: Vec<String>,
+    },
 }
 
 /// A command that changes only the state of the node that gets it.

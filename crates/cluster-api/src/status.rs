@@ -5,7 +5,8 @@ use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterSettings, EpochState, Health, Member, NodeId, RelayReport, RelayRole, SpoolReport,
+    AdminCommand, ClusterSettings, EpochState, Health, Member, NodeId, RelayReport, RelayRole,
+    SpoolReport,
 };
 
 /// The health of every node, epoch and shard.
@@ -52,13 +53,27 @@ impl ClusterStatus {
     pub fn check_relay_removal(&self, name: &str) -> Result<(), String> {
         check_remaining_relays(&self.relays, name)
     }
+
+    /// Returns the command that removes relay `name`, if [`Self::check_relay_removal`] passes with
+    /// only those other relays that have reported within `max_age_ms`.
+    pub fn plan_relay_removal(&self, name: &str, max_age_ms: u64) -> Result<AdminCommand, String> {
+        let mut relays = self.relays.clone();
+        let mut remaining_names = Vec::new();
+        for relay in relays.iter_mut().filter(|relay| relay.report.name != name) {
+            // A relay's report is part of a node's report, which has its own age.
+            relay.is_up &= relay.last_seen_age_ms + self.age_ms < max_age_ms;
+            remaining_names.extend(relay.is_active().then(|| relay.report.name.clone()));
+        }
+        check_remaining_relays(&relays, name)?;
+        Ok(AdminCommand::RemoveCheckedRelay {
+            name: name.into(),
+            remaining_names,
+        })
+    }
 }
 
 fn check_remaining_relays(relays: &[RelayStatus], name: &str) -> Result<(), String> {
-    // A relay of release 0.2 is always `Joining`.
-    let is_active =
-        |relay: &&RelayStatus| matches!(relay.role, RelayRole::Member | RelayRole::Joining);
-    let active_relays = relays.iter().filter(is_active);
+    let active_relays = relays.iter().filter(|relay| relay.is_active());
     let Some(removed) = (active_relays.clone()).find(|relay| relay.report.name == name) else {
         return Ok(());
     };
@@ -97,6 +112,13 @@ pub struct RelayStatus {
     /// The rest of its last report, which a relay of release 0.2 lacks.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub spool: Option<SpoolReport>,
+}
+
+impl RelayStatus {
+    /// A relay of release 0.2 is always `Joining`.
+    fn is_active(&self) -> bool {
+        matches!(self.role, RelayRole::Member | RelayRole::Joining)
+    }
 }
 
 /// The health of one node. The measurements are its last report, or zero.
@@ -260,19 +282,5 @@ mod tests {
         };
         let results = ["abe", "abd", "abf", "ae"].map(may_remove_second);
         assert_eq!(results, [false, true, true, true]);
-    }
-
-    /// See `journal/removal-of-the-last-relays.md`.
-    #[test]
-    #[should_panic(expected = "the removal leaves one running relay")]
-    fn known_issue_removal_counts_a_relay_that_has_just_stopped() {
-        let relays = [("a", 0), ("b", 0), ("c", 7000)].map(|(name, age_ms)| {
-            let mut relay = RelayStatus::default();
-            (relay.role, relay.is_up) = (RelayRole::Member, true);
-            (relay.report.name, relay.last_seen_age_ms) = (name.into(), age_ms);
-            relay
-        });
-        let result = check_remaining_relays(&relays, "a");
-        assert!(result.is_err(), "the removal leaves one running relay");
     }
 }

@@ -113,7 +113,7 @@ impl Versioned for AdminCommand {
             | Self::RemoveRelay { .. }
             | Self::SetDrainTimeout(_)
             | Self::ApplyAnnotatedMetrics(..) => FormatVersion::V3,
-            Self::Node(..) => FormatVersion::V4,
+            Self::Node(..) | Self::RemoveCheckedRelay { .. } => FormatVersion::V4,
         }
     }
 }

@@ -398,6 +398,18 @@ async fn admin_api_keeps_two_relays() {
 }
 
 #[tokio::test]
+async fn removal_does_not_count_a_relay_that_has_just_stopped() {
+    let mut cluster = start_separate_relays().await;
+    cluster.wait_for_relays(&[1, 2, 3]).await;
+    cluster.kill_processes(&["partner/relay-3"]).await;
+    // A report may be in flight.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    (cluster.directory)
+        .assert_failure("relay remove 2", "add a relay before")
+        .await;
+}
+
+#[tokio::test]
 async fn removal_that_stops_the_uploads_needs_no_force() {
     let mut cluster = start_separate_relays().await;
     cluster.wait_for_relays(&[1, 2, 3]).await;

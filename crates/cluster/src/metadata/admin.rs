@@ -53,6 +53,10 @@ impl Metadata {
                 Ok(())
             }
             AdminCommand::RemoveRelay { name, is_forced } => self.remove_relay(&name, is_forced),
+            AdminCommand::RemoveCheckedRelay {
+                name,
+                remaining_names,
+            } => self.remove_checked_relay(&name, &remaining_names),
             AdminCommand::SetDrainTimeout(0) => {
                 Err("drain_timeout is 0 s, expected at least 1 s".into())
             }

@@ -79,9 +79,20 @@ pub(crate) fn finish_read(
 
 pub(crate) fn start_command(
     context: &mut Context,
+    sync: &MetadataSync,
     command: AdminCommand,
     reply: Reply<Result<(), AdminError>>,
 ) {
+    let supports_v4 = (sync.metadata()).is_some_and(|metadata| metadata.supports_v4());
+    let command = match command {
+        AdminCommand::RemoveCheckedRelay { name, .. } if !supports_v4 => {
+            AdminCommand::RemoveRelay {
+                name,
+                is_forced: false,
+            }
+        }
+        command => command,
+    };
     let continuation = match command {
         AdminCommand::Node(..) => Continuation::NodeCommand(reply),
         _ => Continuation::Command(reply),

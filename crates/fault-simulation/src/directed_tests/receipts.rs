@@ -1485,25 +1485,36 @@ fn restart_with_a_clock_behind_continues_the_delay() {
     }
 }
 
-/// Takes the two steps of the admin API for each removal. See `journal/removal-of-the-last-relays.md`.
+/// Takes the two steps of the admin API for each removal.
 #[test]
-#[should_panic(expected = "the removals leave fewer than two relays")]
-fn known_issue_concurrent_removals_at_different_nodes_leave_too_few_relays() {
+fn concurrent_removals_at_different_nodes_leave_two_relays() {
     let mut simulation = start_fleet(60, 5, FLEET);
-    let names = [RELAYS[0], RELAYS[1]].map(|id| id.to_string());
-    for (node, name) in (1..).map(NodeId).zip(&names) {
-        let status = simulation.fetch_status_from(node).unwrap();
-        status.check_relay_removal(name).unwrap();
-    }
-    for name in names {
-        let is_forced = false;
-        simulation.execute_command(AdminCommand::RemoveRelay { name, is_forced }, |_| {});
+    let commands = [0, 1].map(|index| {
+        let status = simulation.fetch_status_from(NodeId(index + 1)).unwrap();
+        let name = RELAYS[usize::from(index)].to_string();
+        status.plan_relay_removal(&name, 10_000).unwrap()
+    });
+    for command in commands {
+        simulation.execute_command(command, |_| {});
     }
     simulation.run_for(5000);
     let mut relays = simulation.fetch_status().unwrap().relays;
     relays.retain(|relay| relay.role == asterism_cluster_api::RelayRole::Member);
-    assert!(
-        relays.len() >= 2,
-        "the removals leave fewer than two relays"
-    );
+    assert_eq!(relays.len(), 2);
+}
+
+#[test]
+fn removal_counts_only_relays_that_have_reported_since_the_request() {
+    let mut simulation = start_fleet(60, 5, FLEET);
+    simulation.kill_relay(RELAYS[2], MINUTE_MS);
+    // A report may be in flight.
+    simulation.run_for(100);
+    let (request_ms, names) = (simulation.now_ms, RELAYS.map(|id| id.to_string()));
+    while simulation.now_ms < request_ms + 12_000 {
+        let elapsed_ms = simulation.now_ms - request_ms;
+        let status = simulation.fetch_status().unwrap();
+        assert!(status.plan_relay_removal(&names[0], elapsed_ms).is_err());
+        assert!(elapsed_ms < 4000 || status.plan_relay_removal(&names[2], elapsed_ms).is_ok());
+        simulation.run_for(50);
+    }
 }

@@ -1,6 +1,7 @@
 //! One route per [`AdminCommand`]. Each answers 204 once the command is committed.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use asterism_cluster_api::{
     Acknowledgement, AdminCommand, AdminError, Member, NodeCommand, NodeId, Unavailable,
@@ -19,6 +20,10 @@ use crate::error::QueryError;
 use crate::health::fetch_status;
 use crate::retention::{ExpiryError, RequiredArchives};
 use crate::source::get_ready_view;
+
+/// A running relay reports every second, and the status shows that within 2 s more.
+const RELAY_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 type AdminResponse = Result<StatusCode, Problem>;
 
@@ -123,15 +128,41 @@ pub async fn remove_relay(
         .unwrap_or(false);
     parameters.refuse_remaining()?;
     let _guard = services.relay_removal_lock.lock().await;
-    if !is_forced && !allows_single_relay {
+    if is_forced || allows_single_relay {
+        return execute_command(&services, AdminCommand::RemoveRelay { name, is_forced }).await;
+    }
+    remove_checked_relay(&services, &name).await
+}
+
+/// Waits until enough other relays have reported since the request, because a relay counts as up for
+/// seconds after it has stopped. Repeats the check after a concurrent removal.
+async fn remove_checked_relay(services: &Services, name: &str) -> AdminResponse {
+    let build_rejection = |cause| {
+        let message = format!("{cause}; to stop the uploads, set allow_single_relay=true");
+        build_problem(AdminError::Rejected(message))
+    };
+    let (start_time, mut rejected_command) = (Instant::now(), None);
+    loop {
+        let elapsed = start_time.elapsed();
+        let may_retry = elapsed < RELAY_REPORT_TIMEOUT;
         let status = fetch_status(services.cluster.as_ref()).await;
         let status = status.map_err(|_| build_problem(Unavailable::Timeout.into()))?;
-        status.check_relay_removal(&name).map_err(|cause| {
-            let message = format!("{cause}; to stop the uploads, set allow_single_relay=true");
-            build_problem(AdminError::Rejected(message))
-        })?;
+        status.check_relay_removal(name).map_err(build_rejection)?;
+        match status.plan_relay_removal(name, elapsed.as_millis() as u64) {
+            Ok(command) => match services.cluster.execute_command(command.clone()).await {
+                Ok(()) => return Ok(StatusCode::NO_CONTENT),
+                Err(AdminError::Rejected(_))
+                    if may_retry && rejected_command.as_ref() != Some(&command) =>
+                {
+                    rejected_command = Some(command)
+                }
+                Err(error) => return Err(build_problem(error)),
+            },
+            Err(_) if may_retry => {}
+            Err(cause) => return Err(build_rejection(cause)),
+        }
+        tokio::time::sleep(RELAY_CHECK_INTERVAL).await;
     }
-    execute_command(&services, AdminCommand::RemoveRelay { name, is_forced }).await
 }
 
 #[derive(serde::Deserialize)]

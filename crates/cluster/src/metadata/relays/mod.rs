@@ -380,6 +380,24 @@ impl Metadata {
         Ok(())
     }
 
+    pub(super) fn remove_checked_relay(
+        &mut self,
+        name: &str,
+        remaining_names: &[String],
+    ) -> Result<(), String> {
+        let has_left = |name: &str| {
+            (self.relays.get(name)).is_some_and(|record| {
+                matches!(record.role, RelayRole::Leaving | RelayRole::Removed)
+            })
+        };
+        match remaining_names.iter().find(|other| has_left(other)) {
+            Some(other) if !has_left(name) => Err(format!(
+                "relay {other:?} was removed during the check for {name:?}; repeat the command"
+            )),
+            _ => self.remove_relay(name, false),
+        }
+    }
+
     /// Extends the records to the current ring and epochs, and drops what concerns only closed ones.
     pub(super) fn reconcile_relays(&mut self) {
         let open_epochs = BTreeSet::from_iter(self.iterate_open_keys().map(|(epoch, _)| epoch));
