@@ -8,8 +8,19 @@
 
 **Fix.** When a window's end moves earlier, `drawn_ms` is limited to the current time. Test: `partly_delivered_file_that_waits_for_sources_again_is_spread`.
 
-**What remains.** A clock ahead makes a copied or reloaded file overdue: `known_issue_takeover_with_a_clock_ahead_sends_a_file_at_once`. No fix was tried.
-A real backlog looks the same, and restarting every overdue window would delay it and change its order.
+## A clock ahead
+
+**Symptom.** A relay whose clock was ahead by `max_delay` took over or reloaded a file, and sent it in one batch.
+
+**Cause.** A header has Unix times, so the file looked overdue. A real backlog looks the same, and restarting every overdue window would delay it and change its order.
+
+**Fix.** A new owner spreads a small file over the rest of its window instead of catching up. It extends that rest to an eighth of `max_delay`, but never beyond the file's delay counted by the time for which it has held the file.
+That age is monotonic, so a backlog gets no extension. For the choice of its owner an extended file stays overdue, or the holder would yield it again to a preferred peer that cannot deliver it.
+
+**Tests.** `takeover_with_a_clock_ahead_spreads_a_file_and_keeps_the_deadline` and `restart_with_a_clock_ahead_spreads_a_file`.
+
+**Cost.** After a downtime, or with a copy that has arrived late, a small file can leave a minute later. With a clock ahead it is spread over that minute, not over 8.
+A segment of 4 MiB or more still catches up at once, and so does a file of an epoch whose delivery deadline is within that minute or has passed, by the relay's clock.
 
 ## A file that waits for sources
 

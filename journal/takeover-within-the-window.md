@@ -17,7 +17,8 @@ The holder cannot tell them from the envelopes that were never sent, so it canno
 That condition now applies only to the conversion to a repeat and to a later end. For a new window with the same end, three poll intervals of reports after the owner's last answer suffice:
 `takeover_after_a_short_partition_spreads_the_delivered_part` and `holder_that_restarted_in_the_partition_spreads_the_delivered_part`.
 
-**What remains.** The new window is only in memory until the file is rewritten, so a holder that restarts after the takeover sends the overdue part at once:
-`known_issue_restart_after_a_takeover_repeats_the_delivered_part_at_once`. Saving the window in the state file was tried, and did not pass that test: its holder restarts 24 ms after the claim, before the next save.
-A restart before the claim would need the collectors to remember the partition.
-The same burst follows a short or interrupted partition if the takeover is in the last eighth of the window. Extending those windows too failed `relay_that_reports_without_delivering_is_taken_over`.
+**A second gap.** The new window is only in memory, so a holder that restarted after the takeover sent the overdue part at once. Saving the window did not help: the holder can restart before the next save.
+Now [every new owner spreads a small file](relay-bursts-after-a-takeover.md#a-clock-ahead) over the rest of its window: `restart_after_a_takeover_spreads_the_delivered_part`.
+
+**What remains.** After a short or interrupted partition, a takeover at the end of the window has no rest to use: `known_issue_takeover_after_the_window_repeats_the_delivered_part_at_once`.
+Extending those windows too failed `relay_that_reports_without_delivering_is_taken_over`.

@@ -221,6 +221,7 @@ impl Context {
             save_number: None,
             retry_ms: i64::MIN,
             window,
+            is_extended: false,
             drawn_ms: i64::MIN,
             stored_ms: now_ms,
             previous_age_ms: 0,

@@ -6,6 +6,7 @@ use asterism_protocol::Epoch;
 
 use super::lease::Ownership;
 use super::peers::Peers;
+use crate::SpoolSettings;
 use crate::data::record::{FileDetails, Progress};
 use crate::data::{FileId, FilePrefix, FileRange};
 use crate::message::FileStatus;
@@ -45,6 +46,8 @@ pub(super) struct File {
     /// After a failed read, it is not read again before this time.
     pub retry_ms: i64,
     pub window: Window,
+    /// Whether [`Self::spread_overdue_envelopes`] has moved the end of `window`.
+    pub is_extended: bool,
     /// The time up to which due envelopes were drawn.
     pub drawn_ms: i64,
     /// When its oldest envelopes reached this process.
@@ -111,6 +114,29 @@ impl File {
 
     pub fn is_unreadable(&self) -> bool {
         matches!(self.state, FileState::Unreadable { .. })
+    }
+
+    /// Returns for how long this relay has held it, by its monotonic clock and without downtime.
+    fn measure_age_ms(&self, now_ms: i64) -> i64 {
+        (self.previous_age_ms + now_ms - self.stored_ms)
+            .min(now_ms.saturating_sub(self.window.received_ms))
+    }
+
+    /// Spreads the pending envelopes over the rest of the window, which a clock ahead may have
+    /// shortened. So it extends that rest to a merge period, as far as the file's measured age allows.
+    /// A backlog has no such rest, and keeps its order.
+    pub fn spread_overdue_envelopes(&mut self, settings: &SpoolSettings, now_ms: i64) {
+        let max_offset_ms =
+            now_ms.saturating_sub(self.window.received_ms) - self.measure_age_ms(now_ms);
+        let offset_ms = (now_ms + settings.get_merge_period_ms())
+            .saturating_sub(self.window.end_ms)
+            .min(max_offset_ms);
+        let window = self.window.shift_by(offset_ms.max(0));
+        if now_ms < window.end_ms {
+            let start_ms = window.start_ms.max(now_ms);
+            (self.window, self.drawn_ms) = (Window { start_ms, ..window }, now_ms);
+            self.is_extended |= offset_ms > 0;
+        }
     }
 
     pub fn get_view(&self, peer_index: usize) -> View {
@@ -392,9 +418,8 @@ impl Files {
             progress.released.extend(to_prefix(id, file.released_count));
             if file.count_pending() > 0 {
                 progress.stored.extend(to_prefix(id, file.envelope_count));
-                let age_ms = file.previous_age_ms + now_ms - file.stored_ms;
                 progress.details.push(FileDetails {
-                    age_ms: age_ms.min(now_ms.saturating_sub(file.window.received_ms)),
+                    age_ms: file.measure_age_ms(now_ms),
                     journal_bytes: (!file.is_segment).then_some(file.size_bytes),
                 });
                 file.save_number = Some(save_number);

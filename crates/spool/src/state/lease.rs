@@ -170,7 +170,9 @@ impl<'a> Arbiter<'a> {
             Ownership::Claimed { since_ms } => (false, since_ms),
             ownership => (ownership == Ownership::Owner, self.now_ms),
         };
-        let is_overdue = self.can_deliver && self.now_ms >= file.window.end_ms;
+        // An extension must not undo the claim that has caused it.
+        let is_overdue =
+            self.can_deliver && (file.is_extended || self.now_ms >= file.window.end_ms);
         let mut is_confirmed = true;
         for &(index, contact) in &self.contacts {
             let view = file.get_view(index);

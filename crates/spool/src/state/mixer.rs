@@ -345,7 +345,10 @@ fn merge_windows(context: &Context, pool: Pool, ids: &[FileId]) -> Window {
         window.end_deferral(&context.settings, pool.is_repeat, context.now_ms());
     }
     // A takeover may have moved the window of a journal.
-    if files.clone().all(|file| !file.window.is_deferred) {
+    if files
+        .clone()
+        .all(|file| file.window.is_deferred == window.is_deferred)
+    {
         let start_times_ms = files.clone().map(|file| file.window.start_ms);
         window.start_ms = window.start_ms.max(start_times_ms.fold(i64::MAX, i64::min));
         let end_times_ms = files.clone().map(|file| file.window.end_ms);

@@ -298,6 +298,17 @@ impl SpoolState {
                 if arbiter.find_unseen_delivery(file).is_some() {
                     file.drawn_ms = now_ms;
                 }
+                // A large segment mixes enough envelopes. It catches up at once, as does any file
+                // before a close.
+                let settings = &context.settings;
+                let is_close_near = (context.record.schedule.as_ref()).is_some_and(|schedule| {
+                    Deadlines::new(settings, schedule, id.epoch).delivery_ms
+                        < (context.now.unix_ms)
+                            .saturating_add_signed(settings.get_merge_period_ms())
+                });
+                if settings.is_small_segment(file.size_bytes) && !is_close_near {
+                    file.spread_overdue_envelopes(settings, now_ms);
+                }
                 if file.state == FileState::Open {
                     file.state = FileState::Complete;
                 }

@@ -373,17 +373,39 @@ fn partly_delivered_file_that_waits_for_sources_again_is_spread() {
     assert!(times_ms.len() >= 32 && times_ms.windows(12).all(|burst| burst[11] - burst[0] > 100));
 }
 
-/// See `journal/relay-bursts-after-a-takeover.md`.
 #[test]
-#[should_panic(expected = "a quarter of the envelopes arrive within 100 ms")]
-fn known_issue_takeover_with_a_clock_ahead_sends_a_file_at_once() {
-    let mut world = World::start();
-    world.relays[1].clock_offset_ms = 2 * DELAY_MS as i64;
-    world.send_uploads(0, 0..30);
-    world.run_for(3000);
-    world.kill_relay(0);
-    world.run_for(2 * DELAY_MS);
-    assert_deliveries_are_spread(&world);
+fn takeover_with_a_clock_ahead_spreads_a_file_and_keeps_the_deadline() {
+    for offset_ms in [DELAY_MS / 2, 2 * DELAY_MS, 10 * DELAY_MS] {
+        // The holder has the journal, or the segment.
+        for failure_ms in [0, 3000, DELAY_MS / 2] {
+            let mut world = World::start();
+            world.relays[1].clock_offset_ms = offset_ms as i64;
+            world.send_uploads(0, 0..30);
+            let deadline_ms = world.now_ms + DELAY_MS + 600;
+            world.run_for(failure_ms);
+            world.kill_relay(0);
+            world.run_until(deadline_ms);
+            assert_deliveries_are_spread(&world);
+        }
+    }
+}
+
+#[test]
+fn restart_with_a_clock_ahead_spreads_a_file() {
+    // The file is a journal or a segment, and may wait for sources.
+    for (restart_ms, min_source_count) in [(0, 1), (6000, 1), (0, 100), (6000, 100)] {
+        let settings = SpoolSettings {
+            min_source_count,
+            ..create_settings()
+        };
+        let mut world = World::start_with(1, 3, settings);
+        world.send_uploads(0, 0..30);
+        world.run_for(restart_ms);
+        world.relays[0].clock_offset_ms = 10 * DELAY_MS as i64;
+        world.restart_relay(0);
+        world.run_for(6 * DELAY_MS);
+        assert_deliveries_are_spread(&world);
+    }
 }
 
 #[test]

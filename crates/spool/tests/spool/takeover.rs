@@ -352,7 +352,18 @@ fn holder_that_restarted_in_the_partition_spreads_the_delivered_part() {
 /// See `journal/takeover-within-the-window.md`.
 #[test]
 #[should_panic(expected = "half of the duplicates arrive within 100 ms")]
-fn known_issue_restart_after_a_takeover_repeats_the_delivered_part_at_once() {
+fn known_issue_takeover_after_the_window_repeats_the_delivered_part_at_once() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..30);
+    world.run_for(DELAY_MS - 2 * TAKEOVER_MS);
+    world.isolate_relay(0);
+    world.run_for(2 * TAKEOVER_MS - 1000);
+    world.kill_relay(0);
+    assert_duplicates_are_spread(world);
+}
+
+#[test]
+fn restart_after_a_takeover_spreads_the_delivered_part() {
     let mut world = deliver_in_partition(13_000);
     world.kill_relay(0);
     world.run_for(TAKEOVER_MS + 1500);
