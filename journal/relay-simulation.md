@@ -61,6 +61,14 @@ neighbor is missing too, the epoch, which is already marked, closes only at the 
 - An epoch of which no survivor of a recovery has heard has no results, and so no mark.
 - A recovery can undo a relay's removal. The simulated operator repeats it.
 
+## A late delivery after two faults
+
+With single faults, a delivery may be 20 s late. Seed 401501 exceeded that by 346 ms. A partition of 100 ms lost a batch, whose files stayed claimed until its timeout of 15 s.
+The relay counted as healthy meanwhile, so the next fault made its neighbor's links lossy. With a `max_delay` of 2 s, a stall starts after 3 s, so the relay then yielded the files to that neighbor, which needed 5 s to return them.
+
+At the default `max_delay`, a stall starts after 30 s, so the relay repeats the batch itself, within the promised 10 minutes. Neither the relay nor the check was changed:
+yielding a file with a batch in flight causes duplicates, and a retry before each yield would delay the takeover from a relay whose batches all hang.
+
 ## Linking after a lost receipt
 
 With one delay, the model gives 66,000 guesses for a window of 480 s, and 59,000 for the spool's 420 s. A longer `repeat` delay was expected to protect
