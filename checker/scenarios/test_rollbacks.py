@@ -53,6 +53,14 @@ def roll_back_invisibly(node, backup):
     replace_changed_files(node, backup, shutil.copyfile)
 
 
+def lose_sync_markers(node, backup):
+    """Leaves only missing sync markers as a trace, like damage to the logs' last second."""
+    roll_back_invisibly(node, backup)
+    for path in node.list_files():
+        if path.name == "synced":
+            path.unlink()
+
+
 def deliver_cohort(scenario, values, client_count, *node_ids):
     reports = scenario.client.seal_cohort(0, values, client_count)
     urls = scenario.cluster.list_urls("collector", *node_ids)
@@ -84,6 +92,7 @@ def restore_without_witness(scenario, restore, values, delay_s=0):
         (replace_directory, 2, 30),
         (overwrite_files, 0, 10),
         (replace_changed_files, 0, 10),
+        (lose_sync_markers, 0, 10),
     ],
 )
 def test_restore_waits_for_its_witness(create_scenario, restore, save_delay_s, witness_delay_s):
