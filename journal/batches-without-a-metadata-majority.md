@@ -8,7 +8,8 @@ stayed unpublished until a third voter returned. Nothing was lost. That breaks P
 **Cause.** The fix for the [stale collector](stale-collector.md) reads the metrics' revision from the metadata group before each batch. Release 0.3.0 does not.
 
 **Not fixed.** The four nodes cannot tell this outage from a partition in which the three voters have registered a metric, and relays have confirmed its reports. A batch that the four accept then loses those reports without a mark.
-That is the old bug, and worse than a delay, so its fix stays. These options were rejected on paper:
+In both histories the four hold the same state and get no message from the three. The relay's revision is the same too, if the client had its configuration from another relay. Only the envelopes differ, and the answer must not depend on them.
+So while the metadata group alone registers a metric, any rule that delivers in the outage loses reports in the partition. That is the old bug, and worse than a delay, so its fix stays. These options were rejected on paper:
 
 | Option | Flaw |
 |---|---|

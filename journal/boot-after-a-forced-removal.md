@@ -13,3 +13,9 @@
 **Cost.** A further field in the directive, which release 0.3.0 ignores.
 
 **Limit.** A boot before that ID is committed still marks the epochs: `known_issue_boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch`.
+
+**Why that mark stays.** Take two histories in which relay B boots at time `u` with its disk of time `t`, and its neighbor A is never heard after `t`. In the first, both stop at `t`. In the second, they are cut off from all other servers at `t`,
+confirm an upload, and B returns from a snapshot. B's disk and every message to a surviving server are the same, and only A's disk differs. So every rule decides both alike, and the second must be marked.
+A committed outage ID excludes the second history, because it shows that B outlived A. A boot beside an empty disk has the same ambiguity, and [is not marked](unwitnessed-relay-disk.md). A forced removal is the operator's choice, and can wait for A's disk.
+
+**Attempt.** Without the rule, the known issue's epoch was unmarked. But `snapshot_from_before_unseen_uploads_marks_the_epoch_at_a_forced_removal`, the second history, closed as complete without confirmed reports. It was not kept.

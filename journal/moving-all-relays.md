@@ -6,8 +6,11 @@
 
 **Cause.** A copied directory counts as a lost disk, and two neighbors that lose their disks mark the open epochs.
 
-**Why it is not fixed.** A marker of a clean stop, with a collector that knows no later version of the disk, looks like enough evidence. But relays that start again on the original directories confirm uploads without reaching
-a collector, as they promise during an outage of the cluster. Restoring the copies then loses those uploads, and leaves the same marker and versions as a move. The mark would become a silent loss.
+**Why no fix exists.** Two relays must confirm uploads while they reach no other server, as in an outage of the cluster and of the third relay. Take two histories in which both directories are copied at time `t`, and the relays start on the copies at `u`.
+In the first, the relays are stopped in between. In the second, they run on the originals, cut off from all other servers, and confirm an upload. The copies have the same bytes, a marker of a clean stop included,
+and the other servers have received the same messages: none. A client shows its receipt to nobody. So every rule decides both alike, and the second must be marked. Only the originals differ, and the relays no longer have them.
+
+**Attempt.** A start that treated a copied directory like a boot left the move unmarked. In the second history, the epoch then closed as complete without confirmed reports, so it was not kept.
 The [runbook](../docs/relay-operations.md#restart-add-remove-or-replace-a-relay) moves one relay at a time.
 
-**Tests.** `known_issue_move_of_two_neighboring_relays_at_once_marks_the_epoch`, and its control `move_of_one_relay_marks_nothing`.
+**Tests.** `known_issue_move_of_two_neighboring_relays_at_once_marks_the_epoch`, its control `move_of_one_relay_marks_nothing`, and `copies_from_before_unseen_uploads_mark_the_epoch` for the second history.

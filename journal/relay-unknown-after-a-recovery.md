@@ -23,3 +23,10 @@ and `deletion_waits_for_expected_relays_that_no_survivor_knows`.
 
 **Limit.** Without `expect_relays`, or once another relay is known, a relay that neither a surviving node nor any relay that reports has ever heard of cannot be awaited. It deletes its files when it returns.
 `known_issue_deletion_is_confirmed_without_a_relay_that_no_survivor_knows` shows it.
+
+**Why no fix exists.** Take two histories with the same survivors. In one, a further relay has joined through the lost nodes, has stored the epoch together with other such relays, and is down. In the other, it never existed.
+The surviving disks and all later messages are the same, so a rule that ever confirms the deletion in the second confirms it in the first. Only the operator can know the difference.
+A join that waited for every node would fail while one is down, and a survivor on an old disk would still lack it.
+
+**Attempt.** Keeping every deletion of the lost history pending on `(unknown relays)` ended the wrong confirmation. But those deletions were then never confirmed, even after every relay had returned and erased its files,
+and four tests of recoveries failed. It was not kept.

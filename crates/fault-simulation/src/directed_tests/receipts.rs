@@ -651,6 +651,54 @@ fn move_of_one_relay_marks_nothing() {
     move_relay_directories(1);
 }
 
+impl Simulation {
+    /// Lets the first two relays confirm uploads that no other server hears of, and stops them.
+    /// Returns copies of their disks from before.
+    fn confirm_unseen_uploads(&mut self) -> [MemoryDisk; 2] {
+        let ids = [RELAYS[0], RELAYS[1]];
+        for id in ids {
+            self.block_relay_links(id, 3500, |other| {
+                let is_blocked = matches!(other, Address::Node(_) | Address::Relay(_))
+                    && !ids.map(Address::Relay).contains(&other);
+                [f64::from(is_blocked); 2]
+            });
+        }
+        let copies = ids.map(|id| self.relays.hosts[&id].disk.create_deep_copy());
+        assert!(self.run_sessions(30, 50) > 0);
+        for id in ids {
+            self.get_relay_host(id).process = None;
+        }
+        copies
+    }
+}
+
+/// The other servers and the new directories are the same as in a move.
+#[test]
+fn copies_from_before_unseen_uploads_mark_the_epoch() {
+    let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
+    for (id, copy) in RELAYS.into_iter().zip(simulation.confirm_unseen_uploads()) {
+        copy.renew_inodes();
+        let host = simulation.get_relay_host(id);
+        (host.disk, host.has_lost_data) = (copy, true);
+        simulation.start_relay(id);
+    }
+    simulation.wait_for_first_close();
+    assert!(simulation.count_waiting_reports() > 0 && simulation.is_incomplete(EPOCH));
+}
+
+/// The other servers and the remaining disk are the same as in a boot.
+#[test]
+fn snapshot_from_before_unseen_uploads_marks_the_epoch_at_a_forced_removal() {
+    let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
+    let [_, snapshot] = simulation.confirm_unseen_uploads();
+    let host = simulation.get_relay_host(RELAYS[1]);
+    (host.disk, host.has_lost_data) = (snapshot, true);
+    simulation.cut_relay_power(RELAYS[1], 100);
+    simulation.replace_relay(RELAYS[0], true);
+    simulation.wait_for_first_close();
+    assert!(simulation.count_waiting_reports() > 0 && simulation.is_incomplete(EPOCH));
+}
+
 fn move_relay_directories(relay_count: usize) {
     let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
     for &id in &RELAYS[..relay_count] {
