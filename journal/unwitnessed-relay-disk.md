@@ -16,7 +16,7 @@ Committing the versions was rejected: it takes a log entry every few seconds, an
 
 **What cannot be fixed.** Only two relays know of an upload when it is confirmed. If one loses its disk and the other exactly its last writes, every surviving byte equals that of a run without the upload,
 in which a single disk has failed and nothing may be marked. A third party would have to record each upload before its receipt. A third relay may be down, and a collector must not learn when uploads arrive.
-The argument covers two running relays. While a third runs, it could record each receipt, at the cost of a third fsync per commit. That would narrow the case without ending it, and has not been tried.
+The argument covers the uploads of which no third relay has heard. While one runs, it [is told of each commit](third-relay-as-witness.md).
 `known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked` in `crates/spool/tests/spool/copies.rs` shows it.
 
 **A further attempt** let the cluster mark every boot beside an empty disk. In 200 seeds with relays, from 86000, it marked epochs in 3 more runs whose faults were within the tolerance.

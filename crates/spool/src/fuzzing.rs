@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use crate::data::directory::{create_file, load_files};
 use crate::data::segment::{SegmentReader, SkipPolicy, read_segment};
 use crate::data::{FileDecoder, FileId, Layout};
-use crate::message::{PollResponse, Request, decode_message, encode_message};
+use crate::message::{CommitNotice, PollResponse, Request, decode_message, encode_message};
 
 /// Loads and reads `input` as a spool file. It corrects the header's checksum first.
 pub fn check_file(input: &[u8]) {
@@ -54,6 +54,7 @@ pub fn check_message(input: &[u8]) {
     }
     check_type::<Request>(input);
     check_type::<PollResponse>(input);
+    check_type::<Vec<CommitNotice>>(input);
 }
 
 fn correct_checksum(file: &mut [u8]) -> Option<()> {

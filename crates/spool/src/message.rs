@@ -42,8 +42,19 @@ pub(crate) enum Operation {
         offset: usize,
         size_bytes: usize,
     },
+    /// Release 0.3.0 refuses it.
+    RecordCommit(CommitNotice),
 }
 
+/// Says that `prefix` of a journal was durable on two disks.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct CommitNotice {
+    pub prefix: FilePrefix,
+    /// Each version is from before the creation of the journal.
+    pub disks: [DiskVersion; 2],
+}
+
+/// A message with a list of [`CommitNotice`] follows it. Release 0.3.0 neither sends nor reads that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollResponse {
     pub status: PeerStatus,

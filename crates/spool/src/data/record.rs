@@ -10,12 +10,12 @@ use asterism_storage::{Disk, StorageError, read_atomic, write_atomic};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::FilePrefix;
 use super::directory::ignore_missing_directory;
 use super::format::is_media_error;
+use super::{FileId, FilePrefix};
 
 const FILE_NAME: &str = "spool-state";
-/// An empty file that exists while the saved [`Progress::stored`] is valid.
+/// An empty file that exists while the saved [`Progress::stored`] and erased journals are valid.
 const LIST_MARKER_NAME: &str = "spool-listed";
 const FORMAT_VERSION: u32 = 1;
 /// An empty file that is never changed, so that only a copy has other attributes.
@@ -44,6 +44,19 @@ pub(crate) struct Record {
     /// See [`asterism_envelope::RelaySync::checked_disk_version`].
     #[serde(skip)]
     pub checked_version: u64,
+    /// The journals of the last versions that are erased, or are about to be.
+    #[serde(skip)]
+    pub erased_journals: BTreeMap<FileId, ErasedJournal>,
+    /// `erased_journals` may lack journals that were created before this version, or any if `None`.
+    #[serde(skip)]
+    pub first_erasure_version: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ErasedJournal {
+    pub envelope_count: u32,
+    /// The disk's version when the entry was added.
+    pub version: u64,
 }
 
 /// The fields of [`Record`] that follow [`Progress`], so that release 0.3.0 ignores them.
@@ -53,6 +66,10 @@ struct Trailer {
     unwitnessed_versions: BTreeMap<String, u64>,
     #[serde(deserialize_with = "deserialize_or_default")]
     checked_version: Option<u64>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    erased_journals: BTreeMap<FileId, ErasedJournal>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    first_erasure_version: Option<u64>,
 }
 
 /// The counts that change too often to be saved at once.
@@ -152,8 +169,11 @@ impl Record {
             read_or_default(disk, FILE_NAME, FORMAT_VERSION)?;
         record.unwitnessed_versions = trailer.unwitnessed_versions;
         record.checked_version = trailer.checked_version.unwrap_or(record.disk.version);
+        record.erased_journals = trailer.erased_journals;
+        record.first_erasure_version = trailer.first_erasure_version;
         if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
             progress.stored.clear();
+            record.first_erasure_version = None;
         }
         Ok((record, progress))
     }
@@ -177,6 +197,8 @@ impl Record {
         let trailer = Trailer {
             unwitnessed_versions: self.unwitnessed_versions.clone(),
             checked_version: Some(self.checked_version),
+            erased_journals: self.erased_journals.clone(),
+            first_erasure_version: self.first_erasure_version,
         };
         let payload =
             postcard::to_stdvec(&(self, progress, trailer)).expect("a record has an encoding");

@@ -4,7 +4,7 @@ use std::io;
 
 use super::context::Context;
 use super::files::File;
-use super::{polls, witnesses};
+use super::{notices, polls, witnesses};
 use crate::data::Output;
 use crate::data::directory::sync_directory;
 use crate::data::record::Record;
@@ -51,6 +51,7 @@ impl Checkpoint {
     }
 
     pub fn start_save(&mut self, context: &mut Context) {
+        notices::record_erasures(context);
         let has_changed = context.record != self.saved_record
             || (context.files.iter())
                 .any(|(_, file)| self.is_listed(file) != (file.count_pending() > 0));

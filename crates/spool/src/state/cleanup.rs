@@ -7,6 +7,7 @@ use asterism_envelope::RelayRole;
 use super::checkpoint::Checkpoint;
 use super::context::Context;
 use super::files::{File, FileState};
+use super::notices::may_erase;
 use crate::data::directory::{erase_spool_file, ignore_missing_directory, sync_directory};
 use crate::data::record::Record;
 use crate::data::segment::{BLOCK_SIZE_BYTES, trim_segment};
@@ -54,10 +55,14 @@ impl Cleanup {
         }
         let has_save_failed = checkpoint.has_failed();
         let (mut erasures, mut trims) = (Vec::new(), Vec::new());
-        let files = (context.files.iter_mut()).filter(|(_, file)| {
+        let files = (context.files.iter_mut()).filter(|(id, file)| {
             !file.is_locked
                 && match file.state {
-                    FileState::Obsolete => has_save_failed || !checkpoint.is_listed(file),
+                    FileState::Obsolete if has_save_failed => may_erase(&context.record, *id, file),
+                    FileState::Obsolete => {
+                        !checkpoint.is_listed(file)
+                            && may_erase(&checkpoint.saved_record, *id, file)
+                    }
                     _ => is_trim_due(file),
                 }
         });

@@ -70,6 +70,7 @@ pub(super) enum Purpose {
     NewSegment(FileId),
     Repair(FileId),
     Release,
+    Notice,
 }
 
 impl Context {
@@ -107,6 +108,14 @@ impl Context {
     /// Returns the Unix time minus the monotonic time.
     pub fn get_clock_offset_ms(&self) -> i64 {
         self.now.unix_ms as i64 - self.now_ms()
+    }
+
+    /// Returns the disk with the version that peers may learn.
+    pub fn get_published_disk(&self) -> DiskVersion {
+        DiskVersion {
+            disk_id: self.record.disk.disk_id,
+            version: self.saved_disk_version,
+        }
     }
 
     pub fn create_arbiter(&self) -> Arbiter<'_> {

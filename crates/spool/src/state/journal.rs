@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::io;
 
+use asterism_envelope::DiskVersion;
 use bytes::Bytes;
 use rand::RngExt;
 
@@ -12,7 +13,7 @@ use super::files::FileState;
 use super::mixer::Mixer;
 use crate::data::journal::{JournalEncoder, append_journal};
 use crate::data::{FileId, FilePrefix, Output, Pool};
-use crate::message::Operation;
+use crate::message::{CommitNotice, Operation};
 use crate::window::Window;
 use crate::{PreparedUpload, UploadFailure};
 
@@ -30,6 +31,8 @@ pub(super) struct Journal {
     commit: Option<Commit>,
     local_write: WriteState,
     end_ms: i64,
+    /// This relay's disk before the first commit.
+    disk: DiskVersion,
 }
 
 struct Commit {
@@ -39,6 +42,8 @@ struct Commit {
 
 struct Successor {
     peer_index: usize,
+    /// As known before the first commit.
+    disk: DiskVersion,
     confirmed_part_count: usize,
     /// The number of parts that it has after `write`.
     sent_part_count: usize,
@@ -62,6 +67,7 @@ impl Journal {
         context.add_own_file(id, header, FileState::Open);
         let create_successor = |&peer_index| Successor {
             peer_index,
+            disk: context.peers[peer_index].status.disk,
             confirmed_part_count: 0,
             sent_part_count: 0,
             write: WriteState::Succeeded,
@@ -83,6 +89,7 @@ impl Journal {
             commit: None,
             local_write: WriteState::Succeeded,
             end_ms: now_ms + context.settings.get_journal_lifetime_ms(),
+            disk: context.get_published_disk(),
         }
     }
 
@@ -169,6 +176,7 @@ impl Journal {
         let uploads = self.commit.take()?.uploads;
         if is_durable {
             (self.confirmed_batches).extend(uploads.iter().map(|upload| upload.batch.clone()));
+            self.queue_notices(context);
         } else {
             self.end_ms = context.now_ms();
         }
@@ -207,6 +215,24 @@ impl Journal {
         } else {
             mixer.cache_journal(self.prefix, self.confirmed_batches);
             mixer.start_mixes(context);
+        }
+    }
+
+    /// Tells the successors without the last commit which disks have it.
+    fn queue_notices(&self, context: &mut Context) {
+        let has_commit =
+            |successor: &&Successor| successor.confirmed_part_count == self.parts.len();
+        let notice = self
+            .successors
+            .iter()
+            .find(has_commit)
+            .map(|holder| CommitNotice {
+                prefix: self.prefix,
+                disks: [self.disk, holder.disk],
+            });
+        for successor in self.successors.iter().filter(|other| !has_commit(other)) {
+            let peer = &mut context.peers[successor.peer_index];
+            peer.unsent_notice = notice.filter(|_| peer.accepts_notices);
         }
     }
 

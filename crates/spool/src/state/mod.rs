@@ -14,6 +14,7 @@ mod journal;
 mod lag;
 mod lease;
 mod mixer;
+mod notices;
 mod parts;
 mod peers;
 mod polls;
@@ -127,6 +128,7 @@ impl SpoolState {
         }
         self.intake
             .advance_writers(&mut self.context, &mut self.mixer);
+        notices::send_notices(&mut self.context);
     }
 
     /// Takes the next action.
@@ -197,7 +199,7 @@ impl SpoolState {
         let (now_ms, peers) = (self.context.now_ms(), &self.context.peers);
         let expired_calls = self.context.calls.extract_if(.., |_, call| {
             let timeout_ms = match call.purpose {
-                Purpose::Poll(_) | Purpose::Release => POLL_TIMEOUT_MS,
+                Purpose::Poll(_) | Purpose::Release | Purpose::Notice => POLL_TIMEOUT_MS,
                 Purpose::Append(_) => journal::COMMIT_TIMEOUT_MS,
                 _ if peers[call.peer_index].is_reachable() => {
                     self.context.settings.get_copy_timeout_ms()
@@ -392,7 +394,19 @@ impl SpoolState {
         match operation {
             Operation::Poll(ids) => {
                 let response = polls::answer_poll(context, sender_index, &ids);
-                Ok(Some(encode_message(&response)))
+                let neighbors = context.peers.iterate_neighbors();
+                let notices = Vec::from_iter(neighbors.filter_map(|peer| peer.received_notice));
+                Ok(Some(
+                    [encode_message(&response), encode_message(&notices)]
+                        .concat()
+                        .into(),
+                ))
+            }
+            Operation::RecordCommit(notice) => {
+                if let Some(index) = sender_index {
+                    context.peers[index].received_notice = Some(notice);
+                }
+                Ok(Some(encode_message(&())))
             }
             Operation::Release(prefixes) => {
                 for prefix in prefixes {
@@ -439,8 +453,13 @@ impl SpoolState {
         let is_stored = response == Some(encode_message(&()));
         match purpose {
             Purpose::Poll(ids) => {
-                let response = response.and_then(|bytes| Some(decode_message(&bytes).ok()?.0));
+                let message = response.and_then(|bytes| decode_message(&bytes).ok());
+                let (response, rest) = message.unzip();
+                let notices: Option<Vec<_>> =
+                    rest.and_then(|bytes| Some(decode_message(&bytes).ok()?.0));
                 polls::handle_response(context, peer_index, sent_ms, &ids, response);
+                context.peers[peer_index].accepts_notices = notices.is_some();
+                notices::check_notices(context, &notices.unwrap_or_default());
             }
             Purpose::Append(prefix) => {
                 if is_stored && let Some(file) = context.files.get_mut(prefix.id) {
@@ -458,6 +477,7 @@ impl SpoolState {
             }
             Purpose::Repair(id) => self.repair.handle_peer_write(context, id, is_stored),
             Purpose::Release => {}
+            Purpose::Notice => context.peers[peer_index].is_notice_in_flight = false,
         }
     }
 

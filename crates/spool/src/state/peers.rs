@@ -5,7 +5,7 @@ use asterism_protocol::Epoch;
 
 use crate::SpoolSettings;
 use crate::data::record::Membership;
-use crate::message::{PeerStatus, PollResponse};
+use crate::message::{CommitNotice, PeerStatus, PollResponse};
 
 /// The index of this relay's own name.
 pub(super) const OWN_INDEX: usize = 0;
@@ -41,6 +41,12 @@ pub(super) struct Peer {
     pub ready_ms: Option<i64>,
     /// The last value of [`PollResponse::replicated_instance_id`] that was present.
     pub replicated_instance_id: Option<u64>,
+    /// Whether its last poll was answered with a list of notices.
+    pub accepts_notices: bool,
+    pub is_notice_in_flight: bool,
+    pub unsent_notice: Option<CommitNotice>,
+    /// The last one that it has sent.
+    pub received_notice: Option<CommitNotice>,
 }
 
 impl Peer {

@@ -1,6 +1,6 @@
 //! Asks each neighbor what it knows of this relay's files, and answers the same question.
 
-use asterism_envelope::{DiskVersion, RelayRole};
+use asterism_envelope::RelayRole;
 
 use super::context::{Context, Purpose};
 use super::files::FileState;
@@ -49,10 +49,7 @@ pub(super) fn answer_poll(
     PollResponse {
         status: PeerStatus {
             instance_id: context.instance_id,
-            disk: DiskVersion {
-                disk_id: record.disk.disk_id,
-                version: context.saved_disk_version,
-            },
+            disk: context.get_published_disk(),
             is_ready,
             is_leaving: peers[OWN_INDEX].status.is_leaving,
             can_deliver: peers[OWN_INDEX].status.can_deliver,

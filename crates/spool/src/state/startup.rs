@@ -29,6 +29,7 @@ pub(super) fn load_context(
     if is_new_disk {
         record.import_losses(disk)?;
     }
+    (record.first_erasure_version).get_or_insert(record.disk.version + 1);
     let mut context = Context::new(settings, record, seed, now);
     let (now_ms, mut worst_tail) = (context.now_ms(), Tail::Intact);
     context.receipts = Receipts::load(disk, now);

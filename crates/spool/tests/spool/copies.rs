@@ -245,6 +245,8 @@ fn incomplete_last_commit_is_a_loss_only_if_a_save_has_counted_it() {
         let mut world = World::start();
         (0..2).for_each(|number| world.send_uploads(0, number..number + 1));
         world.run_for(age_ms);
+        // It would know that the commit was confirmed.
+        world.kill_relay(2);
         for index in 0..2 {
             let file = world.relays[index]
                 .disk
@@ -584,19 +586,80 @@ fn check_repair_beside_a_dead_relay(damage_offset_bytes: u64) {
     world.count_duplicates();
 }
 
+/// Relay 0 confirms an upload with a copy on relay 1. After `delay_ms`, relay `old_index` returns to
+/// a snapshot from just before that upload, and the other does too or loses its disk.
+fn roll_back_last_upload(world: &mut World, old_index: usize, is_other_empty: bool, delay_ms: u64) {
+    let disks = [0, 1].map(|index| match index != old_index && is_other_empty {
+        true => MemoryDisk::new(0),
+        false => world.relays[index].disk.create_deep_copy(),
+    });
+    world.send_uploads(0, 0..1);
+    world.run_for(delay_ms);
+    for (index, disk) in disks.into_iter().enumerate() {
+        disk.remount();
+        world.replace_disk(index, disk);
+    }
+    world.run_for(2 * DELAY_MS);
+    if !world.has_double_loss {
+        world.count_duplicates();
+    }
+}
+
+#[test]
+fn third_relay_shows_the_loss_of_the_last_writes() {
+    for (old_index, is_other_empty) in [(0, true), (1, true), (0, false)] {
+        for delay_ms in (0..3000).step_by(300) {
+            // The snapshot lacks the journal, or only its last commit.
+            for first_index in [2, 0] {
+                let mut world = World::start();
+                world.run_for(20_000);
+                world.send_uploads(first_index, 1..2);
+                roll_back_last_upload(&mut world, old_index, is_other_empty, delay_ms);
+            }
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "upload 0 is incomplete")]
 fn known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
     let mut world = World::start();
     world.send_uploads(2, 1..2);
-    let snapshot = world.relays[1].disk.create_deep_copy();
-    snapshot.remount();
-    world.send_uploads(0, 0..1);
-    world.replace_disk(0, MemoryDisk::new(0));
-    world.replace_disk(1, snapshot);
-    world.run_for(2 * DELAY_MS);
-    if !world.has_double_loss {
-        world.count_duplicates();
+    world.kill_relay(2);
+    roll_back_last_upload(&mut world, 1, true, 0);
+}
+
+#[test]
+fn notice_of_an_erased_journal_is_no_sign_of_an_old_copy() {
+    // A short delay ends a journal before any save has listed it, and a full disk prevents the saves.
+    for (max_delay_ms, is_full) in [
+        (200, false),
+        (200, true),
+        (DELAY_MS, false),
+        (DELAY_MS, true),
+    ] {
+        for stop_ms in (0..3000).step_by(30).chain([20_000, 3 * DELAY_MS]) {
+            let mut settings = create_settings();
+            settings.max_delay = std::time::Duration::from_millis(max_delay_ms);
+            let mut world = World::start_with(stop_ms, 3, settings);
+            world.run_for(3000);
+            let list_disk_ids = |world: &World| [0, 1].map(|index| world.get_report(index).disk_id);
+            let expected_ids = list_disk_ids(&world);
+            world.send_uploads(0, 0..1);
+            (0..2).for_each(|index| world.relays[index].disk.set_capacity(is_full.then_some(0)));
+            world.run_for(stop_ms);
+            for index in 0..2 {
+                world.relays[index].disk.lose_power();
+                world.relays[index].disk.set_capacity(None);
+                world.restart_relay(index);
+            }
+            world.run_for(TAKEOVER_MS);
+            assert_eq!(
+                list_disk_ids(&world),
+                expected_ids,
+                "max_delay_ms={max_delay_ms} is_full={is_full} stop_ms={stop_ms}"
+            );
+        }
     }
 }
 
