@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use scopeguard::ScopeGuard;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::archive::Archive;
@@ -41,6 +43,8 @@ pub struct Retention {
     pending_epoch_count: Gauge,
     failure_count: Counter,
     progress: Mutex<Progress>,
+    /// Signals that an expiry has removed an epoch from [`Progress::archived`].
+    unfinished_repairs: Notify,
 }
 
 #[derive(Default)]
@@ -97,6 +101,7 @@ impl Retention {
         Ok(Self {
             cluster,
             progress: Mutex::default(),
+            unfinished_repairs: Notify::new(),
             archive: config.archive.clone(),
             retention_epochs: config.retention_epochs,
             allow_unarchived_expiry: config.allow_unarchived_expiry,
@@ -162,8 +167,9 @@ impl Retention {
                 continue;
             }
             retry_delay = MIN_RETRY_DELAY;
-            if views.changed().await.is_err() {
-                return;
+            tokio::select! {
+                result = views.changed() => if result.is_err() { return },
+                () = self.unfinished_repairs.notified() => {}
             }
         }
     }
@@ -309,10 +315,10 @@ impl Retention {
         let deadline = Instant::now() + OPTIONAL_ARCHIVE_TIMEOUT;
         for (&epoch, _) in view.epochs.range(..=last_epoch) {
             if required != RequiredArchives::None {
-                self.archive_epoch(epoch).await?;
+                self.repair_epoch(epoch).await?;
                 continue;
             }
-            match timeout_at(deadline, self.archive_epoch(epoch)).await {
+            match timeout_at(deadline, self.repair_epoch(epoch)).await {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => {
                     tracing::warn!("allow_unarchived overrides the failure: {error:#}")
@@ -325,6 +331,17 @@ impl Retention {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// If the repair fails, or its request is dropped, [`Self::apply_settings`] repeats it.
+    async fn repair_epoch(&self, epoch: Epoch) -> Result<()> {
+        let guard = scopeguard::guard((), |()| {
+            self.update_progress(|progress| progress.archived.retain(|&(other, _)| other != epoch));
+            self.unfinished_repairs.notify_one();
+        });
+        self.archive_epoch(epoch).await?;
+        ScopeGuard::into_inner(guard);
         Ok(())
     }
 

@@ -179,6 +179,21 @@ async fn truncated_archive_file_is_rewritten_before_expiry() {
 }
 
 #[tokio::test]
+async fn repair_that_an_expiry_has_not_finished_continues_without_it() {
+    let fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&fixture, 5).await;
+    let is_idle = async || (fixture.get_text("/metrics").await).contains("pending_epochs 0");
+    wait_until(is_idle).await;
+    let path = fixture.directory.path().join("archive/5/usage.parquet");
+    fs::remove_file(&path).unwrap();
+    // A directory with the name of the file fails its write.
+    fs::create_dir(&path).unwrap();
+    assert_eq!(expire_results(&fixture, 5).await.status(), 409);
+    fs::remove_dir(&path).unwrap();
+    wait_until(async || path.is_file()).await;
+}
+
+#[tokio::test]
 async fn unexpected_manifest_is_kept_and_prevents_expiry() {
     let fixture = start_with_archive(None).await;
     close_and_archive_epoch(&fixture, 5).await;
