@@ -253,7 +253,7 @@ async fn assert_import_resumes(last_id: &str) -> TestCluster {
         .run_command("submit --metric answer rows.csv")
         .await;
     assert!(
-        output.contains("of an interrupted run") && output.contains("\n1 reports of answer"),
+        output.contains("has handled the first 2 rows") && output.contains("\n1 reports of answer"),
         "{output}"
     );
     cluster

@@ -135,8 +135,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ))?;
     }
     if sent_count > unconfirmed_count {
+        // The store does not count the rows that were left out or skipped.
         print_line(format_args!(
-            "The {} reports of an interrupted run with this file were acknowledged.",
+            "An interrupted run with this file has handled the first {} rows.",
             sent_count - unconfirmed_count
         ))?;
     }
@@ -166,8 +167,7 @@ async fn send_rows(
         let chunk: Vec<_> = indexes.map(|index| rows.get_measurement(index)).collect();
         let result = submitter.submit(metric.name(), &chunk).await;
         epochs.insert(result.map_err(|error| {
-            describe_failure(error)
-                .context(format!("the first {start_index} rows were acknowledged"))
+            describe_failure(error).context(format!("the first {start_index} rows were handled"))
         })?);
         bar.inc(chunk.len() as u64);
     }
