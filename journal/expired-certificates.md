@@ -18,4 +18,4 @@ Both change only the verdict. These options were rejected by argument:
 **Cost.** One handshake per collector and replica every 10 s. No format changes.
 
 **Limits.** A relay checks its own certificate by its own clock, and neither that of its CA nor that of a proxy. Behind a proxy that accepts expired certificates, `no_relay` is a false alarm.
-The nodes' certificates have no such check.
+[The nodes check theirs too](expired-node-certificate.md).

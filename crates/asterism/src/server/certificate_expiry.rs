@@ -1,13 +1,34 @@
-//! A gauge for the earliest expiry among a process's certificates.
+//! The expiry of a process's certificates, as a gauge and in the health verdict.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
+use asterism_cluster_api::{Cause, CauseCode, Cluster};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::gauge::ConstGauge;
+use x509_parser::time::ASN1Time;
 
 use crate::config::Config;
 use crate::setup::authority::CertificateSummary;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Reports a cause while the node's certificate in `path` has expired. Peers verify it only in a handshake.
+pub async fn watch_node_certificate(cluster: Arc<dyn Cluster>, path: PathBuf) {
+    loop {
+        let path = path.clone();
+        let result = tokio::task::spawn_blocking(move || CertificateSummary::load(&path)).await;
+        let has_expired = matches!(result, Ok(Ok(summary)) if summary.expiry_unix_s < ASN1Time::now().timestamp());
+        let cause = Cause::new(
+            CauseCode::CertificateExpired,
+            "A node's certificate has expired",
+        );
+        cluster.report_causes("certificate", Vec::from_iter(has_expired.then_some(cause)));
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
 
 /// Reads the files at each scrape, because they are rotated without a restart.
 #[derive(Debug)]

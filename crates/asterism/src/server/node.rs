@@ -9,6 +9,7 @@ use asterism_transport::TransportOptions;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
+use super::certificate_expiry::watch_node_certificate;
 use super::curve_backend::{CURVE_SERVICE, wait_for_disagreement};
 use crate::config::{Config, NodeConfig};
 
@@ -23,7 +24,7 @@ pub async fn run_node(
         node_id: identity.id.0,
         listen_address: identity.listen_address,
         ca_certificate_path: identity.ca_certificate_path,
-        certificate_path: identity.certificate_path,
+        certificate_path: identity.certificate_path.clone(),
         private_key_path: identity.private_key_path,
     };
     let node_shutdown = CancellationToken::new();
@@ -39,6 +40,8 @@ pub async fn run_node(
     tokio::spawn(shutdown.clone().run_until_cancelled_owned(async move {
         cluster.report_causes(CURVE_SERVICE, vec![wait_for_disagreement().await]);
     }));
+    let watch = watch_node_certificate(node.cluster(), identity.certificate_path);
+    tokio::spawn(shutdown.clone().run_until_cancelled_owned(watch));
     let collector = (config.collector)
         .map(|config| start_collector(config, node.cluster(), &mut registry, shutdown.clone()))
         .transpose()

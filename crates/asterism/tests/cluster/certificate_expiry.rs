@@ -7,15 +7,20 @@ use crate::relay_setup::start_separate_relays;
 
 const RENEW_CERTIFICATES: &str = "certificates renew -d partner";
 
-/// Gives the processes `KIND-N` in the partner's directory expired certificates from their own CA.
-fn expire_certificates(directory: &TestDirectory, kind: &str, process_count: usize) {
-    let authority = directory.read_file(&format!("partner/{kind}-authority.pem"));
+/// Returns an expired certificate and its key, from the CA in `authority_path`.
+fn create_expired_identity(directory: &TestDirectory, authority_path: &str) -> String {
+    let authority = directory.read_file(authority_path);
     let (certificate, key) = authority.split_at(authority.find("-----BEGIN PRIVATE").unwrap());
     let issuer = Issuer::from_ca_cert_pem(certificate, KeyPair::from_pem(key).unwrap()).unwrap();
     let mut parameters = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
     parameters.not_after = date_time_ymd(2020, 1, 1);
     let key = KeyPair::generate().unwrap();
-    let identity = parameters.signed_by(&key, &issuer).unwrap().pem() + &key.serialize_pem();
+    parameters.signed_by(&key, &issuer).unwrap().pem() + &key.serialize_pem()
+}
+
+/// Gives the processes `KIND-N` in the partner's directory expired certificates from their own CA.
+fn expire_certificates(directory: &TestDirectory, kind: &str, process_count: usize) {
+    let identity = create_expired_identity(directory, &format!("partner/{kind}-authority.pem"));
     for number in 1..=process_count {
         directory.write_file(&format!("partner/{kind}-{number}/identity.pem"), &identity);
     }
@@ -56,4 +61,16 @@ async fn verdict_names_randomness_replicas_with_expired_certificates() {
     (cluster.wait_for_cause("randomness_replica_down", true)).await;
     directory.run_command(RENEW_CERTIFICATES).await;
     (cluster.wait_for_cause("randomness_replica_down", false)).await;
+}
+
+#[tokio::test]
+async fn verdict_names_a_node_with_an_expired_certificate() {
+    let cluster = TestCluster::start("--relays 0").await;
+    let identity = create_expired_identity(&cluster.directory, "authority.pem");
+    cluster
+        .directory
+        .write_file("node-2/identity.pem", &identity);
+    cluster.wait_for_cause("certificate_expired", true).await;
+    cluster.directory.run_command("certificates renew").await;
+    cluster.wait_for_cause("certificate_expired", false).await;
 }

@@ -95,6 +95,9 @@ define_codes! {
     ResultDiverged = "result_diverged", Critical Incident,
         "The published results are the majority's. Test the node's memory and disk, and start it \
          without its data directory. Then run `asterism acknowledge result_diverged`.";
+    CertificateExpired = "certificate_expired", Critical Condition,
+        "Run `asterism certificates renew` before any node restarts. The node's connections outlast \
+         its certificate, but new ones fail.";
     CurveDisagreement = "curve_disagreement", Critical Condition,
         "The node now uses the slower library. Test its processor and memory, report the defect \
          with its log, and restart it with ASTERISM_CURVE_BACKEND=library.";
