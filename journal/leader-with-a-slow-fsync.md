@@ -17,3 +17,6 @@ With real processes and fsyncs of 4.5 s, the value was readable after 30 s, and 
 **Cost.** The other nodes lead more than their share during the backoff.
 
 **Limit.** `status` names the disk only once a write takes 10 s. Below that, only the node's log shows the resignation.
+
+With fsyncs of 9 s on the leader and 2 to 6 s on a second node, every election needs a slow vote. The resignation left shards without a leader for 30 to 170 s in 4 runs, and reads succeeded afterwards.
+Keeping that leader makes some reads fail for as long as its disk is slow. The test is `known_issue_resignation_beside_a_second_slow_disk_leaves_no_leader`.

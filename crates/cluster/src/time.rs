@@ -16,9 +16,13 @@ pub(crate) struct Interval {
 }
 
 impl Interval {
+    pub fn is_due(&self, now_ms: u64) -> bool {
+        now_ms >= self.next_ms
+    }
+
     /// Returns true at most once per `period_ms`.
     pub fn poll_due(&mut self, now_ms: u64, period_ms: u64) -> bool {
-        let is_due = now_ms >= self.next_ms;
+        let is_due = self.is_due(now_ms);
         if is_due {
             self.next_ms = now_ms + period_ms;
         }

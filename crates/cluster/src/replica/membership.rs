@@ -120,7 +120,7 @@ impl Membership {
         }
         match self.plan_membership_change(consensus, placement, get_absent_id) {
             Some((ConfChangeType::RemoveNode, replica)) if replica == consensus.id => {
-                consensus.resign_leadership()
+                consensus.resign_leadership();
             }
             Some((change_type, replica)) => {
                 tracing::info!(group = %consensus.group, node = %replica.node(), ?change_type, "changing replicas");

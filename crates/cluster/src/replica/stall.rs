@@ -61,11 +61,8 @@ impl Replica {
             return false;
         }
         self.membership.postpone_leadership_request(now_ms);
-        if self.is_leader()
-            && (self.stall.resignation_interval).poll_due(now_ms, RESIGNATION_INTERVAL_MS)
-        {
+        if self.poll_resignation(now_ms) {
             tracing::warn!(group = %self.group, "resigning, because a job has run for over {JOB_TIMEOUT_MS} ms");
-            self.consensus.resign_leadership();
         }
         let (log, index) = (self.consensus.raft.log(), self.apply_queue.dispatched_index);
         let has_finished = |progress: ReplicaProgress| {
@@ -148,13 +145,19 @@ impl Replica {
             return;
         }
         self.membership.postpone_leadership_request(now_ms);
-        if raft.is_leader()
-            && (stall.resignation_interval).poll_due(now_ms, RESIGNATION_INTERVAL_MS)
-        {
+        if self.poll_resignation(now_ms) {
             tracing::warn!(group = %self.group, "resigning, because the log's fsync is slower than that of a majority");
-            self.consensus.resign_leadership();
             peers.start_leadership_backoff(now_ms);
         }
+    }
+
+    /// Returns whether a transfer has started. Only that starts the interval, because no follower
+    /// counts as active just after a quorum check, whose period divides the interval.
+    fn poll_resignation(&mut self, now_ms: u64) -> bool {
+        let interval = &mut self.stall.resignation_interval;
+        interval.is_due(now_ms)
+            && self.consensus.resign_leadership()
+            && interval.poll_due(now_ms, RESIGNATION_INTERVAL_MS)
     }
 
     fn has_overdue_job(&self, context: &Context, timeout_ms: u64) -> bool {

@@ -117,6 +117,27 @@ fn leader_resigns_at_the_first_entry_that_is_ten_seconds_late() {
 }
 
 #[test]
+#[should_panic(expected = "a shard has had no leader for over 10 s")]
+fn known_issue_resignation_beside_a_second_slow_disk_leaves_no_leader() {
+    let (mut simulation, _) = delay_log_writes(&[]);
+    simulation.get_host_mut(NodeId(1)).get_job_delay_ms =
+        |queue| 9500 * u64::from(matches!(queue, JobQueue::Log(_)));
+    simulation.get_host_mut(NodeId(2)).get_job_delay_ms =
+        |queue| 4000 * u64::from(matches!(queue, JobQueue::Log(_)));
+    let mut leaderless_s = 0;
+    for _ in 0..120 {
+        simulation.run_for(1000);
+        let status = simulation.fetch_status().unwrap();
+        let has_leaders = (status.epochs[0].shards.iter()).all(|shard| shard.leader.is_some());
+        leaderless_s = if has_leaders { 0 } else { leaderless_s + 1 };
+        assert!(
+            leaderless_s <= 10,
+            "a shard has had no leader for over 10 s"
+        );
+    }
+}
+
+#[test]
 fn slow_fsync_of_a_majority_moves_no_leadership() {
     for slow_nodes in [&[1, 2][..], &[1, 2, 3]] {
         let (mut simulation, expected) = delay_log_writes(slow_nodes);

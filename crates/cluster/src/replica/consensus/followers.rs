@@ -23,10 +23,10 @@ impl Consensus {
     }
 
     /// Transfers the leadership to a voter that is caught up, if there is one. Repeated calls try
-    /// the voters in turn, since one may refuse.
-    pub fn resign_leadership(&mut self) {
+    /// the voters in turn, since one may refuse. Returns whether a transfer has started.
+    pub fn resign_leadership(&mut self) -> bool {
         if !self.raft.is_leader() || self.raft.is_transferring_leadership() {
-            return;
+            return false;
         }
         let successor = (self.state.voters.iter().copied())
             .filter(|&voter| voter != self.id && self.is_follower_current(voter))
@@ -35,6 +35,7 @@ impl Consensus {
             self.last_successor = Some(successor);
             self.raft.transfer_leadership(successor);
         }
+        successor.is_some()
     }
 
     /// Returns the lowest index that a follower has acknowledged, if this replica leads.

@@ -8,6 +8,7 @@ use super::*;
 use crate::checkpoint::Checkpoint;
 use crate::ids::RaftGroupId;
 use crate::log::RaftLog;
+use crate::peers::PeerTable;
 use crate::replica::Replica;
 use crate::replica::raft_group::ELECTION_TICKS;
 
@@ -113,6 +114,50 @@ fn only_one_of_two_simultaneous_pre_votes_is_granted() {
         groups[source].finish_ready(ready);
     }
     assert_eq!(groups.map(|group| group.is_leader()), [true, false, false]);
+}
+
+#[test]
+fn leader_with_a_slow_fsync_resigns_at_the_first_heartbeat_response_after_a_quorum_check() {
+    let (context, nodes) = (&mut create_context(), [1, 2, 3].map(NodeId));
+    let mut log = SharedLog::new("log".into(), u64::MAX);
+    let peers = &mut PeerTable::new(VOTER, Default::default());
+    let mut replica = create_active_replica(VOTER, Checkpoint::new_initial(&nodes));
+    let deliver_responses = |replica: &mut Replica, msg_type| {
+        for &node in &nodes[1..] {
+            replica.consensus.raft.handle_message(eraftpb::Message {
+                msg_type,
+                from: ReplicaId::new_initial(node).0,
+                to: replica.id.0,
+                term: 2,
+                index: 2,
+                ..Default::default()
+            });
+        }
+    };
+    replica.consensus.raft.start_campaign();
+    for message_type in [
+        MessageType::MsgRequestPreVoteResponse,
+        MessageType::MsgRequestVoteResponse,
+        MessageType::MsgAppendResponse,
+    ] {
+        deliver_responses(&mut replica, message_type);
+        replica.poll_consensus(context, &mut log);
+    }
+    let raft = &replica.consensus.raft;
+    assert_eq!((raft.persisted_index(), raft.commit_index()), (1, 2));
+    replica.tick_fsync_lag(context, peers);
+
+    // The entry becomes overdue in the tick of a quorum check.
+    for _ in 0..ELECTION_TICKS.start {
+        replica.consensus.raft.tick_timers(&mut context.rng, true);
+    }
+    context.tick_count += 10_000 / crate::tuning::TICK_INTERVAL_MS;
+    replica.tick_fsync_lag(context, peers);
+    assert!(!replica.consensus.raft.is_transferring_leadership());
+
+    deliver_responses(&mut replica, MessageType::MsgHeartbeatResponse);
+    replica.tick_fsync_lag(context, peers);
+    assert!(replica.consensus.raft.is_transferring_leadership());
 }
 
 fn create_active_replica(node: NodeId, checkpoint: Checkpoint) -> Replica {
