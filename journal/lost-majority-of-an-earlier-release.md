@@ -16,4 +16,11 @@ That test also found that shards which the lost majority had created kept acknow
 
 **Cost.** None. No format changes. Such a node discards its replicas of the recovered groups and of those that it leads, but does not learn of its removal, so its disk must still be erased.
 
-**What remains.** If the other lost node died just after the pause began, the resumed one can still mark a complete epoch (5 of 17 runs), probably because it reads buffered frames. No test shows this.
+**A resumed node.** If the other lost node died just after the pause began, the resumed one could still mark a complete epoch (5 of 17 runs), probably because it reads buffered frames.
+A leader writes each report to its log. So leadership no longer counts if the sender has the start and the fsynced position in that epoch's log that this node had stored before the recovery.
+Its later frames do not update those positions. The test is `resumed_lost_leader_does_not_mark_an_epoch_whose_log_is_unchanged`.
+
+A second script showed that false mark only once in about 60 runs, so it gives no rate for the fix. When both lost nodes resumed for 0.7 s and acknowledged nothing, it counted 8 marks in 8 runs before the fix, and 4 after.
+When they acknowledged a report, the epoch was marked in both runs.
+
+**What remains.** A ping of 0.3.0 does not show whether a new record is a vote or an acknowledged report, so either marks the epoch: `known_issue_vote_of_a_resumed_lost_node_of_0_3_marks_the_epoch`.
