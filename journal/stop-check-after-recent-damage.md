@@ -15,4 +15,9 @@ Waiting for a periodic pass was rejected, because 100 GB take 80 minutes at that
 **Tests.** `stop_check_finds_damage_since_the_last_scrub`, and the checker's `test_check_stop_finds_damage_since_the_last_scrub` with real processes.
 
 **Cost.** Each check reads all files of the other nodes once, with one read at a time per node, and takes that long even without `--wait`.
-Damage after a file's verification is a second fault during the replacement, which no check can exclude. Nodes of 0.3.0 are not verified.
+Damage after a file's verification is a second fault during the replacement, which no check can exclude.
+
+**During an upgrade.** A leader of 0.3.0 drops the scrubs from the status, and so does a node of 0.3.0 that forwards it. The check then verified no node, and its approval did not say so.
+Now an upgraded member of the metadata group computes the status itself under such a leader, and the command asks a node whose status shows scrubs.
+A node of 0.3.0 has no request for a scrub, and a refusal would stop the rolling upgrade. So if the stop depends on one, the command approves only a restart.
+The tests are `stop_check_verifies_an_upgraded_node_under_a_leader_of_0_3` and `known_issue_stop_check_cannot_verify_a_node_of_0_3`.

@@ -89,6 +89,13 @@ impl OperatorClient {
         self.query_nodes(fetch_metrics, is_outdated).await.map(drop)
     }
 
+    /// Sends the next request to a node whose status shows scrubs, if one answers.
+    pub async fn prefer_scrub_observer(&self) -> Result<()> {
+        let fetch_status = || self.get_json("/v1/status", &[]);
+        let lacks_scrubs = |status: &ClusterStatus| !status.has_scrubs();
+        self.query_nodes(fetch_status, lacks_scrubs).await.map(drop)
+    }
+
     /// Like [`Self::get_json`], with the failover of [`Self::retry_stale_response`].
     pub async fn get_confirmed_json<T: DeserializeOwned>(
         &self,

@@ -56,6 +56,21 @@ impl ClusterStatus {
         }
     }
 
+    /// Lists the nodes that take no scrub because of an earlier release, unless `node` can stop
+    /// without them.
+    pub fn list_unverifiable_nodes(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let targets = self.list_scrub_targets(node);
+        match self.list_risks(node, &targets).is_empty() {
+            true => BTreeSet::new(),
+            false => &self.list_ready_nodes_except(node) - &targets,
+        }
+    }
+
+    /// Returns false if this status was computed or forwarded by an earlier release.
+    pub fn has_scrubs(&self) -> bool {
+        self.nodes.iter().any(|node| node.scrub.is_some())
+    }
+
     /// Returns the progress of the requested scrubs of the member `node`.
     pub fn find_scrub(&self, node: NodeId) -> Option<&ScrubStatus> {
         self.find_node(node)?.scrub.as_ref()

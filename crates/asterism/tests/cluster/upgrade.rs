@@ -268,24 +268,50 @@ async fn check_return_of_lost_majority(mut cluster: TestCluster) {
     wait_until_equal("status after the contact", post_without_retry, 503).await;
 }
 
-/// `node check-stop` verifies only the nodes whose `scrub` the status shows.
-#[tokio::test]
-#[ignore = "needs ASTERISM_RELEASES"]
-#[should_panic(expected = "the status omits the scrub of the upgraded node")]
-async fn known_issue_stop_check_verifies_no_node_under_a_leader_of_0_3() {
+/// Returns a cluster of release 0.3 in which only a follower is upgraded, and the ID of that node.
+/// The commands ask another node first.
+async fn upgrade_metadata_follower() -> (TestCluster, usize) {
     let upgrade = Upgrade::initialize("9215673", "--relays 0").await;
     let mut cluster = upgrade.cluster;
     cluster.start_missing_processes().await;
     let leader = cluster.get_field("/v1/status", "/metadata/leader").await;
-    let id = if leader == 1 { 2 } else { 1 };
+    let id = if leader == 2 { 3 } else { 2 };
     cluster.terminate_process(&format!("node-{id}")).await;
     cluster.directory.binary = upgrade.new_binary;
     cluster.start_missing_processes().await;
-    cluster.wait_for_success("node check-stop 3").await;
-    let status = cluster.get_field("/v1/status", "").await;
+    (cluster, id)
+}
+
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn stop_check_verifies_an_upgraded_node_under_a_leader_of_0_3() {
+    let (cluster, id) = upgrade_metadata_follower().await;
+    let output = (cluster.directory)
+        .run_command("node check-stop 1 --wait 30s")
+        .await;
+    let released_id = if id == 2 { 3 } else { 2 };
+    let expected = format!("prevents verifying the files of node {released_id}.");
+    assert!(output.contains(&expected), "{output}");
+    let url = &cluster.load_file().operator_urls[id - 1];
+    let status = cluster.read_operator(url, "/v1/status").await.unwrap();
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     assert!(
-        status["metadata"]["leader"] != id && status["nodes"][id - 1]["scrub"].is_object(),
-        "the status omits the scrub of the upgraded node {id} under an earlier leader: {status}"
+        status["nodes"][id - 1]["scrub"]["completed_ids"][0].is_u64(),
+        "the upgraded node {id} has completed no scrub: {status}"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+#[should_panic(expected = "the check succeeds beside an unverified node")]
+async fn known_issue_stop_check_cannot_verify_a_node_of_0_3() {
+    let (cluster, _) = upgrade_metadata_follower().await;
+    let output = (cluster.directory)
+        .run_command("node check-stop 1 --wait 30s")
+        .await;
+    assert!(
+        output.contains("safe to stop"),
+        "the check succeeds beside an unverified node: {output}"
     );
 }
 

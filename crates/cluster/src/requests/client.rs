@@ -143,6 +143,14 @@ fn select_observer(context: &Context, sync: &MetadataSync, peers: &PeerTable) ->
     let Some(leader) = leader.filter(|_| !sync.is_removed(context.node_id)) else {
         return Some(context.node_id);
     };
+    // An earlier release drops the scrubs and the announced stops from the reports.
+    if peers.get_version(leader) < FormatVersion::V4
+        && sync.is_ready()
+        && sync.is_current()
+        && (sync.metadata()).is_some_and(|metadata| metadata.placement.contains(context.node_id))
+    {
+        return Some(context.node_id);
+    }
     let metadata = sync.metadata().into_iter();
     let members = metadata.flat_map(|metadata| metadata.placement.replicas.iter().copied());
     [leader].into_iter().chain(members).find(|&node| {

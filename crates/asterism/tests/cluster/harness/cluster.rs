@@ -283,7 +283,7 @@ impl TestCluster {
         Some(body.lines().map(parse_row).collect())
     }
 
-    async fn read_operator(&self, url: &str, path: &str) -> Option<String> {
+    pub async fn read_operator(&self, url: &str, path: &str) -> Option<String> {
         let request = self.create_http_client().get(format!("{url}{path}"));
         let response = request
             .bearer_auth(self.load_file().operator_token)
