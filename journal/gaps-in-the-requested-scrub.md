@@ -8,5 +8,4 @@ A request now times out after 10 s, and progress is recorded first. Test: `test_
 **A damaged `node-state` passed.** The scrub relied on its rewrite every 10 s. If the node crashed before that, beside an approved erasure, the majority was lost.
 A request now rewrites the file, and is complete only after that. Test: `test_check_stop_replaces_a_damaged_node_state`. Cost: a node that cannot save its state no longer counts for an approval.
 
-**Not fixed: a leader of 0.3.0 drops `nodes[].scrub` from the status,** so the command verifies no node. It would have to read each upgraded node's progress directly, which needs a new request and was not attempted.
-`known_issue_stop_check_verifies_no_node_under_a_leader_of_0_3` shows it.
+**A leader of 0.3.0 dropped `nodes[].scrub` from the status,** so the command verified no node. An upgraded member of the metadata group now [computes the status](stop-check-after-recent-damage.md).
