@@ -64,12 +64,27 @@ fn renew_certificates(directory: &Path, validity: Duration) -> Result<()> {
     for party in Party::ALL {
         for path in party.list_identity_paths(directory)? {
             let names = CertificateSummary::load(&path)?.names;
-            Authority::load(&party.get_authority_path(directory))?
-                .issue_identity(&path, &names, validity)?;
-            let expiry_unix_s = CertificateSummary::load(&path)?.expiry_unix_s;
+            let authority_path = party.get_authority_path(directory);
+            let authority = Authority::load(&authority_path)?;
+            // The servers ignore the expiry of a CA, but the TLS libraries of many clients do not.
+            let authority_summary = CertificateSummary::load(&authority_path)?;
+            ensure!(
+                !authority_summary.has_expired(),
+                "the CA in {} has expired; run `asterism certificates add-authority --party {}` first",
+                authority_path.display(),
+                party.name()
+            );
+            authority.issue_identity(&path, &names, validity)?;
+            let own_unix_s = CertificateSummary::load(&path)?.expiry_unix_s;
+            let (expiry_unix_s, suffix) = match authority_summary.expiry_unix_s {
+                authority_unix_s if authority_unix_s < own_unix_s => {
+                    (authority_unix_s, ", with its CA")
+                }
+                _ => (own_unix_s, ""),
+            };
             rows.push([
                 path.display().to_string(),
-                format_time(u64::try_from(expiry_unix_s)? * 1000),
+                format_time(u64::try_from(expiry_unix_s)? * 1000) + suffix,
             ]);
         }
     }

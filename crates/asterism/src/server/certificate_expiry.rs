@@ -8,7 +8,6 @@ use asterism_cluster_api::{Cause, CauseCode, Cluster};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::gauge::ConstGauge;
-use x509_parser::time::ASN1Time;
 
 use crate::config::Config;
 use crate::setup::authority::CertificateSummary;
@@ -20,7 +19,7 @@ pub async fn watch_node_certificate(cluster: Arc<dyn Cluster>, path: PathBuf) {
     loop {
         let path = path.clone();
         let result = tokio::task::spawn_blocking(move || CertificateSummary::load(&path)).await;
-        let has_expired = matches!(result, Ok(Ok(summary)) if summary.expiry_unix_s < ASN1Time::now().timestamp());
+        let has_expired = matches!(result, Ok(Ok(summary)) if summary.has_expired());
         let cause = Cause::new(
             CauseCode::CertificateExpired,
             "A node's certificate has expired",

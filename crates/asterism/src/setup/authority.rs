@@ -11,6 +11,7 @@ use rcgen::{
 };
 use x509_parser::extensions::GeneralName;
 use x509_parser::pem::parse_x509_pem;
+use x509_parser::time::ASN1Time;
 
 use crate::files::{read_file, write_private_file};
 
@@ -105,6 +106,10 @@ impl CertificateSummary {
     pub fn load(path: &Path) -> Result<Self> {
         Self::parse(&read_file(path)?)
             .with_context(|| format!("{} does not start with a PEM certificate", path.display()))
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.expiry_unix_s < ASN1Time::now().timestamp()
     }
 
     fn parse(text: &str) -> Option<Self> {

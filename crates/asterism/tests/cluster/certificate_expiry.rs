@@ -1,5 +1,7 @@
 //! The verdict after certificates have expired, which the connections between servers outlast.
 
+use std::time::{Duration, SystemTime};
+
 use rcgen::{CertificateParams, Issuer, KeyPair, date_time_ymd};
 
 use crate::harness::{TestCluster, TestDirectory, read_unix_ms};
@@ -73,4 +75,24 @@ async fn verdict_names_a_node_with_an_expired_certificate() {
     cluster.wait_for_cause("certificate_expired", true).await;
     cluster.directory.run_command("certificates renew").await;
     cluster.wait_for_cause("certificate_expired", false).await;
+}
+
+#[tokio::test]
+async fn renewal_considers_the_expiry_of_the_authority() {
+    let directory = TestDirectory::new();
+    directory.initialize_cluster("--relays 0").await;
+    let write_authority = |not_after| {
+        let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        parameters.not_after = not_after;
+        let pem = parameters.self_signed(&key).unwrap().pem() + &key.serialize_pem();
+        directory.write_file("authority.pem", &pem);
+    };
+    let identity = directory.read_file("node-1/identity.pem");
+    write_authority(date_time_ymd(2020, 1, 1));
+    (directory.assert_failure("certificates renew", "add-authority")).await;
+    assert_eq!(directory.read_file("node-1/identity.pem"), identity);
+
+    write_authority((SystemTime::now() + Duration::from_hours(24)).into());
+    let output = directory.run_command("certificates renew").await;
+    assert!(output.contains("with its CA"), "{output}");
 }
