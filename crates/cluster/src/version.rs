@@ -141,7 +141,9 @@ impl Versioned for Change {
             | Self::SetExpectedMetricCount(_)
             | Self::ReserveKey(..)
             | Self::SetOldRelayCount(..) => FormatVersion::V3,
-            Self::History(_) | Self::SkipVersions(_) => FormatVersion::V4,
+            Self::History(_) | Self::SkipVersions(_) | Self::RecordLostEpoch(..) => {
+                FormatVersion::V4
+            }
         }
     }
 }

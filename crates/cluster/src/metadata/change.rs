@@ -40,6 +40,8 @@ pub(crate) enum Change {
     History(HistoryChange),
     /// A relay has this version of a lost history.
     SkipVersions(u64),
+    /// Adds the closed record of an epoch below `next_epoch`, which only a lost history has served.
+    RecordLostEpoch(Epoch, EpochRecord),
 }
 
 impl Metadata {
@@ -93,6 +95,9 @@ impl Metadata {
                 );
                 self.reserved_keys.remove(&epoch);
                 self.epochs.insert(epoch, record);
+            }
+            Change::RecordLostEpoch(epoch, record) => {
+                self.epochs.entry(epoch).or_insert(record);
             }
             Change::ReserveKey(epoch, key) => _ = self.reserved_keys.insert(epoch, key),
             Change::SetOldRelayCount(epoch, count) => {

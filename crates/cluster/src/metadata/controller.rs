@@ -7,7 +7,7 @@ use asterism_protocol::Epoch;
 use asterism_shard::ShardId;
 use rand::{RngExt, rngs::StdRng};
 
-use super::incidents::{plan_incidents, plan_unerased_removal};
+use super::incidents::{plan_incidents, plan_skipped_epochs, plan_unerased_removal};
 use super::lost_history::{plan_lost_history, plan_restored_results};
 use super::placement::Planner;
 use super::public_keys::plan_public_keys;
@@ -40,6 +40,7 @@ pub(crate) fn plan_changes(
     changes.extend(plan_restored_results(metadata, observations));
     // A close removes the replicas that report an incident, so both commit together.
     changes.extend(plan_incidents(metadata, observations));
+    changes.extend(plan_skipped_epochs(metadata, observations, rng));
     changes.extend(plan_closes(metadata, observations));
     changes.extend(plan_public_keys(metadata, observations));
     // Closing is irreversible, so time advances only on fresh readings from a majority.
@@ -140,6 +141,21 @@ pub(super) fn iterate_due_epochs(
     (first..=schedule.epoch_at(time_ms + lead_ms).0)
         .map(Epoch)
         .chain(reserved_keys.map(|(&epoch, _)| epoch))
+}
+
+/// Returns a closed, incomplete record without results.
+pub(super) fn create_lost_epoch(
+    metadata: &Metadata,
+    observations: &Observations,
+    epoch: Epoch,
+    rng: &mut StdRng,
+) -> EpochRecord {
+    let mut record = create_epoch(metadata, observations, epoch, rng);
+    (record.state, record.is_incomplete) = (EpochState::Closed, true);
+    (record.hash_key, record.has_lost_reports) = ([0; 32], true);
+    record.initial_disks.clear();
+    (record.shards.iter_mut()).for_each(|shard| shard.initial_voters.clear());
+    record
 }
 
 pub(super) fn create_epoch(

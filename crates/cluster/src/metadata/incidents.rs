@@ -3,14 +3,20 @@
 //! A node reports an incident like any other cause, for as long as it has the evidence. The
 //! metadata leader commits it, so that it outlives the evidence, the node and the epoch.
 
+use std::collections::BTreeSet;
+
 use asterism_cluster_api::{Acknowledgement, Cause, CauseCode, NodeId};
 use asterism_protocol::Epoch;
+use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
+use super::controller::create_lost_epoch;
 use super::{Change, Metadata, Observations};
 
 /// Further incidents are listed only while a node reports them.
 const MAX_INCIDENT_COUNT: usize = 256;
+/// Bounds the size of a log entry.
+const MAX_LOST_EPOCHS_PER_ENTRY: usize = 64;
 /// The incidents whose epochs may lack acknowledged reports.
 const LOSS_CODES: [CauseCode; 3] = [
     CauseCode::OldDiskVoted,
@@ -109,21 +115,52 @@ pub(super) fn plan_incidents(metadata: &Metadata, observations: &Observations) -
     if !metadata.supports_v2() {
         return Vec::new();
     }
-    let reports = observations.nodes.values().filter_map(|node| node.report);
-    let causes = reports.flat_map(|report| &report.health.causes);
-    let lossy_epochs = causes
-        .clone()
-        .filter(|cause| LOSS_CODES.iter().any(|&code| cause.has_code(code)))
-        .flat_map(|cause| cause.epochs.iter().copied())
-        .filter(|epoch| {
+    let lossy_epochs =
+        iterate_lossy_epochs(iterate_reported_causes(observations)).filter(|epoch| {
             (metadata.epochs.get(epoch)).is_some_and(|record| !record.has_lost_reports)
         });
-    causes
+    iterate_reported_causes(observations)
         .filter(|cause| cause.is_incident && !metadata.has_incident(cause))
         .take(MAX_INCIDENT_COUNT.saturating_sub(metadata.iterate_open_incidents().count()))
         .map(|cause| Change::RecordIncident(cause.clone()))
         .chain(lossy_epochs.map(Change::MarkLostReports))
         .collect()
+}
+
+/// Adds a record for each epoch that has lost reports in an incident, but was skipped because its
+/// grace period had ended. The incident may be committed before or after that skip.
+pub(super) fn plan_skipped_epochs(
+    metadata: &Metadata,
+    observations: &Observations,
+    rng: &mut StdRng,
+) -> Vec<Change> {
+    // A disk that is accepted at the first start names epochs from before the cluster existed.
+    let first_epoch = (metadata.expired_through).or(metadata.epochs.keys().next().copied());
+    let Some(first_epoch) = first_epoch.filter(|_| metadata.supports_v4()) else {
+        return Vec::new();
+    };
+    let committed_causes = metadata.incidents.iter().map(|incident| &incident.cause);
+    let causes = committed_causes.chain(iterate_reported_causes(observations));
+    let epochs = iterate_lossy_epochs(causes).filter(|&epoch| {
+        first_epoch < epoch && epoch < metadata.next_epoch && !metadata.epochs.contains_key(&epoch)
+    });
+    let changes = BTreeSet::from_iter(epochs).into_iter().map(|epoch| {
+        Change::RecordLostEpoch(epoch, create_lost_epoch(metadata, observations, epoch, rng))
+    });
+    changes.take(MAX_LOST_EPOCHS_PER_ENTRY).collect()
+}
+
+fn iterate_reported_causes<'a>(observations: &'a Observations) -> impl Iterator<Item = &'a Cause> {
+    let reports = observations.nodes.values().filter_map(|node| node.report);
+    reports.flat_map(|report| &report.health.causes)
+}
+
+fn iterate_lossy_epochs<'a>(
+    causes: impl Iterator<Item = &'a Cause>,
+) -> impl Iterator<Item = Epoch> {
+    causes
+        .filter(|cause| LOSS_CODES.iter().any(|&code| cause.has_code(code)))
+        .flat_map(|cause| cause.epochs.iter().copied())
 }
 
 /// Returns the incident that must be committed with the removal of `node`, if the node is down and

@@ -12,7 +12,7 @@ use asterism_shard::{ShardId, ShardQuery, row_key};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
-use super::controller::{create_epoch, iterate_due_epochs};
+use super::controller::{create_lost_epoch, iterate_due_epochs};
 use super::relays::plan_lost_relays;
 use super::{
     Change, Digest, EpochRecord, Metadata, Observations, Placement, ResultId, ShardRecord,
@@ -108,11 +108,7 @@ pub(super) fn plan_lost_history(
     let last_epoch = history.last_epoch.unwrap_or(current_epoch);
     let missed_epochs = metadata.list_missed_epochs(last_epoch, time.confirmed_ms.max(verified_ms));
     for epoch in missed_epochs {
-        let mut record = create_epoch(metadata, observations, epoch, rng);
-        (record.state, record.is_incomplete) = (EpochState::Closed, true);
-        (record.hash_key, record.has_lost_reports) = ([0; 32], true);
-        record.initial_disks.clear();
-        (record.shards.iter_mut()).for_each(|shard| shard.initial_voters.clear());
+        let record = create_lost_epoch(metadata, observations, epoch, rng);
         changes.push(Change::CreateEpoch(epoch, record));
         changes.push(Change::History(HistoryChange::MarkLostClose(epoch)));
     }

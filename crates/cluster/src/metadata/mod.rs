@@ -67,7 +67,7 @@ pub(crate) struct Metadata {
     #[serde(default, with = "asterism_storage::since_v2")]
     pub retired_metrics: BTreeMap<MetricId, Epoch>,
     pub epochs: BTreeMap<Epoch, EpochRecord>,
-    /// No epoch below this one is ever created. It follows `time_ms`, so later epochs may exist.
+    /// No epoch below this one is ever opened. It follows `time_ms`, so later epochs may exist.
     pub next_epoch: Epoch,
     /// Nodes delete the result files of unlisted epochs through this one.
     pub expired_through: Option<Epoch>,

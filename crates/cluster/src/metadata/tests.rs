@@ -1,4 +1,4 @@
-use asterism_cluster_api::AdminCommand;
+use asterism_cluster_api::{AdminCommand, Cause, CauseCode};
 use asterism_protocol::{Attribute, EpochSchedule};
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -60,6 +60,23 @@ fn observe_time(time_s: u64) -> Observations<'static> {
 
 fn execute_command(metadata: &Metadata, command: AdminCommand) -> Result<Metadata, String> {
     metadata.apply_changes(vec![Change::Admin(command)])
+}
+
+#[test]
+fn loss_incident_adds_only_the_skipped_epochs_between_the_first_and_the_current_one() {
+    for (expired_through, expected) in [
+        (None, &[3, 4, 5, 6, 7][..]),
+        (Some(Epoch(4)), &[3, 5, 6, 7]),
+    ] {
+        let metadata = run_controller(create_metadata(3, None).unwrap(), &observe_time(310));
+        let mut metadata = run_controller(metadata, &observe_time(720));
+        metadata.expired_through = expired_through;
+        let cause = Cause::new(CauseCode::OldDiskVoted, "").with_epochs((0..10).map(Epoch));
+        let metadata = metadata.apply_changes(vec![Change::RecordIncident(cause)]);
+        let metadata = run_controller(metadata.unwrap(), &observe_time(720));
+        let epochs = Vec::from_iter(metadata.epochs.keys().map(|epoch| epoch.0));
+        assert_eq!(epochs, expected);
+    }
 }
 
 #[test]

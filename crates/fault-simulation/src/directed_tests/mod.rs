@@ -16,6 +16,7 @@ mod rebuilds;
 mod receipts;
 mod recovery;
 mod restarts;
+mod restored_clusters;
 mod reveal_retry;
 mod rollbacks;
 mod stale_views;

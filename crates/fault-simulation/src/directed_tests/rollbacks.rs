@@ -26,7 +26,7 @@ const LOG_DIRECTORY: &str = "epochs/0/0000000000000000/log";
 const RESTART_TIMEOUT_MS: u64 = 15_000;
 
 /// The deadlines of the other profiles assume a majority.
-fn create_outage_scenario(epoch_length_s: u64) -> Scenario {
+pub(super) fn create_outage_scenario(epoch_length_s: u64) -> Scenario {
     Scenario {
         profile: Profile::Overlapping,
         ..create_scenario(epoch_length_s, 2)
@@ -110,7 +110,7 @@ fn finish_with_fork(mut simulation: Simulation, lost_ms: std::ops::Range<u64>) {
 }
 
 /// The remaining history has yet to close the epochs that the witnesses have deleted in the lost one.
-fn forget_deletions(simulation: &mut Simulation) {
+pub(super) fn forget_deletions(simulation: &mut Simulation) {
     for id in [WITNESS, COLLECTOR] {
         let host = simulation.get_host_mut(id);
         host.deleted_epochs.clear();

@@ -24,6 +24,8 @@ pub(crate) use tracker::{RelayObservations, RelayTracker};
 use super::{Change, Metadata, Observations};
 
 const MAX_RELAY_COUNT: usize = 128;
+/// Bounds the records for the epochs that only a lost history has served.
+const MAX_SKIPPED_EPOCH_COUNT: usize = 256;
 /// An older report changes no metadata.
 const MAX_REPORT_AGE_MS: u64 = 3000;
 /// The versions of a disk that are committed after a change of its outage IDs. A snapshot from before
@@ -315,13 +317,24 @@ impl Metadata {
     }
 
     /// Continues above `lost_version`, so that the relays follow this history. They may have
-    /// delivered the open epochs to the lost one.
+    /// delivered the open epochs to the lost one, and the later ones that this history has skipped.
     pub(super) fn skip_versions(&mut self, lost_version: u64) {
+        const REASON: &str = "A relay has seen commits that the cluster has lost";
         self.version = self.version.max(lost_version + 1);
+        let current_epoch = self.find_current_epoch();
         let epochs = self.iterate_open_keys().map(|(epoch, _)| epoch);
-        let epochs = epochs.filter(|&epoch| epoch <= self.find_current_epoch());
-        for epoch in Vec::from_iter(epochs) {
-            self.record_relay_loss(epoch, "A relay has seen commits that the cluster has lost");
+        let open_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| epoch <= current_epoch));
+        for &epoch in &open_epochs {
+            self.record_relay_loss(epoch, REASON);
+        }
+        let first_epoch = open_epochs.first().unwrap_or(&current_epoch);
+        let later_epochs = (first_epoch.0..current_epoch.0).rev().map(Epoch);
+        let skipped_epochs = Vec::from_iter(
+            (later_epochs.take(MAX_SKIPPED_EPOCH_COUNT))
+                .filter(|epoch| !self.epochs.contains_key(epoch) && !open_epochs.contains(epoch)),
+        );
+        if !skipped_epochs.is_empty() {
+            self.record_incident(create_loss_cause(skipped_epochs, REASON));
         }
     }
 
@@ -501,7 +514,7 @@ impl Metadata {
     }
 
     fn record_relay_loss(&mut self, epoch: Epoch, reason: &str) {
-        self.record_incident(create_loss_cause(epoch, reason));
+        self.record_incident(create_loss_cause([epoch], reason));
         (self.epochs.entry(epoch)).and_modify(|record| record.has_lost_reports = true);
     }
 
@@ -536,7 +549,7 @@ fn iterate_successors<'a>(ring: &[&'a str], name: &str) -> impl Iterator<Item = 
 }
 
 /// The cause names no node, so that those of all collectors are equal.
-fn create_loss_cause(epoch: Epoch, reason: &str) -> Cause {
+fn create_loss_cause(epochs: impl IntoIterator<Item = Epoch>, reason: &str) -> Cause {
     let message = format!("{reason}, so confirmed reports may be missing");
-    Cause::new(CauseCode::RelayEnvelopesLost, message).with_epochs([epoch])
+    Cause::new(CauseCode::RelayEnvelopesLost, message).with_epochs(epochs)
 }

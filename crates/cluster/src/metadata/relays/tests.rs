@@ -440,6 +440,21 @@ fn version_continues_above_that_of_a_relay_only_within_its_generation() {
 }
 
 #[test]
+fn skipped_epochs_get_a_record_only_if_a_relay_has_a_lost_version() {
+    for (lead, expected) in [(0, None), (40, Some((EpochState::Closed, true)))] {
+        let mut fixture = Fixture::new("abc");
+        fixture.run_at(750, "");
+        fixture.get_relay('a').directive_version = fixture.metadata.version + lead;
+        fixture.run_at(751, "abc");
+        for epoch in (3..7).map(Epoch) {
+            let record = fixture.metadata.epochs.get(&epoch);
+            let actual = record.map(|record| (record.state, record.has_lost_reports));
+            assert_eq!(actual, expected, "epoch {epoch}");
+        }
+    }
+}
+
+#[test]
 fn metric_that_only_a_relay_remembers_is_reported_without_a_recovery() {
     let mut fixture = Fixture::new("abc");
     fixture.get_relay('a').spool.revision = fixture.metadata.get_revision() + 1;

@@ -134,7 +134,7 @@ impl RelayTracker {
                 let old_epochs = report.lost_envelope_counts.iter().map(|(epoch, _)| epoch);
                 let reason = format!("Relay {:?} could not deliver envelopes", report.name);
                 let epochs = spool.iter().flat_map(|spool| &spool.lost_epochs);
-                (epochs.chain(old_epochs)).map(move |&epoch| create_loss_cause(epoch, &reason))
+                (epochs.chain(old_epochs)).map(move |&epoch| create_loss_cause([epoch], &reason))
             });
         losses.collect()
     }
