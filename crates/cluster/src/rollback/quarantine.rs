@@ -24,7 +24,7 @@ use crate::node_state::NodeState;
 const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
 /// How long the marks wait for the time of the randomness service, which no node has at its start.
 const SERVICE_TIMEOUT_MS: u64 = 5000;
-/// Bounds the marks for the epochs that a copy has missed. Only the last few are created again.
+/// Bounds the marks for the epochs that a copy has missed.
 const MAX_MARKED_EPOCH_COUNT: u32 = 256;
 /// Lets a node that was paused read the pings that arrived meanwhile.
 const MAX_DOWN_TICKS: u64 = 10;
