@@ -15,7 +15,8 @@ The nodes' tombstones already contain such an epoch. A relay's later version als
 
 **Tests.** `old_copy_marks_the_epochs_that_it_lacks_after_their_grace_period` in the simulation, `skipped_epochs_get_a_record_only_if_a_relay_has_a_lost_version`,
 and `loss_incident_adds_only_the_skipped_epochs_between_the_first_and_the_current_one`.
+The seeded simulations accept such a record only for an epoch of an unverified disk that no node has stored, and still compare its counts with the acknowledged reports.
 
-**Cost.** A metadata change of cluster version 4. Before that version, the record waits for the upgrade. The epochs in which the cluster was down are marked too, because a copy cannot tell them from lost ones.
+**Cost.** A metadata change of cluster version 4. Before that version, the record waits for the upgrade. The epochs in which the cluster was down are marked too, because a copy cannot tell them from lost ones. That also extends [the false mark of a move](move-during-a-rebuild.md).
 
 **Limit.** An incident names at most the last 256 epochs. Those before the cluster's first record get none, because `node accept-disk` at a first start names epochs from before the cluster existed.

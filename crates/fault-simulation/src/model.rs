@@ -30,6 +30,8 @@ pub(crate) struct Model {
     pub epoch_keys: crate::epoch_keys::EpochKeys,
     /// The epochs that some node has shown as closed.
     pub closed_epochs: BTreeSet<Epoch>,
+    /// The epochs that an unverified disk has marked, although no node has ever stored them.
+    pub skipped_epochs: BTreeSet<Epoch>,
     /// The incomplete epochs, whose counts are lower bounds.
     pub stopped_epochs: BTreeSet<Epoch>,
     /// The last time at which the faults may have left a group without a majority.

@@ -39,7 +39,14 @@ impl Simulation {
         self.check_epoch_keys(view);
         for (&epoch, record) in &view.epochs {
             if record.state == EpochState::Closed && self.model.closed_epochs.insert(epoch) {
-                self.check_result_copies(epoch);
+                let mut hosts = self.hosts.values();
+                let was_stored = hosts.any(|host| host.observed_epochs.contains(&epoch));
+                if record.is_stopped && self.is_unverified(epoch) && !was_stored {
+                    // It has no result files, so `verify_results` fails if it had a report.
+                    self.model.skipped_epochs.insert(epoch);
+                } else {
+                    self.check_result_copies(epoch);
+                }
                 self.check_relay_close(view, epoch);
             }
         }
@@ -118,6 +125,7 @@ impl Simulation {
                             .filter(|epoch| {
                                 !may_lose_results || epoch.availability != Availability::Lost
                             })
+                            .filter(|epoch| !simulation.model.skipped_epochs.contains(&epoch.epoch))
                             .flat_map(|epoch| &epoch.shards)
                             .all(is_replicated)
                         && ended.all(|epoch| {
