@@ -44,3 +44,4 @@ Damage that removes the marker and the records since the last save of `node-stat
 **The periodic save** of the marker is redundant, but removing its jobs shifts the schedule of every simulation. Of four scripted cases that once failed without it, two now pass.
 `node_with_slow_links_leads_again_only_after_a_backoff` and `queued_appends_of_a_former_leader_delay_no_election` fail in their common setup, which also fails for 1 of 12 other seeds with the save.
 Its link limit is close to the load. In that seed the link carried the load for 10 minutes, so the leader had no reason to step down. The save stays.
+In a trace of 24 seeds, node 1 stepped down in all 20 whose links had a backlog of over 10 s, in one of them after the setup's timeout. In the other 4, the sampled backlog stayed below 0.3 s.

@@ -104,5 +104,8 @@ test("known_issue_release_0_3_sends_the_empty_report_of_an_unsampled_client", as
   await client.record("m0", ["es"]);
   await client.processPending();
   // Release 0.3.0 reads version 2, and posts the bytes of every stored report.
-  assert.throws(() => assert.doesNotMatch(mock.state ?? "", /^2:.*"bytes":""/));
+  assert.throws(() => assert.doesNotMatch(mock.state ?? "", /^2:.*"bytes":""/), {
+    code: "ERR_ASSERTION",
+    operator: "doesNotMatch",
+  });
 });

@@ -356,6 +356,7 @@ fn fork_marks_the_epochs_that_lost_reports() {
         (60, (MountedSnapshot, 3000, 4000)),
         (12, (MountedSnapshot, 15_000, 10_000)),
         (12, (MountedSnapshot, 15_000, 30_000)),
+        (600, (BlockSnapshot, 300, 9 * MINUTE_MS)),
         (600, (BlockSnapshot, 3000, 9 * MINUTE_MS)),
     ];
     cases.into_par_iter().for_each(|(epoch_length_s, case)| {

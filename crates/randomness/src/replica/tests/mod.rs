@@ -193,17 +193,24 @@ fn key_is_destroyed_in_memory_and_on_disk_exactly_when_its_epoch_ends() {
 #[test]
 fn key_is_not_reported_destroyed_until_the_file_is_overwritten() {
     let mut simulation = Simulation::new(1, 0);
-    // Makes the retry synchronous.
-    simulation.get_replica(0).save_timeout = None;
+    let key = simulation.get_published_key(0, 100);
     simulation.machines[0].disk.set_sync_failure(true);
     simulation.advance_time(WEEK_MS);
     assert_eq!(simulation.get_key(0, 100), Err(KeyError::Unsaved));
     simulation.machines[0].disk.set_sync_failure(false);
-    simulation.advance_time(1);
-    assert_eq!(
-        simulation.get_key(0, 100),
-        Err(KeyError::Destroyed(Epoch(100)))
-    );
+    // The retry runs in another thread.
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let result = loop {
+        simulation.advance_time(1);
+        match simulation.get_key(0, 100) {
+            Err(KeyError::Unsaved) => assert!(Instant::now() < deadline, "the key is not saved"),
+            result => break result,
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    };
+    assert_eq!(result, Err(KeyError::Destroyed(Epoch(100))));
+    simulation.stop_replica(0);
+    assert!(!simulation.can_recover_key(0, 100, key));
 }
 
 #[test]
