@@ -96,6 +96,16 @@ async fn clock_that_restarts_at_each_boot_moves_no_value_to_the_next_epoch() {
     }
 }
 
+/// The client sees the same inputs as for a correct clock and a recording at 2 hours, whose value must count.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = r#"left: ["first", "first"]"#)]
+async fn known_issue_clock_corrected_before_a_restart_moves_a_single_value() {
+    let correct_times = [(2 * HOUR_S, 0), (DAY_S, 0)];
+    assert_counted_values(correct_times, true, FIRST_VALUES).await;
+    let times = [(-HOUR_S, 3 * HOUR_S), (DAY_S, 0)];
+    assert_counted_values(times, true, SECOND_VALUES).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn value_from_just_after_the_rollover_counts() {
     for second_s in [600, DAY_S + 1800] {
