@@ -200,17 +200,18 @@ async fn submit_resumes_an_import_of_release_0_3_with_an_id_that_resembles_a_sub
 
 #[tokio::test]
 async fn submit_asks_before_it_ignores_an_unfinished_import_of_release_0_3() {
+    let import = [&[9; 32][..], &[2]].concat();
+    assert_import_is_reported(&[&[1][..], &import, &[0]].concat()).await;
+    // A later run with another file has suspended it.
+    assert_import_is_reported(&[&[0, 1][..], &import].concat()).await;
+}
+
+/// `imports` are the last fields of a state of version 2, and have a digest with 2 sealed rows.
+async fn assert_import_is_reported(imports: &[u8]) {
     let cluster = start_cluster().await;
     let directory = &cluster.directory;
-    // A state of version 2 with only a root secret, and an import's digest with 2 sealed rows.
-    let state = [
-        &[2, 0, 0, 1][..],
-        &[7; 32],
-        &[0, 0, 0, 1],
-        &[9; 32],
-        &[2, 0],
-    ]
-    .concat();
+    // The other fields have only a root secret.
+    let state = [&[2, 0, 0, 1][..], &[7; 32], &[0, 0, 0], imports].concat();
     let mut store = FileStore::open(directory.get_path("submit")).unwrap();
     asterism_client::StateStore::save_state(&mut store, &state).unwrap();
     drop(store);
@@ -218,7 +219,10 @@ async fn submit_asks_before_it_ignores_an_unfinished_import_of_release_0_3() {
     let command = "submit --metric answer rows.csv";
     for options in ["", " --unconfirmed skip"] {
         directory
-            .assert_failure(&format!("{command}{options}"), "interrupted after 2 rows")
+            .assert_failure(
+                &format!("{command}{options}"),
+                "after 2 rows, which may have counted",
+            )
             .await;
     }
     directory

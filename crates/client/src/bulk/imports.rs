@@ -1,6 +1,6 @@
 //! The progress of unfinished imports, which lets a repeated one skip what it has sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use asterism_protocol::MetricId;
@@ -25,8 +25,8 @@ pub struct Imports {
     #[serde(skip)]
     current_digest: Option<ContentDigest>,
     by_digest: BTreeMap<ContentDigest, Import>,
-    /// The import that the last run of a release up to 0.3.0 left unfinished.
-    migrated_digest: Option<ContentDigest>,
+    /// The imports that a release up to 0.3.0 left unfinished.
+    migrated_digests: BTreeSet<ContentDigest>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -82,8 +82,8 @@ impl Imports {
                 chunk,
             };
             imports.by_digest.insert(current.content_digest, import);
-            imports.migrated_digest = Some(current.content_digest);
         }
+        imports.migrated_digests.extend(imports.by_digest.keys());
         imports
     }
 
@@ -95,12 +95,13 @@ impl Imports {
     }
 
     pub fn get_migrated_count(&self) -> usize {
-        let import = (self.migrated_digest).and_then(|digest| self.by_digest.get(&digest));
-        import.map_or(0, |import| import.sealed_count)
+        let imports =
+            (self.migrated_digests.iter()).filter_map(|digest| self.by_digest.get(digest));
+        imports.map(|import| import.sealed_count).sum()
     }
 
     pub fn dismiss_migrated_import(&mut self) {
-        self.migrated_digest = None;
+        self.migrated_digests.clear();
     }
 
     /// Fails unless every report of the current import is acknowledged.
@@ -127,7 +128,7 @@ impl Imports {
     pub fn finish_import(&mut self) {
         if let Some(digest) = self.current_digest.take() {
             self.by_digest.remove(&digest);
-            self.migrated_digest.take_if(|migrated| *migrated == digest);
+            self.migrated_digests.remove(&digest);
         }
     }
 

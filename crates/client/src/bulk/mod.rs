@@ -123,13 +123,13 @@ impl BulkSubmitter {
         self.state.imports.begin_import(hasher.finalize().into())
     }
 
-    /// Returns how many measurements the last import of a release up to 0.3.0 has sent, if it is unfinished.
-    /// A caller that now parses the same input differently cannot match it by its content.
+    /// Returns how many measurements the unfinished imports of a release up to 0.3.0 have sent.
+    /// A caller that now parses the same input differently cannot match them by their content.
     pub fn get_migrated_import_count(&self) -> usize {
         self.state.imports.get_migrated_count()
     }
 
-    /// Makes [`Self::get_migrated_import_count`] return 0. That import can still be resumed.
+    /// Makes [`Self::get_migrated_import_count`] return 0. Those imports can still be resumed.
     pub fn dismiss_migrated_import(&mut self) {
         self.state.imports.dismiss_migrated_import();
     }

@@ -112,10 +112,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if sent_count == 0 && migrated_count > 0 {
         ensure!(
             matches!(arguments.unconfirmed, Some(UnconfirmedArgument::Resend)),
-            "an import of an earlier release was interrupted after {migrated_count} rows, and does not \
-             match this file. If it read another file, submit that first. If it read this one, or one \
-             that you have since corrected, delete the first {migrated_count} rows, which would count \
-             twice. `--unconfirmed resend` then sends the file as it is"
+            "an earlier release was interrupted after {migrated_count} rows, which may have counted, and \
+             no such import matches this file. If it read other files, submit those first. If it read \
+             this one, or one that you have since corrected, its first rows may count twice. \
+             `--unconfirmed resend` sends the whole file, and ends this check for all files"
         );
         submitter.dismiss_migrated_import();
     }
