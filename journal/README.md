@@ -157,6 +157,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Hedged evaluations kept a ready upload waiting](hedged-evaluations-starve-uploads.md)
 - [A held report left while its key still existed](held-report-and-live-key.md)
 - [An interrupted `submit` of 0.3.0 started again if its file repeated a client](import-digest-of-release-0.3.md)
+- [An interrupted import of 0.3.0 was sent again from its first row](import-that-is-parsed-differently.md)
 - [A truncated IndexedDB log gave one client a second secret](indexed-db-rollback.md)
 - [A measurement reached another cluster that shared the store](measurement-for-another-cluster.md)
 - [In Node, a stalled response body had no timeout](node-loses-the-timeout-of-a-body.md)
@@ -168,6 +169,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`process_pending` never sent if each pass had its own process](pass-per-process.md)
 - [The client told the application whether it was in a secret sample](private-sample-disclosure.md)
 - [A relay's slow clock moved measurements to the previous epoch](relay-clock-behind-at-the-rollover.md)
+- [A resumed `submit` called skipped rows acknowledged](rows-of-an-interrupted-run.md)
 - [The retry of a failed Rust `record` counted twice after a restart](rust-record-fails-after-its-write.md)
 - [The C client did not save an opt-out during the backoff of a failed save](save-backoff-delays-an-opt-out.md)
 - [After a lost state, one pass per process never reported again](single-pass-after-a-lost-state.md)
@@ -195,6 +197,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 ### Randomness and clocks
 
 - [One clock that was behind stopped the epochs while a node was down](clock-behind-beside-a-dead-node.md)
+- [A first start on mixed releases closed no epoch](first-start-on-mixed-releases.md)
 - [Replacing `replica.key` revoked nothing](forwarding-token-revocation.md)
 - [A randomness replica with a hung disk answered nothing](hung-randomness-disk.md)
 - [A replica without a key raised the alert for different keys](key-alert-without-a-key.md)
@@ -212,6 +215,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A boot of two new relays marks a complete epoch](boot-of-new-relays.md)
 - [Outage IDs did not show which of two states was the later one](committed-relay-versions.md)
 - [The drain timeout deleted confirmed reports](drain-timeout-keeps-waiting.md)
+- [An intact journal was read as damaged](end-marker-on-its-own-page.md)
 - [Relays with failing disks looked able to take uploads](failing-relay-disks.md)
 - [A forced removal looked complete before the copies existed](forced-relay-removal-and-health.md)
 - [A relay's former disk counted as synchronized](former-relay-disk.md)
@@ -250,6 +254,8 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`status` said that clients can upload while no relay had a configuration](status-without-a-configuration.md)
 - [Two relays started on each other's volumes](swapped-relay-volumes.md)
 - [A takeover after a partition sent the delivered part at once](takeover-within-the-window.md)
+- [A running third relay missed a rollback of the last seconds](third-relay-as-witness.md)
+- [A returning relay delivered its files again](tombstones-of-a-returning-relay.md)
 - [An error while reading a relay's origin counted as a lost disk](unreadable-relay-origin.md)
 - [A snapshot beside an empty disk lost reports without a mark](unwitnessed-relay-disk.md)
 - [The upgrade from 0.3 counted as a boot](upgrade-counted-as-boot.md)
@@ -282,6 +288,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
 - [A full storage node without replicas kept a closed epoch's key](key-on-a-full-node-without-replicas.md)
 - [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
+- [A log that had lost its marker and its last second voted at once](lost-sync-marker.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [An unverified copy marked an epoch that had not started](mark-before-the-start.md)
 - [A clock that is ahead marks future epochs](marks-by-a-clock-ahead.md)
@@ -297,11 +304,13 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Repeated appends filled a slow link](repeated-appends.md)
 - [A report was accepted after the grace period](reports-after-the-grace-period.md)
 - [A hung deletion blocked the release of the reserve file](reserve-behind-a-deletion.md)
+- [A leader with a slow fsync resigned late](resignation-after-a-quorum-check.md)
 - [A node deleted restored result files](restored-result-files.md)
 - [Results that exceeded the reserve file blocked the close](result-space.md)
 - [Invalid shares in one metric delayed another's value](retries-by-metric.md)
 - [The reveal of a very large group fills the disks](reveal-space.md)
 - [A rolling restart refused reports on a loaded machine](rolling-restart-refusals.md)
+- [A short rollback stayed unmarked if its epoch closed before the witness returned](short-rollback-of-a-closed-epoch.md)
 - [Lowering the replication factor just after a failure stopped shards](shrinking-after-a-failure.md)
 - [Shrinking a group with two nodes down stopped the epochs](shrinking-groups.md)
 - [A node with a slow link kept its shards](slow-node-link.md)
@@ -341,8 +350,10 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
 - [A recovery during an upgrade used the rules of the earlier release](recovery-during-an-upgrade.md)
 - [A deletion was confirmed without a relay that a recovery had lost](relay-unknown-after-a-recovery.md)
+- [A restore of all nodes loses reports without a mark](restore-of-all-nodes.md)
 - [A retired metric was active again after a recovery](retirement-lost-in-a-recovery.md)
 - [A lost majority returned and acknowledged reports](returning-majority.md)
+- [An old copy gave a lost epoch no record after its grace period](skipped-epoch-of-an-old-copy.md)
 - [An epoch that a recovery stopped passed as closed](stopped-epoch.md)
 - [A recovery left epochs with lost reports unmarked](unmarked-recovery.md)
 - [A transient read error turned a restored result file into a divergence](unreadable-restored-result.md)
@@ -353,6 +364,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Distinct values looked equal in a table](ambiguous-table-cells.md)
 - [A cluster adopted or overwrote another cluster's archive](archive-of-another-cluster.md)
 - [A transfer of over 30 s never reached the archive](archive-over-a-slow-link.md)
+- [A slow repair of the archive never finished](archive-repair-beyond-a-request.md)
 - [A node served the values of a discarded result file](cached-values-outlive-a-discarded-result-file.md)
 - [Two values had the same text in a CSV export](csv-escape-collision.md)
 - [A cursor selected an older list](cursor-of-an-older-list.md)
@@ -392,6 +404,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`up` stopped the cluster after its terminal had closed](closed-terminal.md)
 - [Tests took an epoch's number for its index in the status](epoch-index-in-tests.md)
 - [The verdict was healthy with expired certificates](expired-certificates.md)
+- [The verdict was healthy after the nodes' certificates had expired](expired-node-certificate.md)
 - [Imports accepted files with which no client could report](import-checks.md)
 - [Servers that missed a rotation](missed-rotations.md)
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
@@ -400,6 +413,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`status` advised giving up a slow disk that the majority needed](remedies-for-a-slow-disk.md)
 - [Removing the last collector made `node add` fail](removal-of-the-last-collector.md)
 - [`relay remove` could leave one relay](removal-of-the-last-relays.md)
+- [`certificates renew` issued from an expired CA](renewal-from-an-expired-authority.md)
 - [`relay remove` refused a relay whose removal a recovery had undone](repeated-relay-removal.md)
 - [`relay add` reused a removed relay's name](reused-relay-name.md)
 - [An added server lacked files and settings of the others](settings-of-an-added-server.md)
