@@ -79,6 +79,8 @@ pub(crate) struct DiskMonitor {
     check_interval: Interval,
     /// The times of the first and the last failure of the latest series.
     series_ms: Option<Range<u64>>,
+    /// The time of the last failure that an open-file limit has caused.
+    descriptor_exhaustion_ms: Option<u64>,
 }
 
 /// What the replicas of this node show about the need for disk space.
@@ -117,6 +119,7 @@ impl DiskMonitor {
             reserve_file,
             check_interval: Interval::default(),
             series_ms: None,
+            descriptor_exhaustion_ms: None,
         }
     }
 
@@ -432,6 +435,9 @@ impl DiskMonitor {
         // Moving the replicas of a full disk would fill the next one.
         let is_full = matches!(error, StorageError::Io { source, .. }
             if matches!(source.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
+        if error.is_descriptor_exhaustion() {
+            self.descriptor_exhaustion_ms = Some(context.now_ms());
+        }
         if !is_full {
             self.record_failure(context.now_ms());
         }
@@ -441,6 +447,13 @@ impl DiskMonitor {
         let series = self.series_ms.take();
         let ongoing = series.filter(|series| now_ms <= series.end + MAX_FAILURE_INTERVAL_MS);
         self.series_ms = Some(ongoing.map_or(now_ms, |series| series.start)..now_ms);
+    }
+
+    /// Returns whether the disk counts as failing, and a recent failure was due to an open-file limit.
+    pub fn lacks_descriptors(&self, now_ms: u64) -> bool {
+        self.get_failure_duration_ms(now_ms).is_some()
+            && (self.descriptor_exhaustion_ms)
+                .is_some_and(|time_ms| now_ms <= time_ms + MAX_FAILURE_INTERVAL_MS)
     }
 
     /// Returns for how long the disk has been failing, if it is.

@@ -7,7 +7,7 @@ use std::io::{ErrorKind, Result};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use asterism_storage::{Disk, File, FileStatus};
+use asterism_storage::{DescriptorPermit, Disk, File, FileStatus};
 
 use crate::inventory::Inventory;
 use crate::layout::{OBSOLETE_DIRECTORY, may_hold_key};
@@ -75,6 +75,10 @@ impl Disk for ErasingDisk {
             self.0.create_directory(Path::new(OBSOLETE_DIRECTORY))?;
             self.0.rename(path, &obsolete_path)
         })
+    }
+
+    fn acquire_descriptor_permit(&self) -> Option<DescriptorPermit> {
+        self.0.acquire_descriptor_permit()
     }
 
     fn create_directory(&self, path: &Path) -> Result<()> {

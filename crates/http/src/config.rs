@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// The default of each `max_connections` setting.
 pub const DEFAULT_MAX_CONNECTIONS: u32 = 16_384;
-/// Descriptors for logs, spools, stores and outgoing connections, or half of a lower limit.
+/// See [`count_reserved_descriptors`].
 const RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 
 /// Where a listener binds, and whether it terminates TLS.
@@ -129,9 +129,15 @@ impl Default for ServerLimits {
     }
 }
 
+/// Returns how many descriptors of `open_file_limit` the listeners leave for logs, spools, stores and
+/// outgoing connections: 2,048, but at most half and at least a sixteenth.
+pub fn count_reserved_descriptors(open_file_limit: u64) -> u64 {
+    RESERVED_DESCRIPTOR_COUNT.clamp(open_file_limit / 16, open_file_limit / 2)
+}
+
 /// Returns how many descriptors the listeners of this process may use together.
 fn count_connection_descriptors() -> u32 {
     let limit = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
-    let count = limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 2);
+    let count = limit - count_reserved_descriptors(limit);
     count.try_into().unwrap_or(u32::MAX)
 }

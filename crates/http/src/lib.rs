@@ -43,7 +43,9 @@ mod workers;
 pub use body::{BodyError, MemoryAccount, RequestBody, buffer_body, discard_body, read_body};
 pub use client_address::{AddressResolver, ClientAddress, ProxyConfigError};
 pub use compression::{CompressibleJson, ContentCoding};
-pub use config::{DEFAULT_MAX_CONNECTIONS, ListenerConfig, ServerLimits, TlsFiles};
+pub use config::{
+    DEFAULT_MAX_CONNECTIONS, ListenerConfig, ServerLimits, TlsFiles, count_reserved_descriptors,
+};
 pub use connection::Connection;
 #[cfg(fuzzing)]
 pub use fast_path::parse_fast_path_request;

@@ -312,7 +312,7 @@ impl SealedStore {
             self.runs.push(writer.finish()?);
             self.lookup.invalidate();
             self.memtable.clear();
-            // Each run holds a file descriptor, and a small memtable flushes faster than maintenance merges.
+            // Each run adds a file to every lookup, and a small memtable flushes faster than maintenance merges.
             while Compaction::is_overdue(&self.runs) && self.run_compaction_step()? {}
         }
         // Release the allocation after a decrease of the traffic or of the limit.

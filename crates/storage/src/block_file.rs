@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use crate::descriptor_budget::ReopenableFile;
 use crate::disk::{Disk, File};
 use crate::error::{Result, StorageError};
 
@@ -38,6 +39,8 @@ pub struct BlockWriter {
     buffer: Vec<u8>,
     buffer_offset: u64,
     size_bytes: u64,
+    /// Present if the reader of the finished file may reopen it there.
+    reopening_disk: Option<Arc<dyn Disk>>,
 }
 
 impl BlockWriter {
@@ -52,7 +55,14 @@ impl BlockWriter {
             buffer: Vec::new(),
             buffer_offset: 0,
             size_bytes: 0,
+            reopening_disk: None,
         })
+    }
+
+    /// Makes [`Self::finish`] apply [`BlockReader::into_reopenable`].
+    pub(crate) fn with_reopenable_reader(mut self, disk: Arc<dyn Disk>) -> Self {
+        self.reopening_disk = Some(disk);
+        self
     }
 
     /// Appends `data`. Small appends are buffered.
@@ -86,10 +96,15 @@ impl BlockWriter {
     }
 
     /// Completes and fsyncs the file. The caller fsyncs the directory.
-    pub fn finish(self) -> Result<BlockReader> {
+    pub fn finish(mut self) -> Result<BlockReader> {
+        let reopening_disk = self.reopening_disk.take();
         let reader = self.finish_unsynced()?;
+        // Only the descriptor that has written the file is certain to report a failed writeback.
         reader.sync()?;
-        Ok(reader)
+        Ok(match reopening_disk {
+            Some(disk) => reader.into_reopenable(disk),
+            None => reader,
+        })
     }
 
     /// Completes the file without an fsync. Call [`BlockReader::sync`] before a checkpoint lists it.
@@ -101,7 +116,7 @@ impl BlockWriter {
             .extend(encode_footer(self.size_bytes, FORMAT_VERSION));
         self.write_buffer()?;
         Ok(BlockReader {
-            file: self.file,
+            handle: FileHandle::Open(self.file),
             path: self.path,
             size_bytes: self.size_bytes,
         })
@@ -138,9 +153,15 @@ impl fmt::Debug for BlockWriter {
 /// Reads an immutable file and verifies every page that it reads. Clones share one handle.
 #[derive(Clone, Debug)]
 pub struct BlockReader {
-    file: Arc<dyn File>,
+    handle: FileHandle,
     path: Arc<Path>,
     size_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+enum FileHandle {
+    Open(Arc<dyn File>),
+    Reopenable(Arc<ReopenableFile>),
 }
 
 impl BlockReader {
@@ -169,10 +190,20 @@ impl BlockReader {
             return Err(StorageError::corrupt(path, reason));
         }
         Ok(Self {
-            file,
+            handle: FileHandle::Open(file),
             path: path.into(),
             size_bytes,
         })
+    }
+
+    /// Closes the file unless `disk` has a permit for it. Reads then open it again by its path.
+    pub(crate) fn into_reopenable(mut self, disk: Arc<dyn Disk>) -> Self {
+        if let FileHandle::Open(file) = &self.handle {
+            let size_bytes = compute_physical_size(self.size_bytes) + FOOTER_BYTES as u64;
+            let file = ReopenableFile::new(disk, self.path.clone(), size_bytes, file);
+            self.handle = FileHandle::Reopenable(Arc::new(file));
+        }
+        self
     }
 
     /// The logical size.
@@ -205,18 +236,29 @@ impl BlockReader {
 
     /// Hints that a logical range will be read soon, so that several device reads can overlap.
     pub fn prefetch_range(&self, offset: u64, size_bytes: u64) {
-        if self.check_range(offset, size_bytes).is_ok() {
+        if self.check_range(offset, size_bytes).is_ok()
+            && let Ok(file) = self.get_file()
+        {
             let start = offset / PAGE_PAYLOAD_BYTES as u64 * PAGE_BYTES as u64;
-            self.file
-                .prefetch_range(start, self.compute_page_end(offset + size_bytes) - start);
+            file.prefetch_range(start, self.compute_page_end(offset + size_bytes) - start);
         }
     }
 
     /// Fsyncs a file that was completed with [`BlockWriter::finish_unsynced`].
     pub fn sync(&self) -> Result<()> {
-        self.file
+        self.get_file()?
             .sync()
             .map_err(|error| StorageError::io(self.path(), error))
+    }
+
+    /// A failure to reopen the file is never reported as damage: only [`Self::open`] decides that.
+    fn get_file(&self) -> Result<Arc<dyn File>> {
+        match &self.handle {
+            FileHandle::Open(file) => Ok(file.clone()),
+            FileHandle::Reopenable(file) => file
+                .get_or_open_file()
+                .map_err(|error| StorageError::io(self.path(), error)),
+        }
     }
 
     fn check_range(&self, offset: u64, size_bytes: u64) -> Result<()> {
@@ -275,7 +317,7 @@ impl BlockReader {
 
     fn read_physical(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let range = offset..offset + buffer.len() as u64;
-        self.file
+        self.get_file()?
             .read_at(offset, buffer)
             .map_err(|error| convert_read_error(self.path(), range, error))
     }

@@ -5,6 +5,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::descriptor_budget::DescriptorPermit;
+
 /// The alignment that [`File::enable_direct_io`] requires.
 pub const DIRECT_IO_ALIGNMENT_BYTES: usize = 4096;
 
@@ -21,6 +23,11 @@ pub trait Disk: Send + Sync + Debug {
     }
     /// Opens a file for reading and writing. The handle stays usable after the file is removed.
     fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Returns a permit to keep a file of a [`FileSet`](crate::FileSet) open between reads, unless
+    /// too many exist.
+    fn acquire_descriptor_permit(&self) -> Option<DescriptorPermit> {
+        Some(DescriptorPermit::default())
+    }
     /// Durably creates a directory and its missing parents.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the sorted names in a directory, or none if it does not exist.

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 const EIO: i32 = 5;
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
 
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -70,6 +72,11 @@ impl StorageError {
             } if source.raw_os_error() == Some(EIO) => Some((path, range.clone())),
             _ => None,
         }
+    }
+
+    /// Returns whether the process or the system has reached its open-file limit.
+    pub fn is_descriptor_exhaustion(&self) -> bool {
+        matches!(self, Self::Io { source, .. } if matches!(source.raw_os_error(), Some(EMFILE | ENFILE)))
     }
 
     /// Creates a [`StorageError::Corrupt`].

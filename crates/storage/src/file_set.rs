@@ -7,6 +7,8 @@
 //! 2. Call [`FileSet::sync`].
 //! 3. Durably write a manifest, outside this directory, that lists the files.
 //! 4. Call [`FileSet::commit`].
+//!
+//! A reader of a set's file may hold no descriptor, so its reads can fail once the file is removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -105,15 +107,14 @@ impl FileSet {
             state.last_id.0 += 1;
             state.last_id
         };
-        Ok((
-            id,
-            BlockWriter::create(&*self.disk, &Self::get_path(&self.directory, id))?,
-        ))
+        let writer = BlockWriter::create(&*self.disk, &Self::get_path(&self.directory, id))?;
+        Ok((id, writer.with_reopenable_reader(self.disk.clone())))
     }
 
     /// Opens a finished file.
     pub fn open_file(&self, id: FileId) -> Result<BlockReader> {
-        BlockReader::open(&*self.disk, &Self::get_path(&self.directory, id))
+        let reader = BlockReader::open(&*self.disk, &Self::get_path(&self.directory, id))?;
+        Ok(reader.into_reopenable(self.disk.clone()))
     }
 
     /// Removes a file as soon as it is neither committed nor pinned.

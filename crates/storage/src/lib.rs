@@ -8,6 +8,7 @@
 
 mod atomic_file;
 mod block_file;
+mod descriptor_budget;
 mod disk;
 mod erasure;
 mod error;
@@ -26,6 +27,7 @@ mod prefetch;
 
 pub use atomic_file::{read_atomic, write_atomic};
 pub use block_file::{BlockReader, BlockWriter, PAGE_PAYLOAD_BYTES};
+pub use descriptor_budget::DescriptorPermit;
 pub use disk::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File, FileStatus};
 pub use erasure::{check_erasure, erase_file};
 pub use error::{Result, StorageError};

@@ -4,9 +4,15 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 
+use crate::descriptor_budget::{DescriptorBudget, DescriptorPermit};
 use crate::disk::{Disk, File, FileStatus, get_parent};
+
+/// Shared by all disks, because the open-file limit applies to the process.
+static DESCRIPTOR_BUDGET: LazyLock<DescriptorBudget> = LazyLock::new(DescriptorBudget::default);
+static MAX_PERMIT_COUNT: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 /// A directory of the real file system. New files have mode 0600 and new directories 0700.
 #[derive(Debug)]
@@ -22,6 +28,11 @@ impl OsDisk {
             create_durable_directory(&root)?;
         }
         Ok(Self { root })
+    }
+
+    /// Limits the [`DescriptorPermit`]s of this process to `max_count`. By default there is no limit.
+    pub fn limit_descriptor_permits(max_count: usize) {
+        MAX_PERMIT_COUNT.store(max_count, Ordering::Relaxed);
     }
 
     fn create_empty_file(&self, path: &Path) -> io::Result<fs::File> {
@@ -72,6 +83,10 @@ impl Disk for OsDisk {
         let mut options = fs::File::options();
         options.read(true).write(true);
         Ok(Arc::new(OsFile(options.open(self.root.join(path))?)))
+    }
+
+    fn acquire_descriptor_permit(&self) -> Option<DescriptorPermit> {
+        DESCRIPTOR_BUDGET.acquire_permit(MAX_PERMIT_COUNT.load(Ordering::Relaxed))
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {

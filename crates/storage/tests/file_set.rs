@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use asterism_storage::{FileId, FileSet, MemoryDisk, Result};
+use asterism_storage::{BlockReader, BlockWriter, FileId, FileSet, MemoryDisk, Result};
 
 #[test]
 fn committed_file_is_removed_only_by_next_commit() -> Result<()> {
@@ -52,4 +52,84 @@ fn open_keeps_only_committed_files() -> Result<()> {
 fn create_empty_file(files: &FileSet) -> Result<FileId> {
     let (id, writer) = files.create_file()?;
     writer.finish().map(|_| id)
+}
+
+/// Returns a set with `file_count` files, each holding its index, and their readers.
+fn create_numbered_files(
+    disk: &MemoryDisk,
+    file_count: u8,
+) -> Result<(FileSet, Vec<(FileId, BlockReader)>)> {
+    let files = FileSet::open(Arc::new(disk.clone()), "set".into(), &[])?;
+    let readers = (0..file_count).map(|index| {
+        let (id, mut writer) = files.create_file()?;
+        writer.append(&[index])?;
+        Ok((id, writer.finish()?))
+    });
+    let readers = readers.collect::<Result<_>>()?;
+    Ok((files, readers))
+}
+
+fn read_first_byte(reader: &BlockReader) -> Result<u8> {
+    let mut buffer = [0];
+    reader.read_at(0, &mut buffer).map(|()| buffer[0])
+}
+
+#[test]
+fn set_has_more_readers_than_the_open_file_limit() -> Result<()> {
+    let disk = MemoryDisk::new(0);
+    disk.set_open_file_limit(Some(8));
+    let (files, mut readers) = create_numbered_files(&disk, 50)?;
+    let opened_readers = readers.iter().map(|&(id, _)| files.open_file(id));
+    let opened_readers = opened_readers.collect::<Result<Vec<_>>>()?;
+    for index in 0..50 {
+        assert_eq!(read_first_byte(&readers[index].1)?, index as u8);
+        assert_eq!(read_first_byte(&opened_readers[index])?, index as u8);
+    }
+    assert_eq!(disk.count_open_files(), 2);
+
+    // The permits of dropped readers pass to those that are read next.
+    readers.clear();
+    assert_eq!(disk.count_open_files(), 0);
+    read_first_byte(&opened_readers[49])?;
+    disk.set_open_file_limit(Some(0));
+    assert_eq!(read_first_byte(&opened_readers[49])?, 49);
+    Ok(())
+}
+
+#[test]
+fn failure_to_reopen_a_file_is_not_damage() -> Result<()> {
+    let disk = MemoryDisk::new(0);
+    disk.set_open_file_limit(Some(1));
+    let (files, readers) = create_numbered_files(&disk, 1)?;
+    let (id, reader) = &readers[0];
+    let read_error = || {
+        let error = read_first_byte(reader).unwrap_err();
+        assert!(!error.is_corrupt() && error.get_unreadable_range().is_none());
+        error
+    };
+    disk.set_open_file_limit(Some(0));
+    assert!(read_error().is_descriptor_exhaustion());
+    disk.set_open_file_limit(Some(1));
+    assert_eq!(read_first_byte(reader)?, 0);
+
+    files.retire_file(*id)?;
+    read_error();
+    let mut writer = BlockWriter::create(&disk, reader.path())?;
+    writer.append(&[1, 2])?;
+    writer.finish()?;
+    read_error();
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "Too many open files")]
+fn known_issue_unfinished_files_exceed_a_low_open_file_limit() {
+    let disk = MemoryDisk::new(0);
+    disk.set_open_file_limit(Some(8));
+    let mut writers = Vec::new();
+    for replica_index in 0..9 {
+        let directory = replica_index.to_string().into();
+        let files = FileSet::open(Arc::new(disk.clone()), directory, &[]).unwrap();
+        writers.push(files.create_file().unwrap());
+    }
 }

@@ -120,6 +120,9 @@ define_codes! {
     DiskFailing = "disk_failing", Warning Condition,
         "Replace the disk. While `no_quorum`, `shard_unavailable` or `results_unavailable` is listed, \
          keep the data directory, and copy it to the new disk. Otherwise start the node without it.";
+    OpenFileLimit = "open_file_limit", Warning Condition,
+        "Raise the node's hard open-file limit (LimitNOFILE, `ulimit -Hn`, or the system's \
+         fs.file-max), and restart it with its data directory. The disk needs no replacement.";
     DiskLow = "disk_low", Warning Condition,
         "Grow the volume, or run `asterism epoch expire`. A volume without free inodes (`df -i`) is \
          full too.";

@@ -47,7 +47,7 @@ pub(super) fn compute_health(
     }
     causes.extend(find_zone_dependency(metadata));
     causes.extend(metadata.find_expiry_notice(status.cluster_time_ms));
-    causes.extend(status.nodes.iter().flat_map(list_node_causes));
+    causes.extend((status.nodes.iter()).flat_map(|node| list_node_causes(node, observations)));
     for entry in &status.epochs {
         causes.extend(list_epoch_causes(metadata, status, entry));
     }
@@ -189,12 +189,15 @@ fn compare_signing_keys(observations: &Observations) -> Vec<Cause> {
     causes
 }
 
-fn list_node_causes(node: &NodeStatus) -> impl Iterator<Item = Cause> {
+fn list_node_causes(node: &NodeStatus, observations: &Observations) -> impl Iterator<Item = Cause> {
+    let report = (observations.nodes.get(&node.member.id)).and_then(|observed| observed.report);
+    let mut reported_causes = report.iter().flat_map(|report| &report.health.causes);
+    let lacks_descriptors = reported_causes.any(|cause| cause.has_code(CauseCode::OpenFileLimit));
     let offset_ms = node.clock_offset_ms.map_or(0, i64::unsigned_abs);
     select_causes([
         (!node.is_up, CauseCode::NodeDown, "A node does not answer"),
         (
-            node.is_disk_failing,
+            node.is_disk_failing && !lacks_descriptors,
             CauseCode::DiskFailing,
             "Disk operations keep failing or hang",
         ),

@@ -75,6 +75,12 @@ impl Inspector<'_> {
                  so the node's shard replicas are paused",
             );
         }
+        if self.disk.lacks_descriptors(self.now_ms()) {
+            add_cause(
+                CauseCode::OpenFileLimit,
+                "Disk operations keep failing, because too many files are open",
+            );
+        }
         if let Some(reason) = self.intakes.backpressure() {
             add_cause(
                 CauseCode::IntakeRefused,

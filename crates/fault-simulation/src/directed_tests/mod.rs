@@ -10,6 +10,7 @@ mod health;
 mod idle_epochs;
 mod lost_history;
 mod node_health;
+mod open_files;
 mod placement;
 mod public_keys;
 mod rebuilds;

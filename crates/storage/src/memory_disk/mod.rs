@@ -13,6 +13,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::namespace::{Entry, Namespace, SharedInode, Transaction};
+use crate::descriptor_budget::{DescriptorBudget, DescriptorPermit};
 use crate::disk::{Disk, File, FileStatus, get_parent};
 
 /// The free space that a disk without a capacity reports.
@@ -36,6 +37,8 @@ struct DiskState {
     mount_count: u64,
     /// Each open file holds a clone.
     handle_token: Arc<()>,
+    open_file_limit: usize,
+    descriptor_budget: DescriptorBudget,
 }
 
 impl MemoryDisk {
@@ -142,6 +145,12 @@ impl MemoryDisk {
         self.state.lock().get_used_bytes()
     }
 
+    /// Limits the open file handles, and the [`DescriptorPermit`]s to a quarter of that. Beyond it,
+    /// opening a file fails with `EMFILE`.
+    pub fn set_open_file_limit(&self, file_count: Option<usize>) {
+        self.state.lock().open_file_limit = file_count.unwrap_or(usize::MAX);
+    }
+
     /// Returns the number of open file handles.
     pub fn count_open_files(&self) -> usize {
         Arc::strong_count(&self.state.lock().handle_token) - 1
@@ -158,9 +167,19 @@ impl MemoryDisk {
             copy_count: 0,
             mount_count: 0,
             handle_token: Arc::default(),
+            open_file_limit: usize::MAX,
+            descriptor_budget: DescriptorBudget::default(),
         };
         Self {
             state: Arc::new(Mutex::new(state)),
+        }
+    }
+
+    fn check_open_file_limit(&self) -> io::Result<()> {
+        let open_count = self.count_open_files();
+        match open_count < self.state.lock().open_file_limit {
+            true => Ok(()),
+            false => Err(rustix::io::Errno::MFILE.into()),
         }
     }
 
@@ -185,6 +204,7 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.check_open_file_limit()?;
         {
             let namespace = &mut self.begin_modification()?.namespace;
             namespace.check_directory(get_parent(path))?;
@@ -195,6 +215,7 @@ impl Disk for MemoryDisk {
     }
 
     fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.check_open_file_limit()?;
         let state = self.state.lock();
         Ok(Arc::new(MemoryFile {
             disk: self.clone(),
@@ -202,6 +223,11 @@ impl Disk for MemoryDisk {
             power_loss_count: state.power_loss_count,
             _handle_token: state.handle_token.clone(),
         }))
+    }
+
+    fn acquire_descriptor_permit(&self) -> Option<DescriptorPermit> {
+        let state = self.state.lock();
+        (state.descriptor_budget).acquire_permit(state.open_file_limit / 4)
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
