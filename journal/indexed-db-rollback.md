@@ -28,3 +28,7 @@ The cost: a page whose site data is cleared during its first read gets `store` e
 **A later read,** found by a review of the code: if `caches.has` took over 10 s, that still counted as "no marker". A database that was deleted under the open page then gave the profile a second secret.
 Every later read that times out now returns the marker that the page has last read or written. The test is "a later read that cannot tell whether the cache exists returns the latest marker".
 The cost: a page whose site data is cleared during a call reports `state_lost`, and the profile's measurements wait for the next epoch.
+
+**A regression of that,** found by an independent, model-run test of the clients: after site data was cleared, a tab whose Cache API hung compared its old marker with the database that another tab had created.
+It took that for a rollback and erased the other tab's measurements, in 6 of 6 rounds. If a read cannot confirm that the cache exists, the marker now only exposes a database without a state.
+The test is "a tab whose Cache API hangs keeps the state of a new client". The cost: a rollback under an open page goes unnoticed while `caches.has` takes over 10 s.

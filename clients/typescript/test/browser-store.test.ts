@@ -75,6 +75,31 @@ test("one profile in Chromium", async (context) => {
     assert.equal(outcome, 1);
   });
 
+  await context.test("a tab whose Cache API hangs keeps the state of a new client", async () => {
+    const openTab = await createProfile();
+    const recordValues = (tab: Page, recordCount: number) =>
+      tab.evaluate(async (recordCount) => {
+        const client = await clientPromise;
+        for (let index = 0; index < recordCount; index++)
+          await client.record("language", ["web", "de"]);
+        return [await client.countPending(), errorCodes];
+      }, recordCount);
+    const first = await openTab();
+    await recordValues(first, 10);
+    // The effects of clearing the site's data during a call of the Cache API.
+    await first.evaluate(async () => {
+      await caches.delete("asterism-store:asterism");
+      await new Promise((resolve) => (indexedDB.deleteDatabase("asterism").onsuccess = resolve));
+    });
+    await first.evaluate(
+      "void (CacheStorage.prototype.has = CacheStorage.prototype.open = () => new Promise(() => null))",
+    );
+    const second = await openTab();
+    assert.deepEqual(await recordValues(second, 2), [2, []]);
+    assert.deepEqual(await recordValues(first, 1), [3, []]);
+    assert.equal(await deliverValue(second), 4);
+  });
+
   await context.test("only the first record waits for a Cache API that hangs", async () => {
     const tab = await (await createProfile())();
     const outcome = await tab.evaluate(`clientPromise.then(async (client) => {

@@ -18,7 +18,10 @@ async function readSlowMarker(
     match: () => delayResult(entry, matchDelayMs),
   };
   Object.assign(globalThis, { caches });
-  const result = readMarker(context.name).catch(() => "error");
+  const result = readMarker(context.name).then(
+    ({ generation, isUnconfirmed }) => (isUnconfirmed ? `unconfirmed ${generation}` : generation),
+    () => "error",
+  );
   for (let second = 0; second < 200; second++) {
     await new Promise(setImmediate);
     context.mock.timers.tick(1000);
@@ -46,7 +49,7 @@ test("a later read that times out in an existing cache returns the previous mark
 test("a later read that cannot tell whether the cache exists returns the latest marker", async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
   assert.equal(await readSlowMarker(context, 0, 0), 7);
-  assert.equal(await readSlowMarker(context, 100_000, 0), 7);
+  assert.equal(await readSlowMarker(context, 100_000, 0), "unconfirmed 7");
   await writeMarker(context.name, 8);
-  assert.equal(await readSlowMarker(context, 100_000, 0), 8);
+  assert.equal(await readSlowMarker(context, 100_000, 0), "unconfirmed 8");
 });

@@ -16,26 +16,36 @@ const hasTimedOut = { read: false, write: false };
 
 /** By cache name, the marker that this page has last read or written. */
 const latestMarkers = new Map<string, number | undefined>();
+/** The caches whose existence the latest read has confirmed, even if it has timed out afterwards. */
+const existingNames = new Set<string>();
+
+export interface Marker {
+  /** `undefined` if there is no marker. */
+  generation?: number;
+  /** The site's data may have been cleared since, so `generation` may be that of an earlier database. */
+  isUnconfirmed?: boolean;
+}
 
 /**
- * Returns `undefined` if there is no marker. If the Cache API does not answer, returns the latest known
- * marker. The first read rejects instead, because only the marker shows damage from before this page.
+ * If the Cache API does not answer, returns the latest known marker. The first read rejects instead,
+ * because only the marker shows damage from before this page.
  */
-export async function readMarker(cacheName: string): Promise<number | undefined> {
+export async function readMarker(cacheName: string): Promise<Marker> {
   const laterAttemptCount = hasTimedOut.read ? 0 : READ_ATTEMPT_COUNT;
   const attemptCount = latestMarkers.has(cacheName) ? laterAttemptCount : FIRST_READ_ATTEMPT_COUNT;
-  const attempts: Promise<{ generation?: number }>[] = [];
+  if (attemptCount > 0) existingNames.delete(cacheName);
+  const attempts: Promise<Marker>[] = [];
   while (attempts.length < attemptCount) {
     attempts.push(readEntry(cacheName).then((generation) => ({ generation })));
     const result = await applyTimeout(Promise.race(attempts));
     if (!result) continue;
     latestMarkers.set(cacheName, result.generation);
-    return result.generation;
+    return result;
   }
   if (!latestMarkers.has(cacheName))
     throw new Error(`the Cache API did not answer within ${attemptCount * CALL_TIMEOUT_MS} ms`);
   hasTimedOut.read = true;
-  return latestMarkers.get(cacheName);
+  return { generation: latestMarkers.get(cacheName), isUnconfirmed: !existingNames.has(cacheName) };
 }
 
 /** After a timeout, the write continues in the background. */
@@ -61,6 +71,7 @@ async function readEntry(cacheName: string): Promise<number | undefined> {
   } catch {
     return undefined;
   }
+  existingNames.add(cacheName);
   const entry = await caches.match(ENTRY_URL, { cacheName }).catch(() => undefined);
   return Number(entry?.headers.get(HEADER_NAME)) || 0;
 }

@@ -1,4 +1,4 @@
-import { readMarker, writeMarker } from "./generation-marker.js";
+import { readMarker, writeMarker, type Marker } from "./generation-marker.js";
 import type { StateStore } from "./store.js";
 
 const DATABASE_VERSION = 1;
@@ -22,7 +22,7 @@ export class IndexedDbStore implements StateStore {
   readonly lockName: string;
   private readonly markerName: string;
   /** The marker as this instance has last read or written it. */
-  private markedGeneration?: Promise<number | undefined>;
+  private marker?: Promise<Marker>;
 
   /** @param databaseName Use one name for each cluster to which the origin reports. */
   constructor(private readonly databaseName = "asterism") {
@@ -44,11 +44,11 @@ export class IndexedDbStore implements StateStore {
     { hasReloadedMarker = false, attemptCount = 1 } = {},
   ): Promise<string | undefined> {
     // Read before the transaction, so that another tab's later write is not taken for a loss.
-    this.markedGeneration ??= readMarker(this.markerName).catch((error: unknown) => {
-      this.markedGeneration = undefined;
+    this.marker ??= readMarker(this.markerName).catch((error: unknown) => {
+      this.marker = undefined;
       throw error;
     });
-    const markedGeneration = await this.markedGeneration;
+    const { generation: markedGeneration, isUnconfirmed } = await this.marker;
     const opening = indexedDB.open(this.databaseName, DATABASE_VERSION);
     opening.onupgradeneeded = (event: IDBVersionChangeEvent & { dataLoss?: string }) => {
       const objectStore = opening.result.createObjectStore(OBJECT_STORE_NAME);
@@ -82,9 +82,11 @@ export class IndexedDbStore implements StateStore {
       }
       const isNew =
         stored === undefined && (await waitForRequest(objectStore.count(NEW_STORE_KEY))) > 0;
-      const isLost = markedGeneration !== undefined && (isNew || generation < markedGeneration);
+      const isLost =
+        markedGeneration !== undefined &&
+        (isNew || (!isUnconfirmed && generation < markedGeneration));
       if ((isNew || isLost) && !hasReloadedMarker) {
-        this.markedGeneration = undefined;
+        this.marker = undefined;
         return await this.runTransaction(transform, { hasReloadedMarker: true });
       }
       const text = typeof stored === "string" ? stored : "";
@@ -101,7 +103,7 @@ export class IndexedDbStore implements StateStore {
       if (unreadableSinceMs !== undefined) objectStore.delete(UNREADABLE_SINCE_KEY);
       await waitForCommit(transaction);
       if (nextGeneration > (markedGeneration ?? -1)) {
-        this.markedGeneration = Promise.resolve(nextGeneration);
+        this.marker = Promise.resolve({ generation: nextGeneration });
         await writeMarker(this.markerName, nextGeneration);
       }
       return state;
