@@ -12,14 +12,13 @@
 - In TypeScript, two requests to a hanging collector each selected the next URL, which led back to that collector.
 - On a slow link, a concurrent upload took the relay for frozen, and was repeated at a second relay.
 
-**Fix.** If a sealed report is due, a request for the keys or an evaluation is aborted after 5 s. The client sends the report, and then repeats the request. Nothing is concurrent, and nothing changes while the replicas answer in time.
-The next interruption needs an acknowledgement, so failing reports cannot starve a slow preparation. An interruption is no failure, so it expires nothing by the local clock and does not demote a forwarding relay.
+**Second attempt.** Commit `aaacf85` aborted a replica request after 5 s if a sealed report was due, sent the report, and repeated the request. It was reverted too, after another such test:
+
+- Each Oblivious HTTP report left within 0.15 s of a request from the client's own address (24 of 24 in Rust, 6 of 6 in TypeScript). In Rust, consecutive reports also arrived 5 s apart, which linked them.
+- With one replica that took 6 s and one that hung, the repeated request went to the hanging one. New measurements missed a session of 20 s in 4 of 4 cases, which had taken 12 s.
+- With mixing relays, replicas that took 6 s and a frozen relay, the upload replaced an evaluation that would have succeeded, so the session obtained no randomness.
 
 Sending sealed reports before the preparation was rejected. A hanging collector or relay would then block the preparation although the replicas are healthy, and every session with a refused upload would have two.
 
-**Tests.** `hanging_replicas.rs`, `hanging-replicas.test.ts`, and "a hanging replica does not delay a sealed report" in `delivery.test.ts`. They include the three regressions.
-
-**Cost.** With a sealed report and replicas that take over 5 s, the preparation takes 5 s and one report longer, and a session can have a second upload. If the application exits meanwhile, its new measurements wait for the next session.
-
-**Still open.** A single value without randomness prevents the interruption, because it would expire if the report were slow and the application exited. Without concurrency one of the two must wait:
-`known_issue_hanging_replica_delays_a_sealed_report_beside_a_single_value`.
+**Tests.** `known_issue_hanging_replica_delays_a_sealed_report` in `hanging_replicas.rs` and `delivery.test.ts` is expected to fail.
+`sealed_report_does_not_abort_a_slow_replica_request` and `hanging-replicas.test.ts` fail with the second attempt.

@@ -21,11 +21,6 @@ export interface Announcement extends EpochKey {
 export interface Pass {
   readonly startMs: number;
   readonly signal?: AbortSignal;
-  /**
-   * A request was interrupted since the latest acknowledgement. Reports that keep failing must not
-   * starve a slow preparation.
-   */
-  hasInterrupted: boolean;
   /** Fetches and pins the current epoch, unless that is known already. */
   getAnnouncement(): Promise<Announcement>;
   countAcknowledged(reportCount: number): void;
@@ -37,11 +32,11 @@ export interface DeliveryPath {
   readonly exceedsBudget?: boolean;
   /** Returns the time before which a pass must do nothing, and forgets what a pass must not reuse. */
   startPass(nowMs: number, isFlushing: boolean): number | Promise<number>;
-  fetchAnnouncement(pass: Pass): Promise<Announcement>;
+  fetchAnnouncement(): Promise<Announcement>;
   /** Returns the time of the services, on a path whose announcement only has bounds. */
   fetchServiceTime?(announcement: Announcement): Promise<number>;
   /** Each attempt builds its own exchange, so that none repeats a blinded element. */
-  sendEvaluation<T>(pass: Pass, buildExchange: () => Exchange<T>): Promise<T>;
+  sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T>;
   /** Returns the time at which the next report is due. */
   sendDueReports(pass: Pass): Promise<number>;
   /** The announcement was outdated, or the network has changed. */

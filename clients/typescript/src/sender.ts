@@ -86,21 +86,16 @@ export class Sender {
   private createPass(progress: Progress, signal?: AbortSignal): Pass {
     const startMs = this.timers.observeTime();
     let announcement: Promise<Announcement> | undefined;
-    const pass: Pass = {
+    return {
       startMs,
       signal,
-      hasInterrupted: false,
-      getAnnouncement: () => (announcement ??= this.pinCurrentEpoch(pass)),
-      countAcknowledged: (reportCount) => {
-        progress.acknowledgedCount += reportCount;
-        pass.hasInterrupted = false;
-      },
+      getAnnouncement: () => (announcement ??= this.pinCurrentEpoch(startMs)),
+      countAcknowledged: (reportCount) => (progress.acknowledgedCount += reportCount),
       reportError: (error) => {
         if (!(error instanceof ClientError)) throw error;
         if (error !== progress.lastError) this.config.onError((progress.lastError = error));
       },
     };
-    return pass;
   }
 
   private async runStep(pass: Pass, step: Step, task: () => Promise<void>): Promise<void> {
@@ -138,7 +133,7 @@ export class Sender {
       if (!missing) return;
       const { key, inputs } = missing;
       try {
-        const outputs = await this.path.sendEvaluation(pass, () => buildEvaluation(key, inputs));
+        const outputs = await this.path.sendEvaluation(() => buildEvaluation(key, inputs));
         await this.stored.updateState((state) => state.cacheRandomness(key, inputs, outputs));
       } catch (error) {
         if (hasStatus(error, Status.gone)) {
@@ -167,9 +162,8 @@ export class Sender {
     );
   }
 
-  private async pinCurrentEpoch(pass: Pass): Promise<Announcement> {
-    const nowMs = pass.startMs;
-    const announcement = await this.path.fetchAnnouncement(pass);
+  private async pinCurrentEpoch(nowMs: number): Promise<Announcement> {
+    const announcement = await this.path.fetchAnnouncement();
     const [isPinned, isUndecided] = await this.stored.updateState((state) => {
       state.pinEpoch(announcement, nowMs);
       state.dropRetiredMetrics(announcement.retiredMetricIds);

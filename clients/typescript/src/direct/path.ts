@@ -3,12 +3,10 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Config } from "../config.js";
 import type { Announcement, DeliveryPath, Pass } from "../delivery-path.js";
-import { getDueMs, scheduleRetry } from "../entry-timers.js";
+import { scheduleRetry } from "../entry-timers.js";
 import { hasProblemType } from "../errors.js";
-import { sendInterruptible } from "../interruption.js";
-import type { Exchange, JsonObject } from "../requests.js";
-import type { Entry, SealedReport } from "../state-data.js";
-import { isSealed } from "../state.js";
+import type { Exchange } from "../requests.js";
+import type { SealedReport } from "../state-data.js";
 import type { StoredState } from "../stored-state.js";
 import type { Timers } from "../timers.js";
 import { SendTimers } from "./send-timers.js";
@@ -30,64 +28,25 @@ export class DirectPath implements DeliveryPath {
     return -Infinity;
   }
 
-  async fetchAnnouncement(pass: Pass): Promise<Announcement> {
-    const requests: Promise<JsonObject>[] = [
-      // The reports wait for the configuration, whose failure selects the next collector.
-      this.sendToReplica(
-        pass,
-        (signal) => this.services.fetchKeys(signal),
-        () => requests[1],
-      ),
-      this.services.fetchConfig(),
-    ];
-    await Promise.allSettled(requests);
-    const [keys, config] = await Promise.all(requests);
-    return this.services.buildAnnouncement(keys, config);
+  fetchAnnouncement(): Promise<Announcement> {
+    return this.services.fetchAnnouncement();
   }
 
-  sendEvaluation<T>(pass: Pass, buildExchange: () => Exchange<T>): Promise<T> {
-    return this.sendToReplica(pass, (signal) =>
-      this.services.randomness.sendExchange(buildExchange(), signal),
-    );
+  sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T> {
+    return this.services.randomness.sendExchange(buildExchange());
   }
 
-  private sendToReplica<T>(
-    pass: Pass,
-    sendRequest: (signal: AbortSignal) => Promise<T>,
-    waitForCollector?: () => Promise<unknown>,
-  ): Promise<T> {
-    const isDue = (entry: Entry) => isSealed(entry) && getDueMs(entry) <= this.config.readUnixMs();
-    return sendInterruptible(pass, this.stored, {
-      sendRequest,
-      hasDueSealedReport: (state) => state.listReadyEntries().some(isDue),
-      sendReports: async () => {
-        await waitForCollector?.().catch(() => undefined);
-        // The others wait, because the announcement may move them out of a closed epoch.
-        await this.sendDueReports(pass, isSealed);
-      },
-    });
-  }
-
-  async sendDueReports(
-    pass: Pass,
-    isEligible: (entry: Entry) => boolean = () => true,
-  ): Promise<number> {
+  async sendDueReports(pass: Pass): Promise<number> {
     // One attempt per report, so that a pass ends even if every request times out.
     const attemptedIds = new Set<string>();
     while (!pass.signal?.aborted) {
       const { lease, dueMs } = await this.stored.updateState((state) => {
         // Read inside the transaction, so that no other tab's timer starts in the future.
         const nowMs = this.timers.observeTime();
-        // Only the first overdue entry keeps its timer, so the eligible ones precede the others.
-        const entries = state
-          .listReadyEntries()
-          .sort((left, right) => Number(isEligible(right)) - Number(isEligible(left)));
-        const timers = new SendTimers(this.config, entries, nowMs);
+        const timers = new SendTimers(this.config, state.listReadyEntries(), nowMs);
         if (attemptedIds.size === 0) timers.countMisses(pass.startMs);
         timers.startTimers(this.timers.getPauseEndMs("collector"));
-        const entry = timers.leaseDueEntry(
-          (entry) => isEligible(entry) && !attemptedIds.has(entry.id),
-        );
+        const entry = timers.leaseDueEntry(attemptedIds);
         const lease = entry && { id: entry.id, report: state.sealMeasurement(entry, nowMs) };
         return { lease, dueMs: timers.getNextDueMs() };
       });

@@ -64,9 +64,9 @@ export class SendTimers {
   }
 
   /** Returns the entry that has been due for longest, and defers it for the other tabs. */
-  leaseDueEntry(isEligible: (entry: Entry) => boolean): Entry | undefined {
+  leaseDueEntry(excludedIds: Set<string>): Entry | undefined {
     const entry = [...this.heads]
-      .filter((entry) => getDueMs(entry) <= this.nowMs && isEligible(entry))
+      .filter((entry) => getDueMs(entry) <= this.nowMs && !excludedIds.has(entry.id))
       .sort((left, right) => getDueMs(left) - getDueMs(right))
       .at(0);
     if (entry) leaseEntry(entry, this.nowMs);

@@ -33,15 +33,13 @@ export class Services {
     this.randomness = new Endpoints("randomness", config.randomnessUrls, config.transport, timers);
   }
 
-  fetchKeys(signal: AbortSignal): Promise<JsonObject> {
-    return this.randomness.fetchDocument("/v1/keys", signal);
-  }
-
-  fetchConfig(): Promise<JsonObject> {
-    return this.collector.fetchDocument("/v1/config");
-  }
-
-  buildAnnouncement(keys: JsonObject, config: JsonObject): Announcement {
+  async fetchAnnouncement(): Promise<Announcement> {
+    const requests = [
+      this.randomness.fetchDocument("/v1/keys"),
+      this.collector.fetchDocument("/v1/config"),
+    ];
+    await Promise.allSettled(requests);
+    const [keys, config] = await Promise.all(requests);
     try {
       return this.compareDocuments(keys, config);
     } catch (error) {
@@ -135,18 +133,17 @@ class Endpoints {
     this.urls = shuffleItems(urls);
   }
 
-  fetchDocument(path: string, signal?: AbortSignal): Promise<JsonObject> {
-    return this.sendExchange({ path, decodeBody: parseDocument }, signal);
+  fetchDocument(path: string): Promise<JsonObject> {
+    return this.sendExchange({ path, decodeBody: parseDocument });
   }
 
-  async sendExchange<T>(exchange: Exchange<T>, signal?: AbortSignal): Promise<T> {
+  async sendExchange<T>(exchange: Exchange<T>): Promise<T> {
     try {
       return await sendExchange(
         this.transport,
         this.service,
         this.urls[this.selectedIndex],
         exchange,
-        signal,
       );
     } catch (error) {
       if (error instanceof StatusError && error.retryAfterMs > 0)

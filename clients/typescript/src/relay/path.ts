@@ -11,7 +11,6 @@ import {
   setTimer,
 } from "../entry-timers.js";
 import { ClientError, convertError } from "../errors.js";
-import { sendInterruptible } from "../interruption.js";
 import { SLOTS_PER_EPOCH } from "../protocol/schedule.js";
 import { UploadLayout } from "../protocol/upload.js";
 import { decodeKeysDocument, parseDocument, sendExchange, type Exchange } from "../requests.js";
@@ -22,7 +21,7 @@ import type { StoredState } from "../stored-state.js";
 import type { Timers } from "../timers.js";
 import { REQUEST_TIMEOUT_MS } from "../transport.js";
 import { Relays, type PendingUpload } from "./relays.js";
-import { ServerPool, type AbortOptions, type Attempt } from "./server-pool.js";
+import { ServerPool, type Attempt } from "./server-pool.js";
 import { computeLaterWindows, isExhausted, type LaterWindows } from "./session-budget.js";
 import { countUploadAttempt, getUploadLimit, uncountUploadAttempt } from "./upload-size.js";
 
@@ -145,7 +144,7 @@ export class RelayPath implements DeliveryPath {
 
   private fetchReplicaEpoch(timeoutMs?: number): Promise<number> {
     const decodeBody = (body: Uint8Array) => decodeKeysDocument(body).epoch;
-    return this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }), undefined, { timeoutMs });
+    return this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }), undefined, timeoutMs);
   }
 
   /** If no replica answers, the earliest time of the signed slot applies. */
@@ -166,34 +165,21 @@ export class RelayPath implements DeliveryPath {
     }
   }
 
-  async sendEvaluation<T>(pass: Pass, buildExchange: () => Exchange<T>): Promise<T> {
-    const announcement = await pass.getAnnouncement();
-    const isDue = (queue: Entry[]) => {
-      const nowMs = this.config.readUnixMs();
-      return queue.some(isSealed) && getRetryMs(queue[0], nowMs) <= nowMs;
-    };
-    return sendInterruptible(pass, this.stored, {
-      sendRequest: (signal) =>
-        this.sendToReplicas(buildExchange, this.relays.prepareForwarding(buildExchange, signal), {
-          signal,
-        }),
-      hasDueSealedReport: (state) =>
-        [...this.groupByEpoch(state, announcement).values()].some(isDue),
-      sendReports: () => this.sendDueUploads(pass, announcement),
-    });
+  sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T> {
+    return this.sendToReplicas(buildExchange, this.relays.prepareForwarding(buildExchange));
   }
 
   private async sendToReplicas<T>(
     buildExchange: () => Exchange<T>,
     sendThroughRelay?: Attempt<T>,
-    abortOptions?: AbortOptions,
+    timeoutMs?: number,
   ): Promise<T> {
     const output = await this.randomness.sendHedged(
       RANDOMNESS_HEDGE_DELAY_MS,
       (url, signal) =>
         sendExchange(this.config.transport, "randomness", url, buildExchange(), signal),
       sendThroughRelay,
-      abortOptions,
+      timeoutMs,
     );
     this.randomness.resetBackoff();
     return output;
@@ -215,16 +201,6 @@ export class RelayPath implements DeliveryPath {
   private async sendUploads(pass: Pass): Promise<number> {
     const announcement = await pass.getAnnouncement();
     if (this.exceedsBudget) return Infinity;
-    const hasReceipt = await this.sendDueUploads(pass, announcement);
-    const nextDueMs = this.getNextDueMs(await this.stored.readState(), announcement);
-    // Fewer uploads need less padding and fewer connections. A retry does not wait for that.
-    if (hasReceipt && nextDueMs === Infinity && !this.timers.hasFailedStep())
-      this.timers.startPause("upload_interval", this.config.maxSendDelayMs);
-    return nextDueMs;
-  }
-
-  /** Returns whether a relay has confirmed an upload. */
-  private async sendDueUploads(pass: Pass, announcement: Announcement): Promise<boolean> {
     const failedEpochs = new Set<number>();
     let hasReceipt = false;
     while (!pass.signal?.aborted) {
@@ -235,7 +211,11 @@ export class RelayPath implements DeliveryPath {
       if (await this.sendReports(pass, lease)) hasReceipt = true;
       else failedEpochs.add(lease.epoch);
     }
-    return hasReceipt;
+    const nextDueMs = this.getNextDueMs(await this.stored.readState(), announcement);
+    // Fewer uploads need less padding and fewer connections. A retry does not wait for that.
+    if (hasReceipt && nextDueMs === Infinity && !this.timers.hasFailedStep())
+      this.timers.startPause("upload_interval", this.config.maxSendDelayMs);
+    return nextDueMs;
   }
 
   private getNextDueMs(state: State, announcement?: Announcement): number {

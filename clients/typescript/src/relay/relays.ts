@@ -62,28 +62,19 @@ export class Relays {
   }
 
   /** Returns the attempt of an evaluation on the session's connection, if its relay forwards. */
-  prepareForwarding<T>(
-    buildExchange: () => Exchange<T>,
-    interruption: AbortSignal,
-  ): Attempt<T> | undefined {
+  prepareForwarding<T>(buildExchange: () => Exchange<T>): Attempt<T> | undefined {
     const url = this.pool.preferredUrl;
     if (!this.canForward || url === undefined) return undefined;
     return async (signal) => {
       // Until it answers. An upload to a frozen or dead relay would have an unknown outcome.
       [this.canForward, this.pool.unresponsiveUrl] = [false, url];
-      const resumeForwarding = () =>
-        ([this.canForward, this.pool.unresponsiveUrl] = [true, undefined]);
-      // No replica has answered then either, so the relay is not suspected.
-      interruption.addEventListener("abort", resumeForwarding);
       try {
         const output = await this.sendExchange(url, buildExchange(), signal);
-        resumeForwarding();
+        [this.canForward, this.pool.unresponsiveUrl] = [true, undefined];
         return output;
       } catch (error) {
         if (error instanceof StatusError) this.pool.unresponsiveUrl = undefined;
         throw error;
-      } finally {
-        interruption.removeEventListener("abort", resumeForwarding);
       }
     };
   }

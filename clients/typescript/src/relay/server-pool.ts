@@ -13,11 +13,6 @@ const MAX_REFUSAL_COUNT = 3;
 
 export type Attempt<T> = (signal: AbortSignal) => Promise<T>;
 
-export interface AbortOptions {
-  timeoutMs?: number;
-  signal?: AbortSignal;
-}
-
 export class ServerPool {
   /** Is tried first. A server that answers takes its place, because a connection to it is open. */
   preferredUrl?: string;
@@ -50,13 +45,13 @@ export class ServerPool {
   /**
    * Returns the first result of `sendRequest`. Asks the next server after a failure, or after
    * `hedgeDelayMs` with one request in flight, and each at most once. `sendThroughRelay` precedes them.
-   * All attempts are aborted after `timeoutMs`, or by `signal`.
+   * All attempts are aborted after `timeoutMs`.
    */
   async sendHedged<T>(
     hedgeDelayMs: number,
     sendRequest: (url: string, signal: AbortSignal) => Promise<T>,
     sendThroughRelay?: Attempt<T>,
-    { timeoutMs, signal }: AbortOptions = {},
+    timeoutMs?: number,
   ): Promise<T> {
     const controller = new AbortController();
     const queue = this.listAvailableUrls().map((url): Attempt<T> => async (signal) => {
@@ -93,7 +88,6 @@ export class ServerPool {
       queue.length = 0;
       controller.abort();
     };
-    signal?.addEventListener("abort", abortAttempts);
     const abortTimer = timeoutMs === undefined ? undefined : setTimeout(abortAttempts, timeoutMs);
     try {
       while (queue.length > 0 || attempts.size > 0) {

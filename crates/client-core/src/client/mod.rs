@@ -3,7 +3,6 @@
 //! No request leaves while the state has unsaved changes, so a restart forgets nothing that was sent.
 //! One request at a time is in flight, together with at most one hedge at another server.
 
-mod interruption;
 mod key_destruction;
 mod mixing;
 mod preparation;
@@ -56,9 +55,6 @@ pub struct ClientCore {
     in_flight: Vec<InFlight>,
     /// Evaluations and reports alternate, so that neither starves the other.
     was_last_request_an_evaluation: bool,
-    /// A request was interrupted since the latest acknowledgement. Reports that keep failing must
-    /// not starve a slow preparation.
-    has_interrupted: bool,
     events: VecDeque<Event>,
     drops: Drops,
 }
@@ -180,7 +176,6 @@ impl ClientCore {
             request_id: RequestId(0),
             in_flight: Vec::new(),
             was_last_request_an_evaluation: false,
-            has_interrupted: false,
             events: VecDeque::from_iter(is_lost.then_some(Event::Failed(ClientError::StateLost))),
             drops,
         })
@@ -308,8 +303,7 @@ impl ClientCore {
                 self.plan_session_request(now_ms)
             } else {
                 self.plan_separate_request(now_ms)
-            }
-            .or_else(|| self.plan_interruption(now_ms));
+            };
         }
         if let Some(measurement) = self.pop_drop() {
             return Action::Notify(Event::Dropped(measurement));
@@ -437,7 +431,6 @@ impl ClientCore {
     }
 
     fn start_request(&mut self, request: PlannedRequest, now_ms: u64) -> Action {
-        self.apply_interruption(&request);
         self.was_last_request_an_evaluation = matches!(
             request,
             PlannedRequest::Preparation(preparation::Plan::Evaluation(..))
@@ -467,11 +460,9 @@ impl ClientCore {
         } else {
             self.get_separate_due_ms(now_ms)
         };
-        let interruption_ms = self.get_interruption_ms().filter(|&ms| ms > now_ms);
         let due_ms = due_ms
             .or(self.get_destruction_deadline_ms())
             .unwrap_or(u64::MAX)
-            .min(interruption_ms.unwrap_or(u64::MAX))
             .min(self.timers.get_recheck_ms(now_ms));
         self.mixing.expect_poll(due_ms);
         Duration::from_millis(due_ms.saturating_sub(now_ms))

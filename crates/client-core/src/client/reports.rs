@@ -110,14 +110,6 @@ impl ClientCore {
 
     fn plan_report(&mut self, now_ms: u64) -> Option<PlannedRequest> {
         let (_, metric_index) = self.find_next_report().filter(|&(ms, _)| ms <= now_ms)?;
-        self.plan_first_report(metric_index, now_ms)
-    }
-
-    pub(super) fn plan_first_report(
-        &mut self,
-        metric_index: usize,
-        now_ms: u64,
-    ) -> Option<PlannedRequest> {
         let (metric, schedule) = (&self.config.metrics[metric_index], &self.config.schedule);
         let slot = self
             .state
@@ -188,7 +180,6 @@ impl ClientCore {
 
     fn acknowledge_report(&mut self, id: MetricId) {
         self.state.active.remove_report(id);
-        self.has_interrupted = false;
         self.events.push_back(Event::Acknowledged(1));
     }
 

@@ -63,18 +63,10 @@ impl Partition {
     /// Whether [`Self::expire_single_values`] needs the exact time of the services.
     pub fn has_undecided_single_value(&self, config: &ClientConfig) -> bool {
         let epoch = self.get_pinned_key().map(|key| key.epoch);
-        (self.list_unassigned_single_values(config)).any(|entry| entry.earliest_epoch != epoch)
-    }
-
-    pub fn has_unassigned_single_value(&self, config: &ClientConfig) -> bool {
-        self.list_unassigned_single_values(config).next().is_some()
-    }
-
-    fn list_unassigned_single_values(&self, config: &ClientConfig) -> impl Iterator<Item = &Entry> {
         let metrics = (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues);
         (metrics.filter_map(|metric| self.queues.get(&metric.id())))
             .flatten()
-            .filter(|entry| entry.epoch.is_none())
+            .any(|entry| entry.epoch.is_none() && entry.earliest_epoch != epoch)
     }
 }
 

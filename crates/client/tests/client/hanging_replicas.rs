@@ -1,4 +1,4 @@
-//! Short sessions deliver their sealed reports while randomness replicas hang.
+//! Short sessions with a sealed report, while randomness replicas are slow or hang.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,29 +71,30 @@ impl Profile {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hanging_replicas_do_not_delay_a_sealed_report() {
-    // In the report's epoch, and in its grace period.
-    for offline_duration in [DAY, 6 * DAY] {
-        for has_relays in [false, true] {
-            let profile = Profile::create(has_relays, Mode::AllValues).await;
-            sleep(offline_duration).await;
-            profile.run_session(60 * SECOND, 10 * SECOND).await;
-            assert_eq!(profile.relays.mock.list_epochs(), [100], "{has_relays}");
-            assert_eq!(profile.open_client().count_pending(), 1);
-        }
+#[should_panic(expected = "the sealed report waited")]
+async fn known_issue_hanging_replica_delays_a_sealed_report() {
+    let mut epochs = Vec::new();
+    for has_relays in [false, true] {
+        let profile = Profile::create(has_relays, Mode::AllValues).await;
+        profile.run_session(60 * SECOND, 10 * SECOND).await;
+        epochs.extend(profile.relays.mock.list_epochs());
     }
+    assert_eq!(epochs, [100, 100], "the sealed report waited");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sealed report waited")]
-async fn known_issue_hanging_replica_delays_a_sealed_report_beside_a_single_value() {
-    let profile = Profile::create(false, Mode::SingleValue).await;
-    profile.run_session(60 * SECOND, 10 * SECOND).await;
-    assert_eq!(
-        profile.relays.mock.list_epochs(),
-        [100],
-        "the sealed report waited"
-    );
+async fn sealed_report_does_not_abort_a_slow_replica_request() {
+    // Without relays, the request for the keys precedes the evaluation.
+    for (has_relays, duration) in [(false, 14 * SECOND), (true, 8 * SECOND)] {
+        let profile = Profile::create(has_relays, Mode::AllValues).await;
+        profile.run_session(6 * SECOND, duration).await;
+        profile.flush_in_grace_period().await;
+        assert_eq!(
+            profile.relays.mock.list_epochs(),
+            [100, 100],
+            "{has_relays}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,7 +128,7 @@ async fn failing_reports_do_not_starve_a_slow_preparation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn interrupted_forwarding_does_not_repeat_an_upload_at_a_second_relay() {
+async fn hanging_forwarding_does_not_repeat_an_upload_at_a_second_relay() {
     for _ in 0..16 {
         let profile = Profile::create(true, Mode::AllValues).await;
         profile.relays.lock().features.forwards_evaluations = true;

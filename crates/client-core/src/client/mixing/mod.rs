@@ -255,13 +255,6 @@ impl ClientCore {
         })
     }
 
-    pub(super) fn plan_interrupting_upload(&mut self, now_ms: u64) -> Option<PlannedRequest> {
-        if !self.has_current_session(now_ms) {
-            return None;
-        }
-        self.plan_upload(now_ms).ok()
-    }
-
     /// Repeats the request in flight at another server, if it has taken too long.
     fn plan_hedge(&mut self, now_ms: u64) -> Option<PlannedRequest> {
         let hedge = (self.find_hedge(now_ms)).filter(|hedge| hedge.start_ms <= now_ms)?;

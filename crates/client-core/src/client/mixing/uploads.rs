@@ -218,7 +218,6 @@ impl ClientCore {
     fn apply_receipt(&mut self, step: &UploadStep, relay_index: usize, now_ms: u64) {
         self.state.active.set_unanswered_upload(step.epoch, None);
         let report_count = self.state.active.remove_reports(step.epoch, &step.reports);
-        self.has_interrupted = false;
         self.events.push_back(Event::Acknowledged(report_count));
         self.mixing.schedule.observe_receipt();
         self.schedule_next_session(now_ms);
