@@ -11,4 +11,5 @@ with the clocks of the service and of one of two running nodes behind. So the ru
 
 **Tests.** `known_issue_clock_ahead_extends_the_mark_of_a_move`, and `old_copy_marks_an_epoch_that_it_lacks_if_only_its_own_clock_is_correct` for the mark that is needed.
 
-After a move beside a damaged node, the random seeds exempt a week of epochs if a node's clock has jumped, the epochs up to the service's time as the moved node reads it, and the next epoch while it has no such reading.
+While a moved node is unverified beside a damaged one, the random seeds exempt the epochs up to the latest current clock of a node, those up to the service's time as the moved node reads it, and the next epoch while it has no such reading.
+Damage does not count if its node was healthy for 10 s before the move.

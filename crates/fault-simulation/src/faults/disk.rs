@@ -94,7 +94,7 @@ impl Simulation {
 
     pub(super) fn inject_flipped_bits(&mut self, id: NodeId, duration_ms: u64) {
         self.faults.has_hidden_damage = true;
-        self.faults.damaged_nodes.push(id);
+        self.record_damage(id);
         for _ in 0..self.rng.random_range(1..4) {
             let path = self.hosts[&id].disk.flip_random_bit(Path::new(""));
             tracing::warn!(?path, "flipped a bit");
@@ -106,7 +106,7 @@ impl Simulation {
 
     pub fn replace_disk(&mut self, id: NodeId, disk: MemoryDisk, duration_ms: u64) {
         self.inject_crash(id, duration_ms);
-        self.faults.damaged_nodes.push(id);
+        self.record_damage(id);
         let now_ms = self.now_ms;
         let host = self.get_host_mut(id);
         (host.disk, host.disk_replaced_ms) = (disk, Some(now_ms));

@@ -6,7 +6,7 @@ use rand::RngExt;
 
 use crate::simulation::Simulation;
 
-pub(super) const WEEK_MS: i64 = 7 * 24 * 3_600_000;
+const WEEK_MS: i64 = 7 * 24 * 3_600_000;
 
 impl Simulation {
     /// The page cache survives, and the peers see their connections reset.

@@ -86,7 +86,7 @@ impl Simulation {
     pub fn inject_moved_directory(&mut self, id: NodeId, duration_ms: u64) {
         self.inject_crash(id, duration_ms);
         self.hosts[&id].disk.renew_inodes();
-        self.faults.moved_nodes.push(id);
+        self.faults.moved_nodes.insert(id);
     }
 
     /// Copies, erases and restores the disks of four nodes. Each phase has its own random order.
