@@ -8,7 +8,7 @@
 
 **Fix.** A relay reports the version that it has stored. A leader that can commit has the highest version of its history, so a higher one in the same generation proves that commits are lost. The leader then continues above it, and marks the open epochs. This needs no other evidence, so it also covers a rollback that no node has noticed. A higher generation is left alone: there the relay is right to ignore the cluster.
 
-If the lost commits registered metrics, the relays' batches wait, and `metrics_lost` asks the operator to register them again.
+If the lost commits registered metrics, the relays' batches wait, and [`metrics_lost`](metric-lost-by-an-old-copy.md) asks the operator to register them again.
 
 **Tests.** `version_continues_above_that_of_a_relay_only_within_its_generation` and `metric_that_only_a_relay_remembers_is_reported_without_a_recovery` in `crates/cluster/src/metadata/relays/tests.rs`.
 

@@ -38,7 +38,7 @@ pub(crate) enum Change {
     ReserveKey(Epoch, [u8; 32]),
     SetOldRelayCount(Epoch, u8),
     History(HistoryChange),
-    /// A relay has this version of a lost history.
+    /// A relay has seen a lost history, up to this version at most.
     SkipVersions(u64),
     /// Adds the closed record of an epoch below `next_epoch`, which only a lost history has served.
     RecordLostEpoch(Epoch, EpochRecord),

@@ -1120,6 +1120,28 @@ fn recovery_that_loses_a_metric_stops_no_other_metric() {
     assert_eq!(simulation.count_waiting_reports(), 0);
 }
 
+/// The leader's links to the other voters fail, but the collector's reports of the relays reach it.
+#[test]
+fn deposed_leader_reports_no_lost_metric() {
+    let mut simulation = start_fleet(WEEK_S, 3600, FLEET);
+    for index in 0..3 {
+        let leader = simulation.fetch_status().unwrap().metadata.leader.unwrap();
+        for voter in (1..=3).map(NodeId) {
+            for link in [(leader, voter), (voter, leader)] {
+                (simulation.network.blocked_until_ms).insert(link, simulation.now_ms + 31_000);
+            }
+        }
+        simulation.inject_pause(leader, 30_000);
+        let attributes = simulation.workload.metrics[0].attributes().to_vec();
+        let metric = Metric::new(format!("new{index}"), 50, attributes).unwrap();
+        simulation.execute_command(AdminCommand::ApplyMetrics(vec![metric]), |_| {});
+        simulation.run_for(45_000);
+    }
+    let status = simulation.fetch_status().unwrap();
+    assert!(status.health.find_cause(CauseCode::MetricsLost).is_none());
+    assert!(status.epochs.iter().all(|entry| !entry.is_incomplete));
+}
+
 #[test]
 fn short_grace_period_admits_uploads_until_the_end_of_the_epoch_and_closes_on_time() {
     let mut scenario = create_scenario(WEEK_S, 60);

@@ -394,6 +394,17 @@ fn accepted_copy_votes_and_marks_its_epoch_before_the_witness_returns() {
     finish_with_fork(simulation, lost_ms);
 }
 
+/// Only the marks of an acceptance are durable, and the quarantine ends some seconds later.
+#[test]
+#[should_panic(expected = "expected that a report is acknowledged")]
+fn known_issue_restart_right_after_accept_disk_waits_for_the_witness_again() {
+    let (mut simulation, _) = start_fork(120, (FileCopy, 300, MINUTE_MS));
+    simulation.run_for(10_000);
+    assert_eq!(accept_restored_disk(&mut simulation), Ok(()));
+    simulation.inject_crash(RESTORED_NODE, 100);
+    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
+}
+
 #[test]
 fn accepted_copy_marks_the_epochs_that_it_has_missed() {
     let scenario = Scenario {

@@ -102,8 +102,8 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     if !metadata.supports_v3() || observations.time.is_none() {
         return Vec::new();
     }
+    let lost_metrics = tracker::plan_lost_metrics(metadata, observations);
     if let Some(change) = tracker::plan_version_skip(metadata, observations) {
-        let lost_metrics = tracker::plan_lost_metrics(metadata, observations, true);
         return Vec::from_iter(lost_metrics.into_iter().chain([change]));
     }
     let is_other_disk = |name: &str, spool: &SpoolReport| {
@@ -129,7 +129,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     let mut changes = Vec::from_iter(
         handovers.map(|(name, _)| Change::Relay(name.clone(), RelayChange::ConfirmHandover)),
     );
-    changes.extend(tracker::plan_lost_metrics(metadata, observations, false));
+    changes.extend(lost_metrics);
     changes.extend(plan_silences(metadata, observations));
     let mut relay_count = metadata.iterate_relays().count();
     for (name, spool, _) in reports {

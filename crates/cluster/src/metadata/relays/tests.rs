@@ -464,6 +464,27 @@ fn metric_that_only_a_relay_remembers_is_reported_without_a_recovery() {
 }
 
 #[test]
+fn lost_metric_shows_a_rollback_whose_version_the_cluster_has_passed() {
+    let next_generation = 1 << directive::METRIC_COUNT_BITS;
+    for (cluster_version, revision_lead, expected) in [
+        (FormatVersion::CURRENT, 0, (false, "open")),
+        (FormatVersion::CURRENT, 1, (true, "open, incomplete")),
+        (FormatVersion::CURRENT, next_generation + 1, (false, "open")),
+        (FormatVersion::V3, 1, (true, "open")),
+    ] {
+        let mut fixture = Fixture::new("abc");
+        for record in fixture.metadata.epochs.values_mut() {
+            record.has_v4_rules = false;
+        }
+        fixture.metadata.cluster_version = cluster_version;
+        fixture.get_relay('a').spool.revision = fixture.metadata.get_revision() + revision_lead;
+        let health = fixture.run_at(110, "abc").health;
+        let has_cause = health.find_cause(CauseCode::MetricsLost).is_some();
+        assert_eq!((has_cause, fixture.describe_epoch()), expected);
+    }
+}
+
+#[test]
 fn second_process_with_the_same_name_does_not_displace_a_member() {
     let mut fixture = Fixture::new("abc");
     fixture.replace_disk('a');
@@ -958,7 +979,9 @@ fn revision_from_before_a_recovery_blocks_no_batch_and_names_the_lost_metrics() 
     fixture.get_relay('a').spool.revision = 1;
     let has_cause =
         |status: ClusterStatus| status.health.find_cause(CauseCode::MetricsLost).is_some();
-    assert!(!has_cause(fixture.run_at(101, "abc")));
+    // The survivor hears the relay, but commits nothing before the recovery.
+    let sync = fixture.get_relay('a').clone();
+    fixture.tracker.record_sync(sync, 101_000);
     fixture.recover_metadata(None);
     let revision = fixture.metadata.get_revision();
     assert!(revision > 1);

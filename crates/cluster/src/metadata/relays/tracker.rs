@@ -190,21 +190,27 @@ impl RelayTracker {
 }
 
 /// Commits that relays have seen more metrics in a lost history, which a restart would forget.
-/// Only after a rollback does that history have the current generation.
 pub(super) fn plan_lost_metrics(
     metadata: &Metadata,
     observations: &Observations,
-    is_rolled_back: bool,
 ) -> Option<Change> {
+    let counts = iterate_lost_metric_counts(metadata, observations).map(|(_, count)| count);
+    counts.max().map(Change::SetExpectedMetricCount)
+}
+
+/// Iterates over the reported metric counts above the committed ones, each with whether its revision
+/// has the current generation. A deposed leader finds such counts too, but cannot commit.
+fn iterate_lost_metric_counts(
+    metadata: &Metadata,
+    observations: &Observations,
+) -> impl Iterator<Item = (bool, u32)> {
     let reports = observations.nodes.values().filter_map(|node| node.report);
     let revisions = reports.map(|report| split_revision(report.health.relays.longest_revision));
-    let (generation, count) = split_revision(metadata.get_revision());
-    let end_generation = generation + u32::from(is_rolled_back);
-    let old_counts =
-        revisions.filter_map(|(other, count)| (other < end_generation).then_some(count));
-    let old_count = old_counts.max()?;
-    (old_count > count.max(metadata.expected_metric_count))
-        .then_some(Change::SetExpectedMetricCount(old_count))
+    let (own_generation, own_count) = split_revision(metadata.get_revision());
+    let known_count = own_count.max(metadata.expected_metric_count);
+    revisions
+        .filter(move |&(generation, count)| generation <= own_generation && count > known_count)
+        .map(move |(generation, count)| (generation == own_generation, count))
 }
 
 /// Restores the records of the relays that only their peers remember after a recovery.
@@ -219,7 +225,8 @@ pub(crate) fn plan_lost_relays(metadata: &Metadata, observations: &Observations)
 }
 
 /// A leader that can commit has the highest version of its history. So a relay with a higher one in
-/// the same generation has it from commits that an old copy of a disk has lost.
+/// the same generation has it from commits that an old copy of a disk has lost. The same holds
+/// for more metrics, which remain as evidence after this history has passed the relay's version.
 pub(super) fn plan_version_skip(
     metadata: &Metadata,
     observations: &Observations,
@@ -230,8 +237,10 @@ pub(super) fn plan_version_skip(
     let reports = observations.nodes.values().filter_map(|node| node.report);
     let versions = reports.map(|report| report.health.relays.directive_version);
     let lost_versions = versions.filter(|version| (metadata.version + 1..limit).contains(version));
-    let lost_version = lost_versions.max().filter(|_| metadata.supports_v4())?;
-    Some(Change::SkipVersions(lost_version))
+    let has_lost_metrics = iterate_lost_metric_counts(metadata, observations)
+        .any(|(is_current_generation, _)| is_current_generation);
+    let lost_version = (lost_versions.max()).or(has_lost_metrics.then_some(metadata.version))?;
+    (metadata.supports_v4()).then_some(Change::SkipVersions(lost_version))
 }
 
 impl Observations<'_> {
