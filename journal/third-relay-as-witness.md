@@ -15,9 +15,9 @@ If a failed save has voided the list, or release 0.3.0 has written the file, the
 The receipt does not wait for the notice. That would add a round trip to each commit, and a timeout whenever the third relay fails.
 
 **Tests.** In `crates/spool/tests/spool/copies.rs`: `third_relay_shows_the_loss_of_the_last_writes`, and `notice_of_an_erased_journal_is_no_sign_of_an_old_copy`, which fails without any of the three rules for erasures.
-`incomplete_last_commit_is_a_loss_only_if_a_save_has_counted_it` and the test of the known issue now stop the third relay, because it shows their losses.
+`incomplete_last_commit_is_a_loss_only_if_a_save_or_a_notice_has_counted_it` runs with and without the third relay. The test of the known issue stops it, because it shows that loss.
 In 240 simulated seeds with relays, from 10, no intact disk lost its ID.
 
 **Cost.** One small request per commit, and a further save for a journal that is erased before its first. A list of notices follows each answer to a poll. Release 0.3.0 ignores it and the new fields of the state file, and is sent no notice.
 
-**Limit.** The third relay must get the notice, and must keep running until the restored relay has polled it.
+**Limit.** The third relay must get the notice, and must keep running until the restored relay has polled it. Of [three further gaps](gaps-in-commit-notices.md), one is open.

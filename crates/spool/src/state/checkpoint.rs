@@ -87,6 +87,7 @@ impl Checkpoint {
         match result {
             Ok(record) => {
                 context.disk.record_success(self.started_ms);
+                context.durable_disk_version = record.disk.version;
                 if witnesses::may_publish_version(context, record.disk.version) {
                     context.saved_disk_version = record.disk.version;
                 }

@@ -32,8 +32,10 @@ pub(super) struct Context {
     /// The time of the current event.
     pub now: Now,
     pub record: Record,
-    /// The highest version of the disk that this process has made durable.
+    /// The highest version of the disk that this process has made durable and may publish.
     pub saved_disk_version: u64,
+    /// The version of this process's last successful save, published or not.
+    pub durable_disk_version: u64,
     /// `None` after the first directive.
     pub unchecked_start: Option<UncheckedStart>,
     /// From the latest directive, and true until the first.
@@ -82,6 +84,7 @@ impl Context {
             now,
             record,
             saved_disk_version: 0,
+            durable_disk_version: 0,
             unchecked_start: None,
             has_unrestored_epochs: true,
             has_removed_peers: false,

@@ -96,6 +96,8 @@ pub(super) struct View {
     pub status: Option<FileStatus>,
     /// The status is at least as recent as this time.
     pub time_ms: i64,
+    /// The `time_ms` of the first consecutive view with this `held_count`.
+    pub held_since_ms: i64,
 }
 
 struct Tombstone {
@@ -147,16 +149,24 @@ impl File {
                 peer_index,
                 status: (!is_replica).then(FileStatus::default),
                 time_ms: i64::MIN,
+                held_since_ms: i64::MIN,
             }
         })
     }
 
     pub fn set_view(&mut self, peer_index: usize, status: Option<FileStatus>, time_ms: i64) {
+        let get_held_count = |status: Option<FileStatus>| status.map(|status| status.held_count);
+        let previous = self.get_view(peer_index);
+        let held_since_ms = match get_held_count(previous.status) == get_held_count(status) {
+            true => previous.held_since_ms,
+            false => time_ms,
+        };
         self.views.retain(|view| view.peer_index != peer_index);
         self.views.push(View {
             peer_index,
             status,
             time_ms,
+            held_since_ms,
         });
     }
 

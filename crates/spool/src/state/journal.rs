@@ -67,7 +67,7 @@ impl Journal {
         context.add_own_file(id, header, FileState::Open);
         let create_successor = |&peer_index| Successor {
             peer_index,
-            disk: context.peers[peer_index].status.disk,
+            disk: get_peer_disk(context, peer_index),
             confirmed_part_count: 0,
             sent_part_count: 0,
             write: WriteState::Succeeded,
@@ -89,7 +89,10 @@ impl Journal {
             commit: None,
             local_write: WriteState::Succeeded,
             end_ms: now_ms + context.settings.get_journal_lifetime_ms(),
-            disk: context.get_published_disk(),
+            disk: DiskVersion {
+                version: context.durable_disk_version,
+                ..context.record.disk
+            },
         }
     }
 
@@ -265,4 +268,11 @@ impl Journal {
             missing_parts,
         );
     }
+}
+
+/// Returns the peer's disk with its highest known version. A peer publishes 0 just after a restart.
+fn get_peer_disk(context: &Context, peer_index: usize) -> DiskVersion {
+    let peer = &context.peers[peer_index];
+    let known_disk = context.record.peer_disks.get(&peer.name).copied();
+    (known_disk.filter(|disk| disk.is_after(peer.status.disk))).unwrap_or(peer.status.disk)
 }

@@ -21,6 +21,8 @@ const MAX_TRANSFER_COUNT: usize = 2;
 const PART_SIZE_BYTES: usize = 128 << 10;
 /// A transfer that ends sooner, by success or refusal, shows no slow link.
 const SLOW_TRANSFER_MS: i64 = 1000;
+/// By this time after a transfer, its receiver has published a later disk version, which shows a rollback.
+const DISCARD_DELAY_MS: i64 = 3000;
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -314,6 +316,7 @@ fn find_change(context: &Context, id: FileId, file: &File) -> Option<Change> {
     // Two holders that do not reach each other would send this copy again.
     let is_surplus = replicas.iter().all(|&index| {
         file.is_held_by(index) == Some(true)
+            && file.get_view(index).held_since_ms <= peers[index].answered_ms - DISCARD_DELAY_MS
             && peers[index].is_reachable()
             && peers[index].status.reaches_all_peers
     });

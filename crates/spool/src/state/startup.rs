@@ -140,6 +140,9 @@ pub(super) fn load_context(
     // `disk_id` is saved, so that no crash hides them. Their keys must not outlast their epochs.
     let progress = context.files.create_progress(0, now_ms);
     let is_saved = context.record.save(disk, &progress).is_ok();
+    if is_saved {
+        context.durable_disk_version = context.record.disk.version;
+    }
     let destroy_key = if is_saved { erase_path } else { overwrite_key };
     for path in damaged_paths {
         tracing::error!(path = %path.display(), "a spool file is damaged; a peer's copy replaces it");

@@ -231,22 +231,22 @@ fn journal_is_read_past_a_block_that_leaves_no_space_for_the_end_marker() {
 }
 
 #[test]
-fn incomplete_last_commit_is_a_loss_only_if_a_save_has_counted_it() {
+fn incomplete_last_commit_is_a_loss_only_if_a_save_or_a_notice_has_counted_it() {
     type Damage = fn(&dyn asterism_storage::File) -> std::io::Result<()>;
     let damages: [Damage; 3] = [
         |file| file.set_size(4096),
         |file| file.set_size(4096 + 512),
         |file| file.write_at(4096 + 512, &[0; 512]),
     ];
-    for (damage_file, age_ms) in damages
-        .into_iter()
-        .flat_map(|damage| [(damage, 0), (damage, 1500)])
-    {
+    for (damage_file, (age_ms, has_third_relay)) in damages.into_iter().flat_map(|damage| {
+        [(0, false), (0, true), (1500, false), (1500, true)].map(|case| (damage, case))
+    }) {
         let mut world = World::start();
         (0..2).for_each(|number| world.send_uploads(0, number..number + 1));
         world.run_for(age_ms);
-        // It would know that the commit was confirmed.
-        world.kill_relay(2);
+        if !has_third_relay {
+            world.kill_relay(2);
+        }
         for index in 0..2 {
             let file = world.relays[index]
                 .disk
@@ -255,7 +255,7 @@ fn incomplete_last_commit_is_a_loss_only_if_a_save_has_counted_it() {
             world.restart_relay(index);
         }
         world.run_for(TAKEOVER_MS);
-        assert_eq!(world.has_double_loss, age_ms > 0);
+        assert_eq!(world.has_double_loss, age_ms > 0 || has_third_relay);
     }
 }
 
@@ -630,6 +630,71 @@ fn known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
 }
 
 #[test]
+fn third_relay_shows_the_loss_of_the_first_writes_after_a_restart() {
+    for old_index in 0..2 {
+        for uptime_ms in (100..2500).step_by(200) {
+            let mut world = World::start();
+            world.send_uploads(2, 1..2);
+            world.run_for(DELAY_MS);
+            world.relays[old_index].reaches_cluster = false;
+            world.restart_relay(old_index);
+            world.run_for(uptime_ms);
+            world.relays[old_index].reaches_cluster = true;
+            roll_back_last_upload(&mut world, old_index, true, 100);
+        }
+    }
+}
+
+/// Relay 0 confirms an upload while relay 1 is isolated for a further `isolation_ms`, and then sends
+/// it the segment. Once relay 2 has erased its copy, relay 0 loses its disk, and relay 1 returns to a
+/// snapshot from just before that transfer. `phase_ms` shifts the saves of relay 1.
+fn roll_back_moved_copy(phase_ms: u64, isolation_ms: u64) {
+    let mut world = World::start_with(phase_ms, 3, create_settings());
+    world.send_uploads(2, 1..2);
+    world.run_for(phase_ms);
+    world.restart_relay(1);
+    world.run_for(DELAY_MS);
+    world.batch_permit_count = 0;
+    world.isolate_relay(1);
+    world.run_for(TAKEOVER_MS);
+    world.send_uploads(0, 0..1);
+    world.run_for(isolation_ms);
+    world.broken_links.clear();
+    let mut snapshot = world.relays[1].disk.create_deep_copy();
+    let deadline_ms = world.now_ms + DELAY_MS;
+    while world.list_files(1).is_empty() {
+        assert!(world.now_ms < deadline_ms, "relay 1 has no segment");
+        snapshot = world.relays[1].disk.create_deep_copy();
+        world.run_for(1);
+    }
+    world.wait_until(3 * TAKEOVER_MS, |world| world.list_files(2).is_empty());
+    snapshot.remount();
+    world.replace_disk(0, MemoryDisk::new(0));
+    world.replace_disk(1, snapshot);
+    world.batch_permit_count = u64::MAX;
+    world.run_for(2 * DELAY_MS);
+    if !world.has_double_loss {
+        world.count_duplicates();
+    }
+}
+
+#[test]
+fn surplus_copy_stays_until_a_rollback_of_the_new_copy_would_show() {
+    for phase_ms in (0..1000).step_by(100) {
+        for isolation_ms in [2000, 2500, 3000] {
+            roll_back_moved_copy(phase_ms, isolation_ms);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "upload 0 is incomplete")]
+fn known_issue_loss_of_a_segment_that_has_just_changed_its_holder_is_not_marked() {
+    // The segment goes to another successor than the journal, and releases that journal at once.
+    roll_back_moved_copy(0, 0);
+}
+
+#[test]
 fn notice_of_an_erased_journal_is_no_sign_of_an_old_copy() {
     // A short delay ends a journal before any save has listed it, and a full disk prevents the saves.
     for (max_delay_ms, is_full) in [
@@ -638,13 +703,22 @@ fn notice_of_an_erased_journal_is_no_sign_of_an_old_copy() {
         (DELAY_MS, false),
         (DELAY_MS, true),
     ] {
-        for stop_ms in (0..3000).step_by(30).chain([20_000, 3 * DELAY_MS]) {
+        let stop_times_ms = (0..3000).step_by(30).chain([20_000, 3 * DELAY_MS]);
+        for (stop_ms, is_restarted) in stop_times_ms.flat_map(|ms| [(ms, false), (ms, true)]) {
             let mut settings = create_settings();
             settings.max_delay = std::time::Duration::from_millis(max_delay_ms);
             let mut world = World::start_with(stop_ms, 3, settings);
             world.run_for(3000);
             let list_disk_ids = |world: &World| [0, 1].map(|index| world.get_report(index).disk_id);
             let expected_ids = list_disk_ids(&world);
+            if is_restarted {
+                for index in 0..2 {
+                    world.relays[index].reaches_cluster = false;
+                    world.restart_relay(index);
+                }
+                world.run_for(500);
+                (0..2).for_each(|index| world.relays[index].reaches_cluster = true);
+            }
             world.send_uploads(0, 0..1);
             (0..2).for_each(|index| world.relays[index].disk.set_capacity(is_full.then_some(0)));
             world.run_for(stop_ms);
@@ -657,7 +731,7 @@ fn notice_of_an_erased_journal_is_no_sign_of_an_old_copy() {
             assert_eq!(
                 list_disk_ids(&world),
                 expected_ids,
-                "max_delay_ms={max_delay_ms} is_full={is_full} stop_ms={stop_ms}"
+                "max_delay_ms={max_delay_ms} is_full={is_full} stop_ms={stop_ms} is_restarted={is_restarted}"
             );
         }
     }

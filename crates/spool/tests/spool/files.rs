@@ -99,6 +99,25 @@ fn key_of_a_damaged_file_is_destroyed_on_a_full_disk() {
     assert!(!world.list_files(0).contains(&path));
 }
 
+#[test]
+fn key_of_a_file_with_a_damaged_header_is_destroyed_on_a_full_disk() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..1);
+    let (disk, path) = (world.relays[0].disk.clone(), world.list_files(0).remove(0));
+    let file = disk.open_file(&path).unwrap();
+    let read_key = || {
+        let mut key = [0; 16];
+        file.read_at(8, &mut key).map(|()| key).unwrap()
+    };
+    assert_ne!(read_key(), [0; 16]);
+    disk.flip_bit(&path, 8 * 30).unwrap();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    world.restart_relay(0);
+    // The footer has the envelope count, so the file stays until the peer has delivered its copy.
+    world.run_for(DELAY_MS);
+    assert_eq!((world.count_duplicates(), read_key()), (0, [0; 16]));
+}
+
 /// Each fixture has a segment with uploads 0 to 19, one with the repeated uploads 20 and 21, and a
 /// journal with 22 to 24.
 fn open_fixture(release: &str) -> OsDisk {
