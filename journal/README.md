@@ -219,6 +219,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Relays with failing disks looked able to take uploads](failing-relay-disks.md)
 - [A forced removal looked complete before the copies existed](forced-relay-removal-and-health.md)
 - [A relay's former disk counted as synchronized](former-relay-disk.md)
+- [Rollbacks that the commit notices missed](gaps-in-commit-notices.md)
 - [A snapshot ended the handover for a removed relay](handover-by-an-unchecked-disk.md)
 - [A relay without its copies answered 200](healthy-relay-without-copies.md)
 - [A disk that hung in a journal's first write blocked the close](hung-first-commit.md)
@@ -310,6 +311,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Invalid shares in one metric delayed another's value](retries-by-metric.md)
 - [The reveal of a very large group fills the disks](reveal-space.md)
 - [A rolling restart refused reports on a loaded machine](rolling-restart-refusals.md)
+- [Run files took every descriptor, and the verdict blamed the disk](run-descriptors.md)
 - [A short rollback stayed unmarked if its epoch closed before the witness returned](short-rollback-of-a-closed-epoch.md)
 - [Lowering the replication factor just after a failure stopped shards](shrinking-after-a-failure.md)
 - [Shrinking a group with two nodes down stopped the epochs](shrinking-groups.md)
@@ -346,10 +348,12 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A new metric showed the rows of one that a recovery had lost](lost-metric-index.md)
 - [Three commands waited for each other](lost-node-with-a-lost-result.md)
 - [A deletion was confirmed without a relay whose removal had been reversed](lost-readmission-of-a-leaving-relay.md)
+- [An old copy lost a metric, and no relayed report counted](metric-lost-by-an-old-copy.md)
 - [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
 - [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
 - [A recovery during an upgrade used the rules of the earlier release](recovery-during-an-upgrade.md)
 - [A deletion was confirmed without a relay that a recovery had lost](relay-unknown-after-a-recovery.md)
+- [A restart right after `node accept-disk` undoes it](restart-after-accept-disk.md)
 - [A restore of all nodes loses reports without a mark](restore-of-all-nodes.md)
 - [A retired metric was active again after a recovery](retirement-lost-in-a-recovery.md)
 - [A lost majority returned and acknowledged reports](returning-majority.md)

@@ -11,4 +11,5 @@ The new disks took that for the cluster's first time, and the 57 years since the
 
 **Test.** `epoch_closes_after_a_first_start_under_a_leader_of_0_3` in `crates/asterism/tests/cluster/upgrade.rs`.
 
-**Cost.** None. In such a cluster, closes still wait until an upgraded node leads the metadata group.
+**Cost.** None. In such a cluster, closes still wait until an upgraded node leads the metadata group: `known_issue_first_start_under_a_leader_of_0_3_confirms_no_time`.
+A new disk could trust its own clock instead, but so would a replacement that replays that time from the log, which could close an epoch early.

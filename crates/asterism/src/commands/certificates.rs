@@ -60,7 +60,8 @@ impl AuthorityArguments {
 }
 
 fn renew_certificates(directory: &Path, validity: Duration) -> Result<()> {
-    let mut rows = Vec::new();
+    // A refusal must precede the first write.
+    let mut renewals = Vec::new();
     for party in Party::ALL {
         for path in party.list_identity_paths(directory)? {
             let names = CertificateSummary::load(&path)?.names;
@@ -74,19 +75,22 @@ fn renew_certificates(directory: &Path, validity: Duration) -> Result<()> {
                 authority_path.display(),
                 party.name()
             );
-            authority.issue_identity(&path, &names, validity)?;
-            let own_unix_s = CertificateSummary::load(&path)?.expiry_unix_s;
-            let (expiry_unix_s, suffix) = match authority_summary.expiry_unix_s {
-                authority_unix_s if authority_unix_s < own_unix_s => {
-                    (authority_unix_s, ", with its CA")
-                }
-                _ => (own_unix_s, ""),
-            };
-            rows.push([
-                path.display().to_string(),
-                format_time(u64::try_from(expiry_unix_s)? * 1000) + suffix,
-            ]);
+            renewals.push((path, names, authority, authority_summary.expiry_unix_s));
         }
+    }
+    let mut rows = Vec::new();
+    for (path, names, authority, authority_unix_s) in renewals {
+        authority.issue_identity(&path, &names, validity)?;
+        let own_unix_s = CertificateSummary::load(&path)?.expiry_unix_s;
+        let suffix = if authority_unix_s < own_unix_s {
+            ", with its CA"
+        } else {
+            ""
+        };
+        rows.push([
+            path.display().to_string(),
+            format_time(u64::try_from(own_unix_s.min(authority_unix_s))? * 1000) + suffix,
+        ]);
     }
     ensure!(
         !rows.is_empty(),

@@ -146,7 +146,8 @@ async fn expire_results(client: &OperatorClient, request: ExpireRequest) -> Resu
         "every node refused the expiry:{refusals}"
     );
     bail!(
-        "an archive may lack the results; to delete them anyway, add --allow-unarchived:{refusals}"
+        "an archive may lack the results. If `asterism status` lists archive_pending, repeat the command \
+         once that has cleared; to delete them anyway, add --allow-unarchived:{refusals}"
     )
 }
 

@@ -96,3 +96,14 @@ async fn renewal_considers_the_expiry_of_the_authority() {
     let output = directory.run_command("certificates renew").await;
     assert!(output.contains("with its CA"), "{output}");
 }
+
+#[tokio::test]
+async fn renewal_changes_nothing_if_the_authority_of_a_later_party_has_expired() {
+    let directory = TestDirectory::new();
+    directory.initialize_cluster("--tls").await;
+    let identity = directory.read_file("node-1/identity.pem");
+    let expired_authority = create_expired_identity(&directory, "relay-authority.pem");
+    directory.write_file("relay-authority.pem", &expired_authority);
+    (directory.assert_failure("certificates renew", "--party relay")).await;
+    assert_eq!(directory.read_file("node-1/identity.pem"), identity);
+}
