@@ -20,4 +20,6 @@ Damage after a file's verification is a second fault during the replacement, whi
 **During an upgrade.** A leader of 0.3.0 drops the scrubs from the status, and so does a node of 0.3.0 that forwards it. The check then verified no node, and its approval did not say so.
 Now an upgraded member of the metadata group computes the status itself under such a leader, and the command asks a node whose status shows scrubs.
 A node of 0.3.0 has no request for a scrub, and a refusal would stop the rolling upgrade. So if the stop depends on one, the command approves only a restart.
-The tests are `stop_check_verifies_an_upgraded_node_under_a_leader_of_0_3` and `known_issue_stop_check_cannot_verify_a_node_of_0_3`.
+An independent, model-run test of the nodes then got "safe to stop" from two verified nodes of five: the wait counted a node of 0.3.0 as verified, and the message an unfinished scrub.
+Now the wait ends only when the verified nodes suffice or every scrub is complete, so a stalled scrub can fail a check during an upgrade.
+The tests are `stop_check_verifies_an_upgraded_node_under_a_leader_of_0_3`, `stop_check_awaits_a_scrub_that_only_a_node_of_0_3_could_replace` and `known_issue_stop_check_cannot_verify_a_node_of_0_3`.

@@ -24,6 +24,9 @@ pub enum StopRisk {
     /// No other healthy node has a result file of this epoch.
     #[error("it has the last available copy of a result file of epoch {0}")]
     LastResultCopy(Epoch),
+    /// Peers verify a certificate in each handshake, so the node may not connect after its restart.
+    #[error("a node's certificate has expired; run `asterism certificates renew` first")]
+    CertificateExpired,
     /// Explains the other risks, for which this node counts as stopped.
     #[error("the stop of node {0} was approved within the last minute, or is being checked")]
     OtherStop(NodeId),
@@ -33,7 +36,11 @@ impl ClusterStatus {
     /// Lists what stopping `node` would endanger. The stop is safe if this list and
     /// [`Self::list_unscrubbed_nodes`] are empty.
     pub fn list_stop_risks(&self, node: NodeId) -> Vec<StopRisk> {
-        self.list_risks(node, &self.list_ready_nodes_except(node))
+        let mut risks = self.list_risks(node, &self.list_ready_nodes_except(node));
+        let mut causes = self.health.causes.iter();
+        let has_expired = causes.any(|cause| cause.has_code(CauseCode::CertificateExpired));
+        risks.extend(has_expired.then_some(StopRisk::CertificateExpired));
+        risks
     }
 
     /// Lists the nodes that must get a [`crate::NodeCommand::Scrub`] before `node` stops, because
@@ -44,20 +51,21 @@ impl ClusterStatus {
         nodes
     }
 
-    /// Lists the targets that have yet to complete `scrub_id`, unless `node` can stop without them.
+    /// Lists the targets that have yet to complete `scrub_id`, unless those that have completed it
+    /// suffice for the stop of `node`.
     pub fn list_unscrubbed_nodes(&self, node: NodeId, scrub_id: u64) -> BTreeSet<NodeId> {
-        let ready_nodes = self.list_ready_nodes_except(node).into_iter();
-        let (unscrubbed_nodes, remaining_nodes) = ready_nodes.partition(|&other| {
+        let targets = self.list_scrub_targets(node).into_iter();
+        let (unscrubbed_nodes, verified_nodes) = targets.partition(|&other| {
             (self.find_scrub(other)).is_some_and(|scrub| !scrub.completed_ids.contains(&scrub_id))
         });
-        match self.list_risks(node, &remaining_nodes).is_empty() {
+        match self.list_risks(node, &verified_nodes).is_empty() {
             true => BTreeSet::new(),
             false => unscrubbed_nodes,
         }
     }
 
     /// Lists the nodes that take no scrub because of an earlier release, unless `node` can stop
-    /// without them.
+    /// without them. Requires that [`Self::list_unscrubbed_nodes`] is empty.
     pub fn list_unverifiable_nodes(&self, node: NodeId) -> BTreeSet<NodeId> {
         let targets = self.list_scrub_targets(node);
         match self.list_risks(node, &targets).is_empty() {

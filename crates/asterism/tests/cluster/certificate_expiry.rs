@@ -73,8 +73,13 @@ async fn verdict_names_a_node_with_an_expired_certificate() {
         .directory
         .write_file("node-2/identity.pem", &identity);
     cluster.wait_for_cause("certificate_expired", true).await;
+    // Node 2 cannot connect to any node after its restart, and node 1 not to node 2.
+    for line in ["node check-stop 1 --wait 3s", "node check-stop 2 --wait 3s"] {
+        (cluster.directory.assert_failure(line, "certificates renew")).await;
+    }
     cluster.directory.run_command("certificates renew").await;
     cluster.wait_for_cause("certificate_expired", false).await;
+    cluster.wait_for_success("node check-stop 2").await;
 }
 
 #[tokio::test]

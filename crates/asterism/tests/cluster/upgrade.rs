@@ -285,20 +285,30 @@ async fn upgrade_metadata_follower() -> (TestCluster, usize) {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn stop_check_verifies_an_upgraded_node_under_a_leader_of_0_3() {
-    let (cluster, id) = upgrade_metadata_follower().await;
-    let output = (cluster.directory)
-        .run_command("node check-stop 1 --wait 30s")
-        .await;
+    const MAX_ATTEMPT_COUNT: usize = 10;
+    let (mut cluster, id) = upgrade_metadata_follower().await;
     let released_id = if id == 2 { 3 } else { 2 };
-    let expected = format!("prevents verifying the files of node {released_id}.");
-    assert!(output.contains(&expected), "{output}");
-    let url = &cluster.load_file().operator_urls[id - 1];
-    let status = cluster.read_operator(url, "/v1/status").await.unwrap();
-    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
-    assert!(
-        status["nodes"][id - 1]["scrub"]["completed_ids"][0].is_u64(),
-        "the upgraded node {id} has completed no scrub: {status}"
-    );
+    let url = cluster.load_file().operator_urls[id - 1].clone();
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let output = (cluster.directory)
+            .run_command("node check-stop 1 --wait 30s")
+            .await;
+        let expected = format!("prevents verifying the files of node {released_id}.");
+        assert!(output.contains(&expected), "{output}");
+        let status = cluster.read_operator(&url, "/v1/status").await.unwrap();
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        assert!(
+            status["nodes"][id - 1]["scrub"]["completed_ids"][0].is_u64(),
+            "the upgraded node {id} has completed no scrub: {status}"
+        );
+        if status["metadata"]["leader"] == 1 || status["metadata"]["leader"] == released_id {
+            return;
+        }
+        // The upgraded node may have won an election. Its restart causes another one.
+        cluster.terminate_process(&format!("node-{id}")).await;
+        cluster.start_missing_processes().await;
+    }
+    panic!("none of {MAX_ATTEMPT_COUNT} checks ran under a metadata leader of 0.3.0");
 }
 
 #[tokio::test]
@@ -313,6 +323,32 @@ async fn known_issue_stop_check_cannot_verify_a_node_of_0_3() {
         output.contains("safe to stop"),
         "the check succeeds beside an unverified node: {output}"
     );
+}
+
+/// Release 0.1 records no origin, so its directory cannot be told from an old copy.
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+#[should_panic(expected = "the upgraded majority waits for node 3")]
+async fn known_issue_upgrade_from_0_1_waits_for_a_node_that_is_down() {
+    let upgrade = Upgrade::initialize("5c48e36", "").await;
+    let mut cluster = upgrade.cluster;
+    cluster.start_missing_processes().await;
+    // A node that has no shard replica may not have saved its state yet.
+    (cluster.wait_for_field("/v1/status", "/epochs/0/tolerated_failure_count", 1)).await;
+    for name in TestCluster::NODE_NAMES {
+        cluster.terminate_process(name).await;
+    }
+    cluster.directory.binary = upgrade.new_binary;
+    cluster.start_process("node-1");
+    cluster.start_process("node-2");
+    let mut is_waiting = false;
+    let is_decided = async || {
+        let log = cluster.directory.read_file("node-1/serve.log");
+        is_waiting = log.contains("whether this disk is an old copy; waiting for them");
+        is_waiting || (cluster.get_field("/v1/status", "/metadata/leader").await).is_u64()
+    };
+    wait_until_equal("presence of a leader or of a wait", is_decided, true).await;
+    assert!(!is_waiting, "the upgraded majority waits for node 3");
 }
 
 #[tokio::test]

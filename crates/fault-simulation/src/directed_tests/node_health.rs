@@ -6,7 +6,8 @@ use std::rc::Rc;
 
 use asterism_cluster::JobQueue;
 use asterism_cluster_api::{
-    AdminCommand, NodeCommand, NodeFault, NodeHealth, NodeId, ReadError, StopRisk, Unavailable,
+    AdminCommand, ClusterStatus, NodeCommand, NodeFault, NodeHealth, NodeId, ReadError, StopRisk,
+    Unavailable,
 };
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardQuery};
@@ -150,6 +151,30 @@ fn erase_beside_damaged_file(name: &str, age_ms: u64) -> Simulation {
     simulation.inject_empty_disk(erased, 100);
     simulation.inject_crash(damaged, 100);
     simulation
+}
+
+#[test]
+fn stop_check_awaits_a_scrub_that_only_a_node_of_0_3_could_replace() {
+    const SCRUB_ID: u64 = 7;
+    let mut scenario = create_scenario(600, 1);
+    (scenario.storage_node_count, scenario.replication_factor) = (5, Some(5));
+    let mut simulation = start_cluster(0, scenario);
+    simulation.run_for(3000);
+    let mut status = simulation.fetch_status().unwrap();
+    status.nodes.retain(|node| node.member.id <= NodeId(5));
+    let complete_scrub = |status: &mut ClusterStatus, index: usize| {
+        let scrub = status.nodes[index].scrub.as_mut().unwrap();
+        scrub.completed_ids.push(SCRUB_ID);
+    };
+    // A node of 0.3.0 reports no scrub.
+    status.nodes[4].scrub = None;
+    complete_scrub(&mut status, 1);
+    complete_scrub(&mut status, 2);
+    let unscrubbed_nodes = status.list_unscrubbed_nodes(NodeId(1), SCRUB_ID);
+    assert_eq!(unscrubbed_nodes, [NodeId(4)].into());
+    complete_scrub(&mut status, 3);
+    assert!(status.list_unscrubbed_nodes(NodeId(1), SCRUB_ID).is_empty());
+    assert!(status.list_unverifiable_nodes(NodeId(1)).is_empty());
 }
 
 #[test]
