@@ -15,6 +15,9 @@ Rebuilding the replicas was rejected, because damaged markers on a majority woul
 **Tests.** `log_that_has_lost_its_marker_and_its_last_writes_waits_for_its_witnesses`, and `lost_marker_of_a_complete_log_marks_no_epoch_when_a_late_witness_returns` for a log that lacks nothing.
 The checker's `test_restore_waits_for_its_witness` has the case `lose_sync_markers`.
 
+**Regression.** An independent, model-run test of the nodes killed one between the first record of a new log and the creation of its marker. The next start exempted the log, but saved its position,
+so a second start before the next write waited 8 minutes without any disk fault. A start now creates the marker of such a log before it saves the position (`log_that_never_had_a_marker_is_no_risk_at_any_start`).
+
 **Cost.** A damaged marker can delay service for up to 8 minutes while a witness is down. No format changes.
 
 **Limit.** A marker that is rolled back with its log leaves no trace. If the rollback is shorter than a second and all witnesses crash, they have not saved the lost positions, so nothing detects the fork, and no mark follows.

@@ -249,13 +249,21 @@ impl StoredNode {
         }
         self.recovered_logs
             .retain(|&(group, id), _| state.has_replica(group, id));
-        // Without its marker, a log may lack the records since the last save of the node state. One
-        // that has no saved position or no record may never have had a marker.
-        let has_lost_marker = self.recovered_logs.keys().any(|(group, _)| {
-            let log = self.logs.get(&group.log_id());
-            log.is_some_and(SharedLog::was_marker_invalid)
-                && state.get_own_position(group.log_id()) > 0
-        });
+        let mut has_lost_marker = false;
+        for (&log_id, log) in &mut self.logs {
+            let mut replicas = self.recovered_logs.keys();
+            if !log.was_marker_invalid() || replicas.all(|(group, _)| group.log_id() != log_id) {
+                continue;
+            }
+            // Without its marker, a log may lack the records since the last save of the node state.
+            // One that has no saved position may never have had a marker, and needs one before its
+            // position is saved. Otherwise the next start waits for the witnesses.
+            if state.get_own_position(log_id) > 0 {
+                has_lost_marker = true;
+            } else if let Err(error) = log.create_marker(disk) {
+                tracing::warn!(%error, "cannot create the sync marker of a new log");
+            }
+        }
         if has_lost_marker {
             tracing::warn!(
                 "a log has no valid sync marker; the replicas catch up before they vote"
@@ -385,8 +393,9 @@ mod tests {
         stored
     }
 
-    #[test]
-    fn damage_of_a_record_that_a_start_has_recovered_without_a_marker_is_detected() {
+    /// Returns the disk of a node that has crashed after the fsync of its first two records, before
+    /// the creation of the marker, and the position of the second record.
+    fn create_disk_without_marker() -> (MemoryDisk, u64) {
         let (disk, group) = (MemoryDisk::new(0), RaftGroupId::Metadata);
         let (id, initial_voters) = (ReplicaId::new_initial(NODE_ID), Vec::new());
         let mut state = NodeState::new(NODE_ID, DiskId::INITIAL);
@@ -394,7 +403,6 @@ mod tests {
         update_origin(&disk, &mut state.rollback.origin, &[]);
         state.write_file(&disk).unwrap();
 
-        // The node crashes after the fsync of two records, before it creates the marker.
         let directory = layout::get_log_directory(LogId::Metadata, DiskId::INITIAL);
         let mut log = SharedLog::new(directory.clone(), u64::MAX);
         let mut entries = RaftLog::new(group, id);
@@ -408,12 +416,29 @@ mod tests {
         }
         log.poll_write(0).unwrap().execute(&disk).unwrap();
         disk.remove_file(&directory.join(SYNC_MARKER_FILE)).unwrap();
+        (disk, entries.get_entry(2).unwrap().position())
+    }
+
+    #[test]
+    fn log_that_never_had_a_marker_is_no_risk_at_any_start() {
+        let (disk, _) = create_disk_without_marker();
+        for _ in 0..2 {
+            assert_eq!(start_node(&disk).state.rollback.risk, RollbackRisk::None);
+        }
+    }
+
+    #[test]
+    fn damage_of_a_record_that_a_start_has_recovered_without_a_marker_is_detected() {
+        let (disk, offset) = create_disk_without_marker();
+        let (group, id) = (RaftGroupId::Metadata, ReplicaId::new_initial(NODE_ID));
         let state = start_node(&disk).state;
         assert!(state.has_replica(group, id));
         assert_eq!(state.rollback.risk, RollbackRisk::None);
 
+        // The saved position must suffice, because the creation of the marker can fail.
+        let directory = layout::get_log_directory(LogId::Metadata, DiskId::INITIAL);
+        _ = disk.remove_file(&directory.join(SYNC_MARKER_FILE));
         let segment_path = &disk.list_files(&directory).unwrap()[0];
-        let offset = entries.get_entry(2).unwrap().position();
         disk.flip_bit(segment_path, 8 * offset).unwrap();
         assert!(!start_node(&disk).state.has_replica(group, id));
     }

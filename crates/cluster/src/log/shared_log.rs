@@ -102,6 +102,12 @@ impl SharedLog {
         self.was_marker_invalid
     }
 
+    /// Writes the marker of a log that was just recovered. This blocks.
+    pub fn create_marker(&mut self, disk: &dyn Disk) -> Result<()> {
+        let writer = self.writer.as_mut().expect("no write has started");
+        writer.save_marker(disk, self.durable_position)
+    }
+
     /// The start of the segment that receives new records.
     pub fn current_segment_position(&self) -> u64 {
         self.segments
