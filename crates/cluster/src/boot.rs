@@ -268,7 +268,7 @@ impl StoredNode {
             tracing::warn!(
                 "a log has no valid sync marker; the replicas catch up before they vote"
             );
-            state.rollback.risk = state.rollback.risk.max(RollbackRisk::Remounted);
+            state.rollback.risk = state.rollback.risk.max(RollbackRisk::LostMarker);
         }
         // The replicas may acknowledge recovered records that no sync marker covers.
         let positions = self.logs.iter().map(|(&id, log)| (id, log.end_position()));

@@ -56,6 +56,7 @@ pub(crate) struct Evidence {
 pub(crate) struct UnwitnessedStart {
     pub disk_id: DiskId,
     pub start_ms: u64,
+    /// See [`RollbackRisk::to_reported_risk`].
     pub risk: RollbackRisk,
     /// The logs and the closed epochs that the node found on its disk.
     pub boot_positions: LogPositions,
@@ -77,13 +78,32 @@ impl UnwitnessedStart {
 }
 
 /// Why a data directory may be older than the node's promises, by ascending evidence.
+/// The discriminants define the order, and the order of declaration defines the encoding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum RollbackRisk {
     /// Only the process has restarted.
     #[default]
-    None,
-    /// The machine has booted, the volume was mounted again, or a log has lost its sync marker.
-    Remounted,
+    None = 0,
+    /// The machine has booted, or the volume was mounted again.
+    Remounted = 1,
     /// The files were copied, which a move to another volume also does.
-    Copied,
+    Copied = 3,
+    /// A log has lost its sync marker. Only the node state holds this value.
+    LostMarker = 2,
+}
+
+impl RollbackRisk {
+    /// Returns whether the wait for the witnesses ends without the operator.
+    pub fn has_timeout(self) -> bool {
+        matches!(self, Self::Remounted | Self::LostMarker)
+    }
+
+    /// Returns the value for the witnesses, which every release can decode. No crash explains a
+    /// lost marker, so they check the disk as strictly as a copy.
+    pub fn to_reported_risk(self) -> Self {
+        match self {
+            Self::LostMarker => Self::Copied,
+            risk => risk,
+        }
+    }
 }

@@ -54,7 +54,7 @@ impl RollbackDetector {
             starts.push(UnwitnessedStart {
                 disk_id: state.disk_id,
                 start_ms,
-                risk: state.rollback.risk,
+                risk: state.rollback.risk.to_reported_risk(),
                 boot_positions: self.boot_positions.clone(),
                 boot_tombstone: self.boot_tombstone.clone(),
                 witnesses: BTreeSet::new(),

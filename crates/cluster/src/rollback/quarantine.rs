@@ -214,7 +214,7 @@ impl RollbackDetector {
         quarantine.awaited_nodes = awaited_nodes;
         let risk = scope.state.current.rollback.risk;
         if quarantine.majority_duration_ms >= WITNESS_TIMEOUT_MS
-            && risk == RollbackRisk::Remounted
+            && risk.has_timeout()
             && !quarantine.has_timed_out
         {
             quarantine.has_timed_out = true;
@@ -379,7 +379,7 @@ impl RollbackDetector {
     /// A copy is so likely to be old that no third node can speak for its witnesses.
     fn is_witness_excluded(&self, scope: &RollbackScope, node: NodeId) -> bool {
         let mut evidence = self.quarantine.evidence.values();
-        scope.state.current.rollback.risk == RollbackRisk::Remounted
+        scope.state.current.rollback.risk.has_timeout()
             && evidence.any(|evidence| evidence.excluded_witnesses.contains(&node))
     }
 

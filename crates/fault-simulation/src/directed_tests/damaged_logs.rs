@@ -134,16 +134,30 @@ fn read_file(disk: &MemoryDisk, path: &Path) -> Vec<u8> {
     content
 }
 
+/// The entries that a log loses.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum LostEntries {
+    /// Several of each shard, so the witnesses have stored a commit index that covers some.
+    Several,
+    /// At most one of each shard. No later record has stored its commit index.
+    Last,
+}
+
 /// Node 1 loses the records since its last save of `node-state`, without a new mount, while its
 /// witnesses are down. `damage_marker` gets the marker's path and its content at that save. Returns
 /// whether epoch 0 counts every acknowledged report, and whether it is marked.
 fn lose_last_writes(
+    lost_entries: LostEntries,
     witness_delay_ms: u64,
     damage_marker: impl FnOnce(&MemoryDisk, &Path, &[u8]),
 ) -> (bool, bool) {
     let mut simulation = start_without_readers(create_single_segment_scenario());
     simulation.run_for(3000);
-    simulation.inject_crash(LAGGING_NODE, 3600);
+    let idle_ms = match lost_entries {
+        LostEntries::Several => 0,
+        LostEntries::Last => 2200,
+    };
+    simulation.inject_crash(LAGGING_NODE, 3600 + idle_ms);
     simulation.run_for(2000);
     let disk = simulation.hosts[&DAMAGED_NODE].disk.clone();
     let state_path = Path::new("node-state");
@@ -151,10 +165,32 @@ fn lose_last_writes(
     while read_file(&disk, state_path) == old_state {
         simulation.run_for(1);
     }
+    if lost_entries == LostEntries::Last {
+        // Without clients, the shards stop appending entries.
+        simulation.faults.has_stopped = true;
+        simulation.run_for(idle_ms);
+        simulation.faults.has_stopped = false;
+    }
     let [segment_path, marker_path] = find_log_files(&disk, "epochs/0");
     let old_marker = read_file(&disk, &marker_path);
-    (0..7).for_each(|_| simulation.send_new_reports());
-    simulation.run_for(500);
+    match lost_entries {
+        LostEntries::Several => {
+            (0..7).for_each(|_| simulation.send_new_reports());
+            simulation.run_for(500);
+        }
+        LostEntries::Last => {
+            let report_index = simulation.model.reports.len();
+            simulation.send_new_reports();
+            simulation.faults.has_stopped = true;
+            while simulation.model.reports[report_index]
+                .acknowledged_ms
+                .is_none()
+            {
+                simulation.run_for(1);
+            }
+            simulation.faults.has_stopped = false;
+        }
+    }
 
     for id in WITNESSES {
         simulation.inject_crash(id, witness_delay_ms);
@@ -183,7 +219,9 @@ fn log_that_has_lost_its_marker_and_its_last_writes_waits_for_its_witnesses() {
     [remove_marker, flip_marker_bit]
         .into_par_iter()
         .for_each(|damage_marker| {
-            let outcome = lose_last_writes(20_000, |disk, path, _| damage_marker(disk, path));
+            let outcome = lose_last_writes(LostEntries::Several, 20_000, |disk, path, _| {
+                damage_marker(disk, path)
+            });
             assert_eq!(outcome, (true, false));
         });
 }
@@ -197,16 +235,44 @@ fn restore_marker(disk: &MemoryDisk, path: &Path, old_marker: &[u8]) {
 #[test]
 fn loss_of_the_last_writes_marks_a_closed_epoch_when_a_late_witness_returns() {
     [false, true].into_par_iter().for_each(|is_snapshot| {
-        let outcome = lose_last_writes(9 * 60_000, |disk, path, old_marker| {
-            if is_snapshot {
-                restore_marker(disk, path, old_marker);
-                disk.remount();
-            } else {
-                remove_marker(disk, path);
-            }
-        });
+        let outcome = lose_last_writes(
+            LostEntries::Several,
+            9 * 60_000,
+            |disk, path, old_marker| {
+                if is_snapshot {
+                    restore_marker(disk, path, old_marker);
+                    disk.remount();
+                } else {
+                    remove_marker(disk, path);
+                }
+            },
+        );
         assert_eq!(outcome, (false, true), "is_snapshot={is_snapshot}");
     });
+}
+
+#[test]
+fn loss_of_the_last_entry_and_the_marker_marks_the_epoch_when_a_late_witness_returns() {
+    let outcome = lose_last_writes(LostEntries::Last, 9 * 60_000, |disk, path, _| {
+        remove_marker(disk, path);
+    });
+    assert_eq!(outcome, (false, true));
+}
+
+/// The disk equals one that has lost power before an entry arrived, which must cause no mark.
+#[test]
+#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
+fn known_issue_block_snapshot_without_the_last_entry_is_not_marked() {
+    let restore_snapshot = |disk: &MemoryDisk, path: &Path, old_marker: &[u8]| {
+        restore_marker(disk, path, old_marker);
+        disk.remount();
+    };
+    let (is_complete, is_marked) =
+        lose_last_writes(LostEntries::Last, 9 * 60_000, restore_snapshot);
+    assert!(
+        is_complete || is_marked,
+        "P1: acknowledged reports are lost without a mark"
+    );
 }
 
 /// A disk that has lost nothing takes the same path, and must cause no mark.
@@ -232,7 +298,7 @@ fn lost_marker_of_a_complete_log_marks_no_epoch_when_a_late_witness_returns() {
 #[test]
 #[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
 fn known_issue_rollback_of_the_last_second_is_not_marked() {
-    let (is_complete, is_marked) = lose_last_writes(20_000, restore_marker);
+    let (is_complete, is_marked) = lose_last_writes(LostEntries::Several, 20_000, restore_marker);
     assert!(
         is_complete || is_marked,
         "P1: acknowledged reports are lost without a mark"
