@@ -235,6 +235,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Bursts after a relay's restart or takeover](relay-bursts-after-a-takeover.md)
 - [A relay's lost copies were not restored over a slow link](relay-copies-over-a-slow-link.md)
 - [Damage that a start found counted as a lost disk](relay-damage-at-a-start.md)
+- [A relay in a restart loop delivered late](relay-in-a-restart-loop.md)
 - [A read error at a relay's start made an intact file damaged](relay-read-error-at-a-start.md)
 - [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
 - [Receipts outlived the deletion of their epoch](relay-receipts-after-deletion.md)
@@ -352,6 +353,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
 - [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
 - [A recovery during an upgrade used the rules of the earlier release](recovery-during-an-upgrade.md)
+- [Another metric took the place of a lost one, and its reports were discarded without a mark](registration-while-a-metric-is-lost.md)
 - [A deletion was confirmed without a relay that a recovery had lost](relay-unknown-after-a-recovery.md)
 - [A restart right after `node accept-disk` undoes it](restart-after-accept-disk.md)
 - [A restore of all nodes loses reports without a mark](restore-of-all-nodes.md)

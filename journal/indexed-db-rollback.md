@@ -32,3 +32,6 @@ The cost: a page whose site data is cleared during a call reports `state_lost`, 
 **A regression of that,** found by an independent, model-run test of the clients: after site data was cleared, a tab whose Cache API hung compared its old marker with the database that another tab had created.
 It took that for a rollback and erased the other tab's measurements, in 6 of 6 rounds. If a read cannot confirm that the cache exists, the marker now only exposes a database without a state.
 The test is "a tab whose Cache API hangs keeps the state of a new client". The cost: a rollback under an open page goes unnoticed while `caches.has` takes over 10 s.
+
+An independent, model-run test measured the cost of keeping the latest marker, with three Chromium tabs on a loaded machine. Clearing site data during a recording gave `state_lost` in 39 of 190 rounds, against 20 of 226 without it.
+The rule was kept: `state_lost` only defers the profile's reports to the next epoch, whereas a hang beside `deleteDatabase` gave it a second secret in 4 of 4 rounds, and so counted it twice.

@@ -17,9 +17,11 @@
 **Fix.** A new owner spreads a small file over the rest of its window instead of catching up. It extends that rest to an eighth of `max_delay`, but never beyond the file's delay counted by the time for which it has held the file.
 That age is monotonic, so a backlog gets no extension. For the choice of its owner an extended file stays overdue, or the holder would yield it again to a preferred peer that cannot deliver it.
 
-**Tests.** `takeover_with_a_clock_ahead_spreads_a_file_and_keeps_the_deadline` and `restart_with_a_clock_ahead_spreads_a_file`.
+**Test.** `takeover_with_a_clock_ahead_spreads_a_file_and_keeps_the_deadline`.
 
-**Cost.** After a downtime, or with a copy that has arrived late, a small file can leave a minute later. With a clock ahead it is spread over that minute, not over 8.
+**Tried and failed.** Extending a reloaded file too [made reports late](relay-in-a-restart-loop.md), so `known_issue_restart_with_a_clock_ahead_sends_a_file_at_once` remains.
+
+**Cost.** With a copy that has arrived late, a small file can leave a minute later. With a clock ahead it is spread over that minute, not over 8.
 A segment of 4 MiB or more still catches up at once, and so does a file of an epoch whose delivery deadline is within that minute or has passed, by the relay's clock.
 
 ## A file that waits for sources

@@ -68,7 +68,7 @@ define_codes! {
         "Have the relay operator start the relay, which then deletes. Otherwise have its disk \
          erased, and remove it by force.";
     MetricsLost = "metrics_lost", Critical Condition,
-        "Register them again with `asterism metrics apply`. If an old copy of a disk has lost them, \
+        "Register them again with `asterism metrics apply`, before any other. If an old copy of a disk has lost them, \
          the reports of all metrics wait at the mixing relays until then.";
     DiskFull = "disk_full", Critical Condition,
         "Grow the volumes, add nodes, or run `asterism epoch expire`. A volume without free inodes \

@@ -18,6 +18,14 @@ impl Metadata {
         for metric in metrics {
             let (metric_id, old_count) = (metric.id(), self.metrics.len());
             self.add_metric(metric)?;
+            // Only the number of lost metrics is known. Another in their place releases the relays' batches too.
+            let is_replacement =
+                old_count < self.metrics.len().min(self.expected_metric_count as usize);
+            if is_replacement && self.supports_v4() && !self.relays.is_empty() {
+                self.mark_open_epochs(
+                    "Relays may have confirmed reports of a metric that the cluster had lost",
+                );
+            }
             if self.metrics.len() > old_count && first_epoch > Epoch(0) && self.supports_v3() {
                 self.get_metric_record_mut(metric_id).first_epoch = first_epoch;
             }

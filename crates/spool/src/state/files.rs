@@ -128,8 +128,11 @@ impl File {
     /// shortened. So it extends that rest to a merge period, as far as the file's measured age allows.
     /// A backlog has no such rest, and keeps its order.
     pub fn spread_overdue_envelopes(&mut self, settings: &SpoolSettings, now_ms: i64) {
-        let max_offset_ms =
-            now_ms.saturating_sub(self.window.received_ms) - self.measure_age_ms(now_ms);
+        // The age of a reloaded file lacks the downtime, so each restart would extend it again.
+        let max_offset_ms = match self.previous_age_ms {
+            0 => now_ms.saturating_sub(self.window.received_ms) - self.measure_age_ms(now_ms),
+            _ => 0,
+        };
         let offset_ms = (now_ms + settings.get_merge_period_ms())
             .saturating_sub(self.window.end_ms)
             .min(max_offset_ms);

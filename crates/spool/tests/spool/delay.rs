@@ -390,8 +390,36 @@ fn takeover_with_a_clock_ahead_spreads_a_file_and_keeps_the_deadline() {
     }
 }
 
+/// Restarts the writer after each `uptime_ms`, with downtimes below the takeover delay.
+fn assert_restart_loop_keeps_the_deadline(uptime_ms: u64) {
+    let mut world = World::start();
+    world.send_uploads(0, 0..30);
+    let deadline_ms = world.now_ms + DELAY_MS + 2 * TAKEOVER_MS;
+    while world.now_ms < deadline_ms {
+        world.run_for(uptime_ms);
+        world.kill_relay(0);
+        world.run_for(TAKEOVER_MS / 2);
+        world.restart_relay(0);
+    }
+    world.count_duplicates();
+}
+
 #[test]
-fn restart_with_a_clock_ahead_spreads_a_file() {
+fn restart_loop_does_not_extend_the_delay() {
+    assert_restart_loop_keeps_the_deadline(2500);
+}
+
+/// See `journal/relay-in-a-restart-loop.md`.
+#[test]
+#[should_panic(expected = "upload 0 is incomplete")]
+fn known_issue_relay_that_dies_right_after_each_start_keeps_its_files() {
+    assert_restart_loop_keeps_the_deadline(1500);
+}
+
+/// See `journal/relay-bursts-after-a-takeover.md`.
+#[test]
+#[should_panic(expected = "a quarter of the envelopes arrive within 100 ms")]
+fn known_issue_restart_with_a_clock_ahead_sends_a_file_at_once() {
     // The file is a journal or a segment, and may wait for sources.
     for (restart_ms, min_source_count) in [(0, 1), (6000, 1), (0, 100), (6000, 100)] {
         let settings = SpoolSettings {

@@ -321,12 +321,8 @@ impl Metadata {
     pub(super) fn skip_versions(&mut self, lost_version: u64) {
         const REASON: &str = "A relay has seen commits that the cluster has lost";
         self.version = self.version.max(lost_version + 1);
-        let current_epoch = self.find_current_epoch();
-        let epochs = self.iterate_open_keys().map(|(epoch, _)| epoch);
-        let open_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| epoch <= current_epoch));
-        for &epoch in &open_epochs {
-            self.record_relay_loss(epoch, REASON);
-        }
+        let (current_epoch, open_epochs) =
+            (self.find_current_epoch(), self.mark_open_epochs(REASON));
         let first_epoch = open_epochs.first().unwrap_or(&current_epoch);
         let later_epochs = (first_epoch.0..current_epoch.0).rev().map(Epoch);
         let skipped_epochs = Vec::from_iter(
@@ -336,6 +332,17 @@ impl Metadata {
         if !skipped_epochs.is_empty() {
             self.record_incident(create_loss_cause(skipped_epochs, REASON));
         }
+    }
+
+    /// Marks and returns the open epochs that have started.
+    pub(super) fn mark_open_epochs(&mut self, reason: &str) -> BTreeSet<Epoch> {
+        let current_epoch = self.find_current_epoch();
+        let epochs = self.iterate_open_keys().map(|(epoch, _)| epoch);
+        let open_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| epoch <= current_epoch));
+        for &epoch in &open_epochs {
+            self.record_relay_loss(epoch, reason);
+        }
+        open_epochs
     }
 
     /// A recovery may have lost a removal or its reversal, so each relay's next report decides its role.

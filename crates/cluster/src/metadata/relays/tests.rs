@@ -484,6 +484,30 @@ fn lost_metric_shows_a_rollback_whose_version_the_cluster_has_passed() {
     }
 }
 
+/// Returns the description of an unmarked epoch after a registration.
+fn register_beside_lost_metrics(lost_count: u32, name: &str) -> String {
+    let mut fixture = Fixture::new("abc");
+    fixture.apply_change(Change::SetExpectedMetricCount(lost_count));
+    let attributes = vec![asterism_protocol::Attribute::new("value", 16)];
+    let metric = asterism_protocol::Metric::new(name, 50, attributes).unwrap();
+    fixture.apply_change(Change::Admin(AdminCommand::ApplyMetrics(vec![metric])));
+    fixture.describe_epoch().to_string()
+}
+
+#[test]
+fn registration_while_a_metric_is_lost_marks_the_open_epoch() {
+    assert_eq!(register_beside_lost_metrics(0, "other"), "open");
+    assert_eq!(register_beside_lost_metrics(1, "other"), "open, incomplete");
+}
+
+/// See `journal/registration-while-a-metric-is-lost.md`.
+#[test]
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_registration_of_the_lost_metric_marks_a_later_epoch() {
+    let description = register_beside_lost_metrics(1, "lost");
+    assert_eq!(description, "open", "a complete epoch is marked");
+}
+
 #[test]
 fn second_process_with_the_same_name_does_not_displace_a_member() {
     let mut fixture = Fixture::new("abc");

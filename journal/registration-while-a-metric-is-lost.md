@@ -1,0 +1,13 @@
+# Another metric took the place of a lost one, and its reports were discarded without a mark
+
+**Found by** an independent, model-run test of restored disks.
+
+**Symptom.** An epoch started while `metrics_lost` was listed, and the operator then registered an unrelated metric. The 240 confirmed reports of the lost one did not count, and the epoch was complete.
+
+**Cause.** The cluster knows only [the number of lost metrics](metric-lost-by-an-old-copy.md), so any registration releases the relays' batches. Only the epochs up to the discovery were marked.
+
+**Fix.** In a cluster with relays, a registration while metrics are missing marks the open epochs that have started. The rule applies from cluster version 4.
+
+**Test.** `registration_while_a_metric_is_lost_marks_the_open_epoch` in `crates/cluster/src/metadata/relays/tests.rs`.
+
+**Cost.** The cluster cannot tell the right metric from another. If the operator registers it only after a rollover, the new epoch is marked although it is complete.
