@@ -289,6 +289,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A connection reset restarted the wait after a boot](interrupted-witness-wait.md)
 - [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
 - [A full storage node without replicas kept a closed epoch's key](key-on-a-full-node-without-replicas.md)
+- [The loss of a shard's last entry and the sync marker stayed unmarked](last-entry-lost-with-the-marker.md)
 - [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
 - [A log that had lost its marker and its last second voted at once](lost-sync-marker.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
