@@ -328,6 +328,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`node check-stop` approved stops that lost a majority](stop-check.md)
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
 - [A slow log write suspended replicas that the majority needed](timeout-of-a-slow-log-write.md)
+- [A node without free descriptors refuses valid tokens](tokens-without-descriptors.md)
 - [A transient read error hid a result file until the next start](transient-result-errors.md)
 - [An old copy did not mark an epoch that it lacked](unmarked-epoch-that-a-copy-lacks.md)
 - [Unread responses blocked a collector, and escaped the memory limits](unread-responses.md)
@@ -399,6 +400,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The sealed remainder was too low while a parent lagged](remainder-of-a-lagging-parent.md)
 - [`query --json` succeeded for a reordered page](reordered-page-as-json.md)
 - [The search missed equivalent spellings](search-folding.md)
+- [An epoch that an old copy closes again blocks the archive](second-close-blocks-the-archive.md)
 - [An exported breakdown did not say that it was a lower bound](summed-exports.md)
 - [Reads of a metric's totals stopped the counting](totals-without-a-scan.md)
 - [A trend mixed the states of an epoch, and refused a published prefix](trend-across-responses.md)

@@ -20,5 +20,5 @@
 
 Sending sealed reports before the preparation was rejected. A hanging collector or relay would then block the preparation although the replicas are healthy, and every session with a refused upload would have two.
 
-**Tests.** `known_issue_hanging_replica_delays_a_sealed_report` in `hanging_replicas.rs` and `delivery.test.ts` is expected to fail.
+**Tests.** `known_issue_hanging_replica_delays_a_sealed_report` in `hanging_replicas.rs` and `delivery.test.ts` is expected to fail, and so is `known_issue_hanging_replicas_delay_an_upload_to_a_relay`, with mixing relays.
 `sealed_report_does_not_abort_a_slow_replica_request` and `hanging-replicas.test.ts` fail with the second attempt.

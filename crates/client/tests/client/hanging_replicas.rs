@@ -70,16 +70,24 @@ impl Profile {
     }
 }
 
+async fn assert_delivery_with_hanging_replicas(has_relays: bool) {
+    let profile = Profile::create(has_relays, Mode::AllValues).await;
+    profile.run_session(60 * SECOND, 10 * SECOND).await;
+    let epochs = profile.relays.mock.list_epochs();
+    assert!(!epochs.is_empty(), "the sealed report waited");
+    assert_eq!(epochs, [100]);
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the sealed report waited")]
 async fn known_issue_hanging_replica_delays_a_sealed_report() {
-    let mut epochs = Vec::new();
-    for has_relays in [false, true] {
-        let profile = Profile::create(has_relays, Mode::AllValues).await;
-        profile.run_session(60 * SECOND, 10 * SECOND).await;
-        epochs.extend(profile.relays.mock.list_epochs());
-    }
-    assert_eq!(epochs, [100, 100], "the sealed report waited");
+    assert_delivery_with_hanging_replicas(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sealed report waited")]
+async fn known_issue_hanging_replicas_delay_an_upload_to_a_relay() {
+    assert_delivery_with_hanging_replicas(true).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -519,3 +519,44 @@ async fn node_without_a_leader_denies_no_metric() {
         assert_eq!(response.status(), expected_status);
     }
 }
+
+/// Returns whether a valid token gets 401 within 60 s in which the process has no free descriptor.
+async fn is_token_refused_without_descriptors() -> bool {
+    let fixture = Fixture::start().await;
+    // The later requests reuse this connection.
+    fixture.get_text("/v1/epochs").await;
+    let mut files = Vec::new();
+    for _ in 0..600 {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        // A concurrent reload may have released a descriptor since the previous iteration.
+        files.extend(std::iter::from_fn(|| std::fs::File::open("/dev/null").ok()));
+        let response = fixture.send_get("/v1/epochs").await;
+        if response.status() == 401 {
+            return true;
+        }
+        response.bytes().await.unwrap();
+    }
+    false
+}
+
+#[tokio::test]
+#[should_panic(expected = "a valid token got 401")]
+async fn known_issue_node_without_descriptors_refuses_a_valid_token() {
+    const CHILD_VARIABLE: &str = "ASTERISM_TEST_HAS_LOW_OPEN_FILE_LIMIT";
+    const REFUSED_EXIT_CODE: i32 = 41;
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        let is_refused = is_token_refused_without_descriptors().await;
+        std::process::exit(if is_refused { REFUSED_EXIT_CODE } else { 0 });
+    }
+    // The open-file limit applies to a whole process, so this test runs itself as a child.
+    let output = std::process::Command::new("sh")
+        .args(["-c", r#"ulimit -n 256 && exec "$@""#, "sh"])
+        .arg(std::env::current_exe().unwrap())
+        .arg("known_issue_node_without_descriptors_refuses_a_valid_token")
+        .env(CHILD_VARIABLE, "1")
+        .output()
+        .unwrap();
+    let exit_code = output.status.code();
+    assert_ne!(exit_code, Some(REFUSED_EXIT_CODE), "a valid token got 401");
+    assert!(output.status.success(), "{output:?}");
+}

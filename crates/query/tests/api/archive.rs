@@ -300,6 +300,37 @@ async fn archive_of_another_cluster_with_equal_totals_permits_no_expiry() {
     );
 }
 
+/// Archives epoch 5, and closes it again as an old copy does: incomplete, with the same rows and
+/// totals, and with another digest of one result file.
+async fn start_with_second_close() -> Fixture {
+    let fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&fixture, 5).await;
+    wait_until(async || (fixture.get_text("/metrics").await).contains("pending_epochs 0")).await;
+    fixture.cluster.update_view(|view| {
+        let record = view.epochs.get_mut(&Epoch(5)).unwrap();
+        (record.is_incomplete, record.result_digests[0]) = (true, Some([0; 32]));
+    });
+    fixture
+}
+
+#[tokio::test]
+#[should_panic(expected = "5/manifest.json describes other results")]
+async fn known_issue_second_close_with_equal_totals_blocks_the_expiry() {
+    let fixture = start_with_second_close().await;
+    let response = expire_results(&fixture, 5).await;
+    let status = response.status();
+    assert_eq!(status, 204, "{:?}", response.text().await);
+}
+
+#[tokio::test]
+async fn second_close_is_archived_after_the_first_is_moved_away() {
+    let fixture = start_with_second_close().await;
+    let directory = fixture.directory.path().join("archive/5");
+    fs::rename(&directory, directory.with_file_name("moved")).unwrap();
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    assert_eq!(read_manifest(&directory)["is_incomplete"], true);
+}
+
 #[tokio::test]
 async fn shared_archive_keeps_the_incomplete_epochs_of_all_clusters() {
     for (shard_counts, restored_shard_count) in [
