@@ -7,6 +7,7 @@
 **Cause.** The cluster knows only [the number of lost metrics](metric-lost-by-an-old-copy.md), so any registration releases the relays' batches. Only the epochs up to the discovery were marked.
 
 **Fix.** In a cluster with relays, a registration while metrics are missing marks the open epochs that have started. The rule applies from cluster version 4.
+Another such test found that it also marked after `recover`, when the relays list no lost metric. It now needs an incident of a rollback or of lost envelopes, which the discovery of a lost metric records.
 
 **Test.** `registration_while_a_metric_is_lost_marks_the_open_epoch` in `crates/cluster/src/metadata/relays/tests.rs`.
 

@@ -21,7 +21,11 @@ impl Metadata {
             // Only the number of lost metrics is known. Another in their place releases the relays' batches too.
             let is_replacement =
                 old_count < self.metrics.len().min(self.expected_metric_count as usize);
-            if is_replacement && self.supports_v4() && !self.relays.is_empty() {
+            // After a recovery, which starts a new generation, the relays list no lost metric.
+            let is_rolled_back = [CauseCode::OldDiskVoted, CauseCode::RelayEnvelopesLost]
+                .into_iter()
+                .any(|code| self.has_incident_code(code));
+            if is_replacement && is_rolled_back && self.supports_v4() && !self.relays.is_empty() {
                 self.mark_open_epochs(
                     "Relays may have confirmed reports of a metric that the cluster had lost",
                 );

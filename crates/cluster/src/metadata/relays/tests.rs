@@ -485,8 +485,12 @@ fn lost_metric_shows_a_rollback_whose_version_the_cluster_has_passed() {
 }
 
 /// Returns the description of an unmarked epoch after a registration.
-fn register_beside_lost_metrics(lost_count: u32, name: &str) -> String {
+fn register_beside_lost_metrics(lost_count: u32, is_rolled_back: bool, name: &str) -> String {
     let mut fixture = Fixture::new("abc");
+    if is_rolled_back {
+        let cause = asterism_cluster_api::Cause::new(CauseCode::RelayEnvelopesLost, "");
+        fixture.apply_change(Change::RecordIncident(cause));
+    }
     fixture.apply_change(Change::SetExpectedMetricCount(lost_count));
     let attributes = vec![asterism_protocol::Attribute::new("value", 16)];
     let metric = asterism_protocol::Metric::new(name, 50, attributes).unwrap();
@@ -496,15 +500,19 @@ fn register_beside_lost_metrics(lost_count: u32, name: &str) -> String {
 
 #[test]
 fn registration_while_a_metric_is_lost_marks_the_open_epoch() {
-    assert_eq!(register_beside_lost_metrics(0, "other"), "open");
-    assert_eq!(register_beside_lost_metrics(1, "other"), "open, incomplete");
+    assert_eq!(register_beside_lost_metrics(0, true, "other"), "open");
+    assert_eq!(register_beside_lost_metrics(1, false, "other"), "open");
+    assert_eq!(
+        register_beside_lost_metrics(1, true, "other"),
+        "open, incomplete"
+    );
 }
 
 /// See `journal/registration-while-a-metric-is-lost.md`.
 #[test]
 #[should_panic(expected = "a complete epoch is marked")]
 fn known_issue_registration_of_the_lost_metric_marks_a_later_epoch() {
-    let description = register_beside_lost_metrics(1, "lost");
+    let description = register_beside_lost_metrics(1, true, "lost");
     assert_eq!(description, "open", "a complete epoch is marked");
 }
 
