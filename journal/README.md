@@ -132,7 +132,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 ## Fixed bugs
 
 One entry per bug: how it was found, its cause, the fix, the test and the cost. A few record why a bug is still open.
-[The speed after these fixes](cost-of-the-fixes.md) is that of release 0.3.0.
+[The speed after these fixes](cost-of-the-fixes.md) is 9% below that of release 0.3.0.
 
 ### Clients and `submit`
 

@@ -16,7 +16,10 @@ The three nodes used 963 to 990 MiB of disk instead of 860 to 888. [The drain's 
 Commit `4f91e37`, which has [two fsyncs per log write](damaged-sync-marker.md), gave 12,915, 12,641 and 14,136 against 13,682, 12,320 and 11,601, again with median p99s within 1 ms.
 Relays send those confirmations, so they do not show the second fsync. With an injected 150 ms per fsync, the median acknowledgement by the nodes rose from 0.3 to 0.5 s, in one run each.
 
-The costs are in availability. Each of these now waits where it used to guess:
+Commit `77e2525` gave 11,835, 12,258 and 11,710 reports per CPU-second against 12,777, 13,031 and 13,692. That is 9% less, and the ranges do not overlap. The median p99s are within 1 ms, and the nodes used 12% more disk.
+The [notice to a third relay](third-relay-as-witness.md) adds a request to each commit, but no run has isolated its share.
+
+The other costs are in availability. Each of these now waits where it used to guess:
 
 | What waits | For |
 |---|---|

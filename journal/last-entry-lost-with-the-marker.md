@@ -12,7 +12,7 @@ Only for a copy did the witness also count entries that may be uncommitted. The 
 
 **Test.** `loss_of_the_last_entry_and_the_marker_marks_the_epoch_when_a_late_witness_returns`.
 
-**Cost.** A complete epoch is marked if a marker is lost, the witness stays down for over 8 minutes, and its log ends with reports that were never acknowledged. No wire format changes.
+**Cost.** A complete epoch is marked if a marker is lost, the witness stays down for over 8 minutes, and its log ends with reports that were never acknowledged: `known_issue_lost_marker_beside_unacknowledged_entries_marks_the_epoch`. No wire format changes.
 
 **Limit.** A block snapshot looks like a power loss, after which a leader's log often ends with unacknowledged reports. The stricter comparison would then mark complete epochs without any disk fault, so it does not apply.
 `known_issue_block_snapshot_without_the_last_entry_is_not_marked` shows the loss that remains.

@@ -10,7 +10,7 @@
 
 **Test.** `restart_loop_does_not_extend_the_delay` in `crates/spool/tests/spool/delay.rs`.
 
-**Cost.** A restart with a clock ahead sends the files at once, as in 0.3.0.
+**Cost.** A restart with a clock ahead sends the files at once, as in 0.3.0. So can a loop with short uptimes, at the end of the window, because each start spreads the file again.
 
 **What remains.** With uptimes of 1.5 s, that test's relay delivers nothing, and its peers do not take over, also without the spreading:
-`known_issue_relay_that_dies_right_after_each_start_keeps_its_files`. This was seen only in virtual time, and no fix was tried.
+`known_issue_relay_that_dies_right_after_each_start_keeps_its_files`. On real processes with scaled times, reports missed the 10 minutes in 2 of 4 runs, and in 1 of 2 with 0.3.0. No fix was tried.

@@ -294,6 +294,31 @@ fn lost_marker_of_a_complete_log_marks_no_epoch_when_a_late_witness_returns() {
     simulation.finish_run();
 }
 
+/// See `journal/last-entry-lost-with-the-marker.md`.
+#[test]
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_lost_marker_beside_unacknowledged_entries_marks_the_epoch() {
+    let mut simulation = start_without_readers(create_single_segment_scenario());
+    simulation.run_for(3000);
+    simulation.inject_crash(LAGGING_NODE, 3600);
+    simulation.run_for(3000);
+    simulation.inject_crash(DAMAGED_NODE, 600);
+    let disk = &simulation.hosts[&DAMAGED_NODE].disk;
+    let [_, marker_path] = find_log_files(disk, "epochs/0");
+    remove_marker(disk, &marker_path);
+    // The witnesses append these reports without a majority.
+    (0..7).for_each(|_| simulation.send_new_reports());
+    simulation.run_for(500);
+    for id in WITNESSES {
+        simulation.inject_crash(id, 9 * 60_000);
+    }
+    simulation.run_for(9 * 60_000 + 10_000);
+    assert!(
+        !simulation.is_incomplete(Epoch(0)),
+        "a complete epoch is marked"
+    );
+}
+
 /// The disk equals one whose process has crashed half a second earlier, which must serve.
 #[test]
 #[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
