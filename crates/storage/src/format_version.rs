@@ -43,8 +43,10 @@ impl FormatVersion {
     pub const V3: Self = Self(3);
     /// Release 0.3.1.
     pub const V4: Self = Self(4);
+    /// Release 0.4.
+    pub const V5: Self = Self(5);
     /// The latest version that this build supports.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     /// Returns whether this build can decode the version.
     pub fn is_supported(self) -> bool {
@@ -117,3 +119,4 @@ macro_rules! define_field_codec {
 define_field_codec!(since_v2, V2);
 define_field_codec!(since_v3, V3);
 define_field_codec!(since_v4, V4);
+define_field_codec!(since_v5, V5);

@@ -216,6 +216,7 @@ pub(super) fn create_epoch(
         has_retry_queue: metadata.supports_v3(),
         has_v4_rules: metadata.supports_v4(),
         lost_close: None,
+        has_v5_rules: metadata.is_upgraded(),
     }
 }
 

@@ -154,6 +154,9 @@ pub(crate) struct EpochRecord {
     /// Set if a recovery ran after the grace period, so that it may have lost the epoch's close.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub lost_close: Option<lost_history::LostClose>,
+    /// Whether the shards apply the rules of version 5. It is fixed at the creation.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub has_v5_rules: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -363,6 +366,7 @@ impl Metadata {
             shard_count: record.shards.len() as u16,
             hash_key: record.hash_key,
             version: match (record.has_retry_queue, record.has_metric_counters) {
+                _ if record.has_v5_rules => FormatVersion::V5,
                 _ if record.has_v4_rules => FormatVersion::V4,
                 (true, _) => FormatVersion::V3,
                 (false, true) => FormatVersion::V2,

@@ -25,7 +25,7 @@ pub(super) fn plan_upgrade(metadata: &Metadata, observations: &Observations) -> 
 impl Metadata {
     /// Returns whether every member supports the changes, entries and fields of this build.
     pub fn is_upgraded(&self) -> bool {
-        self.supports_v4()
+        self.cluster_version >= FormatVersion::CURRENT
     }
 
     /// Returns whether every member runs release 0.2 or later.
@@ -87,9 +87,9 @@ mod tests {
             };
             run_controller(metadata.clone(), &observations).is_upgraded()
         };
-        assert!(!is_upgraded(&[4, 4]));
-        assert!(!is_upgraded(&[4, 4, 3]));
-        assert!(is_upgraded(&[4, 4, 4]));
+        assert!(!is_upgraded(&[5, 5]));
+        assert!(!is_upgraded(&[5, 5, 4]));
+        assert!(is_upgraded(&[5, 5, 5]));
     }
 
     #[test]

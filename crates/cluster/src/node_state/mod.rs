@@ -19,7 +19,9 @@ use crate::metadata::{ResultId, Tombstone};
 use crate::stored::{read_value, write_value};
 
 /// Also the version of the directory layout.
-const STATE_VERSION: u32 = 5;
+const STATE_VERSION: u32 = 6;
+/// The file version of release 0.3.1, which added `computed_results`.
+const V4_STATE_VERSION: u32 = 5;
 /// Each earlier file version, and the version whose fields it has.
 const EARLIER_STATE_VERSIONS: [(u32, FormatVersion); 3] = [
     (4, FormatVersion::V4),
@@ -174,7 +176,12 @@ impl NodeState {
             computed_results,
             ..state
         };
-        let mut result = read_value(disk, path, STATE_VERSION).map(|value| value.map(merge_fields));
+        let read_merged =
+            |file_version| Ok(read_value(disk, path, file_version)?.map(merge_fields));
+        let mut result = read_merged(STATE_VERSION);
+        if let Err(StorageError::UnsupportedVersion { .. }) = result {
+            result = FormatVersion::V4.run_codec(|| read_merged(V4_STATE_VERSION));
+        }
         for (file_version, field_version) in EARLIER_STATE_VERSIONS {
             if let Err(StorageError::UnsupportedVersion { .. }) = result {
                 result = field_version.run_codec(|| read_value(disk, path, file_version));

@@ -1,0 +1,66 @@
+//! The operations that the log needs of its store. Each is durable and visible once it has succeeded.
+
+use bytes::Bytes;
+
+/// One operation. Keys are relative to the log's root, with `/` as the separator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreRequest {
+    /// Writes an object unless its key exists. Answers `Done` or `AlreadyExists`.
+    Create {
+        /// The key of the object.
+        key: String,
+        /// Its content.
+        content: Bytes,
+    },
+    /// Reads a whole object. Answers `Object`.
+    Read {
+        /// The key of the object.
+        key: String,
+    },
+    /// Lists the objects below a prefix at every depth, by ascending key. Answers `Entries`.
+    List {
+        /// A directory, without a trailing separator.
+        prefix: String,
+        /// Only greater keys are listed.
+        start_after: Option<String>,
+        /// The limit of the page. A shorter page is the last one.
+        max_count: usize,
+    },
+    /// Deletes objects, which need not exist. Answers `Done`.
+    Delete {
+        /// The keys of the objects.
+        keys: Vec<String>,
+    },
+    /// Deletes an object with a secret, after overwriting it if the store can. Answers `Done`.
+    Erase {
+        /// The key of the object.
+        key: String,
+    },
+}
+
+/// The answer to a [`StoreRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreResponse {
+    /// The object was created, deleted or erased.
+    Done,
+    /// The key existed, and its object is unchanged.
+    AlreadyExists,
+    /// The content, or `None` if the key does not exist.
+    Object(Option<Bytes>),
+    /// One page of a listing.
+    Entries(Vec<ObjectEntry>),
+}
+
+/// An object in a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectEntry {
+    /// The key of the object.
+    pub key: String,
+    /// The size of its content.
+    pub size_bytes: u64,
+}
+
+/// A request has failed or timed out. A write may still take effect later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the store of the report log failed: {0}")]
+pub struct StoreError(pub String);
