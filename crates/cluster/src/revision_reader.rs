@@ -14,7 +14,6 @@ use crate::message::{Request, Response};
 use crate::metadata_sync::MetadataSync;
 use crate::time::Interval;
 use crate::tuning::TICK_INTERVAL_MS;
-use crate::version::Versioned;
 
 type ViewReply = Reply<Option<Arc<ClusterView>>>;
 
@@ -56,12 +55,9 @@ impl RevisionReader {
         }
         self.active_replies = std::mem::take(&mut self.queued_replies);
         self.active_view_replies = std::mem::take(&mut self.queued_view_replies);
-        let request = match sync.metadata().map(|metadata| metadata.cluster_version) {
+        let request = match sync.metadata() {
             Some(_) if std::mem::take(&mut self.is_view_outdated) => Request::ReadMetadata,
-            Some(version) if Request::ReadRevision.is_supported_by(version) => {
-                Request::ReadRevision
-            }
-            Some(_) => Request::ReadMetadata,
+            Some(_) => Request::ReadRevision,
             None => {
                 for reply in self.take_view_replies() {
                     reply(None);

@@ -21,8 +21,6 @@ pub(crate) struct RandomnessObserver {
     documents: Vec<KeysDocument>,
     replica_count: usize,
     received_ms: u64,
-    /// Takes the role of the committed key during a rolling upgrade, when none can be committed.
-    pinned_key: Option<(Epoch, PublicKeyBytes)>,
 }
 
 impl RandomnessObserver {
@@ -45,20 +43,13 @@ impl RandomnessObserver {
         if key != old_key {
             peers.request_pings();
         }
-        let is_upgrading = sync
-            .metadata()
-            .is_some_and(|metadata| !metadata.supports_v2());
-        if is_upgrading && key.is_some() {
-            self.pinned_key = key;
-        }
         self.list_public_keys(sync) != old_keys
     }
 
     pub fn create_report(&self, context: &Context, sync: &MetadataSync) -> RandomnessReport {
         let epoch = sync.current_epoch();
-        let pinned_key = self.get_pinned_key(epoch);
         RandomnessReport {
-            key: pinned_key.or_else(|| Some((epoch, self.select_key(epoch, epoch)?))),
+            key: self.select_key(epoch, epoch).map(|key| (epoch, key)),
             unix_ms: self.read_unix_ms(context.now_ms()),
             ..self.create_seed_report()
         }
@@ -86,10 +77,7 @@ impl RandomnessObserver {
     pub fn list_public_keys(&self, sync: &MetadataSync) -> BTreeMap<Epoch, PublicKeyBytes> {
         let metadata = sync.metadata().into_iter();
         let epochs = metadata.flat_map(|metadata| metadata.iterate_live_epochs());
-        let keys = epochs.filter_map(|(epoch, record)| match record.public_key {
-            Some(key) => Some((epoch, key)),
-            None => self.get_pinned_key(epoch),
-        });
+        let keys = epochs.filter_map(|(epoch, record)| Some((epoch, record.public_key?)));
         let current = sync.current_epoch();
         // Relays prefetch and later pin an announced key, so one that lacks a reseed is omitted.
         let is_outdated = sync.metadata().is_some_and(|metadata| {
@@ -163,10 +151,6 @@ impl RandomnessObserver {
             return None;
         };
         Some(Cause::new(code, message).with_epochs([epoch]))
-    }
-
-    fn get_pinned_key(&self, epoch: Epoch) -> Option<(Epoch, PublicKeyBytes)> {
-        self.pinned_key.filter(|pinned| pinned.0 == epoch)
     }
 
     fn get_seed_generation(&self) -> Option<u32> {

@@ -162,8 +162,7 @@ fn find_missing_collector(metadata: &Metadata, observations: &Observations) -> O
                 !report.health.is_starting
                     && (report.health.has_collector
                         || !has_separate_collectors
-                        || !metadata.members[node].member.is_storage
-                        || !metadata.supports_v2())
+                        || !metadata.members[node].member.is_storage)
             })
         })
     };

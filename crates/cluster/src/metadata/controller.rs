@@ -212,9 +212,9 @@ pub(super) fn create_epoch(
         public_key: None,
         old_relay_count: 0,
         drain: None,
-        has_metric_counters: metadata.supports_v2(),
-        has_retry_queue: metadata.supports_v3(),
-        has_v4_rules: metadata.supports_v4(),
+        has_metric_counters: true,
+        has_retry_queue: true,
+        has_v4_rules: true,
         lost_close: None,
         has_v5_rules: metadata.is_upgraded(),
     }

@@ -112,9 +112,6 @@ impl Metadata {
 
 /// Commits the incidents that nodes report, and marks the epochs that have lost reports in them.
 pub(super) fn plan_incidents(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
-    if !metadata.supports_v2() {
-        return Vec::new();
-    }
     let lossy_epochs =
         iterate_lossy_epochs(iterate_reported_causes(observations)).filter(|epoch| {
             (metadata.epochs.get(epoch)).is_some_and(|record| !record.has_lost_reports)
@@ -136,7 +133,7 @@ pub(super) fn plan_skipped_epochs(
 ) -> Vec<Change> {
     // A disk that is accepted at the first start names epochs from before the cluster existed.
     let first_epoch = (metadata.expired_through).or(metadata.epochs.keys().next().copied());
-    let Some(first_epoch) = first_epoch.filter(|_| metadata.supports_v4()) else {
+    let Some(first_epoch) = first_epoch else {
         return Vec::new();
     };
     let committed_causes = metadata.incidents.iter().map(|incident| &incident.cause);
@@ -172,7 +169,7 @@ pub(super) fn plan_unerased_removal(
 ) -> Option<Change> {
     let record = metadata.members.get(&node)?;
     let has_stored_data = record.member.is_storage && record.disk_id.is_some();
-    if !metadata.supports_v2() || !has_stored_data || observations.get_report(node).is_some() {
+    if !has_stored_data || observations.get_report(node).is_some() {
         return None;
     }
     // The placements no longer name the node, so any epoch that is not closed may be on its disk.

@@ -142,10 +142,8 @@ impl Metadata {
 
 #[cfg(test)]
 mod tests {
-    use asterism_protocol::{Attribute, Buckets, Scale};
-    use asterism_storage::FormatVersion;
+    use asterism_protocol::Attribute;
 
-    use super::super::RecoveryChanges;
     use super::super::tests::create_metadata;
     use super::*;
 
@@ -158,31 +156,5 @@ mod tests {
             metadata.register_metrics(vec![metric.clone()]).unwrap();
             assert_eq!(metadata.metric_records[&metric.id()].first_epoch, Epoch(4));
         }
-    }
-
-    #[test]
-    fn numeric_metric_is_never_stored_in_version_2() {
-        let mut attribute = Attribute::new("tabs", 30);
-        attribute.buckets = Some(Buckets {
-            scale: Scale::Linear,
-            min: 0,
-            max: 9,
-            step: 1,
-        });
-        let new_metrics = vec![Metric::new("tabs", 50, vec![attribute]).unwrap()];
-        let mut metadata = create_metadata(3, None).unwrap();
-        metadata.cluster_version = FormatVersion::V2;
-        let registration = Change::Admin(AdminCommand::ApplyMetrics(new_metrics.clone()));
-        assert_eq!(metadata.select_entry_version(&[registration]), None);
-
-        let recovery = vec![Change::Recover(RecoveryChanges {
-            new_metrics,
-            ..Default::default()
-        })];
-        assert_eq!(
-            metadata.select_entry_version(&recovery),
-            Some(FormatVersion::V3)
-        );
-        assert!(metadata.apply_changes(recovery).unwrap().supports_v3());
     }
 }

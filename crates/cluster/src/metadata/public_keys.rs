@@ -33,9 +33,6 @@ impl RandomnessReport {
 }
 
 pub(super) fn plan_public_keys(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
-    if !metadata.supports_v2() {
-        return Vec::new();
-    }
     let nodes = observations.nodes.values();
     let reports: Vec<_> = nodes
         .filter_map(|node| Some(node.report?.randomness))

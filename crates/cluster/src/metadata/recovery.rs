@@ -16,7 +16,6 @@ use super::placement::Planner;
 use super::{Change, Metadata, Observations, ResultId};
 use crate::ids::RaftGroupId;
 use crate::recovery::{Generation, NodeSurvey};
-use crate::version::Versioned;
 
 /// Any node plans these, possibly from an earlier version, so each applies to any state.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,8 +36,14 @@ pub(crate) struct RecoveryChanges {
 
 impl Metadata {
     pub(super) fn apply_recovery(&mut self, changes: RecoveryChanges) -> Result<(), String> {
-        // Every member that is not lost has answered a request of this version.
-        self.cluster_version = self.cluster_version.max(changes.get_required_version());
+        // An entry of an earlier release raised the version to the one that its metrics needed.
+        let has_buckets = changes.new_metrics.iter().any(Metric::has_buckets);
+        let min_version = if has_buckets {
+            FormatVersion::V3
+        } else {
+            FormatVersion::V2
+        };
+        self.cluster_version = self.cluster_version.max(min_version);
         self.remove_lost_nodes(&changes.lost_nodes)?;
         (changes.new_metrics.into_iter()).try_for_each(|metric| self.add_metric(metric))?;
         if let Some(epoch) = changes.lossy_epoch {

@@ -6,10 +6,14 @@ use asterism_storage::FormatVersion;
 
 use super::{Change, Metadata, Observations};
 use crate::stored::{decode_replicated, encode_replicated};
-use crate::version::Versioned;
+use crate::version::{OLDEST_PEER_VERSION, Versioned};
 
 /// Returns the change that completes a rolling upgrade. A member that is down may have any build.
 pub(super) fn plan_upgrade(metadata: &Metadata, observations: &Observations) -> Option<Change> {
+    // A leader's majority has this version, because nodes ignore the frames of earlier ones.
+    if metadata.cluster_version < OLDEST_PEER_VERSION {
+        return Some(Change::SetClusterVersion(OLDEST_PEER_VERSION));
+    }
     let is_ready =
         metadata
             .members
@@ -28,17 +32,12 @@ impl Metadata {
         self.cluster_version >= FormatVersion::CURRENT
     }
 
-    /// Returns whether every member runs release 0.2 or later.
-    pub fn supports_v2(&self) -> bool {
-        self.cluster_version >= FormatVersion::V2
-    }
-
-    /// Returns whether every member runs release 0.3 or later.
+    /// Returns false while the entries that release 0.2 or earlier has stored are applied.
     pub fn supports_v3(&self) -> bool {
         self.cluster_version >= FormatVersion::V3
     }
 
-    /// Returns whether every member runs release 0.3.1 or later.
+    /// Returns false while the entries that release 0.3.0 or earlier has stored are applied.
     pub fn supports_v4(&self) -> bool {
         self.cluster_version >= FormatVersion::V4
     }
@@ -47,10 +46,6 @@ impl Metadata {
     pub fn select_entry_version(&self, changes: &[Change]) -> Option<FormatVersion> {
         if let [Change::SetClusterVersion(version)] = changes {
             return Some(*version);
-        }
-        // A recovery removes the members that did not answer in this version, and raises it.
-        if let [Change::Recover(recovery)] = changes {
-            return Some(self.cluster_version.max(recovery.get_required_version()));
         }
         let version = self.cluster_version;
         let is_supported = |change: &Change| change.is_supported_by(version);
@@ -68,12 +63,10 @@ impl Metadata {
 
 #[cfg(test)]
 mod tests {
-    use asterism_cluster_api::{AdminCommand, NodeId};
-    use asterism_protocol::{Attribute, Metric};
+    use asterism_cluster_api::NodeId;
 
     use super::super::tests::{create_metadata, run_controller};
     use super::*;
-    use crate::stored::decode_value;
 
     #[test]
     fn cluster_version_rises_only_when_every_member_shows_the_new_version() {
@@ -93,27 +86,15 @@ mod tests {
     }
 
     #[test]
-    fn metric_that_version_1_refuses_waits_for_the_upgrade() {
+    fn state_of_an_earlier_release_takes_no_change_before_the_oldest_peer_version() {
         let mut metadata = create_metadata(3, None).unwrap();
-        let select_version = |metadata: &Metadata, name| {
-            let metric = Metric::new(name, 50, vec![Attribute::new("a", 1)]).unwrap();
-            let command = AdminCommand::ApplyMetrics(vec![metric]);
-            metadata.select_entry_version(&[Change::Admin(command)])
-        };
-        metadata.cluster_version = FormatVersion::V2;
-        assert_eq!(select_version(&metadata, "Tabs"), Some(FormatVersion::V2));
-        metadata.cluster_version = FormatVersion::V1;
-        assert_eq!(select_version(&metadata, "Tabs"), None);
-        assert_eq!(select_version(&metadata, "tabs"), Some(FormatVersion::V1));
-    }
-
-    #[test]
-    fn decoder_of_version_1_refuses_an_entry_of_version_2() {
-        let changes = vec![Change::RemoveMember(NodeId(1))];
-        let decode_in_v1 = |version| {
-            decode_value::<Vec<Change>>(Path::new(""), &encode_replicated(version, &changes))
-        };
-        assert_eq!(decode_in_v1(FormatVersion::V1).unwrap().len(), 1);
-        assert!(decode_in_v1(FormatVersion::V2).is_err());
+        metadata.cluster_version = FormatVersion::V3;
+        let changes = [Change::RemoveMember(NodeId(1))];
+        assert_eq!(metadata.select_entry_version(&changes), None);
+        let metadata = run_controller(metadata, &Observations::default());
+        assert_eq!(
+            metadata.select_entry_version(&changes),
+            Some(OLDEST_PEER_VERSION)
+        );
     }
 }

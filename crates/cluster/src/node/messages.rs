@@ -30,15 +30,12 @@ impl Node {
         };
         for message in &frame.messages {
             if let Message::Ping(ping) = message {
-                borrow_rollback_scope!(self).record_lost_node_epochs(sender, &frame, ping);
-                self.peers.record_lost_leaderships(sender, ping);
+                borrow_rollback_scope!(self).record_lost_node_epochs(sender, ping);
             }
         }
         // A lost node of an earlier release could not store the metadata, and pings suffice to fence it.
         if frame.version < self.state.current.cluster_version {
             frame.messages.retain(Message::is_ping);
-            // `record_lost_node_epochs` compares with the positions from before the recovery.
-            frame.log_positions.clear();
         }
         frame.remove_forbidden(self.sync.is_removed(sender), is_forwarded);
         for message in frame.messages.extract_if(.., |message| message.is_ping()) {

@@ -207,7 +207,7 @@ impl Node {
                     self.recovery
                         .start_run(context, borrow_recovery_inputs!(self), scope, reply)
                 }
-                None => requests::start_command(context, &self.sync, command, reply),
+                None => requests::start_command(context, command, reply),
             },
             Event::FetchRevision(reply) => self.revisions.queue_reply(reply),
             Event::FetchView(reply) => self.revisions.queue_view_reply(reply),

@@ -13,6 +13,7 @@ use crate::ids::{DiskId, RaftGroupId, ReplicaId};
 use crate::message::{Message, Ping, ReplicaProgress, RollbackCheck};
 use crate::metadata::{Metadata, Placement};
 use crate::time::Interval;
+use crate::version::OLDEST_PEER_VERSION;
 
 /// Each node sends about this many pings a second, within the bounds on the interval.
 const PING_RATE_PER_S: u64 = 100;
@@ -61,8 +62,6 @@ struct Peer {
     version: Option<FormatVersion>,
     /// True if a recovery had removed the peer at its last frame.
     is_lost: bool,
-    /// The `led_groups` of the last ping, if the peer is lost and runs an earlier release.
-    lost_leaderships: Vec<(RaftGroupId, u64)>,
     /// The link probes since the last reply in time, or since the peer was down.
     unanswered_probe_count: u32,
     /// This peer's part of [`PeerTable::link_penalty`].
@@ -73,7 +72,7 @@ impl PeerTable {
     pub fn new(node_id: NodeId, cluster_version: FormatVersion) -> Self {
         Self {
             node_id,
-            cluster_version,
+            cluster_version: cluster_version.max(OLDEST_PEER_VERSION),
             nodes: BTreeMap::new(),
             addresses: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -352,8 +351,7 @@ impl PeerTable {
                     .iterate_nodes()
                     .filter_map(|other| self.get_ping(other, now_ms)))
                 .any(|(ping, _)| !ping.unreachable_peers.contains(&node));
-            let can_reply = self.get_ping(node, now_ms).is_some()
-                && self.get_version(node) >= FormatVersion::V4;
+            let can_reply = self.get_ping(node, now_ms).is_some();
             let Some(peer) = self.nodes.get_mut(&node) else {
                 continue;
             };
@@ -425,9 +423,7 @@ impl PeerTable {
     /// Returns the penalty of `node`, if it is lower than this node's and their link is fast.
     pub fn get_successor_penalty(&self, node: NodeId, now_ms: u64) -> Option<u16> {
         let (ping, _) = self.get_ping(node, now_ms)?;
-        // An earlier release measures no link.
-        (self.get_version(node) >= FormatVersion::V4
-            && self.nodes[&node].link_penalty == 0
+        (self.nodes[&node].link_penalty == 0
             && ping.link_penalty < self.link_penalty
             && !ping.is_disk_low)
             .then_some(ping.link_penalty)
@@ -458,16 +454,15 @@ impl PeerTable {
 
 /// The protocol version of each peer.
 ///
-/// Until the cluster is upgraded, a node sends version 1 to a peer that has not shown a later one,
-/// followed by its own version. Afterwards it neither sends nor accepts version 1, except
-/// with a node that a recovery has removed, which must learn of the new generation.
+/// A node sends the cluster version to a peer that has not shown a later one, followed by its own
+/// version. It accepts no earlier one, except from a node that a recovery has removed, which must
+/// learn of the new generation.
 impl PeerTable {
     pub fn set_cluster_version(&mut self, version: FormatVersion) {
-        self.cluster_version = version;
+        self.cluster_version = version.max(OLDEST_PEER_VERSION);
     }
 
-    /// Returns the version of the frames to `node`. It is 1 for a peer that was never heard, unless
-    /// the cluster is upgraded.
+    /// Returns the version of the frames to `node`.
     pub fn get_version(&self, node: NodeId) -> FormatVersion {
         if node == self.node_id {
             return FormatVersion::CURRENT;
@@ -475,7 +470,7 @@ impl PeerTable {
         let peer = self.nodes.get(&node);
         let version = peer.and_then(|peer| peer.version).unwrap_or_default();
         match peer.is_some_and(|peer| peer.is_lost) {
-            true => version,
+            true => version.max(OLDEST_PEER_VERSION),
             false => version.max(self.cluster_version),
         }
     }
@@ -483,7 +478,7 @@ impl PeerTable {
     /// Records the version that `sender` supports. Returns false if the cluster needs a later one.
     pub fn admit_version(&mut self, sender: NodeId, version: FormatVersion, is_lost: bool) -> bool {
         let cluster_version = self.cluster_version;
-        let is_admitted = is_lost || version >= cluster_version;
+        let is_admitted = version >= cluster_version || is_lost && version >= OLDEST_PEER_VERSION;
         let peer = self.nodes.entry(sender).or_default();
         peer.is_lost = is_lost;
         if peer.version.replace(version) != Some(version) {
@@ -491,23 +486,11 @@ impl PeerTable {
             if !is_admitted {
                 tracing::error!(
                     "node {sender} has protocol version {version}, expected the cluster version \
-                     {cluster_version}; it is ignored until its binary is upgraded"
+                     {cluster_version}; it is ignored until its binary is upgraded. A rolling \
+                     upgrade must start from release 0.3.1."
                 );
             }
         }
         is_admitted
-    }
-
-    /// Must follow [`Self::admit_version`] for the frame of `ping`.
-    pub fn record_lost_leaderships(&mut self, sender: NodeId, ping: &Ping) {
-        let peer = self.nodes.entry(sender).or_default();
-        peer.lost_leaderships.clear();
-        if peer.is_lost && peer.version < Some(FormatVersion::V4) {
-            peer.lost_leaderships.extend(&ping.led_groups);
-        }
-    }
-
-    pub fn get_lost_leaderships(&self, node: NodeId) -> &[(RaftGroupId, u64)] {
-        (self.nodes.get(&node)).map_or(&[], |peer| &peer.lost_leaderships)
     }
 }

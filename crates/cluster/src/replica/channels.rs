@@ -209,7 +209,6 @@ impl Channels {
         progress: &ShardProgress,
         applied_index: u64,
         now_ms: u64,
-        is_upgraded: bool,
     ) -> Option<()> {
         let mut size_bytes = 0;
         let fits_entry = |batch: &&ChannelBatch| {
@@ -234,7 +233,7 @@ impl Channels {
             return None;
         }
         let delivery_count = deliveries.len();
-        let previous_ms = self.proposed.exchange_time_ms.filter(|_| is_upgraded);
+        let previous_ms = self.proposed.exchange_time_ms;
         let entry = Command::Exchange {
             elapsed_ms: previous_ms
                 .map(|time_ms| (now_ms - time_ms).try_into().unwrap_or(u32::MAX)),
@@ -317,8 +316,7 @@ impl Channels {
 
 impl Replica {
     /// Proposes the close and the periodic exchange of a shard that this replica leads.
-    /// `is_upgraded` tells that every replica can apply an exchange that carries the elapsed time.
-    pub fn tick_shard(&mut self, context: &mut Context, epoch: &EpochRecord, is_upgraded: bool) {
+    pub fn tick_shard(&mut self, context: &mut Context, epoch: &EpochRecord) {
         self.channels.has_pending_messages = true;
         let is_closing = epoch.state == EpochState::Closing || epoch.is_incomplete;
         let deadline_ms = &mut self.channels.proposed.freeze_deadline_ms;
@@ -353,7 +351,6 @@ impl Replica {
                         &self.progress,
                         self.apply_queue.applied_index,
                         context.now_ms(),
-                        is_upgraded,
                     )
                     .is_some()
                 && !self.channels.deliveries.is_empty()

@@ -5,7 +5,6 @@ use asterism_cluster_api::{
 };
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
-use asterism_storage::FormatVersion;
 
 use crate::calls::Continuation;
 use crate::context::Context;
@@ -79,20 +78,9 @@ pub(crate) fn finish_read(
 
 pub(crate) fn start_command(
     context: &mut Context,
-    sync: &MetadataSync,
     command: AdminCommand,
     reply: Reply<Result<(), AdminError>>,
 ) {
-    let supports_v4 = (sync.metadata()).is_some_and(|metadata| metadata.supports_v4());
-    let command = match command {
-        AdminCommand::RemoveCheckedRelay { name, .. } if !supports_v4 => {
-            AdminCommand::RemoveRelay {
-                name,
-                is_forced: false,
-            }
-        }
-        command => command,
-    };
     let continuation = match command {
         AdminCommand::Node(..) => Continuation::NodeCommand(reply),
         _ => Continuation::Command(reply),
@@ -136,26 +124,16 @@ pub(crate) fn start_status_read(
     }
 }
 
-/// Returns a node that gets every report and computes a health status: the metadata leader, or during
-/// an upgrade another member of its group. Without a leader, every node gets the reports.
+/// Returns a node that gets every report and computes a health status: the metadata leader, or if
+/// that is down another member of its group. Without a leader, every node gets the reports.
 fn select_observer(context: &Context, sync: &MetadataSync, peers: &PeerTable) -> Option<NodeId> {
     let leader = peers.find_leader(RaftGroupId::Metadata, context.now_ms());
     let Some(leader) = leader.filter(|_| !sync.is_removed(context.node_id)) else {
         return Some(context.node_id);
     };
-    // An earlier release drops the scrubs and the announced stops from the reports.
-    if peers.get_version(leader) < FormatVersion::V4
-        && sync.is_ready()
-        && sync.is_current()
-        && (sync.metadata()).is_some_and(|metadata| metadata.placement.contains(context.node_id))
-    {
-        return Some(context.node_id);
-    }
     let metadata = sync.metadata().into_iter();
     let members = metadata.flat_map(|metadata| metadata.placement.replicas.iter().copied());
-    [leader].into_iter().chain(members).find(|&node| {
-        peers.is_up(node, context.now_ms()) && peers.get_version(node) >= FormatVersion::V2
-    })
+    ([leader].into_iter().chain(members)).find(|&node| peers.is_up(node, context.now_ms()))
 }
 
 /// Returns the node that can serve `request` now.

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use asterism_cluster_api::{AdminError, NodeId, Unavailable};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardResponse};
-use asterism_storage::FormatVersion;
 
 use super::finish_command;
 use crate::calls::Continuation;
@@ -212,12 +211,6 @@ impl RecoveryCoordinator {
         let nodes: Vec<_> = nodes
             .filter(|&node| peers.is_up(node, context.now_ms()) && !sync.is_removed(node))
             .collect();
-        let is_outdated = |node: &&NodeId| peers.get_version(**node) < FormatVersion::V2;
-        if let Some(node) = nodes.iter().find(is_outdated) {
-            return run.reject_command(format!(
-                "node {node} runs a release without this command; upgrade it first"
-            ));
-        }
         let requests = nodes
             .iter()
             .map(|&node| (node, RecoveryRequest::Survey))

@@ -14,7 +14,7 @@ use crate::message::Ping;
 use crate::metadata::{
     Change, ClusterTime, Metadata, NodeObservation, NodeReport, Observations, plan_changes,
 };
-use crate::recovery::{Generation, NodeSurvey};
+use crate::recovery::NodeSurvey;
 use crate::version::Versioned;
 
 impl Inspector<'_> {
@@ -52,24 +52,15 @@ impl Inspector<'_> {
                     .sync
                     .metadata()
                     .is_some_and(|metadata| metadata.placement.contains(node));
-            let mut ping = Ping {
+            let ping = Ping {
                 rollback_check,
                 report: is_observer.then(|| report.clone()),
 
                 ..template.clone()
             };
-            ping.generations.extend(self.list_fenced_groups(node));
             (node, Box::new(ping))
         });
         pings.collect()
-    }
-
-    /// A lost `node` of an earlier release never learns of its removal, and may have created shards
-    /// since. So each group that it leads counts as recovered, which makes it discard that replica.
-    fn list_fenced_groups(&self, node: NodeId) -> Vec<(RaftGroupId, Generation)> {
-        let generation = Generation::from_counter(self.sync.get_version());
-        let leaderships = self.peers.get_lost_leaderships(node).iter();
-        leaderships.map(|&(group, _)| (group, generation)).collect()
     }
 
     pub fn create_survey(&self, key_counts: &BTreeMap<(Epoch, ShardId), u64>) -> NodeSurvey {
@@ -254,8 +245,6 @@ impl Inspector<'_> {
             ));
         }
         match *command {
-            // Only a node of release 0.1 forwards this command.
-            AdminCommand::ForceClose(_) => Err("this node runs release 0.1, whose forced close discards intact replicas; upgrade it first".into()),
             AdminCommand::ConfirmTime(unix_ms) => {
                 let metadata = self.sync.metadata();
                 let time = metadata.and_then(|metadata| self.compute_cluster_time(metadata));

@@ -84,7 +84,7 @@ impl Inspector<'_> {
 
     pub fn create_relay_directive(&self, sync: &RelaySync) -> Option<RelayDirective> {
         let metadata = self.sync.metadata()?;
-        (self.sync.is_ready() && metadata.supports_v3())
+        (self.sync.is_ready() && metadata.supports_v4())
             .then(|| metadata.create_relay_directive(sync, self.health.relays(), self.now_ms()))
     }
 

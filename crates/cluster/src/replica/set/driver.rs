@@ -171,7 +171,7 @@ impl ReplicaSet {
             if let Some(metadata) = &metadata
                 && let Some(epoch) = group.epoch().and_then(|epoch| metadata.epochs.get(&epoch))
             {
-                replica.tick_shard(context, epoch, metadata.supports_v2());
+                replica.tick_shard(context, epoch);
             }
         }
         true
