@@ -36,6 +36,8 @@ static RECORDING: LazyLock<Recording> = LazyLock::new(record_cluster_run);
 struct Recording {
     /// One frame of each size.
     frames: BTreeMap<usize, Bytes>,
+    /// The last metadata in any frame.
+    metadata: Arc<Metadata>,
     /// The disk of the first node, after `EPOCH` has closed.
     disk: MemoryDisk,
 }
@@ -71,14 +73,7 @@ fn truncated_frames_are_refused_and_mutated_frames_stay_bounded() {
 
 #[test]
 fn mutated_metadata_and_changes_are_decoded_or_corrupt() {
-    let frames = RECORDING.frames.values().rev();
-    let mut messages = frames.flat_map(|frame| Frame::decode(frame).unwrap().messages);
-    let metadata = messages
-        .find_map(|message| match message {
-            Message::Response(_, Response::Metadata(metadata)) => Some(metadata),
-            _ => None,
-        })
-        .unwrap();
+    let metadata = RECORDING.metadata.clone();
     let changes = vec![
         Change::CreateEpoch(EPOCH, metadata.epochs[&EPOCH].clone()),
         Change::CloseEpoch(EPOCH, vec![Some([1; 32]), None]),
@@ -261,7 +256,7 @@ fn create_disk(node_id: NodeId) -> MemoryDisk {
 fn record_cluster_run() -> Recording {
     let disks = NODES.map(create_disk);
     let mut nodes = [0, 1, 2].map(|index| open_node(NODES[index], &disks[index]).unwrap());
-    let mut frames = BTreeMap::new();
+    let (mut frames, mut metadata) = (BTreeMap::new(), None);
     for monotonic_ms in (0..12_000).step_by(TICK_INTERVAL_MS as usize) {
         let unix_ms = SCHEDULE.start_ms(EPOCH) + monotonic_ms;
         let now = Timestamp {
@@ -282,6 +277,14 @@ fn record_cluster_run() -> Recording {
                         let frame = Bytes::from(frame.concat());
                         let event = Event::Frame(NODES[index], frame.clone());
                         nodes[usize::from(peer.0) - 1].handle_event(event, now);
+                        for message in Frame::decode(&frame)
+                            .into_iter()
+                            .flat_map(|frame| frame.messages)
+                        {
+                            if let Message::Response(_, Response::Metadata(value)) = message {
+                                metadata = Some(value);
+                            }
+                        }
                         frames.insert(frame.len(), frame);
                     }
                     Action::RunJob(job) => {
@@ -293,7 +296,11 @@ fn record_cluster_run() -> Recording {
         }
     }
     let [disk, ..] = disks;
-    Recording { frames, disk }
+    Recording {
+        frames,
+        metadata: metadata.unwrap(),
+        disk,
+    }
 }
 
 fn send_requests(node: &mut Node, now: Timestamp) {

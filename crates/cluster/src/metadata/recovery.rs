@@ -263,7 +263,7 @@ mod tests {
     #[test]
     fn recovery_completes_an_upgrade_only_if_every_survivor_is_upgraded() {
         let mut metadata = create_metadata(5, None).unwrap();
-        metadata.cluster_version = FormatVersion::V3;
+        metadata.cluster_version = FormatVersion::V4;
         let rng = &mut StdRng::seed_from_u64(0);
         let record = create_epoch(&metadata, &Observations::default(), Epoch(0), rng);
         let changes = vec![Change::CreateEpoch(Epoch(0), record)];
@@ -281,8 +281,10 @@ mod tests {
             awaited_nodes: BTreeSet::new(),
             version,
         };
-        for version in [None, Some(FormatVersion::CURRENT)] {
-            let surveys = [Some(FormatVersion::CURRENT), version].map(create_survey);
+        for version in [FormatVersion::V4, FormatVersion::CURRENT] {
+            let surveys = [FormatVersion::CURRENT, version]
+                .map(Some)
+                .map(create_survey);
             let recovered = metadata.create_recovered(
                 Generation::default().get_next(),
                 NodeId(1),
@@ -290,8 +292,8 @@ mod tests {
                 &(1..).map(NodeId).zip(surveys).collect(),
                 rng,
             );
-            assert_eq!(recovered.has_lost_close(Epoch(0)), version.is_some());
-            assert_eq!(recovered.is_upgraded(), version.is_some());
+            assert!(recovered.has_lost_close(Epoch(0)));
+            assert_eq!(recovered.cluster_version, version);
         }
     }
 

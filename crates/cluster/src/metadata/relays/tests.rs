@@ -300,31 +300,22 @@ fn boot_during_the_outage_of_a_peer_is_no_loss_if_the_disk_has_the_id_of_that_ou
 
 #[test]
 fn two_versions_of_a_disk_are_committed_after_each_change_of_its_outage_ids() {
-    for (cluster_version, expected) in [
-        (FormatVersion::V3, [0; 7]),
-        (FormatVersion::V4, [0, 102, 103, 103, 105, 106, 106]),
-    ] {
-        let mut fixture = Fixture::new("");
-        fixture.get_relay('b').spool.disk_id = 5;
-        fixture.run_at(100, "abc");
-        for record in fixture.metadata.epochs.values_mut() {
-            record.has_v4_rules = false;
-        }
-        fixture.metadata.cluster_version = cluster_version;
-        let versions = [101, 102, 103, 104, 105, 106, 107].map(|time_s| {
-            let relay = fixture.get_relay('b');
-            let outage = (102..105).contains(&time_s).then(|| ("a".into(), 7));
-            (relay.checked_disk_version, relay.spool.outage_ids) =
-                (time_s, BTreeMap::from_iter(outage));
-            fixture.run_at(time_s, "bc");
-            fixture.get_directive('b').committed_disk_version
-        });
-        assert_eq!(versions, expected);
-        fixture.replace_disk('b');
-        assert_eq!(fixture.get_directive('b').committed_disk_version, 0);
-        fixture.run_at(120, "bc");
-        assert_eq!(fixture.get_directive('b').committed_disk_version, 0);
-    }
+    let mut fixture = Fixture::new("");
+    fixture.get_relay('b').spool.disk_id = 5;
+    fixture.run_at(100, "abc");
+    let versions = [101, 102, 103, 104, 105, 106, 107].map(|time_s| {
+        let relay = fixture.get_relay('b');
+        let outage = (102..105).contains(&time_s).then(|| ("a".into(), 7));
+        (relay.checked_disk_version, relay.spool.outage_ids) =
+            (time_s, BTreeMap::from_iter(outage));
+        fixture.run_at(time_s, "bc");
+        fixture.get_directive('b').committed_disk_version
+    });
+    assert_eq!(versions, [0, 102, 103, 103, 105, 106, 106]);
+    fixture.replace_disk('b');
+    assert_eq!(fixture.get_directive('b').committed_disk_version, 0);
+    fixture.run_at(120, "bc");
+    assert_eq!(fixture.get_directive('b').committed_disk_version, 0);
 }
 
 #[test]
@@ -466,17 +457,12 @@ fn metric_that_only_a_relay_remembers_is_reported_without_a_recovery() {
 #[test]
 fn lost_metric_shows_a_rollback_whose_version_the_cluster_has_passed() {
     let next_generation = 1 << directive::METRIC_COUNT_BITS;
-    for (cluster_version, revision_lead, expected) in [
-        (FormatVersion::CURRENT, 0, (false, "open")),
-        (FormatVersion::CURRENT, 1, (true, "open, incomplete")),
-        (FormatVersion::CURRENT, next_generation + 1, (false, "open")),
-        (FormatVersion::V3, 1, (true, "open")),
+    for (revision_lead, expected) in [
+        (0, (false, "open")),
+        (1, (true, "open, incomplete")),
+        (next_generation + 1, (false, "open")),
     ] {
         let mut fixture = Fixture::new("abc");
-        for record in fixture.metadata.epochs.values_mut() {
-            record.has_v4_rules = false;
-        }
-        fixture.metadata.cluster_version = cluster_version;
         fixture.get_relay('a').spool.revision = fixture.metadata.get_revision() + revision_lead;
         let health = fixture.run_at(110, "abc").health;
         let has_cause = health.find_cause(CauseCode::MetricsLost).is_some();
@@ -528,10 +514,8 @@ fn second_process_with_the_same_name_does_not_displace_a_member() {
 
 #[test]
 fn drain_timeout_raises_a_cause_and_only_the_operator_gives_reports_up() {
-    for (version, is_forced) in [(3, false), (4, false), (4, true)] {
+    for is_forced in [false, true] {
         let mut fixture = Fixture::new("abc");
-        fixture.metadata.cluster_version = FormatVersion(version);
-        (fixture.metadata.epochs.values_mut()).for_each(|record| record.has_v4_rules = false);
         fixture.apply_change(Change::Admin(AdminCommand::SetDrainTimeout(10)));
         for time_s in CLOSE_S..CLOSE_S + 30 {
             let status = fixture.run_at(time_s, "a");
@@ -895,29 +879,6 @@ fn reported_loss_marks_the_epoch() {
     fixture.get_relay('a').spool.lost_epochs.insert(EPOCH);
     fixture.run_at(101, "abc");
     assert_eq!(fixture.describe_epoch(), "open, incomplete");
-}
-
-#[test]
-fn relay_joins_only_when_it_and_every_node_are_upgraded() {
-    let mut fixture = Fixture::new("");
-    for record in fixture.metadata.epochs.values_mut() {
-        record.has_v4_rules = false;
-    }
-    fixture.metadata.cluster_version = FormatVersion::V2;
-    fixture.run_at(101, "a");
-    fixture.metadata.cluster_version = FormatVersion::V3;
-    let report = RelayReport {
-        relay_count: 2,
-        ..fixture.get_relay('b').report.clone()
-    };
-    fixture.tracker.record_report(report, None, CLOSE_S * 1000);
-    let status = fixture.run_at(CLOSE_S, "");
-    assert!(fixture.metadata.relays.is_empty());
-    assert_eq!(fixture.describe_epoch(), "complete");
-    assert_eq!(
-        (status.can_upload, list_relay_codes(&status)),
-        (Some(true), vec!["relay_silent"])
-    );
 }
 
 #[test]
