@@ -13,8 +13,6 @@ export interface Announcement extends EpochKey {
   serviceMs: TimeBounds;
   /** Only from a signed configuration. */
   signed?: { slot: number; envelopeKey: string; standbyKey?: string };
-  /** Only from a relay that takes uploads of version 2. */
-  relayFeatures?: { forwardsEvaluations: boolean };
 }
 
 /** The pass in which a path sends. */

@@ -101,8 +101,8 @@ export interface Entry {
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */
   epoch?: number;
   /**
-   * Outside a private metric's sample, the report is empty. That is set with `epoch`, so that an
-   * earlier release cannot seal the values. Otherwise such an entry is treated like any other,
+   * Outside a private metric's sample, the report is empty. That is set with `epoch`, because
+   * release 0.3.1 would otherwise seal the values. Otherwise such an entry is treated like any other,
    * because the application must not learn the sample.
    */
   report?: SealedReport;
@@ -122,6 +122,7 @@ export interface Entry {
 export interface UnansweredUpload {
   relayUrl: string;
   ids: string[];
+  /** Present if an earlier release has stored envelopes of upload version 1, which no relay takes. */
   envelopeSizeBytes?: number;
   envelopes: string;
 }

@@ -297,6 +297,7 @@ export class State {
     const [upload, state] = [queue[0].unansweredUpload, this.findEpoch(queue[0].epoch)];
     if (!upload || !state || state.hasResumedUpload || !startsWithIds(queue, upload.ids))
       return undefined;
+    if (upload.envelopeSizeBytes !== undefined) return undefined;
     state.hasResumedUpload = true;
     return upload;
   }

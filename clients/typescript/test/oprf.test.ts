@@ -70,11 +70,12 @@ test("errors that cancel in an unweighted sum are refused", () => {
   assert.throws(() => finalizeModified(addOffsets), /does not verify/);
 });
 
-test("a response has the length of the request, with or without a proof", () => {
+test("a response has the length of the request", () => {
   const appendBytes = (count: number) =>
     finalizeModified((elements) => [...elements, new Uint8Array(count)]);
-  assert.deepEqual(appendBytes(64), appendBytes(0));
-  for (const count of [1, 32, 63, 65, 96]) assert.throws(() => appendBytes(count), /expected 96/);
+  assert.equal(appendBytes(0).length, INPUTS.length);
+  for (const count of [1, 32, 63, 64, 65, 96])
+    assert.throws(() => appendBytes(count), /expected 96/);
   assert.throws(() => finalizeModified((elements) => elements.slice(1)), /expected 96/);
 });
 

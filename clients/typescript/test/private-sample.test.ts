@@ -96,16 +96,3 @@ function mockSecret(context: TestContext, definition: MetricDefinition, isInSamp
 function createFailingRelays(): Mock {
   return Object.assign(new MockRelays(), { uploadResults: [503] });
 }
-
-test("known_issue_release_0_3_sends_the_empty_report_of_an_unsampled_client", async (context) => {
-  mockSecret(context, metrics[0], false);
-  const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
-  const client = await mock.openClient({ metrics, holdUntilKeyDestroyed: true });
-  await client.record("m0", ["es"]);
-  await client.processPending();
-  // Release 0.3.0 reads version 2, and posts the bytes of every stored report.
-  assert.throws(() => assert.doesNotMatch(mock.state ?? "", /^2:.*"bytes":""/), {
-    code: "ERR_ASSERTION",
-    operator: "doesNotMatch",
-  });
-});

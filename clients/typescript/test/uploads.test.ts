@@ -1,6 +1,7 @@
 /** Delivery through mixing relays. */
 
 import assert from "node:assert/strict";
+import { hash } from "node:crypto";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createServer, type AddressInfo } from "node:net";
@@ -56,17 +57,13 @@ test("a second tab does not hedge an upload that is in flight", async () => {
 
 test("an upload has one of a few shapes, and the oldest reports go first", async () => {
   const metrics = [METRICS[0], { name: "large", attributes: [{ name: "text", maxBytes: 4096 }] }];
-  for (const [featureBytes, reportCount, expectedSizes] of [
-    [[], 1, [8 * 4352]],
-    [[], 8, [8 * 4352]],
-    [[], 9, [16 * 4352]],
-    [[], 65, [64 * 4352, 8 * 4352]],
-    [[2, 0], 8, [8 * 258 + 4354]],
-    [[2, 0], 9, [16 * 258 + 2 * 4354]],
-    [[2, 0], 25, [26 * 258 + 3 * 4354]],
-    [[2, 0], 225, [224 * 258 + 28 * 4354, 8 * 258 + 4354]],
+  for (const [reportCount, expectedSizes] of [
+    [8, [8 * 258 + 4354]],
+    [9, [16 * 258 + 2 * 4354]],
+    [25, [26 * 258 + 3 * 4354]],
+    [225, [224 * 258 + 28 * 4354, 8 * 258 + 4354]],
   ] as const) {
-    const mock = Object.assign(new MockRelays(), { featureBytes });
+    const mock = new MockRelays();
     const client = await mock.openClient({ metrics });
     await recordValues(client, Array<string>(reportCount).fill("es"));
     await client.flush();
@@ -273,6 +270,16 @@ test("a store of release 0.3.0 resumes its upload and keeps its session count", 
   await client.processPending();
   assert.deepEqual(mock.listShareFlags(), [true, false, true]);
   assert.ok(state.includes(bytesToHex(mock.uploads[0].envelopes)));
+});
+
+test("stored envelopes of upload version 1 are replaced", async () => {
+  const stored = await readFile(new URL("data/0.3.0/state.txt", import.meta.url), "utf8");
+  const json = stored.replace(/^2:\w+:/, "").replace('"envelopes"', '"envelopeSizeBytes":256,$&');
+  const state = `2:${hash("sha256", `2:${json}`)}:${json}`;
+  const mock = Object.assign(new MockRelays(), { state });
+  await mock.drainClient(await mock.openClient());
+  assert.deepEqual([mock.listShareFlags(), mock.uploads[0].isRepeat], [[true, false, true], true]);
+  assert.ok(!state.includes(bytesToHex(mock.uploads[0].envelopes)));
 });
 
 test("a signature by a standby key revokes the first key", async () => {

@@ -74,35 +74,17 @@ test("the configuration, envelopes and receipt match the delivery vectors", asyn
     hexToBytes(vectors.envelope_private_key),
     true,
   );
-  const createPadding = (count: number) => Array<string>(count).fill("");
-  for (const [body, receipt, plaintexts] of [
-    [vectors.upload, vectors.receipt, [...vectors.reports, ...createPadding(6)]],
-    [
-      vectors.upload_2,
-      vectors.receipt_2,
-      [...vectors.reports, ...createPadding(6), vectors.reports_2[2]],
-    ],
-  ] as const) {
-    const reports = plaintexts.filter(Boolean).map(hexToBytes);
-    const expectedBody = Buffer.from(body, "hex");
-    const layout = new UploadLayout(
-      reports.map(({ length }) => length),
-      expectedBody[0] === 1,
-    );
-    const { envelopeSizeBytes } = layout;
-    const upload = {
-      epoch,
-      isRepeat: true,
-      envelopeSizeBytes,
-      envelopes: expectedBody.subarray(envelopeSizeBytes ? 8 : 6),
-    };
-    assert.equal(bytesToHex(encodeUpload(upload)), body);
-    assert.equal(bytesToHex(computeReceipt(upload)), receipt);
+  const plaintexts = [...vectors.reports, ...Array<string>(6).fill(""), vectors.reports_2[2]];
+  const reports = plaintexts.filter(Boolean).map(hexToBytes);
+  const expectedBody = Buffer.from(vectors.upload_2, "hex");
+  const upload = { epoch, isRepeat: true, envelopes: expectedBody.subarray(6) };
+  assert.equal(bytesToHex(encodeUpload(upload)), vectors.upload_2);
+  assert.equal(bytesToHex(computeReceipt(upload)), vectors.receipt_2);
 
-    // Encapsulation is random, so the envelopes are compared by their plaintexts.
-    const envelopes = await layout.sealEnvelopes(hexToBytes(vectors.envelope_key), epoch, reports);
-    assert.equal(envelopes.length, upload.envelopes.length);
-    for (const bytes of [expectedBody, Buffer.from(encodeUpload({ ...upload, envelopes }))])
-      assert.deepEqual((await openUpload(bytes, privateKey)).map(bytesToHex), plaintexts);
-  }
+  // Encapsulation is random, so the envelopes are compared by their plaintexts.
+  const layout = new UploadLayout(reports.map(({ length }) => length));
+  const envelopes = await layout.sealEnvelopes(hexToBytes(vectors.envelope_key), epoch, reports);
+  assert.equal(envelopes.length, upload.envelopes.length);
+  for (const bytes of [expectedBody, Buffer.from(encodeUpload({ ...upload, envelopes }))])
+    assert.deepEqual((await openUpload(bytes, privateKey)).map(bytesToHex), plaintexts);
 });

@@ -241,7 +241,7 @@ fn perform_actions(
             Kind::SendPost if url.ends_with(b"/v1/uploads") => {
                 Upload::parse(body).unwrap().compute_receipt().0.into()
             }
-            Kind::SendPost => (randomness_key.evaluate_batch(body, &mut rand::rng())).unwrap(),
+            Kind::SendPost => randomness_key.evaluate_without_proof(body).unwrap(),
             kind => panic!("{kind:?}: {}", String::from_utf8_lossy(url)),
         };
         let (header, response) = (borrow_bytes(b""), borrow_bytes(&response));

@@ -144,9 +144,7 @@ impl Transport for Servers {
                 (200, Upload::parse(&body)?.compute_receipt().0.into())
             }
             (_, None) => (200, self.config_document.clone()),
-            (Service::Randomness, Some(body)) => {
-                (200, self.key.evaluate_batch(&body, &mut rand::rng())?)
-            }
+            (Service::Randomness, Some(body)) => (200, self.key.evaluate_without_proof(&body)?),
             (Service::Collector, Some(body)) if request.url.ends_with("/batch") => (
                 200,
                 encode_statuses(&vec![ReportStatus::Accepted; parse_batch(&body)?.count()]),

@@ -16,7 +16,7 @@ use zeroize::Zeroizing;
 use crate::group::{
     decode_elements, encode_doubles, generate_nonzero_scalar, hash_output, hash_to_group,
 };
-use crate::{MAX_INPUT_COUNT, OprfError, Output, PROOF_SIZE_BYTES, PublicKey};
+use crate::{MAX_INPUT_COUNT, OprfError, Output, PublicKey};
 
 /// A client's state between one request and its response. Inputs and secrets are erased on drop.
 ///
@@ -53,8 +53,7 @@ impl BlindedBatch {
         &self.request
     }
 
-    /// Verifies `response` and returns the outputs, in the order of the inputs. A proof at the end
-    /// of `response` is ignored.
+    /// Verifies `response` and returns the outputs, in the order of the inputs.
     ///
     /// The result of a check depends on the weights, so a batch checks only one response:
     ///
@@ -70,13 +69,13 @@ impl BlindedBatch {
         response: &[u8],
     ) -> Result<Vec<Output>, OprfError> {
         let expected_bytes = self.request.len();
-        if ![expected_bytes, expected_bytes + PROOF_SIZE_BYTES].contains(&response.len()) {
+        if response.len() != expected_bytes {
             return Err(OprfError::ResponseLength {
                 actual_bytes: response.len(),
                 expected_bytes,
             });
         }
-        let mut points = decode_elements(&response[..expected_bytes])?;
+        let mut points = decode_elements(response)?;
         // Points are compared in constant time.
         if points.pop() != Some(self.secrets.compute_check(&points, &public_key.point)) {
             return Err(OprfError::CheckFailed);

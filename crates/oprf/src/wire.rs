@@ -3,7 +3,7 @@
 use crate::group::IDENTITY_ENCODING;
 use crate::{ELEMENT_SIZE_BYTES, MAX_BATCH_SIZE, OprfError};
 
-/// The query that omits the proof from a response. A server that ignores it is still usable.
+/// The query that omits the proof from a response.
 pub const NO_PROOF_QUERY: &str = "proof=none";
 
 /// Returns the path and query to which a client sends a [`BlindedBatch`](crate::BlindedBatch).

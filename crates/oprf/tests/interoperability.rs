@@ -32,7 +32,7 @@ fn client_accepts_the_reference_server() {
             .messages
             .iter()
             .flat_map(EvaluationElement::serialize);
-        let response: Vec<u8> = response.chain(result.proof.serialize()).collect();
+        let response: Vec<u8> = response.collect();
 
         let outputs = batch.finalize(key.public_key(), &response).unwrap();
         assert_eq!(outputs.len(), inputs.len());

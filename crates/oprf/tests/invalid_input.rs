@@ -133,7 +133,7 @@ fn every_bit_flip_of_a_response_is_rejected() {
 }
 
 #[test]
-fn response_has_the_length_of_the_request_with_or_without_a_proof() {
+fn response_has_the_length_of_the_request() {
     let (key, batch, mut rng) = create_exchange();
     let response = key
         .evaluate_batch(batch.request(), &mut rng)
@@ -141,7 +141,7 @@ fn response_has_the_length_of_the_request_with_or_without_a_proof() {
         .repeat(2);
     let lengths =
         (0..response.len()).filter(|&length| finalize_exchange(&response[..length]).is_ok());
-    assert_eq!(Vec::from_iter(lengths), [96, 96 + 64]);
+    assert_eq!(Vec::from_iter(lengths), [96]);
 }
 
 #[test]

@@ -12,7 +12,6 @@ import { concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { ClientError, convertError } from "../errors.js";
 
 const ELEMENT_SIZE_BYTES = 32;
-const PROOF_SIZE_BYTES = 64;
 const WEIGHT_SIZE_BYTES = 16;
 /** Twice the size of a scalar, so that the reduction has no measurable bias. */
 const MASK_SOURCE_BYTES = 64;
@@ -47,7 +46,7 @@ export class BlindedBatch {
   }
 
   /**
-   * Verifies `response`, and returns the 64-byte output of each input. A proof at its end is ignored.
+   * Verifies `response`, and returns the 64-byte output of each input.
    * The result of a check depends on the weights, so a second call throws.
    */
   finalize(publicKey: Uint8Array, response: Uint8Array): Uint8Array[] {
@@ -55,7 +54,7 @@ export class BlindedBatch {
     if (!secrets) throw new ClientError("oprf", "batch has already checked a response");
     this.#secrets = undefined;
     const expectedBytes = this.request.length;
-    if (![expectedBytes, expectedBytes + PROOF_SIZE_BYTES].includes(response.length)) {
+    if (response.length !== expectedBytes) {
       throw new ClientError(
         "oprf",
         `evaluation has ${response.length} bytes, expected ${expectedBytes}`,

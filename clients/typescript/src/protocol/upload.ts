@@ -4,6 +4,7 @@ import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
 import { encodeInteger, hashParts } from "./encoding.js";
 
+const UPLOAD_VERSION = 2;
 const HPKE_OVERHEAD_BYTES = 48;
 const LENGTH_PREFIX_BYTES = 2;
 const SIZE_UNIT_BYTES = 128;
@@ -19,8 +20,7 @@ export interface Upload {
   epoch: number;
   /** One of its reports may be stored already. */
   isRepeat: boolean;
-  /** In version 1, the size of every envelope. In version 2, each has a length prefix instead. */
-  envelopeSizeBytes?: number;
+  /** Each with a length prefix. */
   envelopes: Uint8Array;
 }
 
@@ -35,20 +35,14 @@ function getEnvelopeSizeBytes(maxReportSizeBytes: number): number {
 
 /** The size classes of one application's uploads. They do not depend on what a client has recorded. */
 export class UploadLayout {
-  readonly envelopeSizeBytes?: number;
   /** Ascending. All but the first are wide. */
   private readonly classSizes: number[];
 
-  /** An upload of version 1 has one class, and a power of two as its count. */
-  constructor(
-    reportSizesBytes: number[],
-    private readonly isVersion1: boolean,
-  ) {
+  constructor(reportSizesBytes: number[]) {
     const sizes = reportSizesBytes.map(getEnvelopeSizeBytes).sort((left, right) => right - left);
     const medianBytes = sizes[sizes.length >> 1];
     this.classSizes = [sizes[0]];
-    this.envelopeSizeBytes = isVersion1 ? sizes[0] : undefined;
-    for (const size of isVersion1 ? [] : sizes) {
+    for (const size of sizes) {
       if (this.classSizes[0] > Math.max(2 * size, 2 * medianBytes, MAX_NARROW_SIZE_BYTES))
         this.classSizes.unshift(size);
     }
@@ -76,7 +70,7 @@ export class UploadLayout {
     const info = concatBytes(utf8ToBytes("asterism-v1 envelope"), encodeInteger(epoch, 4));
     const envelopes = this.listClasses(paddedCount).flatMap(({ size, count }, classIndex) => {
       const members = reports.filter(({ length }) => this.findClass(length) === classIndex);
-      const prefix = this.isVersion1 ? new Uint8Array() : encodeInteger(size, LENGTH_PREFIX_BYTES);
+      const prefix = encodeInteger(size, LENGTH_PREFIX_BYTES);
       return Array.from({ length: count }, async (_, index) => {
         const report = members.at(index) ?? new Uint8Array();
         const plaintext = new Uint8Array(size - HPKE_OVERHEAD_BYTES);
@@ -90,7 +84,6 @@ export class UploadLayout {
 
   /** Returns the padded count after each report, until one does not fit. */
   private listPaddedCounts(reportSizesBytes: number[]): number[] {
-    const prefixBytes = this.isVersion1 ? 0 : LENGTH_PREFIX_BYTES;
     // Index 0 counts the reports of all classes.
     const requiredCounts = this.classSizes.map(() => 0);
     const paddedCounts = [];
@@ -102,7 +95,7 @@ export class UploadLayout {
       let [totalCount, totalBytes] = [0, 0];
       for (const { size, count } of this.listClasses(paddedCount)) {
         totalCount += count;
-        totalBytes += count * (prefixBytes + size);
+        totalBytes += count * (LENGTH_PREFIX_BYTES + size);
       }
       if (totalCount > MAX_ENVELOPE_COUNT || totalBytes > MAX_TOTAL_BYTES) break;
       paddedCounts.push(paddedCount);
@@ -122,21 +115,15 @@ export class UploadLayout {
   private padCount(count: number): number {
     let powerOfTwo = MIN_ENVELOPE_COUNT;
     while (powerOfTwo < count) powerOfTwo *= 2;
-    const step = this.isVersion1 || count <= 16 ? powerOfTwo : powerOfTwo / 16;
+    const step = count <= 16 ? powerOfTwo : powerOfTwo / 16;
     return Math.ceil(count / step) * step;
   }
 }
 
-export function encodeUpload({
-  epoch,
-  isRepeat,
-  envelopeSizeBytes,
-  envelopes,
-}: Upload): Uint8Array {
+export function encodeUpload({ epoch, isRepeat, envelopes }: Upload): Uint8Array {
   return concatBytes(
-    Uint8Array.of(envelopeSizeBytes ? 1 : 2, Number(isRepeat)),
+    Uint8Array.of(UPLOAD_VERSION, Number(isRepeat)),
     encodeInteger(epoch, 4),
-    envelopeSizeBytes ? encodeInteger(envelopeSizeBytes, 2) : new Uint8Array(),
     envelopes,
   );
 }

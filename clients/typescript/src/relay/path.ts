@@ -244,10 +244,7 @@ export class RelayPath implements DeliveryPath {
       const resumed = isRetry ? undefined : state.resumeUpload(queue);
       const fixedIds = isRetry ? previousIds : resumed?.ids;
       const metrics = [...this.config.metricsById.values()];
-      const layout = new UploadLayout(
-        metrics.map((metric) => metric.reportSizeBytes),
-        !announcement.relayFeatures,
-      );
+      const layout = new UploadLayout(metrics.map((metric) => metric.reportSizeBytes));
       const reportSizes = queue.map((entry) => state.getMetric(entry).reportSizeBytes);
       const entries = queue.slice(
         0,
@@ -311,7 +308,7 @@ export class RelayPath implements DeliveryPath {
   /** Rejects after an opt-out, or if another tab has delivered the reports. */
   private saveUpload(
     ids: string[],
-    { envelopeSizeBytes, envelopes, isRepeat }: PendingUpload,
+    { envelopes, isRepeat }: PendingUpload,
     relayUrl?: string,
   ): Promise<void> {
     return this.stored.updateState((state) => {
@@ -323,15 +320,12 @@ export class RelayPath implements DeliveryPath {
       else countUploadAttempt(entries, envelopes.length);
       for (const other of entries) other.isRefused = relayUrl === undefined && !isRepeat;
       entry.unansweredUpload =
-        relayUrl === undefined
-          ? undefined
-          : { relayUrl, ids, envelopeSizeBytes, envelopes: bytesToHex(envelopes) };
+        relayUrl === undefined ? undefined : { relayUrl, ids, envelopes: bytesToHex(envelopes) };
     });
   }
 
   private async buildUpload(lease: Lease): Promise<PendingUpload> {
     const { epoch, envelopeKey, layout, reports, resumed } = lease;
-    const { envelopeSizeBytes } = resumed ?? layout;
     const previous = this.unconfirmed.get(epoch);
     if (previous?.lease.ids.join() === lease.ids.join()) {
       // A gap in the attempts is another tab's, whose outcome is unknown.
@@ -353,7 +347,6 @@ export class RelayPath implements DeliveryPath {
     const upload = {
       epoch,
       isRepeat: lease.mayBeStored,
-      envelopeSizeBytes,
       envelopes,
       retryUrl: resumed?.relayUrl,
     };

@@ -12,6 +12,7 @@ import type { Timers } from "../timers.js";
 import { ServerPool, type Attempt } from "./server-pool.js";
 
 const CONFIGURATION_PATH = "/v1/configuration?version=2";
+const FORWARDING_FLAG = 1;
 /** Far above a busy relay's queueing delay, because each hedge costs a handshake. */
 const CONFIGURATION_HEDGE_DELAY_MS = 3000;
 
@@ -47,17 +48,16 @@ export class Relays {
     // A signature by a standby key has revoked the keys before it, which may have leaked.
     const { verificationKeys } = this.settings;
     const keys = verificationKeys.slice(Math.max(0, verificationKeys.indexOf(activeStandbyKey)));
-    const decodeBody = (body: Uint8Array) => {
-      // A relay of release 0.2 answers with the signed configuration alone.
-      const relayFeatures =
-        body[0] === 2 ? { forwardsEvaluations: (body[1] & 1) === 1 } : undefined;
-      const document = body.subarray(relayFeatures ? 2 : 0);
-      return { ...this.decodeAnnouncement(document, keys, minimumEpoch), relayFeatures };
-    };
-    const announcement = await this.pool.sendHedged(CONFIGURATION_HEDGE_DELAY_MS, (url, signal) =>
-      this.sendExchange(url, { path: CONFIGURATION_PATH, decodeBody }, signal),
+    // A version and the relay's flags precede the signed document.
+    const decodeBody = (body: Uint8Array) => ({
+      announcement: this.decodeAnnouncement(body.subarray(2), keys, minimumEpoch),
+      canForward: (body[1] & FORWARDING_FLAG) !== 0,
+    });
+    const { announcement, canForward } = await this.pool.sendHedged(
+      CONFIGURATION_HEDGE_DELAY_MS,
+      (url, signal) => this.sendExchange(url, { path: CONFIGURATION_PATH, decodeBody }, signal),
     );
-    this.canForward = announcement.relayFeatures?.forwardsEvaluations ?? false;
+    this.canForward = canForward;
     return announcement;
   }
 

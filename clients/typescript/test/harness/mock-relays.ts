@@ -23,7 +23,7 @@ export class MockRelays extends Mock {
   frozenPattern?: string;
   /** Replaces the signed configuration at the relays whose URL contains the key. */
   documents: Record<string, Uint8Array> = {};
-  /** Empty for relays of release 0.2. */
+  /** The upload version, and the flag for forwarded evaluations. */
   featureBytes = [2, 0];
   envelopeSeed = 0;
   readonly urls: string[] = [];
@@ -77,8 +77,8 @@ export class MockRelays extends Mock {
 
   private async receiveUpload(request: Request): Promise<Response> {
     const body = Buffer.from(await request.arrayBuffer());
-    assert.equal(body[0], this.featureBytes.at(0) ?? 1);
-    const [epoch, envelopes] = [body.readUInt32BE(2), body.subarray(body[0] === 1 ? 8 : 6)];
+    assert.equal(body[0], 2);
+    const [epoch, envelopes] = [body.readUInt32BE(2), body.subarray(6)];
     this.uploads.push({
       url: request.url,
       timeMs: this.trueMs,
@@ -109,9 +109,9 @@ export function openUpload(
   body: Buffer,
   privateKey: Parameters<typeof suite.Open>[0],
 ): Promise<Buffer[]> {
-  const [envelopes, prefixBytes] = [[] as Uint8Array[], body[0] === 1 ? 0 : 2];
+  const [envelopes, prefixBytes] = [[] as Uint8Array[], 2];
   for (let offset = 8; offset < body.length;) {
-    const sizeBytes = body.readUInt16BE(prefixBytes ? offset - prefixBytes : 6);
+    const sizeBytes = body.readUInt16BE(offset - prefixBytes);
     envelopes.push(Uint8Array.from(body.subarray(offset, offset + sizeBytes)));
     offset += sizeBytes + prefixBytes;
   }

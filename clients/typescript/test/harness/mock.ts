@@ -142,12 +142,12 @@ export class Mock implements Transport, StateStore {
           body.subarray(32 * index, 32 * index + 32),
         );
         this.evaluationSizes.push(blinded.length - 1);
-        const { evaluated, proof } = voprf.blindEvaluateBatch(
+        const { evaluated } = voprf.blindEvaluateBatch(
           keys[0].secretKey,
           keys[0].publicKey,
           blinded,
         );
-        return new Response(Buffer.concat([...evaluated, proof]), {
+        return new Response(Buffer.concat(evaluated), {
           status: this.evaluationStatuses.shift(),
         });
       }

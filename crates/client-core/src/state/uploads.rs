@@ -12,7 +12,7 @@ use super::{Entry, Partition};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct UnansweredUpload {
     pub relay_url: String,
-    /// Identifies the reports and the envelope size.
+    /// Identifies the reports.
     pub content_digest: [u8; 32],
     pub envelopes: Bytes,
 }

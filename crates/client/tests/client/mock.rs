@@ -303,8 +303,8 @@ impl MockState {
             _ if path != format!("epochs/{current_epoch}/evaluate?proof=none") => (410, Vec::new()),
             _ => {
                 self.evaluation_sizes.push(body.len() / 32 - 1);
-                let response = derive_key(self.key_seeds[0], current_epoch)
-                    .evaluate_batch(body, &mut rand::rng());
+                let response =
+                    derive_key(self.key_seeds[0], current_epoch).evaluate_without_proof(body);
                 (
                     self.evaluation_statuses.pop_front().unwrap_or(200),
                     response.unwrap(),

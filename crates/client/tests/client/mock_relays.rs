@@ -33,8 +33,6 @@ pub struct RelayState {
     pub envelope_seed: u32,
     /// The relays serve the configuration of this time instead of the current one.
     pub configuration_ms: Option<u64>,
-    /// The relays behave like those of release 0.2.
-    pub lacks_features: bool,
     pub features: RelayFeatures,
     /// The relays answer every forwarded evaluation with 503.
     pub refuses_evaluations: bool,
@@ -151,7 +149,6 @@ impl MockRelays {
 
     fn store_upload(&self, body: &[u8]) -> HttpResponse {
         let upload = Upload::parse(body).unwrap();
-        assert_eq!(upload.envelope_size.is_some(), self.lock().lacks_features);
         if self.lock().refused_epoch == Some(upload.epoch) {
             return build_refusal(410);
         }
@@ -219,11 +216,9 @@ impl Transport for MockRelays {
             }
             _ if url.ends_with(UPLOAD_PATH) => self.store_upload(&body),
             _ if url.ends_with(CONFIGURATION_PATH) => {
-                let mut document = self.sign_configuration(fault);
-                if query == FEATURES_QUERY && !self.lock().lacks_features {
-                    document = self.lock().features.encode_response(&document);
-                }
-                build_response(200, document)
+                assert_eq!(query, FEATURES_QUERY);
+                let document = self.sign_configuration(fault);
+                build_response(200, self.lock().features.encode_response(&document))
             }
             _ => self.mock.send_request(request).await?,
         };

@@ -57,21 +57,16 @@ async fn ten_second_sessions_deliver_every_report_in_one_upload_each() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unused_wide_metric_adds_few_envelopes_unless_the_relay_is_of_release_0_2() {
-    for (lacks_features, expected_bytes) in
-        [(false, 6 + 26 * 258 + 3 * 4354), (true, 8 + 32 * 4352)]
-    {
-        let (relays, mut config) = (MockRelays::new(), create_relay_config());
-        relays.lock().lacks_features = lacks_features;
-        config
-            .metrics
-            .push(Metric::new("wide", 50, vec![Attribute::new("url", 4096)]).unwrap());
-        let client = relays.open_client(config, &MemoryStore::default());
-        (0..25).for_each(|_| client.record("m0", &VALUES).unwrap());
-        client.flush().await;
-        assert_eq!(relays.mock.lock().reports.len(), 25);
-        assert_eq!(relays.lock().uploads[0].1.len(), expected_bytes);
-    }
+async fn unused_wide_metric_adds_few_envelopes() {
+    let (relays, mut config) = (MockRelays::new(), create_relay_config());
+    config
+        .metrics
+        .push(Metric::new("wide", 50, vec![Attribute::new("url", 4096)]).unwrap());
+    let client = relays.open_client(config, &MemoryStore::default());
+    (0..25).for_each(|_| client.record("m0", &VALUES).unwrap());
+    client.flush().await;
+    assert_eq!(relays.mock.lock().reports.len(), 25);
+    assert_eq!(relays.lock().uploads[0].1.len(), 6 + 26 * 258 + 3 * 4354);
 }
 
 #[tokio::test(start_paused = true)]

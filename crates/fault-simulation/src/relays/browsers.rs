@@ -201,7 +201,7 @@ impl Simulation {
         };
         let model_key = self.randomness.get_final_key(epoch)?;
         let key = self.relays.ledger.get_randomness_key(model_key);
-        let body = key.evaluate_batch(request.body.as_ref()?, &mut self.rng);
+        let body = key.evaluate_without_proof(request.body.as_ref()?);
         Some(build_response(200, body.expect("the elements are valid")))
     }
 

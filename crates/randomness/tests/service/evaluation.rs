@@ -47,7 +47,7 @@ async fn concurrent_requests_get_their_own_answers_and_an_invalid_one_fails_alon
             let response = response.bytes().await.unwrap();
             assert_eq!(response.len(), body.len() + 64 * usize::from(has_proof));
             assert_eq!(
-                batch.finalize(&key, &response).unwrap()[index - 1],
+                batch.finalize(&key, &response[..body.len()]).unwrap()[index - 1],
                 expected
             );
         } else {

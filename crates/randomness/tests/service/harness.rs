@@ -180,7 +180,8 @@ impl TestReplica {
         let batch = BlindedBatch::new(["es-MX"], &mut rand::rng()).unwrap();
         let request = self.build_evaluation(keys.current_epoch.0.into(), batch.request());
         let response = request.send().await.unwrap().bytes().await.unwrap();
-        batch.finalize(&key, &response).unwrap().remove(0)
+        let elements = &response[..batch.request().len()];
+        batch.finalize(&key, elements).unwrap().remove(0)
     }
 }
 

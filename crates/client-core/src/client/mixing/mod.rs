@@ -50,9 +50,7 @@ struct Session {
     slot: Slot,
     time: ServiceTime,
     windows: LaterWindows,
-    /// Those of the relay that served the configuration.
-    features: Option<RelayFeatures>,
-    /// That relay, if it forwards evaluations and has failed none.
+    /// The relay that served the configuration, if it forwards evaluations and has failed none.
     forwarder_index: Option<usize>,
     uploads: BTreeMap<Epoch, PendingUpload>,
 }
@@ -364,8 +362,6 @@ impl ClientCore {
         };
         self.cancel_requests();
         self.mixing.relays.prefer_server(index);
-        let features = session.features.unwrap_or_default();
-        session.forwarder_index = features.forwards_evaluations.then_some(index);
         if let Some(previous) = self.mixing.session.take() {
             (session.end_ms, session.uploads) = (previous.end_ms, previous.uploads);
         }
@@ -422,8 +418,8 @@ impl ClientCore {
             slot,
             time: ServiceTime::new(slot_start_ms, is_epoch_disputed, relay_index, now_ms),
             windows: compute_later_windows(&self.config, (epoch, slot), now_ms),
-            features,
-            forwarder_index: None,
+            forwarder_index: (features.unwrap_or_default().forwards_evaluations)
+                .then_some(relay_index),
             uploads: BTreeMap::new(),
         })
     }

@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use asterism_envelope::{EnvelopeSize, Receipt, UPLOAD_PATH, Upload, UploadLayout};
+use asterism_envelope::{Receipt, UPLOAD_PATH, Upload, UploadLayout};
 use asterism_protocol::{Epoch, Metric, MetricId, SLOTS_PER_EPOCH, Slot};
 use bytes::Bytes;
 
@@ -22,7 +22,6 @@ pub(super) struct PendingUpload {
     /// Sorted. An empty one, from outside a private metric's sample, becomes a padding envelope.
     reports: Arc<[(Vec<u8>, MetricId)]>,
     content_digest: [u8; 32],
-    envelope_size: Option<EnvelopeSize>,
     envelopes: Bytes,
     attempts: UploadAttempts,
 }
@@ -81,8 +80,7 @@ impl ClientCore {
         let is_accepted = |metric: &&Metric| has_ended || self.preparation.is_registered(metric);
         // It depends on the application's metrics, and not on those that a client has recorded.
         let report_sizes = config.metrics.iter().map(Metric::report_size_bytes);
-        let layout = UploadLayout::new(report_sizes, session.features.is_none());
-        let envelope_size = layout.envelope_size();
+        let layout = UploadLayout::new(report_sizes, false);
         let slot = if has_ended {
             Slot(SLOTS_PER_EPOCH)
         } else {
@@ -112,8 +110,8 @@ impl ClientCore {
             return None;
         }
         let plaintexts = Vec::from_iter(reports.iter().map(|(report, _)| report.as_slice()));
-        let size_bytes = (envelope_size.map_or(0, EnvelopeSize::as_bytes) as u64).to_be_bytes();
-        let content_digest = hash_parts(&[&size_bytes, &hash_parts(&plaintexts)]);
+        // The prefix is part of the digests that release 0.3.1 has stored.
+        let content_digest = hash_parts(&[&[0; 8], &hash_parts(&plaintexts)]);
         let unanswered = partition.resume_upload(epoch, content_digest);
         let (envelopes, retry_index) = if let Some(upload) = unanswered {
             (
@@ -135,7 +133,6 @@ impl ClientCore {
         vacancy.insert(PendingUpload {
             reports: reports.into(),
             content_digest,
-            envelope_size,
             envelopes,
             attempts: match is_repeat {
                 true => UploadAttempts::resume(epoch, retry_index),
@@ -156,7 +153,7 @@ impl ClientCore {
         let upload = Upload {
             epoch,
             is_repeat: pending.attempts.start_attempt(relay_index),
-            envelope_size: pending.envelope_size,
+            envelope_size: None,
             envelopes: &pending.envelopes,
         };
         let step = UploadStep {
