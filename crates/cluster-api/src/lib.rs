@@ -9,6 +9,7 @@ mod health;
 mod intake_rules;
 mod metric_record;
 mod node_health;
+mod relay_ring;
 mod status;
 mod stop_risks;
 mod view;
@@ -29,6 +30,7 @@ pub use health::{Acknowledgement, Cause, CauseCode, Health, HealthState, Severit
 pub use intake_rules::Refusal;
 pub use metric_record::{MetricAnnotations, MetricRecord};
 pub use node_health::{NodeFault, NodeHealth};
+pub use relay_ring::{MIN_RELAY_ZONE_COUNT, RelayRing};
 pub use status::{
     Availability, ClusterStatus, Deletion, EpochStatus, GroupStatus, NodeStatus, RelayStatus,
     ScrubStatus,
@@ -111,9 +113,6 @@ pub trait Cluster: Send + Sync + 'static {
     /// Passes on the latest answer of each randomness replica, `None` for one that does not serve.
     /// The cluster commits [`ClusterView::public_keys`] from them, and checks its clocks.
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>);
-
-    /// Passes on the state of a relay of release 0.2, for the status and the verdict.
-    fn report_relay(&self, report: RelayReport);
 
     /// Passes on the state of a relay. Returns `None` until the node is ready and every node is upgraded.
     async fn sync_relay(&self, sync: RelaySync) -> Option<RelayDirective>;

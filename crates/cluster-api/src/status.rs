@@ -5,8 +5,8 @@ use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminCommand, ClusterSettings, EpochState, Health, Member, NodeId, RelayReport, RelayRole,
-    SpoolReport,
+    AdminCommand, ClusterSettings, EpochState, Health, Member, NodeId, RelayReport, RelayRing,
+    RelayRole, SpoolReport,
 };
 
 /// The health of every node, epoch and shard.
@@ -77,11 +77,14 @@ fn check_remaining_relays(relays: &[RelayStatus], name: &str) -> Result<(), Stri
     let Some(removed) = (active_relays.clone()).find(|relay| relay.report.name == name) else {
         return Ok(());
     };
-    let ring = Vec::from_iter((active_relays.clone()).filter(|relay| relay.report.name != name));
-    let has_running_pair = (0..ring.len()).any(|index| {
-        let successors = ring[index + 1..].iter().chain(&ring[..index]);
-        ring[index].is_up && successors.take(SUCCESSOR_COUNT).any(|relay| relay.is_up)
-    });
+    let remaining_relays = (active_relays.clone()).filter(|relay| relay.report.name != name);
+    let ring = RelayRing::new(
+        (remaining_relays.clone()).map(|relay| (relay.report.name.as_str(), relay.zone.as_str())),
+    );
+    let up_relays = remaining_relays.filter(|relay| relay.is_up);
+    let up_names = Vec::from_iter(up_relays.map(|relay| relay.report.name.as_str()));
+    let has_running_pair = (up_names.iter().flat_map(|name| ring.list_successors(name)))
+        .any(|successor| up_names.contains(&successor));
     // The removal of a relay that is down stops no running one.
     let counted_relays = active_relays.filter(|relay| relay.is_up || !removed.is_up);
     match counted_relays.count() - 1 {
@@ -106,16 +109,18 @@ pub struct RelayStatus {
     pub is_up: bool,
     /// The age of `report`.
     pub last_seen_age_ms: u64,
-    /// Its membership. A relay of release 0.2 never joins.
+    /// Its membership.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub role: RelayRole,
-    /// The rest of its last report, which a relay of release 0.2 lacks.
+    /// The rest of its last report, unless no running node has had one.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub spool: Option<SpoolReport>,
+    /// Its failure domain, or empty.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub zone: String,
 }
 
 impl RelayStatus {
-    /// A relay of release 0.2 is always `Joining`.
     fn is_active(&self) -> bool {
         matches!(self.role, RelayRole::Member | RelayRole::Joining)
     }

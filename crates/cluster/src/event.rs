@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, ClusterStatus, ClusterView, Health, IntakeOutcome, NodeId,
-    ReadError, RelayReport, TimeReading,
+    ReadError, TimeReading,
 };
 use asterism_envelope::{RelayDirective, RelaySync, VerificationKey};
 use asterism_protocol::{Epoch, KeysDocument};
@@ -67,8 +67,6 @@ pub enum Event {
     ReportCauses(&'static str, Vec<Cause>),
     /// See [`asterism_cluster_api::Cluster::report_verification_keys`].
     ReportVerificationKeys(Vec<VerificationKey>),
-    /// See [`asterism_cluster_api::Cluster::report_relay`].
-    ReportRelay(RelayReport),
     /// See [`asterism_cluster_api::Cluster::sync_relay`].
     SyncRelay(Box<RelaySync>, Reply<Option<RelayDirective>>),
     /// See [`asterism_cluster_api::Cluster::report_randomness`].

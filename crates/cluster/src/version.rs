@@ -158,6 +158,7 @@ impl Versioned for RelayChange {
             | Self::MarkFormerDisk
             | Self::SetSilent(_)
             | Self::SetDiskVersion(_) => OLDEST_PEER_VERSION,
+            Self::SetZone(_) | Self::RemovePeer(_) => FormatVersion::V5,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The state that a relay reports to the collectors with each request for the configuration.
+//! The state that a relay reports to the collectors once per second.
 //!
 //! No field follows single uploads. A count of pending envelopes would show a collector when a
 //! client uploaded, and how much.
@@ -7,7 +7,7 @@ use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-/// The state of one relay. Its JSON form is the value of [`RelayReport::HEADER`].
+/// The health of one relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RelayReport {
@@ -23,18 +23,13 @@ pub struct RelayReport {
     pub has_backlog: bool,
     /// The used share of the space that its spool may take, in steps of 5.
     pub spool_usage_percent: u8,
-    /// For recent epochs, an upper bound on the confirmed envelopes that it deleted undelivered.
+    /// Always empty. It is part of the frames that nodes of release 0.3.1 exchange.
     pub lost_envelope_counts: Vec<(Epoch, u64)>,
     /// The result of [`Self::compute_token_fingerprint`] for its token.
     pub token_fingerprint: String,
 }
 
 impl RelayReport {
-    /// The header of a request to [`CONFIGURATION_PATH`](crate::CONFIGURATION_PATH).
-    pub const HEADER: &str = "asterism-relay-report";
-    /// A collector ignores a longer header.
-    pub const MAX_SIZE_BYTES: usize = 2048;
-
     /// Returns 32 bits that identify `token`.
     pub fn compute_token_fingerprint(token: &[u8]) -> String {
         hex::encode(&Sha256::digest(token)[..4])

@@ -23,21 +23,24 @@ pub struct RelaySync {
     /// The state of its disk.
     pub spool: SpoolReport,
     /// The [`RelayDirective::version`] that it has stored. It ignores every lower one.
-    #[serde(default)]
     pub directive_version: u64,
     /// The [`RelayDirective::peers`] that it has stored, which a recovery of the cluster may have lost.
-    #[serde(default)]
     pub directive_peers: Vec<String>,
     /// A durable [`DiskVersion::version`], or 0, which the collector saves. After a start it grows only
     /// from the first directive on, so a restored disk cannot overtake the saved one unchecked.
-    #[serde(default)]
     pub checked_disk_version: u64,
+    /// Its failure domain, or empty.
+    #[serde(default)]
+    pub zone: String,
+    /// Those [`RelayDirective::former_peers`] of `directive_version` with which it shares no file.
+    #[serde(default)]
+    pub unused_peers: BTreeSet<String>,
 }
 
 impl RelaySync {
     /// A collector refuses a longer body.
     pub const MAX_SIZE_BYTES: usize = 64 << 10;
-    /// A collector refuses a longer name, and an empty one.
+    /// A collector refuses a longer name or zone, and an empty name.
     pub const MAX_NAME_SIZE_BYTES: usize = 400;
 }
 
@@ -124,33 +127,32 @@ pub struct RelayDirective {
     pub disk: Option<DiskVersion>,
     /// The highest [`RelaySync::checked_disk_version`] of the reported disk that the answering node
     /// has seen, also before a restart, or 0.
-    #[serde(default)]
     pub checked_disk_version: u64,
     /// A [`RelaySync::checked_disk_version`] of the reported disk from after the last change of
     /// `outage_ids`, or 0. A disk that is not behind it knows which peers were down.
-    #[serde(default)]
     pub committed_disk_version: u64,
     /// The role of the reported name and disk.
     pub role: RelayRole,
     /// The committed value of [`SpoolReport::is_synchronized`].
     pub is_synchronized: bool,
     /// Whether it has lost a disk with envelopes whose other copies its peers have yet to restore.
-    #[serde(default)]
     pub has_unrestored_epochs: bool,
     /// The committed value of [`SpoolReport::outage_ids`]. The relay need not synchronize with a
     /// peer for which it has the same ID.
     pub outage_ids: BTreeMap<String, u32>,
-    /// The only relays that may receive its copies, in order of preference: the next
-    /// [`SUCCESSOR_COUNT`] members in the ring of sorted names.
+    /// The only relays that may receive its copies, in order of preference: at most
+    /// [`SUCCESSOR_COUNT`] members that follow it in the ring, in different zones if possible.
     pub successors: Vec<String>,
     /// The relays with which it may share copies of an epoch that is not closed: its successors, its
-    /// predecessors, and those of earlier rings unless removed. It takes copies only from these.
+    /// predecessors and their successors, and those of earlier rings unless removed. It takes copies
+    /// only from these.
     pub peers: BTreeSet<String>,
-    /// The committed disk ID of each of `peers` that lacks no copies of a lost disk.
+    /// Those of `peers` that remain only from earlier rings, until neither side has a shared file.
     #[serde(default)]
+    pub former_peers: BTreeSet<String>,
+    /// The committed disk ID of each of `peers` that lacks no copies of a lost disk.
     pub intact_peer_disk_ids: BTreeMap<String, u64>,
     /// Its former peers that were removed by force, until their copies exist elsewhere.
-    #[serde(default)]
     pub removed_peers: BTreeSet<String>,
     /// For each of `peers` that has sent the answering process a report with
     /// [`SpoolReport::is_forwarding`], the time since the last one. It is not committed, and changes
@@ -161,7 +163,6 @@ pub struct RelayDirective {
     pub epochs: BTreeMap<Epoch, RelayEpochState>,
     /// The epochs that are not closed, and of which both copies of an envelope may be lost. One that
     /// `epochs` lacks was stopped by a recovery.
-    #[serde(default)]
     pub incomplete_epochs: BTreeSet<Epoch>,
 }
 
@@ -230,7 +231,7 @@ pub struct BatchQuery {
     pub epoch: Epoch,
     /// The highest revision of any configuration that the relay has seen.
     pub revision: u32,
-    /// The key that the relay gave its clients. A relay of release 0.2 names none.
+    /// The key that the relay gave its clients. It is unknown for a file of release 0.2.
     pub key: Option<EnvelopeKey>,
 }
 

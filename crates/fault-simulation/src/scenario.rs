@@ -48,6 +48,8 @@ pub struct RelayScenario {
     pub data_loss: Option<DataLoss>,
     /// The initial relays.
     pub relay_count: u8,
+    /// One letter for the zone of each initial relay, or empty.
+    pub zones: &'static str,
     /// Each relay's `max_delay`.
     pub max_delay_ms: u64,
     /// The size from which a spool refuses uploads.
@@ -133,6 +135,7 @@ impl Scenario {
                 profile: relay_profile,
                 data_loss,
                 relay_count: rng.random_range(1..=7).max(3),
+                zones: "",
                 max_delay_ms: 1000 << rng.random_range(1..7),
                 max_spool_bytes: 1 << rng.random_range(18..26),
                 segment_size_bytes: 1 << rng.random_range(13..24),
@@ -143,6 +146,21 @@ impl Scenario {
         if data_loss == Some(DataLoss::NodeMajority) || profile == Healthy {
             (scenario.storage_node_count, scenario.replication_factor) = (3, None);
         }
+        scenario
+    }
+
+    /// Like [`Self::from_seed_with_relays`], with relays in zones, any one of which can be destroyed.
+    pub fn from_seed_with_relay_zones(seed: u64) -> Self {
+        const LAYOUTS: [&str; 7] = [
+            "aabbcc", "aabc", "aaabbc", "abcabca", "aabbccd", "aaaabc", "abbcc",
+        ];
+        let zones = LAYOUTS[seed as usize % LAYOUTS.len()];
+        let mut scenario = Self::from_seed_with_relays(seed);
+        scenario.relays = scenario.relays.map(|relays| RelayScenario {
+            relay_count: zones.len() as u8,
+            zones,
+            ..relays
+        });
         scenario
     }
 

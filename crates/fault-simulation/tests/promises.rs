@@ -41,6 +41,14 @@ fn promises_hold_from_the_receipt_of_a_relay() {
 }
 
 #[test]
+fn promises_hold_although_whole_zones_of_relays_lose_their_disks() {
+    let summaries = run_seeds(7, Scenario::from_seed_with_relay_zones);
+    assert!(
+        (summaries.iter()).any(|summary| summary.fault_counts.contains_key("relay: lost zone"))
+    );
+}
+
+#[test]
 fn key_is_erased_after_a_metadata_replica_was_added_and_removed_on_a_full_disk() {
     assert!(run_scenario(&Scenario::from_seed(71077)).epoch_count > 8);
 }

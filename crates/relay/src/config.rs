@@ -69,6 +69,9 @@ pub struct MixingConfig {
     /// The relay's identity in the cluster. It is unique, and stays when its disk is replaced.
     /// Without a valid one, the relay generates a name for its disk.
     pub name: String,
+    /// Its failure domain. With three or more zones, an upload's two copies are in different ones.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub zone: String,
     /// The listener for the other relays.
     pub peer_listener: ListenerConfig,
     /// The base URL of `peer_listener`, which it tells the relays that do not list it.
@@ -146,6 +149,7 @@ impl RelayConfig {
             if self.gateway_token_path.is_none() {
                 return Err(RelayError::NoGatewayToken);
             }
+            MixingConfig::check_zone(&mixing.zone)?;
             ranges.extend(
                 (mixing.round_ms)
                     .map(|value| ("mixing.round_ms", value, MixingConfig::DELAY_RANGE_MS)),
@@ -210,6 +214,14 @@ impl MixingConfig {
         }
     }
 
+    /// A zone can be as long as a host name, which is its default for relays that share a machine.
+    pub fn check_zone(zone: &str) -> Result<(), RelayError> {
+        match zone.len() <= 255 && zone == zone.trim() && !zone.contains(char::is_control) {
+            true => Ok(()),
+            false => Err(RelayError::Zone(zone.into())),
+        }
+    }
+
     pub(crate) fn get_max_delay(&self) -> Duration {
         Duration::from_millis(self.max_delay_ms.min(self.round_ms.unwrap_or(u64::MAX)))
     }
@@ -260,6 +272,7 @@ impl Default for MixingConfig {
     fn default() -> Self {
         Self {
             name: String::new(),
+            zone: String::new(),
             peer_url: None,
             peer_listener: ListenerConfig::new("127.0.0.1:8092"),
             peer_urls: Vec::new(),

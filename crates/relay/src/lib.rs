@@ -204,6 +204,11 @@ pub enum RelayError {
         "relay.mixing.name is {0:?}, expected 1 to 64 letters, digits, '-', '_' or '.' that no other relay has"
     )]
     Name(String),
+    /// The zone cannot be shown or compared reliably.
+    #[error(
+        "relay.mixing.zone is {0:?}, expected at most 255 bytes without a control character or surrounding spaces"
+    )]
+    Zone(String),
     /// The data directory is that of another relay.
     #[error(
         "the data directory belongs to relay {owner:?}, but relay.mixing.name is {name:?}; check which volume is mounted"

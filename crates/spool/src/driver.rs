@@ -138,6 +138,11 @@ impl Spool {
         self.read_state(|state, _| state.list_directive_peers())
     }
 
+    /// See [`SpoolState::list_unused_peers`].
+    pub fn list_unused_peers(&self) -> std::collections::BTreeSet<String> {
+        self.read_state(|state, _| state.list_unused_peers())
+    }
+
     /// See [`SpoolState::has_receipt`].
     pub fn has_receipt(&self, receipt: Receipt) -> bool {
         self.0.machine.lock().state.has_receipt(receipt)

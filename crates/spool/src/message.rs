@@ -36,13 +36,13 @@ pub(crate) enum Operation {
     /// The cluster has committed these envelopes.
     Release(Vec<FilePrefix>),
     /// The file bytes start at `offset` of a stored segment of `size_bytes`. Only the answer to the last
-    /// part confirms a copy. Release 0.3.0 refuses it.
+    /// part confirms a copy.
     WriteSegmentPart {
         id: FileId,
         offset: usize,
         size_bytes: usize,
     },
-    /// Release 0.3.0 refuses it.
+    /// For the successor without a copy of the commit.
     RecordCommit(CommitNotice),
 }
 
@@ -54,7 +54,7 @@ pub(crate) struct CommitNotice {
     pub disks: [DiskVersion; 2],
 }
 
-/// A message with a list of [`CommitNotice`] follows it. Release 0.3.0 neither sends nor reads that.
+/// A message with a list of [`CommitNotice`] follows it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollResponse {
     pub status: PeerStatus,
@@ -104,4 +104,9 @@ pub(crate) fn decode_message<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, B
     };
     let (content, payload) = postcard::take_from_bytes(rest)?;
     Ok((content, bytes.slice_ref(payload)))
+}
+
+pub(crate) fn decode_poll_response(bytes: &Bytes) -> Option<(PollResponse, Vec<CommitNotice>)> {
+    let (response, rest) = decode_message(bytes).ok()?;
+    Some((response, decode_message(&rest).ok()?.0))
 }

@@ -78,11 +78,21 @@ impl Window {
     }
 
     /// Lets envelopes that still wait for sources leave within `max_delay` from `now_ms`.
-    pub fn end_deferral(&mut self, settings: &SpoolSettings, is_repeat: bool, now_ms: i64) {
-        // Half of a merge period remains, so that the next rewrite stores the new window.
-        let received_ms = self
-            .received_ms
-            .max(now_ms - settings.get_merge_period_ms() / 2);
+    ///
+    /// The header of a large segment is never rewritten, so it is deferred again after a restart.
+    /// The `released_count` of its `total_count` envelopes then shows how much of the delay has passed.
+    pub fn end_deferral(
+        &mut self,
+        settings: &SpoolSettings,
+        is_repeat: bool,
+        (released_count, total_count): (u32, u32),
+        now_ms: i64,
+    ) {
+        let elapsed_ms = Self::new(settings, 0, is_repeat, false)
+            .estimate_departure_ms(released_count, total_count);
+        // At least half of a merge period counts. The other half lets a rewrite store the new window.
+        let elapsed_ms = elapsed_ms.max(settings.get_merge_period_ms() / 2);
+        let received_ms = self.received_ms.max(now_ms - elapsed_ms);
         if self.is_deferred && received_ms + settings.get_merge_period_ms() < self.start_ms {
             *self = Self::new(settings, received_ms, is_repeat, false);
         }

@@ -34,7 +34,21 @@ pub enum Arguments {
     /// Make clients ship with URLs whose DNS names the relays share, so that added relays get traffic.
     SetPublicUrls(UrlArguments),
     /// Add a relay with the settings of an existing one.
-    Add(AddArguments),
+    Add {
+        #[command(flatten)]
+        server: AddArguments,
+        /// Its failure domain. Required if the other relays have one.
+        #[arg(long)]
+        zone: Option<String>,
+    },
+    /// Give the relays failure domains, so that an upload's two copies are in different ones.
+    SetZones {
+        #[command(flatten)]
+        service: DirectoryArgument,
+        /// Three or more, in the order of the relays' numbers. A shorter list repeats.
+        #[arg(value_name = "ZONE", required = true, value_delimiter = ',')]
+        zones: Vec<String>,
+    },
     /// Remove a relay from the cluster once it has emptied its spool, and from relays.json.
     Remove {
         #[command(flatten)]
@@ -115,6 +129,9 @@ pub struct InitArguments {
     /// One host for each relay, instead of --relays.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     hosts: Vec<Host>,
+    /// Failure domains of the relays, in their order: three or more. A shorter list repeats.
+    #[arg(long, value_name = "ZONE,...", value_delimiter = ',')]
+    zones: Vec<String>,
     /// First of at most 100 ports on each host.
     #[arg(long, value_name = "P", default_value_t = 7600)]
     base_port: u16,
@@ -146,9 +163,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             service.set_public_urls(directory, urls)?;
             service.publish(directory)
         }
-        Arguments::Add(AddArguments { service, host }) => {
-            add_relay(&service.directory, host.as_ref())
-        }
+        Arguments::Add { server, zone } => add_relay(
+            &server.service.directory,
+            server.host.as_ref(),
+            zone.as_deref(),
+        ),
+        Arguments::SetZones { service, zones } => set_zones(&service.directory, &zones),
         Arguments::Remove { relay, options } => {
             remove_relay(&relay.target.directory, &relay.name, options).await
         }
@@ -214,7 +234,7 @@ fn create_relays(arguments: &InitArguments) -> Result<()> {
         ..RelayConfig::default()
     };
     let service = populate_directory(directory, |directory| {
-        RelayService::create(directory, &endpoints, &gateways, settings)
+        RelayService::create(directory, &endpoints, &arguments.zones, &gateways, settings)
     })?;
     initialize_forwarding(directory)?;
     print_line(format_args!(
@@ -225,12 +245,26 @@ fn create_relays(arguments: &InitArguments) -> Result<()> {
     service.publish(directory)
 }
 
-fn add_relay(directory: &Path, host: Option<&Host>) -> Result<()> {
+fn set_zones(directory: &Path, zones: &[String]) -> Result<()> {
+    let mut service = RelayService::load_own(directory)?;
+    service.set_zones(directory, zones)?;
+    for relay in &service.relays {
+        print_line(format_args!(
+            "relay-{} is in zone {}.",
+            relay.number, relay.zone
+        ))?;
+    }
+    print_line("Copy each config.toml to its host, and restart one relay at a time.")?;
+    service.publish(directory)
+}
+
+fn add_relay(directory: &Path, host: Option<&Host>, zone: Option<&str>) -> Result<()> {
     let mut service = RelayService::load_own(directory)?;
     let endpoints = Vec::from_iter(service.iterate_endpoints());
     let number = service.add_relay(
         directory,
         &allocate_added_endpoint(directory, &endpoints, host)?,
+        zone,
     )?;
     print_line(format_args!(
         "Added relay-{number}. Copy it to its host and start it. The others need no restart."
@@ -283,25 +317,17 @@ async fn remove_member(directory: &Path, name: &str, options: RemovalOptions) ->
         OperatorClient::load(directory)?,
         format!("/v1/relays/{name}"),
     );
-    // A node of release 0.3.0 lacks this check, and refuses the parameter that lifts it.
+    // The cluster checks this too, but its message cannot name the option.
     if !options.force && !options.allow_single_relay {
         (client.get_status().await?.check_relay_removal(name))
             .map_err(|cause| anyhow!("{cause}; to stop the uploads, add --allow-single-relay"))?;
     }
-    let send_removal = async |parameter: (&str, bool)| {
-        let add_query = |request: RequestBuilder| request.query(&[parameter]);
-        client.send_request(Method::DELETE, &path, add_query).await
-    };
-    match send_removal(("force", options.force)).await {
-        Err(error)
-            if options.allow_single_relay
-                && !options.force
-                && get_response_status(&error) == Some(StatusCode::UNPROCESSABLE_ENTITY) =>
-        {
-            send_removal(("allow_single_relay", true)).await?
-        }
-        result => result?,
-    };
+    let parameters = [
+        ("force", options.force),
+        ("allow_single_relay", options.allow_single_relay),
+    ];
+    let add_query = |request: RequestBuilder| request.query(&parameters);
+    (client.send_request(Method::DELETE, &path, add_query)).await?;
     eprintln!(
         "{name} takes no more uploads. Waiting until it has emptied its spool.\n\
          You can interrupt this command and repeat it later. If the disk is lost, add --force."

@@ -110,6 +110,7 @@ fn print_tables(status: &ClusterStatus, include_all: bool) -> Result<()> {
     if !status.relays.is_empty() {
         let header = [
             "relay",
+            "zone",
             "state",
             "copies",
             "delivery",
@@ -188,7 +189,7 @@ fn format_node(node: &NodeStatus) -> [String; 10] {
     ]
 }
 
-fn format_relay(relay: &RelayStatus) -> [String; 6] {
+fn format_relay(relay: &RelayStatus) -> [String; 7] {
     let report = &relay.report;
     let state = match (relay.is_up, &report.fault) {
         (false, _) => "silent",
@@ -202,6 +203,7 @@ fn format_relay(relay: &RelayStatus) -> [String; 6] {
     };
     let mut cells = [
         escape_control_characters(&report.name),
+        escape_control_characters(&relay.zone),
         format!("{state}{suffix}"),
         if report.has_single_copy { "1" } else { "2" }.to_owned(),
         if report.has_backlog {
@@ -216,7 +218,7 @@ fn format_relay(relay: &RelayStatus) -> [String; 6] {
         }),
     ];
     if !relay.is_up {
-        cells[2..].fill(String::new());
+        cells[3..].fill(String::new());
     }
     cells
 }

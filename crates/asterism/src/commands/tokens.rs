@@ -125,20 +125,15 @@ impl TokenFiles {
         }
         let status = OperatorClient::load(directory)?.get_status().await?;
         let fingerprint = RelayReport::compute_token_fingerprint(token.as_bytes());
-        let mut expected_count = 1;
-        for RelayStatus { report, spool, .. } in &status.relays {
+        for RelayStatus { report, .. } in &status.relays {
             ensure!(
                 report.token_fingerprint == fingerprint,
                 "{} still presents an earlier token; wait until it has its new files",
                 escape_control_characters(&report.name)
             );
-            // The status lists every member, but a relay of release 0.2 only once it has reported.
-            if spool.is_none() {
-                expected_count = expected_count.max(usize::from(report.relay_count));
-            }
         }
         ensure!(
-            status.relays.len() >= expected_count,
+            !status.relays.is_empty(),
             "a relay has not reported which token it presents; see `asterism status`"
         );
         Ok(())

@@ -101,11 +101,21 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
         save_cluster_file(directory, &cluster)?;
         create_submit_store(directory)?;
         let endpoints = ports.allocate_endpoints(&options.relay_hosts, local_count)?;
+        ensure!(
+            options.relay_zones.is_empty() || !endpoints.is_empty(),
+            "--relay-zones needs relays, from --relay-hosts or --relays"
+        );
         if let Some(first) = endpoints.first() {
             let settings = select_relay_settings(genesis.settings.schedule, first.is_loopback());
             let gateways = Gateways::describe_cluster(directory)?;
-            RelayService::create(directory, &endpoints, &gateways, settings)?
-                .add_urls(&mut cluster);
+            RelayService::create(
+                directory,
+                &endpoints,
+                &options.relay_zones,
+                &gateways,
+                settings,
+            )?
+            .add_urls(&mut cluster);
             initialize_forwarding(directory)?;
             save_cluster_file(directory, &cluster)?;
         }

@@ -14,6 +14,7 @@ mod options;
 mod party;
 mod randomness;
 mod relay;
+mod relay_zones;
 mod replicas;
 pub mod signing_keys;
 mod submit_store;

@@ -95,6 +95,14 @@ pub struct ClusterOptions {
         help_heading = "Separate machines"
     )]
     pub zones: Vec<String>,
+    /// Failure domains of the relays, in relay order: three or more. A shorter list repeats.
+    #[arg(
+        long,
+        value_name = "ZONE,...",
+        value_delimiter = ',',
+        help_heading = "Separate machines"
+    )]
+    pub relay_zones: Vec<String>,
     /// The randomness.json of a service that another party runs. It also fixes the epochs.
     #[arg(
         long = "randomness-service",

@@ -13,6 +13,7 @@ use super::authority::Authority;
 use super::config_file::{retire_config, set_config_value};
 use super::endpoint::check_reachability;
 use super::exchange::{check_confidential_urls, check_servers, check_urls, load_exchanged_file};
+use super::relay_zones::{assign_zones, select_added_zone};
 use super::tokens::generate_token;
 use super::{Endpoint, Gateways, Party, layout, save_cluster_file};
 use crate::config::Config;
@@ -57,6 +58,9 @@ pub struct RelayEntry {
     pub number: usize,
     pub url: String,
     pub peer_url: String,
+    /// Its `relay.mixing.zone`.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
 }
 
 /// Returns the settings of the relays that `init` creates together with a cluster.
@@ -78,11 +82,13 @@ impl RelayService {
     pub fn create(
         directory: &Path,
         endpoints: &[Endpoint],
+        zones: &[String],
         gateways: &Gateways,
         mut settings: RelayConfig,
     ) -> Result<Self> {
         check_relay_count(endpoints.len())?;
         check_reachability(endpoints)?;
+        let zones = assign_zones(endpoints, zones)?;
         let gateway_endpoints =
             Vec::from_iter(gateways.urls.iter().filter_map(|url| Endpoint::parse(url)));
         ensure!(
@@ -96,7 +102,12 @@ impl RelayService {
             authority.save(&directory.join(layout::RELAY_AUTHORITY_FILE))?;
         }
         let service = Self {
-            relays: Vec::from_iter((1..).zip(endpoints).map(RelayEntry::new)),
+            relays: Vec::from_iter(
+                (1..)
+                    .zip(endpoints)
+                    .zip(zones)
+                    .map(|((number, endpoint), zone)| RelayEntry::new(number, endpoint, zone)),
+            ),
             public_urls: Vec::new(),
             max_removed_number: None,
             ca_certificate: (authority.as_ref())
@@ -171,6 +182,17 @@ impl RelayService {
         Ok(())
     }
 
+    /// Gives the relays `zones`, in their order. A shorter list repeats.
+    pub fn set_zones(&mut self, directory: &Path, zones: &[String]) -> Result<()> {
+        let zones = assign_zones(&Vec::from_iter(self.iterate_endpoints()), zones)?;
+        for (relay, zone) in self.relays.iter_mut().zip(zones) {
+            let relay_directory = layout::get_relay_directory(directory, relay.number);
+            set_config_value(&relay_directory, "relay.mixing.zone", zone.as_str().into())?;
+            relay.zone = zone;
+        }
+        Ok(())
+    }
+
     /// Writes `relays.json`, and tells the cluster if it is in the same `directory`.
     pub fn publish(&self, directory: &Path) -> Result<()> {
         let path = directory.join(layout::RELAY_SERVICE_FILE);
@@ -224,15 +246,22 @@ impl RelayService {
     }
 
     /// Writes a relay with the settings and credentials of the first, and returns its number.
-    pub fn add_relay(&mut self, directory: &Path, endpoint: &Endpoint) -> Result<usize> {
+    pub fn add_relay(
+        &mut self,
+        directory: &Path,
+        endpoint: &Endpoint,
+        zone: Option<&str>,
+    ) -> Result<usize> {
         check_relay_count(self.relays.len() + 1)?;
+        let zones = self.relays.iter().map(|relay| relay.zone.as_str());
+        let zone = select_added_zone(self.iterate_endpoints().zip(zones), endpoint, zone)?;
         let template_directory = layout::get_relay_directory(directory, self.relays[0].number);
         let settings: Config = read_toml(&template_directory.join(layout::CONFIG_FILE))?;
         let last_number = self.relays.iter().map(|relay| relay.number).max();
         let number = (last_number.max(self.max_removed_number).unwrap_or(0) + 1..)
             .find(|&number| !layout::get_relay_directory(directory, number).exists())
             .expect("the range is unbounded");
-        self.relays.push(RelayEntry::new((number, endpoint)));
+        self.relays.push(RelayEntry::new(number, endpoint, zone));
         populate_directory(directory, |staging| {
             let index = self.relays.len() - 1;
             let relay_directory = layout::get_relay_directory(staging, number);
@@ -304,6 +333,7 @@ impl RelayService {
         relay.metrics_listener = Some(metrics_endpoint.to_listener_config());
         let mixing = relay.mixing.get_or_insert_default();
         mixing.name = self.relays[index].format_name();
+        mixing.zone = self.relays[index].zone.clone();
         mixing.peer_url = Some(self.relays[index].peer_url.clone());
         mixing.peer_listener = endpoint
             .with_port_offset(PEER_PORT_OFFSET)
@@ -318,9 +348,10 @@ impl RelayService {
 }
 
 impl RelayEntry {
-    fn new((number, endpoint): (usize, &Endpoint)) -> Self {
+    fn new(number: usize, endpoint: &Endpoint, zone: String) -> Self {
         Self {
             number,
+            zone,
             url: endpoint.format_url(),
             peer_url: endpoint.with_port_offset(PEER_PORT_OFFSET).format_url(),
         }

@@ -149,6 +149,9 @@ define_codes! {
     RelaySingleCopy = "relay_single_copy", Warning Condition,
         "Have the relay operator start the relays that are down, and stop no further one until \
          the copies are restored.";
+    RelayZoneDependency = "relay_zone_dependency", Warning Condition,
+        "Have the relay operator run relays in three zones at least, and restart each after \
+         `asterism relay set-zones`. Copies from an earlier ring end once they are delivered.";
     RelayBacklog = "relay_backlog", Warning Condition,
         "Clear the other causes before the epoch closes. If there is none, add collectors, or \
          check the network from the relay.";
@@ -182,6 +185,8 @@ define_codes! {
     RelayFewSources = "relay_few_sources", Info Condition,
         "Values appear later until more clients upload. If there are enough, have the relay operator \
          check relay.rate_limit.client_address_header.";
+    RelayZonesMissing = "relay_zones_missing", Info Condition,
+        "Have the relay operator run `asterism relay set-zones`, and restart each relay in turn.";
     CollectorUnused = "collector_unused", Info Condition,
         "Send the file of `asterism relay export` to the relay operator, who applies it with \
          `asterism relay update` and restarts each relay.";

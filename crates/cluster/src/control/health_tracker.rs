@@ -3,9 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use asterism_cluster_api::{
-    COLLECTOR_SERVICE, Cause, EpochState, NodeCommand, NodeId, RelayReport,
-};
+use asterism_cluster_api::{COLLECTOR_SERVICE, Cause, EpochState, NodeCommand, NodeId};
 use asterism_envelope::{RelaySync, VerificationKey};
 use asterism_protocol::Epoch;
 
@@ -92,11 +90,6 @@ impl HealthTracker {
     pub fn get_key_prefixes(&self, now_ms: u64) -> Option<String> {
         let (prefixes, time_ms) = self.key_prefixes.as_ref()?;
         (now_ms < time_ms + KEY_REPORT_LIFETIME_MS).then(|| prefixes.clone())
-    }
-
-    /// See [`asterism_cluster_api::Cluster::report_relay`].
-    pub fn report_relay(&mut self, report: RelayReport, now_ms: u64) {
-        self.relays.record_report(report, None, now_ms);
     }
 
     /// See [`asterism_cluster_api::Cluster::sync_relay`].

@@ -222,7 +222,6 @@ impl Node {
                 self.health
                     .report_verification_keys(&keys, now.monotonic_ms);
             }
-            Event::ReportRelay(report) => self.health.report_relay(report, now.monotonic_ms),
             Event::SyncRelay(sync, reply) => {
                 let mut directive = self.create_inspector().create_relay_directive(&sync);
                 if let Some(directive) = &mut directive {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, Health,
-    IntakeOutcome, ReadError, RelayDirective, RelayReport, RelaySync, ScarceResource, TimeReading,
-    Unavailable, VerificationKey,
+    IntakeOutcome, ReadError, RelayDirective, RelaySync, ScarceResource, TimeReading, Unavailable,
+    VerificationKey,
 };
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -156,12 +156,6 @@ impl Cluster for ClusterHandle {
 
     fn report_verification_keys(&self, keys: Vec<VerificationKey>) {
         let input = move || Event::ReportVerificationKeys(keys);
-        // A node that has stopped has no health status.
-        let _ = self.inputs.send(Box::new(input));
-    }
-
-    fn report_relay(&self, report: RelayReport) {
-        let input = move || Event::ReportRelay(report);
         // A node that has stopped has no health status.
         let _ = self.inputs.send(Box::new(input));
     }

@@ -7,8 +7,8 @@ use std::path::Path;
 
 use asterism_cluster_api::{Cause, CauseCode, Refusal};
 use asterism_envelope::{
-    BatchQuery, DeliveryResult, MAX_SIGNATURE_COUNT, RelayReport, RelaySync, SigningKey,
-    TIME_HEADER, VERDICT_HEADER, VerificationKey,
+    BatchQuery, DeliveryResult, MAX_SIGNATURE_COUNT, RelaySync, SigningKey, TIME_HEADER,
+    VERDICT_HEADER, VerificationKey,
 };
 use asterism_http::{
     OCTET_STREAM, Problem, Request, Response, StatusCode, build_empty_response, build_response,
@@ -51,22 +51,23 @@ pub fn read_verification_key(path: &Path) -> Result<VerificationKey, CollectorEr
     Ok(load_signing_keys(path)?[0].to_verification_key())
 }
 
+const UPGRADE_STEP: &str =
+    "a relay of release 0.3.0 or earlier must be upgraded, with its data directory";
+
 /// The parameters of `GET /v1/configuration`. Invalid ones are ignored, because clients need the
 /// configuration all the same.
 pub(crate) struct ConfigurationRequest {
-    /// Only a relay of release 0.2 sends it.
-    report: Option<Box<RelayReport>>,
+    /// No close would wait for the uploads that such a relay confirms.
+    is_from_release_0_2: bool,
     epoch: Option<Epoch>,
     max_slot: Option<Slot>,
 }
 
 impl ConfigurationRequest {
     pub fn parse(request: &Request) -> Self {
-        let header = request.headers().get(RelayReport::HEADER);
-        let header = header.filter(|value| value.len() <= RelayReport::MAX_SIZE_BYTES);
         let mut pairs = request.uri().query().unwrap_or_default().split('&');
         Self {
-            report: header.and_then(|value| serde_json::from_slice(value.as_bytes()).ok()),
+            is_from_release_0_2: request.headers().contains_key("asterism-relay-report"),
             epoch: (pairs.clone())
                 .find_map(|pair| pair.strip_prefix("epoch=")?.parse().ok().map(Epoch)),
             max_slot: pairs.find_map(|pair| pair.strip_prefix("max_slot=")?.parse().ok().map(Slot)),
@@ -101,7 +102,7 @@ impl Collector {
     pub async fn serve_configuration(
         &self,
         ConfigurationRequest {
-            report,
+            is_from_release_0_2,
             epoch,
             max_slot,
         }: ConfigurationRequest,
@@ -111,8 +112,9 @@ impl Collector {
         if sender == Sender::Anonymous {
             return Err(Rejection::Unauthenticated);
         }
-        if let Some(report) = report.filter(|_| sender == Sender::Relay) {
-            self.context.cluster.report_relay(*report);
+        if is_from_release_0_2 {
+            let problem = Problem::new(StatusCode::BAD_REQUEST, UPGRADE_STEP);
+            return Ok(self.reject_request("relay_sync", &problem));
         }
         self.check_ready()?;
         // Each relay asks once per second, so reading the file each time costs little, and a
@@ -239,8 +241,15 @@ impl Collector {
 }
 
 fn parse_relay_sync(body: &[u8]) -> Result<RelaySync, String> {
-    let sync: RelaySync =
-        serde_json::from_slice(body).map_err(|error| format!("the body is invalid: {error}"))?;
+    let sync: RelaySync = serde_json::from_slice(body)
+        .map_err(|error| format!("the body is invalid: {error}; {UPGRADE_STEP}"))?;
+    if sync.zone.len() > RelaySync::MAX_NAME_SIZE_BYTES {
+        return Err(format!(
+            "zone has {} bytes, expected at most {}",
+            sync.zone.len(),
+            RelaySync::MAX_NAME_SIZE_BYTES
+        ));
+    }
     match sync.report.name.len() {
         1..=RelaySync::MAX_NAME_SIZE_BYTES => Ok(sync),
         size => Err(format!(

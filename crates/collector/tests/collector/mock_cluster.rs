@@ -170,8 +170,6 @@ impl<S: Shards> Cluster for MockCluster<S> {
 
     fn report_verification_keys(&self, _: Vec<asterism_cluster_api::VerificationKey>) {}
 
-    fn report_relay(&self, _: asterism_cluster_api::RelayReport) {}
-
     async fn sync_relay(
         &self,
         sync: asterism_cluster_api::RelaySync,

@@ -16,6 +16,7 @@ mod public_keys;
 mod rebuilds;
 mod receipts;
 mod recovery;
+mod relay_zones;
 mod restarts;
 mod restored_clusters;
 mod reveal_retry;

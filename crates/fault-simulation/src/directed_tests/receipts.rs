@@ -15,17 +15,18 @@ const EPOCH: Epoch = Epoch(0);
 const MINUTE_MS: u64 = 60_000;
 const WEEK_S: u64 = 7 * 24 * 3600;
 /// Three relays with the default settings. No random fault is drawn.
-const FLEET: RelayScenario = RelayScenario {
+pub(super) const FLEET: RelayScenario = RelayScenario {
     profile: Profile::Overlapping,
     data_loss: None,
     relay_count: 3,
+    zones: "",
     max_delay_ms: 8 * MINUTE_MS,
     max_spool_bytes: 1 << 30,
     segment_size_bytes: 8 << 20,
     receipt_loss_probability: 0.0,
 };
 
-fn start_fleet(length_s: u64, grace_period_s: u64, relays: RelayScenario) -> Simulation {
+pub(super) fn start_fleet(length_s: u64, grace_period_s: u64, relays: RelayScenario) -> Simulation {
     let mut simulation = Simulation::new(Scenario {
         relays: Some(relays),
         ..create_scenario(length_s, grace_period_s)
@@ -44,7 +45,7 @@ fn start_loaded_fleet(data_loss: Option<DataLoss>) -> Simulation {
 
 impl Simulation {
     /// Runs one session for each of `count` new clients, and returns the number of receipts.
-    fn run_sessions(&mut self, count: usize, interval_ms: u64) -> usize {
+    pub(super) fn run_sessions(&mut self, count: usize, interval_ms: u64) -> usize {
         let first_index = self.model.reports.len();
         for _ in 0..count {
             let measurements = vec![(0, vec!["x".into(), "y".into()])];
@@ -58,7 +59,7 @@ impl Simulation {
             .count()
     }
 
-    fn count_waiting_reports(&self) -> usize {
+    pub(super) fn count_waiting_reports(&self) -> usize {
         let reports = self.model.reports.iter();
         (reports.filter(|tracked| tracked.committed_ms.is_none()))
             .filter_map(|tracked| tracked.acknowledged_ms)
@@ -71,14 +72,14 @@ impl Simulation {
         }
     }
 
-    fn wait_for_first_close(&mut self) {
+    pub(super) fn wait_for_first_close(&mut self) {
         self.wait_for_status("the epoch is closed", 2 * MINUTE_MS, |status| {
             status.epochs[0].state == EpochState::Closed
         });
     }
 
     /// Checks every promise, and returns the epochs that are marked incomplete.
-    fn finish_relay_run(mut self) -> Vec<Epoch> {
+    pub(super) fn finish_relay_run(mut self) -> Vec<Epoch> {
         self.stop_faults();
         self.verify_final_state();
         Vec::from_iter(self.model.stopped_epochs)
@@ -438,10 +439,10 @@ fn snapshot_from_before_the_first_contact_is_marked_beside_an_empty_disk() {
         relays: Some(relays),
         ..create_scenario(60, 10)
     });
-    simulation.add_relay(RELAYS[1]);
+    simulation.add_relay(RELAYS[1], String::new());
     simulation.run_for(8000);
     let snapshot = simulation.relays.hosts[&RELAYS[1]].disk.create_deep_copy();
-    simulation.add_relay(RELAYS[0]);
+    simulation.add_relay(RELAYS[0], String::new());
     simulation.wait_for_healthy_relays();
     simulation.roll_back_uploads(snapshot, true);
     for host in simulation.hosts.values() {
@@ -488,7 +489,7 @@ fn unchecked_snapshot_does_not_end_the_handover_for_a_later_neighbor() {
     let mut simulation = start_fleet(60, 10, RelayScenario { data_loss, ..FLEET });
     simulation.run_for(2000);
     let snapshot = simulation.relays.hosts[&RELAYS[0]].disk.create_deep_copy();
-    simulation.add_relay(new_id);
+    simulation.add_relay(new_id, String::new());
     simulation.run_for(10_000);
     for id in RELAYS {
         simulation.block_relay_links(id, 10_000, |other| [f64::from(other == Address::Client); 2]);
@@ -516,8 +517,8 @@ fn boot_of_two_new_relays_keeps_their_disk_ids() {
             relays: Some(relays),
             ..create_scenario(50, 10)
         });
-        simulation.add_relay(RELAYS[0]);
-        simulation.add_relay(RELAYS[1]);
+        simulation.add_relay(RELAYS[0], String::new());
+        simulation.add_relay(RELAYS[1], String::new());
         simulation.run_for(uptime_ms);
         simulation.stop_nodes(1000);
         simulation.cut_relay_power(RELAYS[0], 2000);
@@ -885,7 +886,9 @@ fn recovery_from_metadata_older_than_the_first_relay_marks_the_next_epoch() {
 
 /// Relay `id` joins, confirms uploads and fails while the survivors of a recovery are down.
 fn assert_deletion_waits_after_a_recovery(simulation: &mut Simulation, id: RelayId) {
-    simulation.schedule_event(2000, move |simulation| simulation.add_relay(id));
+    simulation.schedule_event(2000, move |simulation| {
+        simulation.add_relay(id, String::new())
+    });
     simulation.schedule_event(8000, Simulation::start_browsers);
     simulation.schedule_event(20_000, move |simulation| {
         simulation.get_relay_host(id).process = None
@@ -937,7 +940,9 @@ fn deletion_waits_for_a_leaving_relay_whose_readmission_is_lost() {
         simulation.schedule_event(1000, move |simulation| {
             simulation.execute_command(AdminCommand::AddRelay(id.to_string()), |_| {})
         });
-        simulation.schedule_event(2000, move |simulation| simulation.add_relay(id));
+        simulation.schedule_event(2000, move |simulation| {
+            simulation.add_relay(id, String::new())
+        });
         simulation.schedule_event(8000, Simulation::start_browsers);
         simulation.schedule_event(20_000, move |simulation| {
             simulation.get_relay_host(id).process = None

@@ -65,6 +65,7 @@ fn publishes_relayed_value(down_count: usize) -> bool {
             profile: Profile::Overlapping,
             data_loss: None,
             relay_count: 3,
+            zones: "",
             max_delay_ms: 10_000,
             max_spool_bytes: 1 << 30,
             segment_size_bytes: 8 << 20,

@@ -134,6 +134,8 @@ impl Simulation {
     }
 
     fn check_relay_status(&mut self, status: &ClusterStatus) {
+        self.relays.is_zone_tolerant =
+            (status.health.find_cause(CauseCode::RelayZoneDependency)).is_none();
         if self.get_relay_scenario().data_loss.is_none() {
             let is_unexpected = |epoch| !self.relays.faults.undecidable_epochs.contains(epoch);
             let incident = status.health.causes.iter().find(|cause| {

@@ -111,7 +111,8 @@ const DATA_LOSS_FAULTS: [(&str, InjectFault); 4] = [
 
 #[derive(Default)]
 pub(super) struct RelayFaults {
-    /// The only relay that may lose data while faults overlap, or after it has hidden damage.
+    /// The only relay that may lose data while faults overlap, or after it has hidden damage. With
+    /// zones, all relays of its zone lose data together.
     faulty_relay: Option<RelayId>,
     has_hidden_damage: bool,
     is_replacing: bool,
@@ -184,7 +185,8 @@ impl Simulation {
             let faults = &mut self.relays.faults;
             (faults.faulty_relay).take_if(|_| !is_overlapping && !faults.has_hidden_damage);
             if scenario.data_loss != Some(DataLoss::RelayDisks) {
-                relays = vec![*faults.faulty_relay.get_or_insert(relays[0])];
+                let id = *faults.faulty_relay.get_or_insert(relays[0]);
+                relays = self.list_relays_in_zone_of(id);
             }
         }
         let &(name, inject_fault) = kinds.choose(&mut self.rng).expect("the list is not empty");
@@ -200,6 +202,26 @@ impl Simulation {
                 self.schedule_relay_step(id, duration_ms, |_| {});
             }
         }
+    }
+
+    /// Returns only `id` if it has no zone, or while the cluster reports that its zone depends on
+    /// pairs of an earlier ring.
+    fn list_relays_in_zone_of(&mut self, id: RelayId) -> Vec<RelayId> {
+        let zone = self.relays.hosts.get(&id).map(|host| host.zone.clone());
+        let Some(zone) = zone.filter(|zone| !zone.is_empty() && self.relays.is_zone_tolerant)
+        else {
+            return vec![id];
+        };
+        let hosts = (self.relays.hosts.iter()).filter(|(_, host)| host.zone == zone);
+        let ids = Vec::from_iter(hosts.map(|(&id, _)| id));
+        if ids.len() > 1 {
+            *self
+                .summary
+                .fault_counts
+                .entry("relay: lost zone")
+                .or_default() += 1;
+        }
+        ids
     }
 
     pub fn get_relay_host(&mut self, id: RelayId) -> &mut RelayHost {
@@ -278,7 +300,7 @@ impl Simulation {
         let unused_ids = ids.filter(|id| !self.relays.faults.used_ids.contains(id));
         let new_id = unused_ids.choose(&mut self.rng).expect("runs are short");
         tracing::warn!(%new_id, "adding a relay");
-        self.add_relay(new_id);
+        self.add_relay(new_id, self.relays.hosts[&id].zone.clone());
         self.relays.faults.removed_ids.insert(id);
         if is_forced {
             self.relays.faults.has_destroyed_disk = true;

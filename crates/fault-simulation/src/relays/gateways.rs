@@ -46,6 +46,8 @@ impl Simulation {
             directive_version: process.spool.get_directive_version(),
             directive_peers: process.spool.list_directive_peers(),
             checked_disk_version: process.spool.get_checked_disk_version(),
+            unused_peers: process.spool.list_unused_peers(),
+            zone: self.relays.hosts[&id].zone.clone(),
         };
         tracing::debug!(time_ms = self.get_log_time_ms(), %id, ?sync.spool, ?status);
         self.check_disk_id(id, &sync.spool);

@@ -26,6 +26,7 @@ const HEALTH_TIMEOUT_MS: u64 = 180_000;
 pub(super) type UploadResult = Result<Receipt, UploadFailure>;
 
 pub(crate) struct RelayHost {
+    pub zone: String,
     pub disk: MemoryDisk,
     /// The configurations that the relay keeps on `disk`.
     pub documents: Vec<Bytes>,
@@ -73,8 +74,9 @@ fn parse_epoch(path: &Path, field_index: usize) -> Option<Epoch> {
 }
 
 impl Simulation {
-    pub fn add_relay(&mut self, id: RelayId) {
+    pub fn add_relay(&mut self, id: RelayId, zone: String) {
         let host = RelayHost {
+            zone,
             disk: MemoryDisk::new(self.rng.random()),
             documents: Vec::new(),
             process: None,

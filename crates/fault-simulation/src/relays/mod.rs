@@ -49,6 +49,8 @@ pub(crate) struct Relays {
     /// An epoch whose batches every collector answers with 503.
     pub unavailable_epoch: Option<Epoch>,
     faults: RelayFaults,
+    /// Whether the last status had no `relay_zone_dependency`.
+    is_zone_tolerant: bool,
     /// The sampled times at which overlapping faults were active, or their victims were recovering.
     overlap_times_ms: Vec<u64>,
     /// The last sampled time at which any relay was faulty or unhealthy.
@@ -58,8 +60,10 @@ pub(crate) struct Relays {
 impl Simulation {
     /// Returns once every relay of the scenario is healthy.
     pub fn start_relays(&mut self) {
-        for index in 1..=self.get_relay_scenario().relay_count {
-            self.add_relay(RelayId(10 * index));
+        let scenario = self.get_relay_scenario();
+        for index in 1..=scenario.relay_count {
+            let zone = scenario.zones.chars().nth(usize::from(index) - 1);
+            self.add_relay(RelayId(10 * index), String::from_iter(zone));
         }
         self.wait_for_healthy_relays();
         self.poll_relay_status();

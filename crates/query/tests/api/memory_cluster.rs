@@ -300,8 +300,6 @@ impl Cluster for MemoryCluster {
 
     fn report_verification_keys(&self, _: Vec<asterism_cluster_api::VerificationKey>) {}
 
-    fn report_relay(&self, _: asterism_cluster_api::RelayReport) {}
-
     async fn sync_relay(
         &self,
         _: asterism_cluster_api::RelaySync,

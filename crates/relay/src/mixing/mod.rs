@@ -10,7 +10,7 @@ mod sync;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 
 use asterism_http::{Method, OCTET_STREAM, Problem, Request, Response, StatusCode, build_response};
 use asterism_protocol::{Epoch, ProblemType};
@@ -33,8 +33,7 @@ pub(crate) struct Mixing {
     environment: Arc<RelayEnvironment>,
     /// `version` and `is_synchronized` of the latest directive.
     committed_state: Mutex<Option<(u64, bool)>>,
-    /// It is the only member, and a peer runs release 0.2.
-    is_first_upgraded: AtomicBool,
+    zone: String,
     has_certificate_expired: AtomicBool,
 }
 
@@ -59,22 +58,14 @@ impl Mixing {
             spool: Spool::start(settings, disk, environment.clone(), shutdown)?,
             environment,
             committed_state: Mutex::default(),
-            is_first_upgraded: AtomicBool::default(),
+            zone: config.zone,
             has_certificate_expired: AtomicBool::default(),
         })
     }
 
-    /// The first upgraded relay has no peer until the next one is upgraded. It answers 200, because
-    /// a rolling upgrade waits for that before it goes on.
     pub fn serve_health(&self) -> Result<Response, Problem> {
-        let text = match self.is_first_upgraded.load(Relaxed) {
-            true => Ok("upgrade the next relay; this one refuses uploads until then\n"),
-            false => self.check_health().map(|()| "ok\n"),
-        };
-        Ok(build_response(
-            "text/plain",
-            text.map_err(build_unavailable)?,
-        ))
+        self.check_health().map_err(build_unavailable)?;
+        Ok(build_response("text/plain", "ok\n"))
     }
 
     /// Checks that clients can report, and that the loss of one more relay's disk would lose nothing.

@@ -14,7 +14,6 @@ use asterism_http::{BodyError, Method, Problem, Request, StatusCode};
 use asterism_spool::{MAX_PEER_REQUEST_BYTES, PooledBuffer};
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use http_body_util::{BodyExt, Limited};
 use parking_lot::Mutex;
@@ -103,18 +102,6 @@ impl Peers {
             self.urls_by_name.lock().insert(name.into(), url);
         }
         Ok(())
-    }
-
-    /// Returns whether a server in `peer_urls` runs release 0.2, which lacks [`NAME_PATH`].
-    pub async fn find_released_peer(&self) -> bool {
-        let urls = self.upstream.base_urls().iter();
-        let requests = urls.map(|url| {
-            self.build_request(url, NAME_PATH)
-                .timeout(POLL_TIMEOUT)
-                .send()
-        });
-        let mut responses = join_all(requests).await.into_iter().flatten();
-        responses.any(|response| response.status() == StatusCode::NOT_FOUND)
     }
 
     async fn resolve_name(&self, name: &str) -> Result<String, Failure> {

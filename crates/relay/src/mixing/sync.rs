@@ -1,10 +1,9 @@
 //! Reports the relay's state to a collector, and passes the cluster's answer to the spool.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use asterism_envelope::{RELAY_SYNC_PATH, RelayDirective, RelayReport, RelayRole, RelaySync};
+use asterism_envelope::{RELAY_SYNC_PATH, RelayDirective, RelayReport, RelaySync};
 use asterism_http::upstream::HttpVersion;
 use asterism_http::{Method, read_body};
 use asterism_spool::SpoolStatus;
@@ -82,10 +81,7 @@ impl Mixing {
             let mut state = self.committed_state.lock();
             *state = (*state).max(Some((directive.version, directive.is_synchronized)));
         }
-        let is_only_member = directive.role == RelayRole::Member && directive.successors.is_empty();
         self.spool.handle_directive(directive, request_time);
-        let is_first_upgraded = is_only_member && self.environment.peers.find_released_peer().await;
-        self.is_first_upgraded.store(is_first_upgraded, Relaxed);
         self.configurations.fetch_documents(upstream, url).await
     }
 
@@ -115,6 +111,8 @@ impl Mixing {
             directive_version: self.spool.get_directive_version(),
             directive_peers: self.spool.list_directive_peers(),
             checked_disk_version: self.spool.get_checked_disk_version(),
+            zone: self.zone.clone(),
+            unused_peers: self.spool.list_unused_peers(),
         }
     }
 }

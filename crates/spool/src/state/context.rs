@@ -1,6 +1,6 @@
 //! The state that all parts of the state machine use, and their queue of actions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use asterism_envelope::{DiskVersion, RelayRole};
 use asterism_protocol::Epoch;
@@ -42,6 +42,8 @@ pub(super) struct Context {
     pub has_unrestored_epochs: bool,
     /// Whether the latest directive has [`asterism_envelope::RelayDirective::removed_peers`].
     pub has_removed_peers: bool,
+    /// The latest directive's [`asterism_envelope::RelayDirective::former_peers`].
+    pub former_peers: BTreeSet<String>,
     pub files: Files,
     pub peers: Peers,
     pub sources: Sources,
@@ -88,6 +90,7 @@ impl Context {
             unchecked_start: None,
             has_unrestored_epochs: true,
             has_removed_peers: false,
+            former_peers: BTreeSet::new(),
             files: Files::default(),
             receipts: Receipts::default(),
             sources: Sources::default(),

@@ -16,6 +16,8 @@ use crate::window::Window;
 const MAX_TOMBSTONE_COUNT: usize = 1 << 16;
 /// Bounds the time for which a copy may be on its way to a peer.
 const TOMBSTONE_MARGIN_MS: i64 = 60_000;
+/// By this time after a transfer, its receiver has published a later disk version, which shows a rollback.
+pub(super) const DISCARD_DELAY_MS: i64 = 3000;
 
 #[derive(Default)]
 pub(super) struct Files {
@@ -24,6 +26,9 @@ pub(super) struct Files {
     tombstones: BTreeMap<FileId, Tombstone>,
     /// The union of the `inputs` of the segments on the disk.
     replaced: BTreeSet<FileId>,
+    /// Since when each former input has been released. Another holder of it keeps its copy for
+    /// [`DISCARD_DELAY_MS`], because a rollback of the segment's holder would not show yet.
+    recent_inputs: BTreeMap<FileId, i64>,
     size_bytes: u64,
     pub damaged_file_total: u64,
 }
@@ -256,6 +261,12 @@ impl Files {
     }
 
     pub fn describe_file(&self, id: FileId) -> FileStatus {
+        if self.recent_inputs.contains_key(&id) {
+            return FileStatus {
+                is_claimed: true,
+                ..FileStatus::default()
+            };
+        }
         let file = self.get(id);
         let tombstone_count = || {
             self.tombstones
@@ -333,12 +344,12 @@ impl Files {
         let Some(file) = self.get_mut(id).filter(|file| !file.inputs.is_empty()) else {
             return;
         };
-        if (file.has_copy() && file.state == FileState::Complete)
-            || file.released_count >= file.envelope_count
-        {
+        let is_delivered = file.released_count >= file.envelope_count;
+        if is_delivered || (file.has_copy() && file.state == FileState::Complete) {
             let stored_ms = file.stored_ms;
             for input in self.take_inputs(id) {
                 self.record_release(input.to_prefix(), stored_ms, now_ms);
+                (self.recent_inputs).extend((!is_delivered).then_some((input.id, now_ms)));
             }
         }
     }
@@ -413,7 +424,8 @@ impl Files {
 
     /// Keeps the tombstones of the files that existed when some peer last answered, or last sent a
     /// request. A peer that returns may answer before it asks about its own files.
-    pub fn expire_tombstones(&mut self, peers: &Peers) {
+    pub fn expire_tombstones(&mut self, peers: &Peers, now_ms: i64) {
+        (self.recent_inputs).retain(|_, released_ms| now_ms - *released_ms < DISCARD_DELAY_MS);
         self.tombstones.retain(|_, tombstone| {
             let period_ms = tombstone.stored_ms - TOMBSTONE_MARGIN_MS
                 ..tombstone.removed_ms + TOMBSTONE_MARGIN_MS;

@@ -235,7 +235,7 @@ impl Journal {
             });
         for successor in self.successors.iter().filter(|other| !has_commit(other)) {
             let peer = &mut context.peers[successor.peer_index];
-            peer.unsent_notice = notice.filter(|_| peer.accepts_notices);
+            peer.unsent_notice = notice.filter(|_| peer.is_reachable());
         }
     }
 

@@ -39,7 +39,7 @@ use self::lease::{Arbiter, ClusterLease, Ownership};
 use self::peers::OWN_INDEX;
 pub use self::report::SpoolStatus;
 use crate::data::Output;
-use crate::message::{Operation, Request, decode_message, encode_message};
+use crate::message::{Operation, Request, decode_message, decode_poll_response, encode_message};
 use crate::{Action, Event, Now, PeerError, SpoolSettings};
 
 const POLL_TIMEOUT_MS: i64 = 2000;
@@ -178,7 +178,9 @@ impl SpoolState {
         // A joining relay does not know yet which peers share its files.
         if self.context.record.get_role() != RelayRole::Joining {
             self.update_ownership();
-            self.context.files.expire_tombstones(&self.context.peers);
+            self.context
+                .files
+                .expire_tombstones(&self.context.peers, now_ms);
         }
         self.update_summary();
 
@@ -230,7 +232,8 @@ impl SpoolState {
             if sources.are_sufficient(settings, id.epoch)
                 && (file.ownership == Ownership::Owner || file.released_count > 0)
             {
-                file.window.end_deferral(settings, file.is_repeat, now_ms);
+                let counts = (file.released_count, file.envelope_count);
+                (file.window).end_deferral(settings, file.is_repeat, counts, now_ms);
             }
             if let Some(schedule) = &record.schedule {
                 let unix_ms = Deadlines::new(settings, schedule, id.epoch).delivery_ms;
@@ -343,12 +346,14 @@ impl SpoolState {
             let (version, has_unrestored_epochs) =
                 (directive.version, directive.has_unrestored_epochs);
             let has_removed_peers = !directive.removed_peers.is_empty();
+            let former_peers = std::mem::take(&mut directive.former_peers);
             context.record.apply_directive(directive, &mut context.rng);
             if (context.record.membership.as_ref())
                 .is_some_and(|membership| membership.version == version)
             {
                 context.has_unrestored_epochs = has_unrestored_epochs;
                 context.has_removed_peers = has_removed_peers;
+                context.former_peers = former_peers;
             }
         }
         if let Some(membership) = &context.record.membership {
@@ -453,12 +458,8 @@ impl SpoolState {
         let is_stored = response == Some(encode_message(&()));
         match purpose {
             Purpose::Poll(ids) => {
-                let message = response.and_then(|bytes| decode_message(&bytes).ok());
-                let (response, rest) = message.unzip();
-                let notices: Option<Vec<_>> =
-                    rest.and_then(|bytes| Some(decode_message(&bytes).ok()?.0));
+                let (response, notices) = response.as_ref().and_then(decode_poll_response).unzip();
                 polls::handle_response(context, peer_index, sent_ms, &ids, response);
-                context.peers[peer_index].accepts_notices = notices.is_some();
                 notices::check_notices(context, &notices.unwrap_or_default());
             }
             Purpose::Append(prefix) => {

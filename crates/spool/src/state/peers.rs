@@ -41,8 +41,6 @@ pub(super) struct Peer {
     pub ready_ms: Option<i64>,
     /// The last value of [`PollResponse::replicated_instance_id`] that was present.
     pub replicated_instance_id: Option<u64>,
-    /// Whether its last poll was answered with a list of notices.
-    pub accepts_notices: bool,
     pub is_notice_in_flight: bool,
     pub unsent_notice: Option<CommitNotice>,
     /// The last one that it has sent.

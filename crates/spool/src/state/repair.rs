@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use super::context::{Context, Purpose};
-use super::files::{File, FileState};
+use super::files::{DISCARD_DELAY_MS, File, FileState};
 use super::lease::Ownership;
 use super::peers::{OWN_INDEX, Peers};
 use crate::data::directory::{LoadedFile, reload_file};
@@ -21,8 +21,6 @@ const MAX_TRANSFER_COUNT: usize = 2;
 const PART_SIZE_BYTES: usize = 128 << 10;
 /// A transfer that ends sooner, by success or refusal, shows no slow link.
 const SLOW_TRANSFER_MS: i64 = 1000;
-/// By this time after a transfer, its receiver has published a later disk version, which shows a rollback.
-const DISCARD_DELAY_MS: i64 = 3000;
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -157,13 +155,6 @@ impl Repair {
         match (segment.part_offset, is_stored) {
             (None, false) if duration_ms >= SLOW_TRANSFER_MS => {
                 self.slow_peer_indexes.insert(peer_index);
-            }
-            // The peer has refused the first part, so it may run release 0.3.0.
-            (Some(0), false)
-                if duration_ms < context.settings.get_copy_timeout_ms()
-                    && context.peers[peer_index].is_reachable() =>
-            {
-                self.slow_peer_indexes.remove(&peer_index);
             }
             (_, true)
                 if duration_ms < max_duration_ms.max(SLOW_TRANSFER_MS)

@@ -6,11 +6,13 @@ use asterism_envelope::{Receipt, RelayRole, SpoolReport};
 use asterism_protocol::Epoch;
 use rand::RngExt;
 
-use super::files::File;
+use super::context::Context;
+use super::files::{File, FileState};
 use super::lease::Ownership;
-use super::peers::{OWN_INDEX, Peer};
+use super::peers::{OWN_INDEX, Peer, Peers};
 use super::{SpoolState, polls, witnesses};
 use crate::data::record::EpochRecord;
+use crate::message::FileStatus;
 use crate::{Now, Refusal};
 
 /// The figures of a spool. Envelope counts include padding, and totals start at 0 in each process.
@@ -26,7 +28,7 @@ pub struct SpoolStatus {
     pub overdue_envelope_count: u64,
     /// Envelopes that it holds for a peer.
     pub copied_envelope_count: u64,
-    /// Segments of which no reachable peer has a copy.
+    /// Files of which no reachable peer has a copy.
     pub single_copy_count: u64,
     /// Peers that answered their last poll.
     pub reachable_peer_count: u64,
@@ -99,6 +101,33 @@ impl SpoolState {
         Vec::from_iter(memberships.flat_map(|membership| membership.peers.clone()))
     }
 
+    /// Returns [`asterism_envelope::RelaySync::unused_peers`]. The directive must be durable, or a
+    /// restart would send copies to those peers again.
+    pub fn list_unused_peers(&self) -> BTreeSet<String> {
+        let Context {
+            record,
+            peers,
+            files,
+            ..
+        } = &self.context;
+        let is_settled =
+            record.is_synchronized && record.membership == self.checkpoint.saved_record.membership;
+        let is_unused = |index: usize| {
+            // Only an answer shows the copies that a peer outside a file's header holds.
+            peers[index].is_reachable()
+                && files.iter().all(|(_, file)| {
+                    file.state == FileState::Obsolete
+                        || !(file.lacks_header
+                            || file.replicas.contains(&index)
+                            || (file.get_view(index).status)
+                                .is_none_or(|status| status.held_count > 0))
+                })
+        };
+        let names = self.context.former_peers.iter().cloned();
+        (names.filter(|name| is_settled && peers.find_neighbor(name).is_some_and(is_unused)))
+            .collect()
+    }
+
     /// Returns the report for the cluster.
     pub fn create_report(&self, now: Now) -> SpoolReport {
         let (record, files) = (&self.context.record, &self.context.files);
@@ -147,9 +176,8 @@ impl SpoolState {
         let disk_bytes = size_bytes.saturating_add(context.disk.available_bytes);
         // The holder of a new backup learns of the other copy only with its next poll.
         let single_copies = context.files.iter().filter(|&(id, file)| {
-            file.is_segment
-                && context.needs_copy(id, file)
-                && file.inputs.is_empty()
+            context.needs_copy(id, file)
+                && !is_copy_in_progress(&context.peers, file)
                 && now_ms - file.stored_ms >= 3 * settings.get_poll_interval_ms()
         });
         let reachable_peers =
@@ -276,6 +304,22 @@ impl SpoolState {
         (epochs.filter_map(|(&epoch, &record)| is_selected(epoch, record).then_some(epoch)))
             .collect()
     }
+}
+
+/// Returns whether a reachable peer has the envelopes of `file`, although no poll has shown all of it.
+fn is_copy_in_progress(peers: &Peers, file: &File) -> bool {
+    let (neighbors, is_reachable) = (peers.neighbors(), |&index: &usize| {
+        peers[index].is_reachable()
+    });
+    if file.is_segment {
+        // The files that it replaces are on its writer, and on some neighbor of that relay.
+        let are_all_reachable = !neighbors.is_empty() && neighbors.iter().all(is_reachable);
+        return !file.inputs.is_empty()
+            && (are_all_reachable || file.replicas.first().is_some_and(is_reachable));
+    }
+    let has_journal = |status: FileStatus| status.held_count > 0 || status.is_claimed;
+    (neighbors.iter().filter(|index| is_reachable(index)))
+        .any(|&index| file.get_view(index).status.is_some_and(has_journal))
 }
 
 /// A file that no relay claims counts for its writer.

@@ -688,10 +688,57 @@ fn surplus_copy_stays_until_a_rollback_of_the_new_copy_would_show() {
 }
 
 #[test]
-#[should_panic(expected = "upload 0 is incomplete")]
-fn known_issue_loss_of_a_segment_that_has_just_changed_its_holder_is_not_marked() {
-    // The segment goes to another successor than the journal, and releases that journal at once.
-    roll_back_moved_copy(0, 0);
+fn journal_stays_until_a_rollback_of_its_segment_on_another_holder_would_show() {
+    for phase_ms in (0..1000).step_by(100) {
+        roll_back_moved_copy(phase_ms, 0);
+    }
+}
+
+#[test]
+fn upload_that_was_confirmed_just_before_the_other_holder_died_is_a_single_copy() {
+    for (dead_index, lone_index) in [(1, 0), (0, 1)] {
+        let mut world = World::start_with(1, 2, create_settings());
+        world.batch_permit_count = 0;
+        world.send_uploads(0, 0..1);
+        world.kill_relay(dead_index);
+        world.run_for(2500);
+        for _ in 0..100 {
+            assert!(
+                world.get_status(lone_index).single_copy_count > 0,
+                "at {} ms",
+                world.now_ms
+            );
+            world.run_for(200);
+        }
+    }
+}
+
+#[test]
+fn steady_uploads_beside_a_dead_third_relay_are_no_single_copy() {
+    let mut world = World::start();
+    world.kill_relay(2);
+    world.run_for(3000);
+    for number in 0..400 {
+        world.send_uploads(0, number..number + 1);
+        world.run_for(20);
+        let counts = [0, 1].map(|index| world.get_status(index).single_copy_count);
+        assert_eq!(counts, [0, 0], "after upload {number}");
+    }
+}
+
+#[test]
+fn former_peer_is_unused_once_no_file_may_be_on_it() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    world.former_peers.insert("2".into());
+    world.run_for(DELAY_MS / 2);
+    // Relay 2 holds nothing, but would get the file if relay 0 failed.
+    assert!(world.get_state(1).list_unused_peers().is_empty());
+    world.run_for(DELAY_MS);
+    assert_eq!(world.get_state(1).list_unused_peers(), world.former_peers);
+    world.kill_relay(2);
+    world.run_for(3000);
+    assert!(world.get_state(1).list_unused_peers().is_empty());
 }
 
 #[test]

@@ -87,6 +87,36 @@ fn start_below_min_sources() -> World {
 }
 
 #[test]
+fn restart_continues_the_delay_of_a_large_segment_that_has_waited_for_sources() {
+    let settings = SpoolSettings {
+        min_source_count: 5,
+        segment_size_bytes: 16 << 10,
+        ..create_settings()
+    };
+    let mut world = World::start_with(1, 3, settings);
+    world.submit_envelopes(0, 0, EPOCH, false, 256);
+    world.run_for(DELAY_MS / 4);
+    let start_ms = world.now_ms;
+    for step in 0..36 {
+        if step == 24 {
+            world.restart_relay(0);
+        }
+        world.run_until(start_ms + step * 1000 + 500);
+        let first_number = 1 + 5 * step as u32;
+        (first_number..first_number + 5)
+            .for_each(|number| world.submit_upload(0, number, EPOCH, false));
+    }
+    let deliveries = world
+        .deliveries
+        .iter()
+        .filter(|delivery| delivery.id.0 == 0);
+    let ids = std::collections::BTreeSet::from_iter(deliveries.clone().map(|delivery| delivery.id));
+    assert_eq!(ids.len(), 256);
+    let late_deliveries = deliveries.filter(|delivery| delivery.time_ms > start_ms + 26_000);
+    assert!(late_deliveries.count() > 15, "the rest has left at once");
+}
+
+#[test]
 fn envelopes_of_few_sources_wait_until_their_limit_also_after_a_restart() {
     let mut world = start_below_min_sources();
     world.run_for(DELAY_MS);

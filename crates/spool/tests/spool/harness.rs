@@ -34,7 +34,6 @@ pub const HANG_MS: u64 = 300_000;
 const GATEWAY_TIMEOUT_MS: u64 = 15_000;
 const UPLINK_STEPS_PER_S: usize = 10;
 const SEGMENT_PART_OPERATION: u8 = 4;
-const UNKNOWN_OPERATION: u8 = 127;
 pub const KEY: EnvelopeKey = EnvelopeKey([1; 32]);
 
 /// The upload number and the index within that upload.
@@ -48,8 +47,6 @@ pub struct World {
     pub link_delays_ms: BTreeMap<(usize, usize), u64>,
     /// The links drop larger peer requests.
     pub max_request_bytes: usize,
-    /// The relays cannot decode a part of a segment, like those of release 0.3.0.
-    pub refuses_segment_parts: bool,
     pub segment_part_count: usize,
     pub used_links: BTreeSet<(usize, usize)>,
     pub is_cluster_up: bool,
@@ -59,6 +56,7 @@ pub struct World {
     pub version: u64,
     /// The relays that were removed by force, and whose handover has not ended.
     pub removed_peers: BTreeSet<String>,
+    pub former_peers: BTreeSet<String>,
     /// Whether two relays have had a new disk ID without being synchronized.
     pub has_double_loss: bool,
     pub deliveries: Vec<Delivery>,
@@ -142,7 +140,6 @@ impl World {
             broken_links: BTreeSet::new(),
             link_delays_ms: BTreeMap::new(),
             max_request_bytes: usize::MAX,
-            refuses_segment_parts: false,
             segment_part_count: 0,
             used_links: BTreeSet::new(),
             is_cluster_up: true,
@@ -152,6 +149,7 @@ impl World {
                 .into(),
             version: 1,
             removed_peers: BTreeSet::new(),
+            former_peers: BTreeSet::new(),
             has_double_loss: false,
             deliveries: Vec::new(),
             answers: BTreeMap::new(),
@@ -463,15 +461,10 @@ impl World {
                     peer,
                     request,
                 } => {
-                    let mut request = request.concat();
+                    let request = request.concat();
                     // The version, two names with their lengths and a flag precede the operation.
-                    let operation = &mut request[4 + index.to_string().len() + peer.len()];
-                    if *operation == SEGMENT_PART_OPERATION {
-                        self.segment_part_count += 1;
-                        if self.refuses_segment_parts {
-                            *operation = UNKNOWN_OPERATION;
-                        }
-                    }
+                    let operation = request[4 + index.to_string().len() + peer.len()];
+                    self.segment_part_count += usize::from(operation == SEGMENT_PART_OPERATION);
                     let (id, request) = (self.rng.random(), request.into());
                     self.callers
                         .insert(id, (index, self.relays[index].process_id, action_id));
@@ -569,6 +562,7 @@ impl World {
             checked_disk_version: 0,
             committed_disk_version: 0,
             intact_peer_disk_ids: Default::default(),
+            former_peers: self.former_peers.clone(),
             removed_peers: self.removed_peers.clone(),
             has_unrestored_epochs: self.relays[index].has_lost_data,
             outage_ids: self.relays[index].committed_outage_ids.clone(),

@@ -160,15 +160,6 @@ fn transfer_in_parts_ends_when_the_epoch_closes() {
 }
 
 #[test]
-fn peer_that_refuses_parts_gets_the_whole_segment_once_the_link_is_fast() {
-    let mut world = replace_disk_behind_link(512 << 10);
-    world.refuses_segment_parts = true;
-    world.wait_until(30_000, |world| world.segment_part_count > 0);
-    world.max_request_bytes = usize::MAX;
-    check_restored_copy(world);
-}
-
-#[test]
 fn relay_without_its_spool_directory_refuses_uploads_until_it_can_write() {
     let mut world = World::start();
     let disk = world.relays[0].disk.clone();

@@ -3,7 +3,7 @@
 use asterism_cluster_api::derive_envelope_key_material;
 use asterism_envelope::{EnvelopeSecret, RelayDirective, RelayEpochState, RelayRole, RelaySync};
 
-use super::{RelayTracker, iterate_successors};
+use super::RelayTracker;
 use crate::metadata::Metadata;
 
 /// The low bits of a revision are the number of metrics.
@@ -55,7 +55,8 @@ impl Metadata {
         let get_idle_ms = |name| tracker.get_idle_ms(name, self.relays[name].disk_id, now_ms);
         // The relay may have the only record of these, so it keeps them until they are committed.
         let lost_peers = self.select_lost_relays(directive_peers, *directive_version);
-        let ring = self.list_ring();
+        let successors = self.build_ring().list_successors(&report.name);
+        let former_pairs = self.list_former_pairs().into_iter();
         let mut disk = tracker.get_disk_version(&report.name, spool.disk_id);
         if record.is_some_and(|record| record.has_former_disk && record.disk_id == spool.disk_id) {
             disk.version = u64::MAX;
@@ -83,8 +84,9 @@ impl Metadata {
             has_unrestored_epochs: record
                 .is_some_and(|record| !record.unrestored_epochs.is_empty()),
             outage_ids: record.map_or_else(Default::default, |record| record.outage_ids.clone()),
-            successors: iterate_successors(&ring, &report.name)
-                .map(str::to_owned)
+            successors: successors.into_iter().map(str::to_owned).collect(),
+            former_peers: (former_pairs.filter(|&(name, _)| name == report.name))
+                .map(|(_, peer)| peer.to_owned())
                 .collect(),
             peers: peers.clone().chain(lost_peers).cloned().collect(),
             intact_peer_disk_ids: (peers.clone())

@@ -1,7 +1,5 @@
 //! The time from the end of an epoch's grace period until the relays have delivered it.
 
-use std::collections::BTreeSet;
-
 use asterism_cluster_api::EpochState;
 use asterism_envelope::RelayRole;
 use asterism_protocol::Epoch;
@@ -23,41 +21,26 @@ pub(crate) struct Drain {
     pub step_time_ms: u64,
 }
 
-/// Relays of release 0.2 are no members, and report nothing per epoch except what they have deleted
-/// undelivered. So an epoch that they have served waits until each reports no backlog, is a member,
-/// or is removed by force.
+/// An epoch that an earlier release has created may have been served by relays of release 0.2, which
+/// were no members. It waits for them until each is upgraded or is removed by force.
 pub(crate) fn plan_old_relay_counts(
     metadata: &Metadata,
     observations: &Observations,
 ) -> Vec<Change> {
-    let mut reported_count = None;
-    let mut drained_names = BTreeSet::new();
-    let mut fleet_size = 0;
     let relays = observations.iterate_relays();
-    for relay in relays.filter(|relay| relay.last_seen_age_ms < MAX_REPORT_AGE_MS) {
-        fleet_size = fleet_size.max(relay.report.relay_count);
-        if relay.spool.is_none() {
-            reported_count = reported_count.max(Some(relay.report.relay_count));
-            drained_names.extend((!relay.report.has_backlog).then_some(&relay.report.name));
-        }
-    }
+    let fleet_size = (relays.filter(|relay| relay.last_seen_age_ms < MAX_REPORT_AGE_MS))
+        .fold(0, |size, relay| relay.report.relay_count.max(size));
     let old_relay_epochs = metadata.list_old_relay_epochs();
     let changes = metadata
         .iterate_live_epochs()
         .filter_map(|(epoch, record)| {
-            let mut count = reported_count.unwrap_or(record.old_relay_count);
             // A relay that is added names a larger fleet, so it does not count as an upgraded one.
-            if old_relay_epochs.contains(&epoch) {
-                count = count.max(fleet_size);
-            }
-            let known_names = BTreeSet::from_iter(metadata.iterate_known_names(count));
-            if record.drain.is_some() && known_names.union(&drained_names).count() >= count.into() {
-                count = 0;
-            }
-            (count != record.old_relay_count
-                && metadata.takes_batches(epoch)
-                && metadata.supports_v3())
-            .then_some(Change::SetOldRelayCount(epoch, count))
+            let count = match old_relay_epochs.contains(&epoch) {
+                true => record.old_relay_count.max(fleet_size),
+                false => 0,
+            };
+            (count != record.old_relay_count && metadata.takes_batches(epoch))
+                .then_some(Change::SetOldRelayCount(epoch, count))
         });
     changes.collect()
 }

@@ -5,6 +5,7 @@
 
 mod directive;
 mod drain;
+mod ring;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -13,7 +14,7 @@ mod tracker;
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{Cause, CauseCode, EpochState};
-use asterism_envelope::{RelayRole, SUCCESSOR_COUNT, SpoolReport};
+use asterism_envelope::{RelayRole, SpoolReport};
 use asterism_protocol::Epoch;
 pub(super) use drain::{Drain, plan_old_relay_counts};
 use serde::{Deserialize, Serialize};
@@ -37,7 +38,8 @@ pub(crate) struct RelayRecord {
     disk_id: u64,
     /// A removed relay keeps its record, so that its next report does not add it again.
     role: RelayRole,
-    /// Its neighbors in any ring, each with the last epoch that existed while they were neighbors.
+    /// The relays that may share a file with it, each with the last epoch that existed while they
+    /// were a pair of the ring.
     peers: BTreeMap<String, Epoch>,
     /// The epochs of which it may have files.
     stored_epochs: BTreeSet<Epoch>,
@@ -67,6 +69,9 @@ pub(crate) struct RelayRecord {
     /// The number of further values of `disk_version` that are to be committed.
     #[serde(default, with = "asterism_storage::since_v4")]
     pending_version_count: u8,
+    /// Its failure domain, or empty.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    zone: String,
 }
 
 /// The first two variants have the encoding of a `bool`, which stored metadata has in this field.
@@ -95,11 +100,14 @@ pub(crate) enum RelayChange {
     MarkFormerDisk,
     SetSilent(bool),
     SetDiskVersion(u64),
+    SetZone(String),
+    /// Neither it nor this peer of an earlier ring has a file that the other may hold.
+    RemovePeer(String),
 }
 
 /// The epochs' states must be current, because a lost disk concerns only those that have started.
 pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
-    if !metadata.supports_v3() || observations.time.is_none() {
+    if observations.time.is_none() {
         return Vec::new();
     }
     let lost_metrics = tracker::plan_lost_metrics(metadata, observations);
@@ -111,16 +119,21 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     };
     let mut reports = Vec::from_iter(observations.iterate_relays().filter_map(|relay| {
         let age_ms = Some(relay.last_seen_age_ms).filter(|&age_ms| age_ms < MAX_REPORT_AGE_MS)?;
-        Some((&relay.report.name, relay.spool.as_ref()?, age_ms))
+        Some((
+            &relay.report.name,
+            relay.spool.as_ref()?,
+            &relay.zone,
+            age_ms,
+        ))
     }));
     // While the committed disk reports, a second process with its name cannot displace it.
-    reports.sort_by_key(|&(name, spool, age_ms)| (name, is_other_disk(name, spool), age_ms));
+    reports.sort_by_key(|&(name, spool, _, age_ms)| (name, is_other_disk(name, spool), age_ms));
     reports.dedup_by_key(|&mut (name, ..)| name);
     // The peers of a relay that was removed by force hand over for it.
     let handovers = metadata.relays.iter().filter(|&(name, record)| {
         let has_other_copies = |peer: &String| {
             let report = reports.iter().find(|(name, ..)| *name == peer);
-            let holders = report.and_then(|(_, spool, _)| spool.copy_holders.as_ref());
+            let holders = report.and_then(|(_, spool, ..)| spool.copy_holders.as_ref());
             metadata.relays[peer].role == RelayRole::Removed
                 || holders.is_some_and(|holders| !holders.contains(name))
         };
@@ -131,8 +144,9 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     );
     changes.extend(lost_metrics);
     changes.extend(plan_silences(metadata, observations));
+    changes.extend(ring::plan_peer_removals(metadata, observations));
     let mut relay_count = metadata.iterate_relays().count();
-    for (name, spool, _) in reports {
+    for (name, spool, zone, _) in reports {
         let mut facts = match metadata.relays.get(name) {
             Some(record) if record.disk_id == spool.disk_id => {
                 let checked_version = observations.find_checked_version(spool.disk_id);
@@ -144,7 +158,11 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
                 plan_disk_change(metadata, record, spool)
             }
         };
-        if (metadata.relays.get(name)).is_none_or(|record| record.role == RelayRole::Joining) {
+        let record = metadata.relays.get(name);
+        if metadata.is_upgraded() && record.map_or("", |record| &record.zone) != zone {
+            facts.push(RelayChange::SetZone(zone.clone()));
+        }
+        if record.is_none_or(|record| record.role == RelayRole::Joining) {
             facts.push(RelayChange::SetRole(match spool.is_removed {
                 true => RelayRole::Leaving,
                 false => RelayRole::Member,
@@ -168,7 +186,6 @@ fn plan_disk_change(
     // A disk synchronizes only after its commit. So one that is synchronized already was replaced
     // since, unless a recovery has lost that commit.
     let mark = match record {
-        _ if !metadata.supports_v4() => None,
         Some(record) => (spool.is_synchronized && record.role != RelayRole::Joining)
             .then_some(RelayChange::MarkFormerDisk),
         // An upgraded relay already shares copies.
@@ -186,7 +203,7 @@ fn plan_silences(metadata: &Metadata, observations: &Observations) -> Vec<Change
     let up_names = BTreeSet::from_iter(up_relays.map(|relay| &relay.report.name));
     let changes = metadata.relays.iter().filter_map(|(name, record)| {
         let is_silent = !up_names.contains(name) && (is_complete || record.is_silent);
-        (is_silent != record.is_silent && metadata.supports_v4())
+        (is_silent != record.is_silent)
             .then(|| Change::Relay(name.clone(), RelayChange::SetSilent(is_silent)))
     });
     changes.collect()
@@ -220,7 +237,7 @@ impl RelayRecord {
         if outage_ids != self.outage_ids {
             changes.push(RelayChange::SetOutageIds(outage_ids));
         }
-        if is_version_due && checked_version > self.disk_version && metadata.supports_v4() {
+        if is_version_due && checked_version > self.disk_version {
             changes.push(RelayChange::SetDiskVersion(checked_version));
         }
         // An empty disk says nothing about the envelopes that only a missing peer still has.
@@ -283,6 +300,11 @@ impl Metadata {
                 (record.unrestored_epochs).retain(|&epoch| epoch <= current_epoch);
             }
             RelayChange::SetRole(role) => record.role = role,
+            RelayChange::SetZone(zone) => record.zone = zone,
+            RelayChange::RemovePeer(peer) => {
+                record.peers.remove(&peer);
+                (self.relays.entry(peer)).and_modify(|record| _ = record.peers.remove(name));
+            }
             RelayChange::MarkNew => record.stage = Stage::New,
             RelayChange::MarkFormerDisk => record.has_former_disk = true,
             RelayChange::SetSilent(is_silent) => record.is_silent = is_silent,
@@ -422,15 +444,10 @@ impl Metadata {
     pub(super) fn reconcile_relays(&mut self) {
         let open_epochs = BTreeSet::from_iter(self.iterate_open_keys().map(|(epoch, _)| epoch));
         let last_epoch = open_epochs.last().copied().unwrap_or_default();
-        let ring = self.list_ring();
         let mut pairs = BTreeMap::<String, Vec<(String, Epoch)>>::new();
-        for &name in &ring {
-            for successor in iterate_successors(&ring, name) {
-                for (relay, peer) in [(name, successor), (successor, name)] {
-                    let peers = pairs.entry(relay.to_owned()).or_default();
-                    peers.push((peer.to_owned(), last_epoch));
-                }
-            }
+        for (name, peer) in self.build_ring().list_pairs() {
+            let peers = pairs.entry(name.to_owned()).or_default();
+            peers.push((peer.to_owned(), last_epoch));
         }
         // An expiry confirms no deletion.
         let expired_through = self.expired_through.filter(|_| self.supports_v4());
@@ -540,19 +557,6 @@ impl Metadata {
         (peers.filter(move |&(_, &last_epoch)| epoch <= last_epoch || !self.supports_v4()))
             .map(|(name, _)| name)
     }
-
-    fn list_ring(&self) -> Vec<&str> {
-        let members = (self.relays.iter())
-            .filter(|(_, record)| record.role == RelayRole::Member && !record.is_new());
-        members.map(|(name, _)| name.as_str()).collect()
-    }
-}
-
-/// Yields nothing unless `name` is in `ring`.
-fn iterate_successors<'a>(ring: &[&'a str], name: &str) -> impl Iterator<Item = &'a str> {
-    let indexes = ring.binary_search(&name).into_iter();
-    let others = indexes.flat_map(|index| ring[index + 1..].iter().chain(&ring[..index]));
-    others.copied().take(SUCCESSOR_COUNT)
 }
 
 /// The cause names no node, so that those of all collectors are equal.

@@ -6,6 +6,7 @@ use asterism_cluster_api::{Cause, CauseCode, ClusterStatus, RelayReport, RelaySt
 use asterism_envelope::RelayRole;
 use asterism_protocol::Epoch;
 
+use super::ring::find_zone_cause;
 use crate::metadata::{Metadata, Observations};
 
 const SPOOL_WARNING_PERCENT: u8 = 75;
@@ -29,13 +30,16 @@ pub(crate) fn describe_relays(
     for relay in &mut relays {
         let record = metadata.relays.get(&relay.report.name);
         relay.role = record.map_or(RelayRole::Joining, |record| record.role);
+        if let Some(record) = record {
+            relay.zone.clone_from(&record.zone);
+        }
     }
-    let (up_count, old_count) = count_relays(&relays);
+    let is_any_up = relays.iter().any(|relay| relay.is_up);
     relays.retain(|relay| match relay.role {
         RelayRole::Member | RelayRole::Leaving => true,
         RelayRole::Joining => {
             let has_record = metadata.relays.contains_key(&relay.report.name);
-            has_record || relay.is_up || up_count < old_count.max(1)
+            has_record || relay.is_up || !is_any_up
         }
         RelayRole::Removed => false,
     });
@@ -56,17 +60,13 @@ pub(crate) fn may_unknown_relays_store(
     metadata.relays.is_empty()
         && metadata.may_lost_history_store(epoch)
         && expects_relays(observations)
-        // Relays of release 0.2 never get a record.
-        && observations.iterate_relays().all(|relay| relay.spool.is_some())
 }
 
 /// Returns `None` for a cluster without relays.
 pub(crate) fn can_upload(observations: &Observations, relays: &[RelayStatus]) -> Option<bool> {
     let is_expected = !relays.is_empty() || expects_relays(observations);
-    let accepts_uploads = |relay: &RelayStatus| match &relay.spool {
-        Some(spool) => spool.accepts_uploads,
-        None => relay.report.fault.is_none(),
-    };
+    let accepts_uploads =
+        |relay: &RelayStatus| (relay.spool.as_ref()).is_some_and(|spool| spool.accepts_uploads);
     is_expected.then(|| {
         relays
             .iter()
@@ -92,6 +92,7 @@ pub(crate) fn list_relay_causes(
         );
         causes.push(Cause::new(CauseCode::RelaySingleCopy, message));
     }
+    causes.extend(find_zone_cause(metadata));
     if complete_nodes.is_empty() {
         return causes;
     }
@@ -100,8 +101,7 @@ pub(crate) fn list_relay_causes(
             "No relay that reaches a collector is able to confirm, so clients cannot upload";
         causes.push(Cause::new(CauseCode::NoRelay, message));
     }
-    let (up_count, old_count) = count_relays(&status.relays);
-    let expected_count = old_count.max(status.relays.len());
+    let (up_count, expected_count) = (up_relays.count(), status.relays.len());
     if up_count < expected_count {
         let message = format!("Only {up_count} of {expected_count} relays report to a collector");
         causes.push(Cause::new(CauseCode::RelaySilent, message));
@@ -114,15 +114,6 @@ pub(crate) fn list_relay_causes(
         }
     }
     causes
-}
-
-/// Returns the number of relays that are up, and the number that those of release 0.2 expect. They
-/// are no members, so the cluster does not know it.
-fn count_relays(relays: &[RelayStatus]) -> (usize, usize) {
-    let up_relays = relays.iter().filter(|relay| relay.is_up);
-    let old_relays = up_relays.clone().filter(|relay| relay.spool.is_none());
-    let counts = old_relays.map(|relay| usize::from(relay.report.relay_count));
-    (up_relays.count(), counts.max().unwrap_or(0))
 }
 
 fn list_faults(RelayStatus { report, spool, .. }: &RelayStatus) -> impl Iterator<Item = Cause> {

@@ -130,14 +130,11 @@ impl Fixture {
         );
     }
 
-    /// Like `run_at`, for relays of release 0.2 in a fleet of three.
-    fn run_old_relays_at(&mut self, time_s: u64, names: &str) -> ClusterStatus {
-        for name in names.chars() {
-            let mut report = self.get_relay(name).report.clone();
-            report.relay_count = 3;
-            self.tracker.record_report(report, None, time_s * 1000);
-        }
-        self.run_at(time_s, "")
+    /// Returns the metadata in which an earlier release has counted three relays of release 0.2.
+    fn with_old_relays() -> Self {
+        let mut fixture = Self::new("");
+        fixture.apply_change(Change::SetOldRelayCount(EPOCH, 3));
+        fixture
     }
 
     fn get_directive(&mut self, name: char) -> RelayDirective {
@@ -223,6 +220,50 @@ fn neighbors_of_an_earlier_ring_still_share_copies() {
     (fixture.relays.values_mut()).for_each(|sync| sync.spool.drained_epochs = [Epoch(2)].into());
     fixture.run_at(CLOSE_S + 100, "abcdef");
     assert!(!fixture.get_directive('a').peers.contains("d"));
+}
+
+#[test]
+fn pair_of_an_earlier_ring_ends_once_both_relays_confirm_for_the_current_version() {
+    for (claimants, version_lag, is_peer) in [("ad", 0, false), ("a", 0, true), ("ad", 1, true)] {
+        let mut fixture = Fixture::new("ad");
+        fixture.run_at(140, "abcdef");
+        for name in claimants.chars() {
+            let directive = fixture.get_directive(name);
+            assert_eq!(directive.former_peers.len(), 1);
+            let sync = fixture.get_relay(name);
+            sync.unused_peers = directive.peers;
+            sync.directive_version = directive.version - version_lag;
+        }
+        fixture.run_at(141, "abcdef");
+        let peers = fixture.get_directive('a').peers;
+        assert_eq!(peers.len(), 4 + usize::from(is_peer));
+        assert_eq!(fixture.get_directive('d').peers.contains("a"), is_peer);
+        fixture.run_at(CLOSE_S, "bcef");
+        assert_eq!(fixture.describe_epoch() == "draining", is_peer);
+    }
+}
+
+#[test]
+fn verdict_names_each_dependency_on_a_zone() {
+    for (first_zones, zones, expected) in [
+        ("      ", "      ", None),
+        ("xxyyzz", "xxyyzz", None),
+        ("xxyyz ", "xxyyz ", Some(r#"Relay "f" has no zone"#)),
+        ("xxxyyy", "xxxyyy", Some("expected at least 3")),
+        ("      ", "xxyyzz", Some(r#""a" and "b" in zone "x""#)),
+    ] {
+        let mut fixture = Fixture::new("");
+        let [_, status] = [first_zones, zones].map(|zones| {
+            for (name, zone) in ('a'..).zip(zones.chars()) {
+                fixture.get_relay(name).zone = zone.to_string().trim().into();
+            }
+            fixture.run_at(110, "abcdef")
+        });
+        assert_eq!(status.relays[0].zone, zones[..1].trim());
+        let cause = status.health.find_cause(CauseCode::RelayZoneDependency);
+        assert_eq!(cause.is_some(), expected.is_some(), "{zones}");
+        assert!((cause.zip(expected)).is_none_or(|(cause, text)| cause.message.contains(text)));
+    }
 }
 
 #[test]
@@ -319,36 +360,11 @@ fn two_versions_of_a_disk_are_committed_after_each_change_of_its_outage_ids() {
 }
 
 #[test]
-fn any_loss_report_of_release_0_2_marks_the_epoch() {
-    let mut fixture = Fixture::new("");
-    fixture.get_relay('a').report.lost_envelope_counts = vec![(EPOCH, 9)];
-    let status = fixture.run_old_relays_at(CLOSE_S, "abc");
-    assert_eq!(list_relay_codes(&status), ["relay_envelopes_lost"]);
-    assert_eq!(fixture.describe_epoch(), "incomplete");
-}
-
-#[test]
-fn close_waits_until_each_relay_of_release_0_2_reports_no_backlog_or_is_a_member() {
-    for (old_names, new_names, has_backlog, expected) in [
-        ("", "", false, "draining"),
-        ("ab", "", false, "draining"),
-        ("", "ab", false, "draining"),
-        ("abc", "", true, "draining"),
-        ("abc", "", false, "complete"),
-        ("a", "bc", false, "complete"),
-        ("", "abc", false, "complete"),
-    ] {
-        let mut fixture = Fixture::new("");
-        fixture.run_old_relays_at(110, "abc");
-        fixture.tracker = RelayTracker::default();
-        fixture.get_relay('a').report.has_backlog = has_backlog;
-        fixture.run_at(CLOSE_S, new_names);
-        fixture.run_old_relays_at(CLOSE_S + 1, old_names);
-        assert_eq!(
-            fixture.describe_epoch(),
-            expected,
-            "{old_names}/{new_names}"
-        );
+fn close_waits_until_each_counted_relay_of_release_0_2_is_a_member() {
+    for (names, expected) in [("", "draining"), ("ab", "draining"), ("abc", "complete")] {
+        let mut fixture = Fixture::with_old_relays();
+        fixture.run_at(CLOSE_S, names);
+        assert_eq!(fixture.describe_epoch(), expected, "{names}");
     }
 }
 
@@ -379,7 +395,13 @@ fn recovery_from_before_a_removal_does_not_return_the_relay_to_the_ring() {
         assert_eq!(fixture.get_directive(name).role, RelayRole::Removed);
     }
     let status = fixture.run_at(120, "abcef");
-    assert_eq!(fixture.metadata.list_ring(), ["a", "b", "c"]);
+    assert!(
+        fixture
+            .metadata
+            .build_ring()
+            .iterate_names()
+            .eq(["a", "b", "c"])
+    );
     assert_eq!(list_relay_codes(&status), ["relay_silent"]);
 }
 
@@ -664,7 +686,13 @@ fn readmitted_relays_lose_nothing_with_the_disks_that_they_had_emptied() {
     }
     fixture.run_and_synchronize(120, "abcd");
     assert_eq!(fixture.describe_epoch(), "open");
-    assert_eq!(fixture.metadata.list_ring(), ["a", "b", "c", "d"]);
+    assert!(
+        fixture
+            .metadata
+            .build_ring()
+            .iterate_names()
+            .eq(["a", "b", "c", "d"])
+    );
 }
 
 #[test]
@@ -674,10 +702,8 @@ fn close_does_not_wait_for_a_relay_of_release_0_2_that_was_removed_by_force() {
         ("cc", "a", "draining"),
         ("bc", "a", "incomplete"),
     ] {
-        let mut fixture = Fixture::new("");
-        fixture.run_old_relays_at(110, "abc");
+        let mut fixture = Fixture::with_old_relays();
         (removed_names.chars()).for_each(|name| fixture.remove_relay(name, true));
-        fixture.run_old_relays_at(120, new_names);
         fixture.run_at(140, new_names);
         fixture.run_at(CLOSE_S, new_names);
         assert_eq!(fixture.describe_epoch(), expected, "{removed_names}");
@@ -686,28 +712,13 @@ fn close_does_not_wait_for_a_relay_of_release_0_2_that_was_removed_by_force() {
 
 #[test]
 fn added_relay_does_not_count_as_an_upgraded_relay_of_release_0_2() {
-    let mut fixture = Fixture::new("");
-    fixture.run_old_relays_at(110, "abc");
+    let mut fixture = Fixture::with_old_relays();
     fixture.get_relay('d').report.relay_count = 4;
     fixture.run_at(140, "abd");
     fixture.run_at(CLOSE_S, "abd");
     assert_eq!(fixture.describe_epoch(), "draining");
     fixture.run_at(CLOSE_S + 1, "abcd");
     assert_eq!(fixture.describe_epoch(), "complete");
-}
-
-#[test]
-fn removed_relay_of_release_0_2_does_not_count_once_the_others_stop_counting_it() {
-    let mut fixture = Fixture::new("");
-    fixture.run_old_relays_at(110, "abc");
-    fixture.remove_relay('c', true);
-    let report = RelayReport {
-        relay_count: 2,
-        ..fixture.get_relay('a').report.clone()
-    };
-    fixture.tracker.record_report(report, None, CLOSE_S * 1000);
-    fixture.run_at(CLOSE_S, "");
-    assert_eq!(fixture.describe_epoch(), "draining");
 }
 
 #[test]
@@ -879,25 +890,6 @@ fn reported_loss_marks_the_epoch() {
     fixture.get_relay('a').spool.lost_epochs.insert(EPOCH);
     fixture.run_at(101, "abc");
     assert_eq!(fixture.describe_epoch(), "open, incomplete");
-}
-
-#[test]
-fn silent_relay_of_release_0_2_is_listed_until_the_others_stop_counting_it() {
-    let mut fixture = Fixture::new("");
-    for (name, relay_count, time_s, expected) in [
-        ("a", 2, 100, (1, vec![])),
-        ("b", 2, 110, (2, vec!["relay_silent"])),
-        ("b", 1, 111, (1, vec![])),
-    ] {
-        let report = RelayReport {
-            name: name.into(),
-            relay_count,
-            ..RelayReport::default()
-        };
-        fixture.tracker.record_report(report, None, time_s * 1000);
-        let status = fixture.run_at(time_s, "");
-        assert_eq!((status.relays.len(), list_relay_codes(&status)), expected);
-    }
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_cluster_api::{Cause, RelayReport, RelayStatus};
-use asterism_envelope::{DiskVersion, RelayRole, RelaySync, SpoolReport};
+use asterism_cluster_api::{Cause, RelayStatus};
+use asterism_envelope::{DiskVersion, RelayRole, RelaySync};
 use serde::{Deserialize, Serialize};
 
 use super::directive::METRIC_COUNT_BITS;
@@ -18,8 +18,8 @@ const MIN_REFUSAL_DURATION_MS: u64 = 3000;
 
 #[derive(Default)]
 pub(crate) struct RelayTracker {
-    /// By name and disk. A relay of release 0.2 names no disk.
-    entries: BTreeMap<(String, Option<u64>), Entry>,
+    /// By name and disk ID.
+    entries: BTreeMap<(String, u64), Entry>,
     /// When this node first had a collector.
     start_ms: Option<u64>,
     /// The reported revision with the most metrics.
@@ -29,16 +29,13 @@ pub(crate) struct RelayTracker {
 }
 
 struct Entry {
-    report: RelayReport,
-    spool: Option<SpoolReport>,
+    /// Its last report, with validated lists of peers.
+    sync: RelaySync,
     time_ms: u64,
     /// When it last reported that it accepts uploads.
     acceptance_time_ms: Option<u64>,
     /// When it last reported that it forwards its files.
     forwarding_time_ms: Option<u64>,
-    directive_version: u64,
-    directive_peers: Vec<String>,
-    checked_disk_version: u64,
 }
 
 /// The part of a node's report that concerns the relays.
@@ -59,6 +56,9 @@ pub(crate) struct RelayObservations {
     /// The relays' [`RelaySync::checked_disk_version`] by disk ID.
     #[serde(default, with = "asterism_storage::since_v4")]
     checked_disk_versions: BTreeMap<u64, u64>,
+    /// Each relay with each of its [`RelaySync::unused_peers`], for this node's metadata version.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub(super) unused_pairs: Vec<(String, String)>,
 }
 
 impl RelayTracker {
@@ -66,56 +66,34 @@ impl RelayTracker {
         self.start_ms.get_or_insert(now_ms);
     }
 
-    pub fn record_sync(&mut self, sync: RelaySync, now_ms: u64) {
-        self.directive_version = self.directive_version.max(sync.directive_version);
-        let key = (sync.report.name.clone(), Some(sync.spool.disk_id));
-        self.record_report(sync.report, Some(sync.spool), now_ms);
-        if let Some(entry) = self.entries.get_mut(&key) {
-            let is_valid =
-                |name: &String| (1..=RelaySync::MAX_NAME_SIZE_BYTES).contains(&name.len());
-            let names = sync.directive_peers.into_iter().filter(is_valid);
-            entry.directive_version = sync.directive_version;
-            entry.checked_disk_version = sync.checked_disk_version;
-            entry.directive_peers = names.take(MAX_RELAY_COUNT).collect();
-        }
-    }
-
-    pub fn record_report(
-        &mut self,
-        report: RelayReport,
-        mut spool: Option<SpoolReport>,
-        now_ms: u64,
-    ) {
+    pub fn record_sync(&mut self, mut sync: RelaySync, now_ms: u64) {
         self.record_collector_start(now_ms);
-        let key = (
-            report.name.clone(),
-            spool.as_ref().map(|spool| spool.disk_id),
+        self.directive_version = self.directive_version.max(sync.directive_version);
+        let is_valid = |name: &String| (1..=RelaySync::MAX_NAME_SIZE_BYTES).contains(&name.len());
+        sync.directive_peers.retain(is_valid);
+        sync.directive_peers.truncate(MAX_RELAY_COUNT);
+        let (key, spool) = (
+            (sync.report.name.clone(), sync.spool.disk_id),
+            &mut sync.spool,
         );
         let previous = self.entries.get(&key);
-        let mut acceptance_time_ms = previous.and_then(|old| old.acceptance_time_ms);
-        let mut forwarding_time_ms = previous.and_then(|old| old.forwarding_time_ms);
-        if let Some(spool) = &mut spool {
-            let known_version = self.get_disk_version(&report.name, spool.disk_id).version;
-            spool.disk_version = spool.disk_version.max(known_version);
-            forwarding_time_ms = forwarding_time_ms.max(spool.is_forwarding.then_some(now_ms));
-            acceptance_time_ms = acceptance_time_ms.max(spool.accepts_uploads.then_some(now_ms));
-            spool.accepts_uploads = acceptance_time_ms
-                .is_some_and(|time_ms| now_ms < time_ms + MIN_REFUSAL_DURATION_MS);
-            if split_revision(spool.revision).1 > split_revision(self.longest_revision).1 {
-                self.longest_revision = spool.revision;
-            }
+        let acceptance_time_ms = (spool.accepts_uploads.then_some(now_ms))
+            .or(previous.and_then(|old| old.acceptance_time_ms));
+        let forwarding_time_ms = (spool.is_forwarding.then_some(now_ms))
+            .or(previous.and_then(|old| old.forwarding_time_ms));
+        spool.disk_version = (spool.disk_version).max(self.get_disk_version(&key.0, key.1).version);
+        spool.accepts_uploads =
+            acceptance_time_ms.is_some_and(|time_ms| now_ms < time_ms + MIN_REFUSAL_DURATION_MS);
+        if split_revision(spool.revision).1 > split_revision(self.longest_revision).1 {
+            self.longest_revision = spool.revision;
         }
         (self.entries)
             .retain(|(name, _), old| *name != key.0 || now_ms < old.time_ms + IDLE_TIMEOUT_MS);
         let entry = Entry {
-            report,
-            spool,
+            sync,
             time_ms: now_ms,
             acceptance_time_ms,
             forwarding_time_ms,
-            directive_version: 0,
-            directive_peers: Vec::new(),
-            checked_disk_version: 0,
         };
         self.entries.insert(key, entry);
         if self.entries.len() > 2 * MAX_RELAY_COUNT
@@ -126,16 +104,10 @@ impl RelayTracker {
     }
 
     pub fn list_causes(&self) -> Vec<Cause> {
-        let losses = self
-            .entries
-            .values()
-            .flat_map(|Entry { report, spool, .. }| {
-                // A peer of release 0.2 may have delivered these, but it may also have lost its disk.
-                let old_epochs = report.lost_envelope_counts.iter().map(|(epoch, _)| epoch);
-                let reason = format!("Relay {:?} could not deliver envelopes", report.name);
-                let epochs = spool.iter().flat_map(|spool| &spool.lost_epochs);
-                (epochs.chain(old_epochs)).map(move |&epoch| create_loss_cause([epoch], &reason))
-            });
+        let losses = self.entries.values().flat_map(|Entry { sync, .. }| {
+            let reason = format!("Relay {:?} could not deliver envelopes", sync.report.name);
+            (sync.spool.lost_epochs.iter()).map(move |&epoch| create_loss_cause([epoch], &reason))
+        });
         losses.collect()
     }
 
@@ -146,15 +118,17 @@ impl RelayTracker {
         now_ms: u64,
     ) -> RelayObservations {
         let relays = self.entries.values().map(|entry| RelayStatus {
-            report: entry.report.clone(),
+            report: entry.sync.report.clone(),
             is_up: now_ms - entry.time_ms < IDLE_TIMEOUT_MS,
             last_seen_age_ms: now_ms - entry.time_ms,
             role: RelayRole::Joining,
-            spool: entry.spool.clone(),
+            spool: Some(entry.sync.spool.clone()),
+            zone: entry.sync.zone.clone(),
         });
         let peer_names = metadata.into_iter().flat_map(|metadata| {
             self.entries.values().flat_map(|entry| {
-                metadata.select_lost_relays(&entry.directive_peers, entry.directive_version)
+                metadata
+                    .select_lost_relays(&entry.sync.directive_peers, entry.sync.directive_version)
             })
         });
         let peer_names = BTreeSet::from_iter(peer_names).into_iter();
@@ -166,21 +140,32 @@ impl RelayTracker {
             directive_version: self.directive_version,
             peer_names: peer_names.take(2 * MAX_RELAY_COUNT).cloned().collect(),
             checked_disk_versions: (self.entries.iter())
-                .filter_map(|(&(_, disk_id), entry)| Some((disk_id?, entry.checked_disk_version)))
+                .map(|(&(_, disk_id), entry)| (disk_id, entry.sync.checked_disk_version))
                 .collect(),
+            unused_pairs: metadata.map_or(Vec::new(), |metadata| self.list_unused_pairs(metadata)),
         }
+    }
+
+    fn list_unused_pairs(&self, metadata: &Metadata) -> Vec<(String, String)> {
+        let is_claimed = |&(name, peer): &(&str, &str)| {
+            let entry = (self.entries).get(&(name.to_owned(), metadata.relays[name].disk_id));
+            entry.is_some_and(|Entry { sync, .. }| {
+                sync.directive_version == metadata.version && sync.unused_peers.contains(peer)
+            })
+        };
+        let pairs = metadata.list_former_pairs().into_iter().filter(is_claimed);
+        (pairs.map(|(name, peer)| (name.into(), peer.into()))).collect()
     }
 
     /// Returns `None` if this process has no such report. Its own start shows no activity of a relay.
     pub(super) fn get_idle_ms(&self, name: &str, disk_id: u64, now_ms: u64) -> Option<u64> {
-        let entry = self.entries.get(&(name.to_owned(), Some(disk_id)))?;
+        let entry = self.entries.get(&(name.to_owned(), disk_id))?;
         Some(now_ms - entry.forwarding_time_ms?)
     }
 
     pub(super) fn get_disk_version(&self, name: &str, disk_id: u64) -> DiskVersion {
-        let entry = self.entries.get(&(name.to_owned(), Some(disk_id)));
-        let spool = entry.and_then(|entry| entry.spool.as_ref());
-        let version = spool.map_or(0, |spool| spool.disk_version);
+        let entry = self.entries.get(&(name.to_owned(), disk_id));
+        let version = entry.map_or(0, |entry| entry.sync.spool.disk_version);
         DiskVersion { disk_id, version }
     }
 
@@ -240,7 +225,7 @@ pub(super) fn plan_version_skip(
     let has_lost_metrics = iterate_lost_metric_counts(metadata, observations)
         .any(|(is_current_generation, _)| is_current_generation);
     let lost_version = (lost_versions.max()).or(has_lost_metrics.then_some(metadata.version))?;
-    (metadata.supports_v4()).then_some(Change::SkipVersions(lost_version))
+    Some(Change::SkipVersions(lost_version))
 }
 
 impl Observations<'_> {
