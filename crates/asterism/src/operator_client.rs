@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use asterism_cluster_api::{ClusterStatus, EpochState};
+use asterism_cluster_api::ClusterStatus;
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas, send_request};
 use asterism_protocol::Metric;
 use asterism_query::documents::{EpochList, EpochSelector, MetricList};
@@ -89,13 +89,6 @@ impl OperatorClient {
         self.query_nodes(fetch_metrics, is_outdated).await.map(drop)
     }
 
-    /// Sends the next request to a node whose status shows scrubs, if one answers.
-    pub async fn prefer_scrub_observer(&self) -> Result<()> {
-        let fetch_status = || self.get_json("/v1/status", &[]);
-        let lacks_scrubs = |status: &ClusterStatus| !status.has_scrubs();
-        self.query_nodes(fetch_status, lacks_scrubs).await.map(drop)
-    }
-
     /// Like [`Self::get_json`], with the failover of [`Self::retry_stale_response`].
     pub async fn get_confirmed_json<T: DeserializeOwned>(
         &self,
@@ -162,29 +155,6 @@ impl OperatorClient {
             self.prefer_next_node();
             sleep(STALE_LIST_DELAY).await;
         }
-    }
-
-    /// A node of release 0.3.0 does not mark `list` as stale.
-    /// So a second node is asked unless the next close is in the future. The node with the later close
-    /// gets the next request.
-    pub async fn confirm_last_close(&self, list: EpochList) -> EpochList {
-        let now_ms = get_unix_ms();
-        let unclosed = (list.epochs.iter()).find(|summary| summary.state != EpochState::Closed);
-        if list.is_stale || unclosed.is_some_and(|summary| now_ms < summary.close_ms) {
-            return list;
-        }
-        let find_last_closed = |list: &EpochList| EpochSelector::LastClosed.find_epoch(list).ok();
-        let first_url = self.preferred_url();
-        self.prefer_next_node();
-        if let Ok(second_list) = self.get_json("/v1/epochs", &[]).await
-            && find_last_closed(&second_list) > find_last_closed(&list)
-        {
-            return second_list;
-        }
-        while self.preferred_url() != first_url {
-            self.prefer_next_node();
-        }
-        list
     }
 
     pub async fn list_metrics(&self) -> Result<MetricList> {

@@ -44,11 +44,9 @@ impl ClusterStatus {
     }
 
     /// Lists the nodes that must get a [`crate::NodeCommand::Scrub`] before `node` stops, because
-    /// damage that no read has found yet may leave too few copies. An earlier release takes none.
+    /// damage that no read has found yet may leave too few copies.
     pub fn list_scrub_targets(&self, node: NodeId) -> BTreeSet<NodeId> {
-        let mut nodes = self.list_ready_nodes_except(node);
-        nodes.retain(|&other| self.find_scrub(other).is_some());
-        nodes
+        self.list_ready_nodes_except(node)
     }
 
     /// Lists the targets that have yet to complete `scrub_id`, unless those that have completed it
@@ -56,27 +54,12 @@ impl ClusterStatus {
     pub fn list_unscrubbed_nodes(&self, node: NodeId, scrub_id: u64) -> BTreeSet<NodeId> {
         let targets = self.list_scrub_targets(node).into_iter();
         let (unscrubbed_nodes, verified_nodes) = targets.partition(|&other| {
-            (self.find_scrub(other)).is_some_and(|scrub| !scrub.completed_ids.contains(&scrub_id))
+            (self.find_scrub(other)).is_none_or(|scrub| !scrub.completed_ids.contains(&scrub_id))
         });
         match self.list_risks(node, &verified_nodes).is_empty() {
             true => BTreeSet::new(),
             false => unscrubbed_nodes,
         }
-    }
-
-    /// Lists the nodes that take no scrub because of an earlier release, unless `node` can stop
-    /// without them. Requires that [`Self::list_unscrubbed_nodes`] is empty.
-    pub fn list_unverifiable_nodes(&self, node: NodeId) -> BTreeSet<NodeId> {
-        let targets = self.list_scrub_targets(node);
-        match self.list_risks(node, &targets).is_empty() {
-            true => BTreeSet::new(),
-            false => &self.list_ready_nodes_except(node) - &targets,
-        }
-    }
-
-    /// Returns false if this status was computed or forwarded by an earlier release.
-    pub fn has_scrubs(&self) -> bool {
-        self.nodes.iter().any(|node| node.scrub.is_some())
     }
 
     /// Returns the progress of the requested scrubs of the member `node`.

@@ -58,24 +58,14 @@ pub async fn check_stop(directory: &Path, node: NodeId, timeout: Duration) -> Re
     if result.is_err() {
         check.withdraw_stop().await;
     }
-    let unverified_nodes = result?.list_unverifiable_nodes(node);
-    if unverified_nodes.is_empty() {
-        return print_line(format_args!("Node {node} is safe to stop."));
-    }
-    let names = Vec::from_iter(unverified_nodes.iter().map(|other| format!("node {other}")));
-    print_line(format_args!(
-        "Node {node} is safe to restart, but do not erase its disk: an earlier release prevents \
-         verifying the files of {}.",
-        names.join(", ")
-    ))
+    result?;
+    print_line(format_args!("Node {node} is safe to stop."))
 }
 
 impl StopCheck {
-    /// Returns the status that approves the stop.
-    async fn wait_for_approval(&mut self, timeout: Duration) -> Result<ClusterStatus> {
+    async fn wait_for_approval(&mut self, timeout: Duration) -> Result<()> {
         let (node, first_time) = (self.node, Instant::now());
         let describe_failure = || format!("cannot tell whether node {node} is safe to stop");
-        let mut has_selected_observer = false;
         loop {
             let (elapsed, max_age) = (first_time.elapsed(), self.start_time.elapsed());
             let mut is_overdue = elapsed >= timeout.saturating_add(CONFIRMATION_TIMEOUT)
@@ -85,12 +75,6 @@ impl StopCheck {
                     return Err(error.context(describe_failure()));
                 }
                 Err(_) => {}
-                Ok(status) if !status.has_scrubs() && !has_selected_observer => {
-                    has_selected_observer = true;
-                    // The next request for the status reports a lasting failure.
-                    _ = self.client.prefer_scrub_observer().await;
-                    continue;
-                }
                 Ok(status) => {
                     ensure!(
                         node.0 > 0 && node < status.next_node_id,
@@ -122,7 +106,7 @@ impl StopCheck {
                             _ => {}
                         }
                     } else if is_newer_than(&status, max_age) {
-                        return Ok(status);
+                        return Ok(());
                     }
                 }
             }

@@ -55,10 +55,7 @@ pub async fn resolve_epoch(client: &OperatorClient, selector: EpochSelector) -> 
         client.prefer_confirmed_node().await?;
         return Ok(epoch);
     }
-    let mut list = client.list_epochs(selector).await?;
-    if let EpochSelector::LastClosed = selector {
-        list = client.confirm_last_close(list).await;
-    }
+    let list = client.list_epochs(selector).await?;
     selector.find_epoch(&list).map_err(Error::msg)
 }
 

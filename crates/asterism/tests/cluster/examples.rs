@@ -1,11 +1,13 @@
-//! The examples of the README and of earlier releases, unchanged, against this build.
+//! The examples of the README and of earlier releases, unchanged, and the state that those stored.
 
+use futures::{StreamExt, stream};
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::harness::{TIMEOUT, TestCluster, TestDirectory, wait_until_equal};
-use crate::upgrade::get_released_binary;
+use crate::upgrade::{LAST_RELEASE, get_released_binary};
 
+const PROFILE_COUNT: usize = 50;
 const README: &str = include_str!("../../../../README.md");
 
 #[tokio::test]
@@ -46,18 +48,70 @@ async fn readme_example_prints_its_documented_output() {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn released_readmes_have_the_same_example() {
-    for commit in ["5c48e36", "9e1b233", "9215673"] {
+    for commit in ["5c48e36", "9e1b233", "9215673", LAST_RELEASE] {
         let path = format!("{commit}:README.md");
         let readme = run_program(Command::new("git").args(["show", &path])).await;
         assert_eq!(find_example(&readme), find_example(README));
     }
 }
 
-/// Each profile reports with a released library, and then with this one as the same client.
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
-async fn released_rust_examples_reveal_a_value_together() {
-    let directory = TestDirectory::new();
+async fn stored_state_of_0_1_continues() {
+    check_stored_state_continues("5c48e36").await;
+}
+
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn stored_state_of_0_2_continues() {
+    check_stored_state_continues("9e1b233").await;
+}
+
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn stored_state_of_0_3_0_continues() {
+    check_stored_state_continues("9215673").await;
+}
+
+/// Each profile reports with the released library, and then with this one as the same client.
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn client_of_the_last_release_reports_to_this_build() {
+    let cluster = start_example_cluster(TestDirectory::new()).await;
+    let arguments = [write_client_settings(&cluster).await];
+    for suffix in ["", "-upgraded"] {
+        run_examples(&cluster, &format!("{LAST_RELEASE}{suffix}"), &arguments).await;
+    }
+    wait_for_report_count(&cluster, 2 * PROFILE_COUNT).await;
+}
+
+/// The servers and clients of `commit` publish a value. Then all of them stop and are upgraded, and the
+/// same clients report it again.
+async fn check_stored_state_continues(commit: &str) {
+    let mut directory = TestDirectory::new();
+    let new_binary = std::mem::replace(&mut directory.binary, get_released_binary(commit));
+    let mut cluster = start_example_cluster(directory).await;
+    let file = cluster.load_file();
+    let randomness_url = file.randomness_urls[0].clone();
+    let arguments = match commit {
+        "5c48e36" => vec![file.collector_urls[0].clone(), randomness_url],
+        "9e1b233" => {
+            let key = file.verification_key.unwrap().to_string();
+            vec![file.relay_urls[0].clone(), key, randomness_url]
+        }
+        _ => vec![write_client_settings(&cluster).await],
+    };
+    run_examples(&cluster, commit, &arguments).await;
+    wait_for_report_count(&cluster, PROFILE_COUNT).await;
+
+    cluster.terminate_all_processes().await;
+    cluster.directory.binary = new_binary;
+    cluster.start_missing_processes().await;
+    run_examples(&cluster, &format!("{commit}-upgraded"), &arguments).await;
+    wait_for_report_count(&cluster, 2 * PROFILE_COUNT).await;
+}
+
+async fn start_example_cluster(directory: TestDirectory) -> TestCluster {
     let metric =
         "[[metric]]\nname = 'language'\nattributes = [{ name = 'platform' }, { name = 'locale' }]";
     directory.write_file("metrics.toml", metric);
@@ -69,49 +123,40 @@ async fn released_rust_examples_reveal_a_value_together() {
     directory.run_command(&line).await;
     let mut cluster = TestCluster::new(directory);
     cluster.start_missing_processes().await;
-    let file = cluster.load_file();
-    let key = file.verification_key.unwrap().to_string();
-    let settings = cluster.directory.run_command("client-config").await;
-    cluster.directory.write_file("client.json", &settings);
-    let settings_path = cluster
-        .directory
-        .get_path("client.json")
-        .display()
-        .to_string();
-    let randomness_url = &file.randomness_urls[0];
-    for (commit, service_arguments) in [
-        ("5c48e36", vec![&file.collector_urls[0], randomness_url]),
-        ("9e1b233", vec![&file.relay_urls[0], &key, randomness_url]),
-        ("9215673", vec![&settings_path]),
-    ] {
-        for profile_index in 0..25 {
-            for suffix in ["", "-upgraded"] {
-                let program =
-                    get_released_binary(commit).with_file_name(format!("report-{commit}{suffix}"));
-                let mut command = Command::new(program);
-                command
-                    .args(&service_arguments)
-                    .arg(
-                        cluster
-                            .directory
-                            .get_path(&format!("{commit}-{profile_index}")),
-                    )
-                    .arg("es-MX");
-                assert_eq!(
-                    run_program(&mut command).await,
-                    "1 acknowledged, 0 pending\n"
-                );
-            }
-        }
-    }
-    let export_rows = async || {
-        cluster
-            .directory
-            .run_command("export --metric language")
-            .await
+    cluster
+}
+
+/// Returns the path of the file.
+async fn write_client_settings(cluster: &TestCluster) -> String {
+    let directory = &cluster.directory;
+    directory.write_file("client.json", &directory.run_command("client-config").await);
+    directory.get_path("client.json").display().to_string()
+}
+
+/// Runs the program `report-NAME` once for each profile.
+async fn run_examples(cluster: &TestCluster, name: &str, service_arguments: &[String]) {
+    let program = get_released_binary(LAST_RELEASE).with_file_name(format!("report-{name}"));
+    let run_example = async |index| {
+        let profile = cluster.directory.get_path(&format!("profile-{index}"));
+        let mut command = Command::new(&program);
+        command.args(service_arguments).arg(profile).arg("es-MX");
+        assert_eq!(
+            run_program(&mut command).await,
+            "1 acknowledged, 0 pending\n"
+        );
     };
-    let expected = [r#""linux""#, r#""linux","es-MX""#]
-        .map(|values| format!("{{\"values\":[{values}],\"clients\":75,\"reports\":150}}\n"));
+    stream::iter(0..PROFILE_COUNT)
+        .for_each_concurrent(5, run_example)
+        .await;
+}
+
+async fn wait_for_report_count(cluster: &TestCluster, report_count: usize) {
+    let export_rows = async || (cluster.directory.run_command("export --metric language")).await;
+    let expected = [r#""linux""#, r#""linux","es-MX""#].map(|values| {
+        format!(
+            "{{\"values\":[{values}],\"clients\":{PROFILE_COUNT},\"reports\":{report_count}}}\n"
+        )
+    });
     wait_until_equal("the export", export_rows, expected.concat()).await;
 }
 

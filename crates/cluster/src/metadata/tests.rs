@@ -283,22 +283,3 @@ fn invalid_commands_name_their_cause() {
         assert!(result.is_err_and(|error| error.contains(cause)), "{cause}");
     }
 }
-
-#[test]
-#[should_panic(expected = "the node confirms no time")]
-fn known_issue_first_start_under_a_leader_of_0_3_confirms_no_time() {
-    let mut metadata = create_metadata(3, None).unwrap();
-    // That leader has committed the age of a ping.
-    metadata.time_ms = 40;
-    let (mut clock, unix_ms) = (crate::control::ConfirmedClock::new(None), 1_800_000_000_000);
-    let now = crate::time::Timestamp {
-        monotonic_ms: 0,
-        unix_ms,
-    };
-    clock.advance_to(now, Some(&metadata));
-    assert_eq!(
-        clock.get_confirmed_ms(),
-        unix_ms,
-        "the node confirms no time"
-    );
-}

@@ -166,15 +166,14 @@ fn stop_check_awaits_a_scrub_that_only_a_node_of_0_3_could_replace() {
         let scrub = status.nodes[index].scrub.as_mut().unwrap();
         scrub.completed_ids.push(SCRUB_ID);
     };
-    // A node of 0.3.0 reports no scrub.
+    // A node without a reported scrub is not verified.
     status.nodes[4].scrub = None;
     complete_scrub(&mut status, 1);
     complete_scrub(&mut status, 2);
     let unscrubbed_nodes = status.list_unscrubbed_nodes(NodeId(1), SCRUB_ID);
-    assert_eq!(unscrubbed_nodes, [NodeId(4)].into());
+    assert_eq!(unscrubbed_nodes, [NodeId(4), NodeId(5)].into());
     complete_scrub(&mut status, 3);
     assert!(status.list_unscrubbed_nodes(NodeId(1), SCRUB_ID).is_empty());
-    assert!(status.list_unverifiable_nodes(NodeId(1)).is_empty());
 }
 
 #[test]

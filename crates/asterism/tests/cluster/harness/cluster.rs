@@ -131,6 +131,12 @@ impl TestCluster {
         assert!(status.success(), "{name}: {status}");
     }
 
+    pub async fn terminate_all_processes(&mut self) {
+        for name in Vec::from_iter(self.processes.keys().rev().cloned()) {
+            self.terminate_process(&name).await;
+        }
+    }
+
     pub async fn wait_for_cause(&self, code: &str, is_expected: bool) {
         let has_cause = async || {
             let causes = self.get_field("/v1/status", "/health/causes").await;
