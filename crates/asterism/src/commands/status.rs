@@ -47,11 +47,6 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "the cluster is in a critical state. {}",
         escape_control_characters(&messages.join(" "))
     );
-    // A node of release 0.1 reports no cause for this.
-    ensure!(
-        status.observer.is_some() || status.metadata.leader.is_some(),
-        "the metadata group has no leader, so this is the view of one node"
-    );
     Ok(())
 }
 
