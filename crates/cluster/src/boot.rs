@@ -40,6 +40,8 @@ pub struct NodeOptions {
     pub tuning: Tuning,
     /// The data directory. The driver passes the same one to [`crate::execute_job`].
     pub disk: Arc<dyn Disk>,
+    /// Whether the driver has a store for [`crate::Action::CallStore`].
+    pub has_report_log: bool,
     /// Seeds every random choice. It must be secret and differ at each start.
     pub seed: [u8; 32],
     /// Blocks between the attempts to read a file at the start.

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use asterism_cluster_api::{ClusterConfig, NodeId};
+use asterism_report_log::StoreRequest;
 use asterism_storage::{MemoryBudget, StorageError};
 use rand::{RngExt, rngs::StdRng};
 
@@ -13,6 +14,7 @@ use crate::event::Action;
 use crate::ids::RaftGroupId;
 use crate::job::{Job, JobQueue, Task};
 use crate::message::{Caller, Message, Request, Response};
+use crate::store_calls::{StoreCall, StoreCallTable, StoreContinuation};
 use crate::time::Timestamp;
 use crate::tuning::{HEARTBEAT_TICKS, TICK_INTERVAL_MS, Tuning};
 
@@ -26,8 +28,11 @@ pub(crate) struct Context {
     pub tick_count: u64,
     /// True during a graceful shutdown.
     pub is_stopping: bool,
+    /// Whether the driver has a store. Without one, each request to it fails.
+    pub has_report_log: bool,
     pub counters: Counters,
     pub calls: CallTable,
+    pub store_calls: StoreCallTable,
     pub actions: VecDeque<Action>,
     pub messages: Vec<(NodeId, Message)>,
     pub signals: VecDeque<Signal>,
@@ -69,7 +74,9 @@ impl Context {
             rng,
             tick_count: 0,
             is_stopping: false,
+            has_report_log: false,
             counters: Counters::default(),
+            store_calls: StoreCallTable::default(),
             actions: VecDeque::new(),
             messages: Vec::new(),
             signals: VecDeque::new(),
@@ -112,6 +119,24 @@ impl Context {
     pub fn start_attempt(&mut self, target: NodeId, request: Request, call: Call) {
         let call_id = self.calls.insert_attempt(target, call, self.now_ms());
         self.send_message(target, Message::Request(call_id, request));
+    }
+
+    /// Sends `request` to the report log's store once. `continuation` gets exactly one result.
+    #[allow(dead_code, reason = "no component uses the store yet")]
+    pub fn call_store(&mut self, request: StoreRequest, continuation: StoreContinuation) {
+        self.call_store_with(move || request, continuation);
+    }
+
+    /// Like [`Self::call_store`], for a request that is built outside the node's thread.
+    pub fn call_store_with(
+        &mut self,
+        create_request: impl FnOnce() -> StoreRequest + Send + 'static,
+        continuation: StoreContinuation,
+    ) {
+        self.actions.push_back(Action::CallStore(StoreCall {
+            call_id: self.store_calls.insert_call(continuation),
+            create_request: Box::new(create_request),
+        }));
     }
 
     pub fn start_job(&mut self, task: Task) {

@@ -224,6 +224,7 @@ fn open_node(node_id: NodeId, disk: &MemoryDisk) -> Result<Node, NodeError> {
         tuning: crate::Tuning::default(),
         disk: Arc::new(disk.clone()),
         seed: [node_id.0 as u8; 32],
+        has_report_log: false,
         sleep: drop,
     })
 }

@@ -22,7 +22,7 @@
 //! | `peers`, `metadata_sync` | The other nodes, and this node's copy of the metadata |
 //! | `state_file`, `boot` | Save the node state and the metadata, and read the data directory at the start |
 //! | `context` | The time, random numbers, and the queues of the components' effects |
-//! | `calls` | Requests to other nodes that await a response |
+//! | `calls`, `store_calls` | Requests to other nodes and to the report log's store that await a response |
 //! | `event` | The inputs and the outputs of the node |
 //! | `job` | All blocking work |
 //! | The others | Formats and state machines: `log`, `metadata`, `message`, `node_state` and so on |
@@ -64,6 +64,7 @@ mod runtime;
 mod spare_inodes;
 mod state_file;
 mod status;
+mod store_calls;
 mod stored;
 mod time;
 mod tuning;
@@ -76,5 +77,6 @@ pub use job::{Job, JobQueue, JobResult, execute_job};
 pub use node::Node;
 pub use runtime::{RunningNode, has_cluster_state, initialize_data_directory, start_node};
 pub use status::NodeGauges;
+pub use store_calls::{StoreCall, StoreResult};
 pub use time::Timestamp;
 pub use tuning::{TICK_INTERVAL_MS, Tuning};

@@ -3,6 +3,14 @@
 //! The logic has no I/O. It issues a [`StoreRequest`] and takes the [`StoreResponse`], so the fault
 //! simulation runs it unchanged.
 
+mod memory_store;
+mod object;
 mod store;
+mod stream;
 
-pub use store::{ObjectEntry, StoreError, StoreRequest, StoreResponse};
+pub use memory_store::MemoryStore;
+pub use object::{ObjectError, ObjectHeader, decode_header, open_object, seal_object};
+pub use store::{ObjectEntry, Store, StoreError, StoreRequest, StoreResponse};
+pub use stream::{
+    ObjectId, StreamId, StreamSummary, format_epoch_prefix, format_log_prefix, format_stream_prefix,
+};

@@ -2,6 +2,13 @@
 
 use bytes::Bytes;
 
+/// A directory or a bucket.
+#[async_trait::async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// Executes `request` once, and returns an error after a timeout.
+    async fn execute_request(&self, request: StoreRequest) -> Result<StoreResponse, StoreError>;
+}
+
 /// One operation. Keys are relative to the log's root, with `/` as the separator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreRequest {
@@ -35,6 +42,12 @@ pub enum StoreRequest {
     Erase {
         /// The key of the object.
         key: String,
+    },
+    /// Deletes everything below a prefix, the remains of interrupted writes included. It has no
+    /// timeout while it makes progress. Answers `Done`.
+    DeleteAll {
+        /// A directory, without a trailing separator.
+        prefix: String,
     },
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use asterism_cluster_api::{ClusterView, NodeId};
+use asterism_report_log::{Store, StoreError};
 use asterism_storage::Disk;
 use asterism_transport::{Transport, TransportEvent, TransportOptions};
 use tokio::sync::{mpsc, watch};
@@ -18,6 +19,7 @@ use super::clock::SystemClock;
 use super::handle::{Backpressure, ClusterHandle, Input};
 use super::job_threads::JobThreads;
 use super::metrics::SharedGauges;
+use super::store::StoreThreads;
 use crate::boot::NodeError;
 use crate::event::{Action, Event};
 use crate::node::Node;
@@ -37,6 +39,7 @@ pub(super) struct Driver {
     events: mpsc::Receiver<TransportEvent>,
     inputs: mpsc::UnboundedReceiver<Input>,
     jobs: JobThreads,
+    store: Option<StoreThreads>,
     view: watch::Sender<Arc<ClusterView>>,
     watchdog: Watchdog,
     backpressure: Arc<Backpressure>,
@@ -48,6 +51,7 @@ impl Driver {
     pub async fn start(
         node: Node,
         disk: Arc<dyn Disk>,
+        report_log: Option<Arc<dyn Store>>,
         options: TransportOptions,
         gauges: SharedGauges,
     ) -> Result<(Self, ClusterHandle), NodeError> {
@@ -56,6 +60,7 @@ impl Driver {
         let (view, view_receiver) = watch::channel(Arc::new(node.create_view()));
         let backpressure = Arc::new(Backpressure::default());
         let handle = ClusterHandle::new(input_sender.clone(), view_receiver, backpressure.clone());
+        let store = report_log.map(|store| StoreThreads::start(store, input_sender.clone()));
         let driver = Self {
             node,
             clock: SystemClock::new(),
@@ -63,6 +68,7 @@ impl Driver {
             events,
             inputs,
             jobs: JobThreads::new(disk, input_sender),
+            store: store.transpose().map_err(NodeError::Thread)?,
             watchdog: Watchdog::start(view.clone(), backpressure.clone())
                 .map_err(NodeError::Thread)?,
             view,
@@ -132,6 +138,14 @@ impl Driver {
                     self.transport.send_frame(peer.0, class, frame);
                 }
                 Action::RunJob(job) => self.jobs.run_job(job),
+                Action::CallStore(call) => match &self.store {
+                    Some(store) => store.start_call(call),
+                    None => {
+                        let error = StoreError("the configuration has no [report_log]".into());
+                        let event = Event::StoreResult(call.call_id, Err(error));
+                        self.node.handle_event(event, self.clock.read_time());
+                    }
+                },
                 Action::PublishView(view) => {
                     self.backpressure.update_from(&self.node);
                     self.view.send_replace(view);

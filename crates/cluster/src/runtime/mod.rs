@@ -8,12 +8,14 @@ mod driver;
 mod handle;
 mod job_threads;
 mod metrics;
+mod store;
 mod time_slice;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use asterism_cluster_api::{Cluster, ClusterConfig, Genesis, NodeId};
+use asterism_report_log::Store;
 use asterism_storage::{Disk, OsDisk};
 use asterism_transport::TransportOptions;
 use prometheus_client::registry::Registry;
@@ -60,6 +62,7 @@ pub fn start_node(
     config: ClusterConfig,
     transport: TransportOptions,
     data_directory: &Path,
+    report_log: Option<Arc<dyn Store>>,
     registry: &mut Registry,
     shutdown: CancellationToken,
 ) -> Result<RunningNode, NodeError> {
@@ -69,6 +72,7 @@ pub fn start_node(
         config,
         tuning: Tuning::default(),
         disk: disk.clone(),
+        has_report_log: report_log.is_some(),
         seed: rand::random(),
         sleep: std::thread::sleep,
     };
@@ -83,6 +87,7 @@ pub fn start_node(
             let (driver, handle) = runtime.block_on(driver::Driver::start(
                 Node::open(options)?,
                 disk,
+                report_log,
                 transport,
                 gauges,
             ))?;

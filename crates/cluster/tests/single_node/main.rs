@@ -54,6 +54,7 @@ fn create_options(disk: Arc<dyn Disk>, checkpoint_interval_bytes: u64) -> NodeOp
             ..Tuning::default()
         },
         disk,
+        has_report_log: false,
         seed: [1; 32],
         sleep: drop,
     }

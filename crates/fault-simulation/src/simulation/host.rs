@@ -27,6 +27,7 @@ pub(crate) struct Host {
     /// Replaces the budget that each start draws.
     pub memory_budget_mib: Option<usize>,
     pub expects_relays: bool,
+    pub has_report_log: bool,
     pub paused_until_ms: u64,
     /// The upper bound on the duration of a job.
     pub job_duration_ms: u64,
@@ -66,6 +67,7 @@ impl Host {
             clock_offset_ms: 0,
             memory_budget_mib: None,
             expects_relays: false,
+            has_report_log: true,
             paused_until_ms: 0,
             job_duration_ms: Self::JOB_DURATION_MS,
             get_job_delay_ms: |_| 0,
@@ -140,6 +142,7 @@ impl Simulation {
             },
             tuning: self.scenario.tuning.clone(),
             disk: disk.clone(),
+            has_report_log: host.has_report_log,
             seed: self.rng.random(),
             sleep: drop,
         };
@@ -258,6 +261,7 @@ impl Simulation {
                 process.view = view.clone();
                 self.check_view(&view);
             }
+            Action::CallStore(call) => self.start_store_call(id, call),
             Action::RunJob(job) => match process.jobs.get_mut(&job.queue) {
                 Some(waiting) => waiting.push_back(job),
                 None => {

@@ -2,6 +2,7 @@
 
 mod host;
 mod network;
+mod store;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 pub(crate) use self::host::{Host, Process, ProcessId, create_member};
 use self::network::Network;
+use self::store::LogStore;
 use crate::faults::Faults;
 use crate::model::Model;
 use crate::randomness::RandomnessService;
@@ -63,6 +65,7 @@ pub(crate) struct Simulation {
     replies: Rc<RefCell<Vec<Step>>>,
     pub hosts: BTreeMap<NodeId, Host>,
     pub network: Network,
+    pub store: LogStore,
     pub randomness: RandomnessService,
     pub relays: Relays,
     pub workload: Workload,
@@ -100,6 +103,7 @@ impl Simulation {
             now_ms: START_UNIX_MS + rng.random_range(0..100_000),
             faults: Faults::new(NodeId(rng.random_range(1..=storage_count))),
             model: Model::default(),
+            store: LogStore::new(scenario.seed),
             scenario,
             rng,
             events: BTreeMap::new(),

@@ -1,0 +1,42 @@
+//! Requests to the report log's store that await a response.
+
+use std::collections::BTreeMap;
+
+use asterism_report_log::{StoreError, StoreRequest, StoreResponse};
+
+/// What the driver answers to a [`StoreCall`].
+pub type StoreResult = Result<StoreResponse, StoreError>;
+
+/// A request that the driver executes, in any order with others. It must answer each with one
+/// [`crate::Event::StoreResult`], after a timeout with an error.
+pub struct StoreCall {
+    /// The ID of the result.
+    pub call_id: u64,
+    /// Returns the request. It may encrypt megabytes, so call it outside the node's thread.
+    pub create_request: Box<dyn FnOnce() -> StoreRequest + Send>,
+}
+
+/// The component that gets a [`StoreResult`], and what it needs to continue.
+#[allow(dead_code, reason = "no component uses the store yet")]
+pub(crate) enum StoreContinuation {
+    None,
+}
+
+#[derive(Default)]
+pub(crate) struct StoreCallTable {
+    next_id: u64,
+    continuations: BTreeMap<u64, StoreContinuation>,
+}
+
+impl StoreCallTable {
+    /// Returns the ID that the result must have.
+    pub fn insert_call(&mut self, continuation: StoreContinuation) -> u64 {
+        self.next_id += 1;
+        self.continuations.insert(self.next_id, continuation);
+        self.next_id
+    }
+
+    pub fn take_call(&mut self, call_id: u64) -> StoreContinuation {
+        (self.continuations.remove(&call_id)).expect("the driver answers each call once")
+    }
+}

@@ -1,0 +1,64 @@
+//! The report log's store, with its delays and outages.
+
+use asterism_cluster::{Event, StoreCall};
+use asterism_report_log::{MemoryStore, StoreError};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{ProcessId, Simulation};
+
+/// The time after which the driver answers a request that hangs.
+const REQUEST_TIMEOUT_MS: u64 = 10_000;
+
+pub(crate) struct LogStore {
+    pub memory: MemoryStore,
+    pub outage: Option<StoreOutage>,
+    /// The upper bound on the delay of a request, and on that of its response.
+    pub max_delay_ms: u64,
+    /// Separate, so that the number of requests does not change the faults of a seed.
+    rng: StdRng,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(dead_code, reason = "no fault uses it yet")]
+pub(crate) enum StoreOutage {
+    /// Each request fails at once.
+    Refused,
+    /// Each request times out without an effect.
+    Hung,
+    /// Each request takes effect, and times out.
+    ResponsesLost,
+}
+
+impl LogStore {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            memory: MemoryStore::default(),
+            outage: None,
+            max_delay_ms: 2,
+            rng: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    fn draw_delay_ms(&mut self) -> u64 {
+        self.rng.random_range(0..=self.max_delay_ms)
+    }
+}
+
+impl Simulation {
+    /// The request takes effect even if its process has ended meanwhile.
+    pub(super) fn start_store_call(&mut self, id: ProcessId, call: StoreCall) {
+        let delay_ms = self.store.draw_delay_ms();
+        self.schedule_event(delay_ms, move |simulation| {
+            let store = &mut simulation.store;
+            let response = matches!(store.outage, None | Some(StoreOutage::ResponsesLost))
+                .then(|| store.memory.execute_request((call.create_request)()));
+            let delay_ms = match store.outage {
+                None | Some(StoreOutage::Refused) => store.draw_delay_ms(),
+                Some(_) => REQUEST_TIMEOUT_MS,
+            };
+            let result = (response.filter(|_| store.outage.is_none()))
+                .ok_or_else(|| StoreError("simulated outage".into()));
+            simulation.schedule_input(id, delay_ms, Event::StoreResult(call.call_id, result));
+        });
+    }
+}

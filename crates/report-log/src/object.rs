@@ -1,0 +1,207 @@
+//! The format of a stream's object.
+//!
+//! | Bytes | Content |
+//! |---|---|
+//! | 4 | `ASRL` |
+//! | 1 | The version, 1 |
+//! | 4 | The length of the header, big-endian |
+//! | | The [`ObjectHeader`], in postcard |
+//! | 4 | The CRC-32 of the bytes so far, so that the header is checked without the key |
+//! | | The reports, framed as in a batch, under AES-256-GCM with all earlier bytes as associated data |
+//! | 16 | The authentication tag |
+//!
+//! Each stream has its own key, derived from the epoch's. The nonce is the sequence.
+
+use asterism_protocol::parse_batch;
+use aws_lc_rs::{aead, hkdf};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::stream::{ObjectId, StreamSummary};
+
+const MAGIC: &[u8; 4] = b"ASRL";
+const VERSION: u8 = 1;
+const HEADER_OFFSET: usize = 9;
+const CHECKSUM_SIZE_BYTES: usize = 4;
+
+/// The unencrypted part of an object. It depends on no report's content.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectHeader {
+    /// Binds the object to its key.
+    pub id: ObjectId,
+    /// The length of the metric list that the reports were validated with.
+    pub metric_count: u32,
+    /// The commits of the stream so far.
+    pub summary: StreamSummary,
+}
+
+/// Why an object cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ObjectError {
+    /// The header is truncated, or fails its checksum.
+    #[error("the header of the object is damaged")]
+    DamagedHeader,
+    /// A later release has written the object.
+    #[error("the object has version {0}, expected {VERSION}")]
+    UnknownVersion(u8),
+    /// The object was copied or renamed.
+    #[error("the object was written as {}", .0.format_key())]
+    WrongKey(ObjectId),
+    /// The authentication has failed.
+    #[error("the reports of the object are damaged, or encrypted with another epoch key")]
+    DamagedReports,
+}
+
+/// Returns the object with the concatenation of `batches`, each of which is framed as
+/// [`parse_batch`] expects. Two calls for one ID must have equal arguments.
+pub fn seal_object(header: &ObjectHeader, epoch_key: &[u8; 32], batches: &[Bytes]) -> Bytes {
+    let encoded = postcard::to_stdvec(header).expect("every sequence has a known length");
+    let reports_offset = HEADER_OFFSET + encoded.len() + CHECKSUM_SIZE_BYTES;
+    let reports_bytes: usize = batches.iter().map(Bytes::len).sum();
+    let mut object = Vec::with_capacity(reports_offset + reports_bytes + aead::MAX_TAG_LEN);
+    object.extend_from_slice(MAGIC);
+    object.push(VERSION);
+    object.extend_from_slice(&(encoded.len() as u32).to_be_bytes());
+    object.extend_from_slice(&encoded);
+    object.extend_from_slice(&crc32fast::hash(&object).to_be_bytes());
+    for batch in batches {
+        object.extend_from_slice(batch);
+    }
+    let (associated_data, reports) = object.split_at_mut(reports_offset);
+    let (key, nonce) = derive_key(epoch_key, header.id);
+    let tag = key
+        .seal_in_place_separate_tag(nonce, aead::Aad::from(associated_data), reports)
+        .expect("an object is far below the limit of AES-GCM");
+    object.extend_from_slice(tag.as_ref());
+    object.into()
+}
+
+/// Returns the header of the object that was read from the key of `id`, without decrypting it.
+pub fn decode_header(id: ObjectId, object: &[u8]) -> Result<ObjectHeader, ObjectError> {
+    Ok(split_header(id, object)?.0)
+}
+
+/// Returns the header and the reports of the object that was read from the key of `id`.
+/// [`parse_batch`] accepts the reports.
+pub fn open_object(
+    id: ObjectId,
+    epoch_key: &[u8; 32],
+    object: Bytes,
+) -> Result<(ObjectHeader, Bytes), ObjectError> {
+    let (header, reports_offset) = split_header(id, &object)?;
+    let mut object = Vec::from(object);
+    let (associated_data, ciphertext) = object.split_at_mut(reports_offset);
+    let (key, nonce) = derive_key(epoch_key, id);
+    let reports = key
+        .open_in_place(nonce, aead::Aad::from(associated_data), ciphertext)
+        .map_err(|_| ObjectError::DamagedReports)?;
+    parse_batch(reports).map_err(|_| ObjectError::DamagedReports)?;
+    let range = reports_offset..reports_offset + reports.len();
+    Ok((header, Bytes::from(object).slice(range)))
+}
+
+/// Returns the header, and the offset of the reports.
+fn split_header(id: ObjectId, object: &[u8]) -> Result<(ObjectHeader, usize), ObjectError> {
+    let split_object = || {
+        let (&version, remainder) = object.strip_prefix(MAGIC)?.split_first()?;
+        let length = u32::from_be_bytes(*remainder.first_chunk()?) as usize;
+        let (checked, remainder) = object.split_at_checked(length.checked_add(HEADER_OFFSET)?)?;
+        let checksum = u32::from_be_bytes(*remainder.first_chunk()?);
+        (checksum == crc32fast::hash(checked)).then_some((version, checked))
+    };
+    let (version, checked) = split_object().ok_or(ObjectError::DamagedHeader)?;
+    if version != VERSION {
+        return Err(ObjectError::UnknownVersion(version));
+    }
+    let header: ObjectHeader =
+        postcard::from_bytes(&checked[HEADER_OFFSET..]).map_err(|_| ObjectError::DamagedHeader)?;
+    if header.id != id {
+        return Err(ObjectError::WrongKey(header.id));
+    }
+    Ok((header, checked.len() + CHECKSUM_SIZE_BYTES))
+}
+
+fn derive_key(epoch_key: &[u8; 32], id: ObjectId) -> (aead::LessSafeKey, aead::Nonce) {
+    let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, b"asterism report log").extract(epoch_key);
+    let info = [&id.stream.0.to_be_bytes()[..]];
+    let material = (secret.expand(&info, &aead::AES_256_GCM)).expect("the key is one hash long");
+    let mut nonce = [0; aead::NONCE_LEN];
+    nonce[4..].copy_from_slice(&id.sequence.to_be_bytes());
+    (
+        aead::LessSafeKey::new(material.into()),
+        aead::Nonce::assume_unique_for_key(nonce),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_protocol::Epoch;
+    use asterism_shard::{Position, ShardId, TimelineId};
+
+    use super::*;
+    use crate::stream::StreamId;
+
+    const EPOCH_KEY: [u8; 32] = [7; 32];
+    const ID: ObjectId = ObjectId {
+        epoch: Epoch(3),
+        stream: StreamId(9),
+        sequence: 1,
+    };
+
+    fn create_object() -> (ObjectHeader, Bytes) {
+        let mut summary = StreamSummary::new(2);
+        (0..2).for_each(|sequence| summary.append_object(sequence));
+        let position = Position {
+            generation: 2,
+            timeline_id: TimelineId(5),
+            index: 6,
+        };
+        summary.record_commit(0, &[(ShardId(4), position)]);
+        let header = ObjectHeader {
+            id: ID,
+            metric_count: 8,
+            summary,
+        };
+        let batches = [&b"\0\x05first"[..], b"\0\x06second"].map(Bytes::from);
+        let object = seal_object(&header, &EPOCH_KEY, &batches);
+        (header, object)
+    }
+
+    #[test]
+    fn object_of_version_1_has_a_fixed_encoding_and_opens() {
+        let (header, object) = create_object();
+        assert_eq!(hex::encode(&object), "VECTOR");
+        assert_eq!(decode_header(ID, &object).as_ref(), Ok(&header));
+        let expected_reports = Bytes::from_static(b"\0\x05first\0\x06second");
+        assert_eq!(
+            open_object(ID, &EPOCH_KEY, object),
+            Ok((header, expected_reports))
+        );
+    }
+
+    #[test]
+    fn changed_or_truncated_object_does_not_open() {
+        let (_, object) = create_object();
+        for index in 0..object.len() {
+            let mut changed = object.to_vec();
+            changed[index] ^= 1;
+            for damaged in [changed.into(), object.slice(..index)] {
+                assert!(open_object(ID, &EPOCH_KEY, damaged).is_err(), "{index}");
+            }
+        }
+    }
+
+    #[test]
+    fn object_opens_only_with_its_id_and_epoch_key() {
+        let (_, object) = create_object();
+        let other_id = ObjectId { sequence: 0, ..ID };
+        assert_eq!(
+            open_object(other_id, &EPOCH_KEY, object.clone()),
+            Err(ObjectError::WrongKey(ID))
+        );
+        assert_eq!(
+            open_object(ID, &[0; 32], object),
+            Err(ObjectError::DamagedReports)
+        );
+    }
+}
