@@ -66,16 +66,9 @@ pub trait Cluster: Send + Sync + 'static {
     /// Returns the resource that is about to run out, if any. This is one atomic load.
     fn get_scarce_resource(&self) -> Option<ScarceResource>;
 
-    /// Commits `intake`, the output of an `IntakeBuilder` of at most 16 MiB, to any shard of
-    /// `epoch`. `metric_count` is the length of the metric list that `intake` was built with.
-    /// It returns within a tick after `timeout`.
-    async fn submit_intake(
-        &self,
-        epoch: Epoch,
-        metric_count: u32,
-        intake: Bytes,
-        timeout: Duration,
-    ) -> IntakeOutcome;
+    /// Writes the reports to the report log, and then commits them to any shard of their epoch. It
+    /// returns within a tick after the timeout.
+    async fn submit_intake(&self, submission: Submission) -> IntakeOutcome;
 
     /// Executes `query` on one shard, or on its result file once `epoch` is closed. Counters and
     /// rows are linearizable. The key feed comes from the nearest replica and may lag.
@@ -120,6 +113,23 @@ pub trait Cluster: Send + Sync + 'static {
 
 /// The `service` of [`Cluster::report_causes`] that marks a node as one that takes reports.
 pub const COLLECTOR_SERVICE: &str = "collector";
+
+/// The argument of [`Cluster::submit_intake`].
+#[derive(Clone, Default)]
+pub struct Submission {
+    /// The epoch of the reports.
+    pub epoch: Epoch,
+    /// The generation of the epoch that `intake` was built for.
+    pub generation: u32,
+    /// The length of the metric list that `intake` was built with.
+    pub metric_count: u32,
+    /// The output of an `IntakeBuilder`, of at most 16 MiB.
+    pub intake: Bytes,
+    /// The same reports as received, framed by [`asterism_protocol::append_to_batch`].
+    pub reports: Bytes,
+    /// The time until the outcome is due.
+    pub timeout: Duration,
+}
 
 /// The outcome of [`Cluster::submit_intake`], for every report in the intake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

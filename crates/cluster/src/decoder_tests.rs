@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use asterism_cluster_api::{AdminCommand, ClusterConfig, ClusterSettings, Genesis, Member, NodeId};
+use asterism_cluster_api::{
+    AdminCommand, ClusterConfig, ClusterSettings, Genesis, Member, NodeId, Submission,
+};
 use asterism_protocol::{Attribute, Epoch, EpochSchedule, Metric};
 use asterism_shard::{IntakeBuilder, ReportId, ShardId, ShardQuery};
 use asterism_storage::{Disk, MemoryDisk, write_atomic};
@@ -312,13 +314,16 @@ fn send_requests(node: &mut Node, now: Timestamp) {
             .finish_invalid(0);
     }
     let events = [
-        Event::SubmitIntake {
-            epoch: EPOCH,
-            timeout: asterism_cluster_api::REQUEST_TIMEOUT,
-            metric_count: 1,
-            intake: builder.take_payload(),
-            reply: Box::new(drop),
-        },
+        Event::SubmitIntake(
+            Submission {
+                epoch: EPOCH,
+                timeout: asterism_cluster_api::REQUEST_TIMEOUT,
+                metric_count: 1,
+                intake: builder.take_payload(),
+                ..Submission::default()
+            },
+            Box::new(drop),
+        ),
         Event::ExecuteCommand(AdminCommand::SetShardCount(None), Box::new(drop)),
         Event::FetchStatus(Box::new(drop)),
     ];

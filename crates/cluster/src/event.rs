@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, ClusterStatus, ClusterView, Health, IntakeOutcome, NodeId,
-    ReadError, TimeReading,
+    ReadError, Submission, TimeReading,
 };
 use asterism_envelope::{RelayDirective, RelaySync, VerificationKey};
 use asterism_protocol::{Epoch, KeysDocument};
@@ -15,6 +15,7 @@ use asterism_transport::TrafficClass;
 use bytes::Bytes;
 
 use crate::job::{Job, JobResult};
+use crate::store_calls::{StoreCall, StoreResult};
 
 /// Takes the answer to a request. The node calls it once, unless the node stops first.
 pub type Reply<T> = Box<dyn FnOnce(T)>;
@@ -29,19 +30,10 @@ pub enum Event {
     Disconnect(NodeId),
     /// A job has finished. The results of one queue must arrive in its order.
     JobResult(JobResult),
+    /// The store has answered the [`StoreCall`] with this ID.
+    StoreResult(u64, StoreResult),
     /// See [`asterism_cluster_api::Cluster::submit_intake`].
-    SubmitIntake {
-        /// The epoch of the reports.
-        epoch: Epoch,
-        /// The number of metrics that the collector knew.
-        metric_count: u32,
-        /// The encoded reports.
-        intake: Bytes,
-        /// The time until the reply is due.
-        timeout: std::time::Duration,
-        /// Takes the outcome.
-        reply: Reply<IntakeOutcome>,
-    },
+    SubmitIntake(Submission, Reply<IntakeOutcome>),
     /// See [`asterism_cluster_api::Cluster::read_shard`].
     ReadShard {
         /// The epoch of the shard.
@@ -88,6 +80,8 @@ pub enum Action {
     },
     /// Runs a job with [`crate::execute_job`].
     RunJob(Job),
+    /// Executes a request on the report log's store.
+    CallStore(StoreCall),
     /// Publishes a new view to the HTTP services.
     PublishView(Arc<ClusterView>),
     /// Replaces the addresses of the other nodes.

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use asterism_cluster::Event;
-use asterism_cluster_api::{IntakeOutcome, Unavailable};
-use asterism_protocol::{Epoch, has_share, read_tag, split_report};
+use asterism_cluster_api::{IntakeOutcome, REQUEST_TIMEOUT, Submission, Unavailable};
+use asterism_protocol::{Epoch, append_to_batch, has_share, read_tag, split_report};
 use asterism_shard::{IntakeBuilder, ReportIdHasher};
 use bytes::Bytes;
 use rand::RngExt;
 
 use crate::scenario::Profile;
-use crate::simulation::Simulation;
+use crate::simulation::{ProcessId, Simulation};
 use crate::workload::DEEPEST_METRIC_INDEX;
 
 const REQUEST_TIMEOUT_MS: u64 = 2000;
@@ -112,16 +112,14 @@ impl Simulation {
                 || self.scenario.profile == Profile::Overlapping,
             "a report is not acknowledged after {waited_ms} ms, although a majority is up"
         );
-        let target = self.select_ready_process().and_then(|id| {
-            Some((
-                id,
-                self.get_process_mut(id)?.view.epochs.get(&epoch)?.hash_key,
-            ))
+        let target = self.select_ready_process().filter(|&id| {
+            (self.get_process_mut(id))
+                .is_some_and(|process| process.view.epochs.contains_key(&epoch))
         });
-        let Some((process, hash_key)) = target else {
+        let Some(process) = target else {
             return self.schedule_attempt(500, indexes);
         };
-        let intake = self.build_intake(indexes.clone(), &hash_key);
+        let submission = self.build_submission(process, epoch, indexes.clone());
         indexes
             .clone()
             .for_each(|index| self.model.record_attempt(index, self.now_ms));
@@ -143,18 +141,7 @@ impl Simulation {
                 simulation.schedule_attempt(300, indexes);
             }
         });
-        let metric_count = self.workload.metrics.len() as u32;
-        self.schedule_input(
-            process,
-            0,
-            Event::SubmitIntake {
-                epoch,
-                timeout: asterism_cluster_api::REQUEST_TIMEOUT,
-                metric_count,
-                intake,
-                reply: Box::new(reply),
-            },
-        );
+        self.schedule_input(process, 0, Event::SubmitIntake(submission, Box::new(reply)));
     }
 
     fn record_outcome(&mut self, indexes: Range<usize>, outcome: IntakeOutcome) {
@@ -170,8 +157,31 @@ impl Simulation {
         }
     }
 
+    /// Returns what the collector of `process`, which knows `epoch`, submits for direct reports.
+    pub fn build_submission(
+        &mut self,
+        process: ProcessId,
+        epoch: Epoch,
+        indexes: impl IntoIterator<Item = usize> + Clone,
+    ) -> Submission {
+        let process = self.get_process_mut(process).expect("the process runs");
+        let view = process.view.epochs[&epoch].clone();
+        let mut reports = Vec::new();
+        for index in indexes.clone() {
+            append_to_batch(&mut reports, &self.model.reports[index].report.bytes);
+        }
+        Submission {
+            epoch,
+            generation: 0,
+            metric_count: self.workload.metrics.len() as u32,
+            intake: self.build_intake(indexes, &view.hash_key),
+            reports: reports.into(),
+            timeout: REQUEST_TIMEOUT,
+        }
+    }
+
     /// Encodes reports like a collector whose key cache misses at random.
-    pub fn build_intake(
+    fn build_intake(
         &mut self,
         indexes: impl IntoIterator<Item = usize>,
         hash_key: &[u8; 32],

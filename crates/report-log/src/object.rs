@@ -170,7 +170,13 @@ mod tests {
     #[test]
     fn object_of_version_1_has_a_fixed_encoding_and_opens() {
         let (header, object) = create_object();
-        assert_eq!(hex::encode(&object), "VECTOR");
+        assert_eq!(
+            hex::encode(&object),
+            concat!(
+                "4153524c010000000c030901080201010201040506e798d08a",
+                "ef6b2c46773fd34129f5a6d0045c098aeaf2cf0bf38cbf4d805b93354c74db"
+            )
+        );
         assert_eq!(decode_header(ID, &object).as_ref(), Ok(&header));
         let expected_reports = Bytes::from_static(b"\0\x05first\0\x06second");
         assert_eq!(

@@ -147,13 +147,14 @@ mod tests {
 
     #[test]
     fn keys_have_the_order_of_their_ids_and_parse_back() {
-        let ids = [(0, 0), (0, 4095), (0, 4096), (0, u64::MAX), (255, 0)].map(
-            |(stream, sequence)| ObjectId {
-                epoch: Epoch(7),
-                stream: StreamId(stream),
-                sequence,
-            },
-        );
+        let ids =
+            [(0, 0), (0, 4095), (0, 4096), (0, u64::MAX), (255, 0)].map(|(stream, sequence)| {
+                ObjectId {
+                    epoch: Epoch(7),
+                    stream: StreamId(stream),
+                    sequence,
+                }
+            });
         let keys = ids.map(ObjectId::format_key);
         assert!(keys.is_sorted());
         assert_eq!(keys[2], "epochs/7/log/0000000000000000/0000000000001/000");

@@ -32,6 +32,7 @@ pub async fn run_node(
         config.cluster.unwrap_or_default(),
         transport,
         &config.data_directory,
+        None,
         &mut registry,
         node_shutdown.clone(),
     )

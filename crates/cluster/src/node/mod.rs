@@ -5,6 +5,7 @@
 
 mod jobs;
 mod messages;
+mod store;
 
 use std::sync::Arc;
 
@@ -117,6 +118,7 @@ impl Node {
     pub fn open(options: NodeOptions) -> Result<Self, NodeError> {
         let rng = StdRng::from_seed(options.seed);
         let mut context = Context::new(options.node_id, options.config, options.tuning, rng);
+        context.has_report_log = options.has_report_log;
         let disk = ErasingDisk(options.disk);
         let stored = StoredNode::read_directory(&disk, &mut context, options.sleep)?;
         let state = stored.state;
@@ -178,18 +180,13 @@ impl Node {
                 context.finish_job(result.job_id);
                 self.handle_outcome(result.outcome);
             }
-            Event::SubmitIntake {
-                epoch,
-                metric_count,
-                intake: payload,
-                timeout,
-                reply,
-            } => {
+            Event::StoreResult(call_id, result) => self.handle_store_result(call_id, result),
+            Event::SubmitIntake(submission, reply) => {
                 let intake = Intake {
-                    epoch,
-                    metric_count,
-                    payload,
-                    deadline_ms: now.monotonic_ms + timeout.as_millis() as u64,
+                    epoch: submission.epoch,
+                    metric_count: submission.metric_count,
+                    payload: submission.intake,
+                    deadline_ms: now.monotonic_ms + submission.timeout.as_millis() as u64,
                 };
                 let inputs = borrow_routing_inputs!(self);
                 self.intakes.submit_intake(context, inputs, intake, reply);

@@ -1,16 +1,14 @@
 //! The implementation of [`Cluster`] that other threads use to reach the node's thread.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, Health,
-    IntakeOutcome, ReadError, RelayDirective, RelaySync, ScarceResource, TimeReading, Unavailable,
-    VerificationKey,
+    IntakeOutcome, ReadError, RelayDirective, RelaySync, ScarceResource, Submission, TimeReading,
+    Unavailable, VerificationKey,
 };
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
-use bytes::Bytes;
 use crossbeam_utils::atomic::AtomicCell;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -86,20 +84,8 @@ impl Cluster for ClusterHandle {
         self.backpressure.scarce_resource.load()
     }
 
-    async fn submit_intake(
-        &self,
-        epoch: Epoch,
-        metric_count: u32,
-        intake: Bytes,
-        timeout: Duration,
-    ) -> IntakeOutcome {
-        let outcome = self.call_node(move |reply| Event::SubmitIntake {
-            epoch,
-            metric_count,
-            intake,
-            timeout,
-            reply,
-        });
+    async fn submit_intake(&self, submission: Submission) -> IntakeOutcome {
+        let outcome = self.call_node(move |reply| Event::SubmitIntake(submission, reply));
         outcome
             .await
             .unwrap_or(IntakeOutcome::Unavailable(Unavailable::Timeout))

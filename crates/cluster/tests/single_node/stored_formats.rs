@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use asterism_cluster::{Action, Event, Node, Reply, TICK_INTERVAL_MS, Timestamp, execute_job};
-use asterism_cluster_api::{EpochState, IntakeOutcome};
+use asterism_cluster_api::{EpochState, IntakeOutcome, Submission};
 use asterism_protocol::{
     Attribute, ClientSecret, Epoch, Header, LayerSecrets, Metric, Slot, Tag, seal_report,
     split_report,
@@ -310,12 +310,17 @@ impl Driver {
             let (context, layer) = split_report(&mut report).unwrap();
             encoder.finish_sealed(0, &context, layer);
         }
-        let outcome = self.wait_for_reply(|reply| Event::SubmitIntake {
-            epoch,
-            timeout: asterism_cluster_api::REQUEST_TIMEOUT,
-            metric_count: 1,
-            intake: builder.take_payload(),
-            reply,
+        let outcome = self.wait_for_reply(|reply| {
+            Event::SubmitIntake(
+                Submission {
+                    epoch,
+                    timeout: asterism_cluster_api::REQUEST_TIMEOUT,
+                    metric_count: 1,
+                    intake: builder.take_payload(),
+                    ..Submission::default()
+                },
+                reply,
+            )
         });
         assert_eq!(outcome, IntakeOutcome::Accepted);
     }

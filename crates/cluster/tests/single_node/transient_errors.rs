@@ -5,7 +5,7 @@ use std::sync::Arc;
 use asterism_cluster::{
     Action, Event, Job, JobQueue, RaftGroupId, TICK_INTERVAL_MS, Timestamp, execute_job,
 };
-use asterism_cluster_api::EpochState;
+use asterism_cluster_api::{EpochState, Submission};
 use asterism_protocol::Epoch;
 use asterism_storage::{Disk, MemoryDisk};
 
@@ -40,13 +40,16 @@ fn epoch_closes_without_a_repair_whichever_disk_operation_fails() {
                     .drain(..)
                     .for_each(|job| node.handle_event(run_job(job), now));
             }
-            let intake = Event::SubmitIntake {
-                epoch: EPOCH,
-                timeout: asterism_cluster_api::REQUEST_TIMEOUT,
-                metric_count: 0,
-                intake: Default::default(),
-                reply: Box::new(drop),
-            };
+            let intake = Event::SubmitIntake(
+                Submission {
+                    epoch: EPOCH,
+                    timeout: asterism_cluster_api::REQUEST_TIMEOUT,
+                    metric_count: 0,
+                    intake: Default::default(),
+                    ..Submission::default()
+                },
+                Box::new(drop),
+            );
             node.handle_event(intake, now);
             for _ in 0..4 {
                 for action in Vec::from_iter(std::iter::from_fn(|| node.poll_action())) {

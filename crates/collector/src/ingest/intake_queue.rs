@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::Thread;
 use std::time::Duration;
 
-use asterism_cluster_api::{IntakeOutcome, REQUEST_TIMEOUT};
+use asterism_cluster_api::{IntakeOutcome, REQUEST_TIMEOUT, Submission};
 use asterism_http::run_without_wake_delay;
 use asterism_protocol::Epoch;
 use parking_lot::Mutex;
@@ -20,7 +20,13 @@ use crate::ingest::opening::OpeningCounts;
 use crate::rejection::Rejection;
 
 /// An intake of this size amortizes its commit, so it is submitted without delay.
-pub(crate) const FULL_INTAKE_BYTES: usize = 512 << 10;
+const FULL_INTAKE_BYTES: usize = 512 << 10;
+/// The same for its reports as received, which are many times larger if their layers are opened.
+const FULL_REPORTS_BYTES: usize = 4 << 20;
+
+pub(crate) fn is_intake_full(payload: &[u8], received_reports: &[u8]) -> bool {
+    payload.len() >= FULL_INTAKE_BYTES || received_reports.len() >= FULL_REPORTS_BYTES
+}
 
 pub(crate) struct IntakeQueue {
     context: Arc<Context>,
@@ -34,13 +40,14 @@ struct QueueState {
     intake: Option<Intake>,
     is_flush_scheduled: bool,
     next_flush_at: Instant,
-    /// The size of the last intake. Growing each payload from zero would copy it, and touch fresh
-    /// pages in every size class of the allocator.
-    last_size_bytes: usize,
+    /// The sizes of the last intake's `payload` and `received_reports`. Growing each from zero would
+    /// copy it, and touch fresh pages in every size class of the allocator.
+    last_sizes_bytes: [usize; 2],
 }
 
 struct Intake {
     payload: Vec<u8>,
+    received_reports: Vec<u8>,
     counts: OpeningCounts,
     /// The metric index and the size in bytes of each sealed layer.
     sealed_layers: Vec<(u32, u32)>,
@@ -76,7 +83,7 @@ impl IntakeQueue {
             intake: None,
             is_flush_scheduled: false,
             next_flush_at: Instant::now(),
-            last_size_bytes: 0,
+            last_sizes_bytes: [0; 2],
         };
         Self {
             context,
@@ -87,11 +94,13 @@ impl IntakeQueue {
         }
     }
 
-    /// Appends `payload`, the output of an `IntakeBuilder`, to the next intake. Without a
-    /// `deadline`, the request's time starts with that intake.
+    /// Appends `payload`, the output of an `IntakeBuilder`, to the next intake. `received_reports`
+    /// is the batch of the same reports. Without a `deadline`, the request's time starts with that
+    /// intake.
     pub fn append_reports(
         self: &Arc<Self>,
         payload: &[u8],
+        received_reports: &[u8],
         counts: OpeningCounts,
         sealed_layers: &[(u32, u32)],
         metric_count: u32,
@@ -100,20 +109,25 @@ impl IntakeQueue {
         let runtime = Handle::current();
         (self.context.flow_accounts).charge_credit(self.epoch, sealed_layers);
         let mut state = self.state.lock();
-        let capacity_bytes = state.last_size_bytes.max(payload.len()).next_power_of_two();
+        let [payload_bytes, reports_bytes] = state.last_sizes_bytes;
+        let sizes_bytes = [
+            payload_bytes.max(payload.len()),
+            reports_bytes.max(received_reports.len()),
+        ];
         let intake = state
             .intake
-            .get_or_insert_with(|| Intake::new(capacity_bytes, deadline));
+            .get_or_insert_with(|| Intake::new(sizes_bytes, deadline));
         intake.payload.extend_from_slice(payload);
+        intake.received_reports.extend_from_slice(received_reports);
         intake.counts += counts;
         intake.sealed_layers.extend_from_slice(sealed_layers);
         intake.metric_count = intake.metric_count.max(metric_count);
         intake.deadline = intake.deadline.min(deadline.unwrap_or(intake.deadline));
         let outcome = intake.get_outcome_cell(&runtime);
-        state.last_size_bytes = intake.payload.len();
+        state.last_sizes_bytes = [intake.payload.len(), intake.received_reports.len()];
         if let Some(intake) = state
             .intake
-            .take_if(|intake| intake.payload.len() >= FULL_INTAKE_BYTES)
+            .take_if(|intake| is_intake_full(&intake.payload, &intake.received_reports))
         {
             drop(state);
             runtime.spawn(self.clone().submit_intake(intake));
@@ -152,7 +166,8 @@ impl IntakeQueue {
         // Reserved before the first poll, so that intakes waiting for a busy runtime count too.
         let admission = &self.context.admission;
         let reservations = [
-            admission.memory.reserve_bytes(intake.payload.capacity()),
+            (admission.memory)
+                .reserve_bytes(intake.payload.capacity() + intake.received_reports.capacity()),
             (admission.uncommitted_intakes).reserve_bytes(intake.payload.len()),
         ];
         async move {
@@ -168,13 +183,14 @@ impl IntakeQueue {
             if counts.misses > 0 {
                 self.record_misses(counts.misses);
             }
-            let timeout = intake.deadline - Instant::now();
-            let commit = cluster.submit_intake(
-                self.epoch,
-                intake.metric_count,
-                intake.payload.into(),
-                timeout,
-            );
+            let commit = cluster.submit_intake(Submission {
+                epoch: self.epoch,
+                generation: 0,
+                metric_count: intake.metric_count,
+                intake: intake.payload.into(),
+                reports: intake.received_reports.into(),
+                timeout: intake.deadline - Instant::now(),
+            });
             let outcome = run_without_wake_delay(commit).await;
             drop(reservations);
             metrics
@@ -195,9 +211,12 @@ impl IntakeQueue {
 }
 
 impl Intake {
-    fn new(capacity_bytes: usize, deadline: Option<Instant>) -> Self {
+    fn new(sizes_bytes: [usize; 2], deadline: Option<Instant>) -> Self {
+        let [payload, received_reports] =
+            sizes_bytes.map(|size_bytes| Vec::with_capacity(size_bytes.next_power_of_two()));
         Self {
-            payload: Vec::with_capacity(capacity_bytes),
+            payload,
+            received_reports,
             counts: OpeningCounts::default(),
             sealed_layers: Vec::new(),
             metric_count: 0,

@@ -21,7 +21,7 @@ use crate::Collector;
 use crate::ingest::admission::{AdmittedBody, MIN_REFUSAL_DELAY};
 use crate::ingest::catalog::{Catalog, ReportSource, ValidReport};
 use crate::ingest::fair_share::ExcessFlows;
-use crate::ingest::intake_queue::{FULL_INTAKE_BYTES, PendingOutcome};
+use crate::ingest::intake_queue::PendingOutcome;
 use crate::ingest::opening::{Opening, ReportOpener};
 use crate::rejection::Rejection;
 use crate::revealed_keys::pending::PENDING_KEY_TIMEOUT;
@@ -251,7 +251,7 @@ impl Collector {
                 opener.encode_reports(chunk, epoch, opening);
                 epoch.pending_keys.lock().record_layers(&opener.misses);
                 encoded_range.end += chunk.len();
-                if encoded_range.end == reports.len() || opener.size_bytes() >= FULL_INTAKE_BYTES {
+                if encoded_range.end == reports.len() || opener.is_full() {
                     let queue = match body.is_backlogged {
                         true => &epoch.backlog_queue,
                         false => epoch.get_queue(source),

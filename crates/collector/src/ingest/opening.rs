@@ -3,13 +3,15 @@
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use asterism_protocol::{InvalidLayer, LayerContext, Tag, has_share, read_tag, split_report};
+use asterism_protocol::{
+    InvalidLayer, LayerContext, Tag, append_to_batch, has_share, read_tag, split_report,
+};
 use asterism_shard::IntakeBuilder;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::ingest::catalog::{OpenEpoch, ValidReport};
-use crate::ingest::intake_queue::{IntakeQueue, PendingOutcome};
+use crate::ingest::intake_queue::{IntakeQueue, PendingOutcome, is_intake_full};
 use crate::revealed_keys::cache::{CachedKey, KeyCache, KeyLookup};
 
 /// A key schedule is prefetched this many layers, or about 0.5 µs, before its use.
@@ -29,6 +31,8 @@ pub(crate) enum Opening {
 #[derive(Default)]
 pub(crate) struct ReportOpener {
     builder: IntakeBuilder,
+    /// The reports of `builder` as received, for the report log.
+    received_reports: Vec<u8>,
     plaintext: Vec<u8>,
     counts: OpeningCounts,
     /// The metric index and the size of each sealed layer in `builder`.
@@ -45,8 +49,8 @@ pub(crate) struct CacheMiss {
 }
 
 impl ReportOpener {
-    pub fn size_bytes(&self) -> usize {
-        self.builder.size_bytes()
+    pub fn is_full(&self) -> bool {
+        is_intake_full(self.builder.as_bytes(), &self.received_reports)
     }
 
     /// Moves the encoded reports to the next intake of `queue`.
@@ -59,12 +63,14 @@ impl ReportOpener {
         let counts = std::mem::take(&mut self.counts);
         let pending = queue.append_reports(
             self.builder.as_bytes(),
+            &self.received_reports,
             counts,
             &self.sealed_layers,
             metric_count,
             deadline,
         );
         self.sealed_layers.clear();
+        self.received_reports.clear();
         self.builder.clear();
         pending
     }
@@ -80,6 +86,7 @@ impl ReportOpener {
         self.plaintext.clear();
         for report in reports {
             self.plaintext.extend_from_slice(report.bytes);
+            append_to_batch(&mut self.received_reports, report.bytes);
         }
         let mut remainder = &mut self.plaintext[..];
         let mut states = SmallVec::<[OpeningState<'_>; 1]>::with_capacity(reports.len());

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, Cluster, ClusterSettings, ClusterStatus, ClusterView,
-    EpochState, EpochView, Health, IntakeOutcome, NodeId, ReadError, ScarceResource, TimeReading,
-    Unavailable,
+    EpochState, EpochView, Health, IntakeOutcome, NodeId, ReadError, ScarceResource, Submission,
+    TimeReading, Unavailable,
 };
 use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Metric};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -112,13 +112,14 @@ impl<S: Shards> Cluster for MockCluster<S> {
         *self.scarce_resource.read()
     }
 
-    async fn submit_intake(
-        &self,
-        epoch: Epoch,
-        metric_count: u32,
-        intake: Bytes,
-        timeout: Duration,
-    ) -> IntakeOutcome {
+    async fn submit_intake(&self, submission: Submission) -> IntakeOutcome {
+        let Submission {
+            epoch,
+            metric_count,
+            intake,
+            timeout,
+            ..
+        } = submission;
         if timeout < *self.min_commit_timeout.read() {
             return IntakeOutcome::Unavailable(Unavailable::Timeout);
         }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use asterism_cluster::{Event, JobQueue, LogId, Tuning};
-use asterism_cluster_api::{IntakeOutcome, RELAY_COMMIT_TIMEOUT};
+use asterism_cluster_api::{IntakeOutcome, RELAY_COMMIT_TIMEOUT, Submission};
 use asterism_protocol::{Epoch, Slot};
 use asterism_shard::{IntakeBuilder, ReportIdHasher};
 
@@ -34,16 +34,19 @@ fn batches_of_relays_share_the_log_writes_of_the_exchanges() {
         let mut builder = IntakeBuilder::new();
         let id = ReportIdHasher::new(&Default::default()).hash_report(&index.to_le_bytes());
         builder.begin_report(id, Slot(0)).finish_invalid(0);
-        let event = Event::SubmitIntake {
-            epoch: Epoch(0),
-            timeout: RELAY_COMMIT_TIMEOUT,
-            metric_count: 1,
-            intake: builder.take_payload(),
-            reply: Box::new(|outcome| {
+        let event = Event::SubmitIntake(
+            Submission {
+                epoch: Epoch(0),
+                timeout: RELAY_COMMIT_TIMEOUT,
+                metric_count: 1,
+                intake: builder.take_payload(),
+                ..Submission::default()
+            },
+            Box::new(|outcome| {
                 assert_eq!(outcome, IntakeOutcome::Accepted);
                 ACCEPTED_COUNT.set(ACCEPTED_COUNT.get() + 1);
             }),
-        };
+        );
         let process = simulation.select_ready_process().unwrap();
         simulation.schedule_input(process, 10 * index, event);
     }

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use asterism_cluster::{Event, JobQueue, RaftGroupId, Tuning};
 use asterism_cluster_api::{
-    AdminCommand, EpochState, IntakeOutcome, NodeId, REQUEST_TIMEOUT, ScarceResource, Unavailable,
+    AdminCommand, EpochState, IntakeOutcome, NodeId, REQUEST_TIMEOUT, ScarceResource, Submission,
+    Unavailable,
 };
 use asterism_protocol::{Attribute, Epoch, Metric, split_report};
 use asterism_shard::{IntakeBuilder, ReportIdHasher, ShardId, ShardQuery};
@@ -426,13 +427,16 @@ fn submit_client_reports(
         let (context, layer) = split_report(&mut report.bytes).unwrap();
         encoder.finish_sealed(metric_index as u32, &context, layer);
     }
-    let event = Event::SubmitIntake {
-        epoch: EPOCH,
-        timeout: REQUEST_TIMEOUT,
-        metric_count: metric_index as u32 + 1,
-        intake: builder.take_payload(),
+    let event = Event::SubmitIntake(
+        Submission {
+            epoch: EPOCH,
+            timeout: REQUEST_TIMEOUT,
+            metric_count: metric_index as u32 + 1,
+            intake: builder.take_payload(),
+            ..Submission::default()
+        },
         reply,
-    };
+    );
     simulation.schedule_input(process, 0, event);
 }
 

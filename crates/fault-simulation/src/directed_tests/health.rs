@@ -3,7 +3,7 @@
 use asterism_cluster::Event;
 use asterism_cluster_api::{
     Acknowledgement, AdminCommand, Availability, Cause, CauseCode, ClusterStatus, Deletion, Health,
-    HealthState, IntakeOutcome, NodeId, ScarceResource, Unavailable,
+    HealthState, IntakeOutcome, NodeId, ScarceResource, Submission, Unavailable,
 };
 use asterism_protocol::{Epoch, Slot};
 use asterism_shard::{IntakeBuilder, ReportIdHasher};
@@ -69,13 +69,16 @@ impl Simulation {
             simulation.schedule_input(
                 process,
                 0,
-                Event::SubmitIntake {
-                    epoch: Epoch(0),
-                    timeout: asterism_cluster_api::REQUEST_TIMEOUT,
-                    metric_count: 0,
-                    intake,
+                Event::SubmitIntake(
+                    Submission {
+                        epoch: Epoch(0),
+                        timeout: asterism_cluster_api::REQUEST_TIMEOUT,
+                        metric_count: 0,
+                        intake,
+                        ..Submission::default()
+                    },
                     reply,
-                },
+                ),
             )
         });
         outcome.unwrap()
@@ -147,13 +150,16 @@ fn intake_that_cannot_commit_is_answered_within_two_seconds() {
     }
     let (process, start_ms) = (simulation.get_process_id(COLLECTOR_NODE), simulation.now_ms);
     let (sender, receiver) = std::sync::mpsc::channel();
-    let event = Event::SubmitIntake {
-        epoch: simulation.scenario.schedule.epoch_at(start_ms),
-        timeout: asterism_cluster_api::REQUEST_TIMEOUT,
-        metric_count: 0,
-        intake: Bytes::new(),
-        reply: Box::new(move |outcome| sender.send(outcome).unwrap()),
-    };
+    let event = Event::SubmitIntake(
+        Submission {
+            epoch: simulation.scenario.schedule.epoch_at(start_ms),
+            timeout: asterism_cluster_api::REQUEST_TIMEOUT,
+            metric_count: 0,
+            intake: Bytes::new(),
+            ..Submission::default()
+        },
+        Box::new(move |outcome| sender.send(outcome).unwrap()),
+    );
     simulation.schedule_input(process, 0, event);
     simulation.run_for(2000);
     let expected = IntakeOutcome::Unavailable(Unavailable::Timeout);
@@ -170,13 +176,16 @@ fn relay_batch_is_accepted_although_its_commit_takes_over_five_seconds() {
     let (process, start_ms) = (simulation.get_process_id(NodeId(1)), simulation.now_ms);
     let intake = simulation.create_invalid_report_intake();
     let outcome = simulation.wait_for_reply(|simulation, reply| {
-        let event = Event::SubmitIntake {
-            epoch: Epoch(0),
-            timeout: asterism_cluster_api::RELAY_COMMIT_TIMEOUT,
-            metric_count: 1,
-            intake: intake.repeat(150_000 / intake.len()).into(),
+        let event = Event::SubmitIntake(
+            Submission {
+                epoch: Epoch(0),
+                timeout: asterism_cluster_api::RELAY_COMMIT_TIMEOUT,
+                metric_count: 1,
+                intake: intake.repeat(150_000 / intake.len()).into(),
+                ..Submission::default()
+            },
             reply,
-        };
+        );
         simulation.schedule_input(process, 0, event)
     });
     assert_eq!(outcome, Some(IntakeOutcome::Accepted));

@@ -18,17 +18,13 @@ impl Simulation {
                 "the restart of node {restarted} is stuck"
             );
             for id in Vec::from_iter(self.hosts.keys().copied().filter(|&id| id != restarted)) {
-                let process = self.hosts[&id].process.as_ref().unwrap();
-                let (process_id, hash_key) = (process.id, process.view.epochs[&Epoch(0)].hash_key);
+                let process_id = self.hosts[&id].process.as_ref().unwrap().id;
                 let report = self.workload.generate_report(Epoch(0), &mut self.rng);
                 let index = self.model.add_report(report);
-                let event = Event::SubmitIntake {
-                    epoch: Epoch(0),
-                    timeout: REQUEST_TIMEOUT,
-                    metric_count: self.workload.metrics.len() as u32,
-                    intake: self.build_intake([index], &hash_key),
-                    reply: Box::new(|outcome| assert_eq!(outcome, IntakeOutcome::Accepted)),
-                };
+                let event = Event::SubmitIntake(
+                    self.build_submission(process_id, Epoch(0), [index]),
+                    Box::new(|outcome| assert_eq!(outcome, IntakeOutcome::Accepted)),
+                );
                 self.schedule_input(process_id, 0, event);
             }
             self.run_for(TICK_INTERVAL_MS);

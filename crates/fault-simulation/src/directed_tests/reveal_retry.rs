@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use asterism_cluster::Event;
-use asterism_cluster_api::IntakeOutcome;
+use asterism_cluster_api::{IntakeOutcome, Submission};
 use asterism_protocol::{Epoch, split_report};
 use asterism_shard::{
     IntakeBuilder, ReportIdHasher, ShardCounters, ShardId, ShardQuery, ShardResponse,
@@ -42,13 +42,16 @@ fn send_reports(simulation: &mut Simulation, clients: impl Iterator<Item = u32>,
     simulation.schedule_input(
         process,
         0,
-        Event::SubmitIntake {
-            epoch: EPOCH,
-            timeout: asterism_cluster_api::REQUEST_TIMEOUT,
-            metric_count: 1,
-            intake,
-            reply: Box::new(|outcome| assert_eq!(outcome, IntakeOutcome::Accepted)),
-        },
+        Event::SubmitIntake(
+            Submission {
+                epoch: EPOCH,
+                timeout: asterism_cluster_api::REQUEST_TIMEOUT,
+                metric_count: 1,
+                intake,
+                ..Submission::default()
+            },
+            Box::new(|outcome| assert_eq!(outcome, IntakeOutcome::Accepted)),
+        ),
     );
 }
 

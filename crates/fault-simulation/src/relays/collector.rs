@@ -112,13 +112,12 @@ impl Simulation {
         if report_indexes.is_empty() {
             return finish_batch(self, IntakeOutcome::Accepted);
         }
-        let event = Event::SubmitIntake {
-            epoch: query.epoch,
+        let submission = asterism_cluster_api::Submission {
             timeout: asterism_cluster_api::RELAY_COMMIT_TIMEOUT,
             metric_count: view.metrics.len() as u32,
-            intake: self.build_intake(report_indexes, &epoch_view.hash_key),
-            reply: Box::new(self.create_reply(finish_batch)),
+            ..self.build_submission(process, query.epoch, report_indexes)
         };
+        let event = Event::SubmitIntake(submission, Box::new(self.create_reply(finish_batch)));
         self.schedule_input(process, 0, event);
     }
 

@@ -181,13 +181,7 @@ impl Cluster for MemoryCluster {
         None
     }
 
-    async fn submit_intake(
-        &self,
-        _: Epoch,
-        _: u32,
-        _: bytes::Bytes,
-        _: std::time::Duration,
-    ) -> IntakeOutcome {
+    async fn submit_intake(&self, _: asterism_cluster_api::Submission) -> IntakeOutcome {
         unreachable!("the operator listener submits no report")
     }
 
