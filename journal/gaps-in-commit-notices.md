@@ -19,7 +19,5 @@
 
 **Cost.** A surplus copy stays about 3 s longer, and a removal that moves segments takes that much longer.
 
-**Open.** A new segment releases its inputs as soon as it is on two relays. If its copy is on another successor than theirs, a rollback of that write beside the loss of the owner's disk is not marked.
-`known_issue_loss_of_a_segment_that_has_just_changed_its_holder_is_not_marked` shows it. No fix was tried: a holder of unreleased inputs may deliver them again after a takeover,
-and a notice for segments would need a list of erased segments, which every merge extends.
+**Limit.** A third gap, a segment on another holder than its inputs, [was closed later](relay-limits.md).
 The delay of the first fix also assumes that the new holder saves its state within that time.

@@ -13,4 +13,4 @@ and the other servers have received the same messages: none. A client shows its 
 **Attempt.** A start that treated a copied directory like a boot left the move unmarked. In the second history, the epoch then closed as complete without confirmed reports, so it was not kept.
 The [runbook](../docs/relay-operations.md#restart-add-remove-or-replace-a-relay) moves one relay at a time.
 
-**Tests.** `known_issue_move_of_two_neighboring_relays_at_once_marks_the_epoch`, its control `move_of_one_relay_marks_nothing`, and `copies_from_before_unseen_uploads_mark_the_epoch` for the second history.
+**Tests.** `move_of_two_neighboring_relays_at_once_marks_the_epoch`, its control `move_of_one_relay_marks_nothing`, and `copies_from_before_unseen_uploads_mark_the_epoch` for the second history.

@@ -20,6 +20,9 @@ struct Arguments {
     /// Adds relays and production clients to each scenario.
     #[arg(long)]
     relays: bool,
+    /// Like --relays, with zones whose relays lose their disks together.
+    #[arg(long, conflicts_with = "relays")]
+    relay_zones: bool,
 }
 
 fn main() -> ExitCode {
@@ -27,9 +30,11 @@ fn main() -> ExitCode {
         first_seed,
         seed_count,
         relays,
+        relay_zones,
     } = Arguments::parse();
     let create_scenario = match relays {
         true => Scenario::from_seed_with_relays,
+        false if relay_zones => Scenario::from_seed_with_relay_zones,
         false => Scenario::from_seed,
     };
     if seed_count == 1 {

@@ -620,8 +620,7 @@ fn outdated_outage_in_the_metadata_marks_nothing_beside_an_empty_disk() {
 
 /// See `journal/relay-rollback-without-a-boot.md`.
 #[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() {
+fn restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() {
     let relays = RelayScenario {
         relay_count: 2,
         data_loss: Some(DataLoss::RelayDisks),
@@ -637,19 +636,18 @@ fn known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() 
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);
     let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
-    assert!(!is_marked, "a complete epoch is marked");
+    assert!(is_marked);
 }
 
 /// See `journal/moving-all-relays.md`.
 #[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_move_of_two_neighboring_relays_at_once_marks_the_epoch() {
-    move_relay_directories(2);
+fn move_of_two_neighboring_relays_at_once_marks_the_epoch() {
+    assert!(move_relay_directories(2));
 }
 
 #[test]
 fn move_of_one_relay_marks_nothing() {
-    move_relay_directories(1);
+    assert!(!move_relay_directories(1));
 }
 
 impl Simulation {
@@ -700,7 +698,8 @@ fn snapshot_from_before_unseen_uploads_marks_the_epoch_at_a_forced_removal() {
     assert!(simulation.count_waiting_reports() > 0 && simulation.is_incomplete(EPOCH));
 }
 
-fn move_relay_directories(relay_count: usize) {
+/// Returns whether the epoch is marked. No report is lost.
+fn move_relay_directories(relay_count: usize) -> bool {
     let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
     for &id in &RELAYS[..relay_count] {
         simulation.kill_relay(id, 2000);
@@ -710,20 +709,18 @@ fn move_relay_directories(relay_count: usize) {
     }
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);
-    let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
-    assert!(!is_marked, "a complete epoch is marked");
+    simulation.fetch_status().unwrap().epochs[0].is_incomplete
 }
 
 #[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch() {
+fn boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch() {
     let mut simulation = start_loaded_fleet(None);
     simulation.cut_relay_power(RELAYS[1], 100);
     simulation.replace_relay(RELAYS[0], true);
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);
     let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
-    assert!(!is_marked, "a complete epoch is marked");
+    assert!(is_marked);
 }
 
 #[test]

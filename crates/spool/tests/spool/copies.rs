@@ -587,8 +587,14 @@ fn check_repair_beside_a_dead_relay(damage_offset_bytes: u64) {
 }
 
 /// Relay 0 confirms an upload with a copy on relay 1. After `delay_ms`, relay `old_index` returns to
-/// a snapshot from just before that upload, and the other does too or loses its disk.
-fn roll_back_last_upload(world: &mut World, old_index: usize, is_other_empty: bool, delay_ms: u64) {
+/// a snapshot from just before that upload, and the other does too or loses its disk. Returns whether
+/// the upload is lost without a mark.
+fn roll_back_last_upload(
+    world: &mut World,
+    old_index: usize,
+    is_other_empty: bool,
+    delay_ms: u64,
+) -> bool {
     let disks = [0, 1].map(|index| match index != old_index && is_other_empty {
         true => MemoryDisk::new(0),
         false => world.relays[index].disk.create_deep_copy(),
@@ -600,9 +606,14 @@ fn roll_back_last_upload(world: &mut World, old_index: usize, is_other_empty: bo
         world.replace_disk(index, disk);
     }
     world.run_for(2 * DELAY_MS);
+    let is_delivered = |index| (world.deliveries.iter()).any(|delivery| delivery.id == (0, index));
+    if !world.has_double_loss && !(0..8).all(is_delivered) {
+        return true;
+    }
     if !world.has_double_loss {
         world.count_duplicates();
     }
+    false
 }
 
 #[test]
@@ -614,19 +625,25 @@ fn third_relay_shows_the_loss_of_the_last_writes() {
                 let mut world = World::start();
                 world.run_for(20_000);
                 world.send_uploads(first_index, 1..2);
-                roll_back_last_upload(&mut world, old_index, is_other_empty, delay_ms);
+                assert!(!roll_back_last_upload(
+                    &mut world,
+                    old_index,
+                    is_other_empty,
+                    delay_ms
+                ));
             }
         }
     }
 }
 
+/// A stated limit of `docs/fault-model.md`.
 #[test]
-#[should_panic(expected = "upload 0 is incomplete")]
-fn known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
+fn loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
     let mut world = World::start();
     world.send_uploads(2, 1..2);
     world.kill_relay(2);
-    roll_back_last_upload(&mut world, 1, true, 0);
+    assert!(roll_back_last_upload(&mut world, 1, true, 0));
+    assert!(world.deliveries.iter().all(|delivery| delivery.id.0 == 1));
 }
 
 #[test]
@@ -640,7 +657,7 @@ fn third_relay_shows_the_loss_of_the_first_writes_after_a_restart() {
             world.restart_relay(old_index);
             world.run_for(uptime_ms);
             world.relays[old_index].reaches_cluster = true;
-            roll_back_last_upload(&mut world, old_index, true, 100);
+            assert!(!roll_back_last_upload(&mut world, old_index, true, 100));
         }
     }
 }

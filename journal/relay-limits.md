@@ -1,0 +1,44 @@
+# Three fixes of the relays, and the cases that have none
+
+All were found by independent, model-run tests or reviews.
+
+## Fixed
+
+**A segment on another holder than its journal.** The segment released the journal at once, so the journal's holder erased it. If the writer then lost its disk, and the new holder returned to a snapshot
+from just before the transfer, reports that had been confirmed long before were lost without a mark. A notice to the third relay would only have marked the loss, and delaying the release would have delayed every merge.
+Now both holders of a new segment answer for 3 s that its inputs are claimed, not released. By then the new holder has published a later disk version, so either the journal still exists or the rollback shows.
+Test: `journal_stays_until_a_rollback_of_its_segment_on_another_holder_would_show`.
+
+**A single copy that the status did not show.** Journals, and segments whose inputs were unreleased, never counted, on the assumption that a peer had the inputs. That peer could be dead.
+Such a segment now counts unless every neighbor answers, and a journal unless a reachable peer has or claims it.
+Test: `upload_that_was_confirmed_just_before_the_other_holder_died_is_a_single_copy`.
+
+**A restart repeated the delay of a large segment.** Its header still said that it waited for sources, because only small segments are rewritten. Saving the new window would have needed another field, and would not have helped
+the other holder. The share of released envelopes already tells how much of the delay has passed, so the window now continues from there. The downtime does not count as waiting.
+Test: `restart_continues_the_delay_of_a_large_segment_that_has_waited_for_sources`.
+
+## Without a fix
+
+Two relays must confirm uploads while they reach no other server, also after a restart, or an outage of the cluster would stop the clients. A collector must not learn when uploads arrive, and a client shows its receipt to nobody.
+So in each case below, two runs leave the same bytes on every surviving disk and the same messages at every server. One has lost a confirmed upload, and any rule treats both alike.
+
+| Case | The run without a loss | The run with a loss | Decision |
+|---|---|---|---|
+| [The last writes beside an empty disk](unwitnessed-relay-disk.md) | One disk fails, and its neighbor loses power | That neighbor also loses an upload that no third relay has heard of | No mark, or every loss of one disk in a power failure would be marked |
+| [A boot beside a forced removal](boot-after-a-forced-removal.md) | A relay boots just as its neighbor dies | It boots from a snapshot, after both have confirmed an upload unseen | Marked |
+| [A restart without a witness](relay-rollback-without-a-boot.md) | The only other relay loses its disk, and no collector has heard this one | It starts from a snapshot | Marked |
+| [Two neighbors move at once](moving-all-relays.md) | Both start on copies of their directories | The originals ran on after the copy, cut off from the others | Marked |
+
+In the last three, a copy is destroyed or abandoned, and nothing can prove that the other one is current. Dropping the mark would make the second run a silent loss, which
+`snapshot_from_before_unseen_uploads_marks_the_epoch_at_a_forced_removal` and `copies_from_before_unseen_uploads_mark_the_epoch` show.
+
+A clean stop could be proved: the relay would register it with the cluster, and promise to confirm nothing until the cluster has seen it start again. That gives up the first requirement above for every restart,
+to save the operator from moving one relay at a time.
+
+**Few sources.** An envelope that leaves a relay with fewer than `min_sources` networks hides among too few clients. Delivering it within 10 minutes and hiding it among 100 networks that do not upload in that time
+contradict each other. The operator chooses with `min_sources`, and `status` shows `relay_few_sources`.
+
+## Still open
+
+A file of the last second whose envelope count is damaged too [counts as a lost disk](relay-damage-at-a-start.md). No argument excludes a fix: a peer's file of the same size has the same commits.
+The polls and the records of delivered files would need the sizes.
