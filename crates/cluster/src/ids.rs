@@ -80,6 +80,17 @@ impl ReplicaId {
         Self(u64::from(node.0) << Self::NONCE_BITS)
     }
 
+    /// Returns the same for a shard of a rebuilt epoch, whose disks may have records of earlier replicas.
+    pub fn new_restarted(node: NodeId, generation_id: GenerationId) -> Self {
+        let nonce = 1 + generation_id.0 % (Self::FIRST_RESERVED_NONCE - 1);
+        Self(Self::new_initial(node).0 | nonce)
+    }
+
+    /// Returns the identity of `node` in the initial configuration that contains this one.
+    pub fn with_node(self, node: NodeId) -> Self {
+        Self(Self::new_initial(node).0 | (self.0 % (1 << Self::NONCE_BITS)))
+    }
+
     /// Returns the identity under which a leader may add `node` before it has a replica.
     pub fn new_reserved(node: NodeId, disk_id: DiskId, placement_version: u64) -> Self {
         let nonce_count = (1 << Self::NONCE_BITS) - Self::FIRST_RESERVED_NONCE;
@@ -97,6 +108,17 @@ impl ReplicaId {
 
     pub fn node(self) -> NodeId {
         NodeId((self.0 >> Self::NONCE_BITS) as u16)
+    }
+}
+
+/// One generation of a rebuilt epoch. It is random, because two forks of the metadata may give their
+/// generations the same number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GenerationId(u64);
+
+impl GenerationId {
+    pub fn new_random(rng: &mut StdRng) -> Self {
+        Self(rng.random())
     }
 }
 

@@ -59,6 +59,10 @@ impl Versioned for Request {
             | Self::ReadShard(_, _, ShardQuery::DeltaProgress)
             | Self::ReadShard(_, _, ShardQuery::MetricCounters { .. })
             | Self::Recovery(_) => OLDEST_PEER_VERSION,
+            Self::CommitRebuild(_)
+            | Self::ReadShard(_, _, ShardQuery::Secrets { .. } | ShardQuery::BarrierProgress) => {
+                FormatVersion::V5
+            }
         }
     }
 }
@@ -140,6 +144,7 @@ impl Versioned for Change {
             | Self::History(_)
             | Self::SkipVersions(_)
             | Self::RecordLostEpoch(..) => OLDEST_PEER_VERSION,
+            Self::Rebuild(_) => FormatVersion::V5,
         }
     }
 }

@@ -18,6 +18,7 @@ const KIND_DEFINE_METRICS: u8 = 0;
 const KIND_INTAKE: u8 = 1;
 const KIND_EXCHANGE: u8 = 2;
 const KIND_CLOSE_INTAKE: u8 = 3;
+const KIND_SECRETS: u8 = 4;
 
 /// An input of the state machine.
 #[derive(Clone, PartialEq, Eq)]
@@ -43,6 +44,9 @@ pub enum Command {
     },
     /// Refuses further reports and starts the barrier rounds.
     CloseIntake,
+    /// Reveals the groups in one part of [`split_secrets`](crate::split_secrets). Ignored after
+    /// `CloseIntake`. Only a rebuilt epoch has it.
+    Secrets(Bytes),
 }
 
 /// A unit of the exactly-once FIFO channel from one shard to another.
@@ -102,6 +106,10 @@ impl Command {
                 encode_exchange(deliveries, acknowledgements, &mut output);
             }
             Self::CloseIntake => output.push(KIND_CLOSE_INTAKE),
+            Self::Secrets(secrets) => {
+                output.push(KIND_SECRETS);
+                output.extend_from_slice(secrets);
+            }
         }
         output.into()
     }
@@ -127,6 +135,7 @@ impl Command {
             KIND_INTAKE => Some(Self::Intake(body)),
             KIND_EXCHANGE => decode_exchange(&body, version),
             KIND_CLOSE_INTAKE if body.is_empty() => Some(Self::CloseIntake),
+            KIND_SECRETS => Some(Self::Secrets(body)),
             _ => None,
         };
         command.ok_or(CommandError::Malformed(kind))
@@ -213,6 +222,7 @@ impl fmt::Debug for Command {
                 )
             }
             Self::CloseIntake => formatter.write_str("CloseIntake"),
+            Self::Secrets(secrets) => write!(formatter, "Secrets({} bytes)", secrets.len()),
         }
     }
 }

@@ -33,6 +33,7 @@ mod routing;
 pub mod row_key;
 mod row_page;
 mod rows;
+mod secrets;
 mod shard;
 mod tally;
 #[cfg(feature = "testing")]
@@ -52,6 +53,7 @@ pub use query::{DeltaProgress, ShardQuery, ShardResponse};
 pub use report_id::{ReportId, ReportIdHasher};
 pub use result_file::ResultFile;
 pub use row_page::{RowCursor, RowPage, RowPageBuilder, RowPageIter};
+pub use secrets::{SecretPage, split_secrets};
 pub use shard::Shard;
 #[cfg(feature = "testing")]
 pub use testing::{LocalReplica, LocalShards};

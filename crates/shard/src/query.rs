@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyFeedPage, MetricCounters, RowPage, ShardCounters};
+use crate::{KeyFeedPage, MetricCounters, RowPage, SecretPage, ShardCounters};
 
 /// Upper limit of `max_bytes`.
 const MAX_PAGE_BYTES: usize = 16 << 20;
@@ -35,6 +35,15 @@ pub enum ShardQuery {
     MetricCounters(u32),
     /// Requests the progress of the count deltas between shards.
     DeltaProgress,
+    /// Requests revealed secrets, in reveal order.
+    Secrets {
+        /// The number of secrets to skip.
+        cursor: u64,
+        /// Target size of the page.
+        max_bytes: u32,
+    },
+    /// Requests the progress of all work that a report causes.
+    BarrierProgress,
 }
 
 /// The answer to the [`ShardQuery`] variant of the same name.
@@ -50,6 +59,15 @@ pub enum ShardResponse {
     MetricCounters(Option<MetricCounters>),
     /// The progress of the count deltas.
     DeltaProgress(DeltaProgress),
+    /// A page of revealed secrets.
+    Secrets(SecretPage),
+    /// The progress of all work.
+    BarrierProgress {
+        /// The progress of the channels.
+        channels: DeltaProgress,
+        /// Whether a reveal is queued, other than the retry of a failed one.
+        has_reveals: bool,
+    },
 }
 
 /// Lets a reader wait until the rows include every delta that existed at some time. A result file
@@ -62,6 +80,19 @@ pub struct DeltaProgress {
     pub sent_sequences: Vec<u64>,
     /// By source, the sequence of the last batch that was applied.
     pub received_sequences: Vec<u64>,
+}
+
+impl DeltaProgress {
+    /// Returns whether the messages that were in no batch at the time of `earlier` still are in none.
+    pub fn is_unflushed_since(&self, earlier: &Self) -> bool {
+        self.unflushed_since_ms.is_some() && self.unflushed_since_ms == earlier.unflushed_since_ms
+    }
+
+    /// Returns whether this shard has applied every batch that `senders` had cut for the shard at `index`.
+    pub fn has_received(&self, index: usize, senders: &[Self]) -> bool {
+        let mut sequences = senders.iter().zip(&self.received_sequences);
+        sequences.all(|(sender, received)| sender.sent_sequences.get(index) <= Some(received))
+    }
 }
 
 /// Returns the size at which a page is full, given a query's `max_bytes`.

@@ -100,6 +100,11 @@ impl ResultFile {
                 ShardResponse::KeyFeed(KeyFeedPageBuilder::new().finish(*cursor, false))
             }
             ShardQuery::DeltaProgress => ShardResponse::DeltaProgress(Default::default()),
+            ShardQuery::Secrets { .. } => ShardResponse::Secrets(Default::default()),
+            ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
+                channels: Default::default(),
+                has_reveals: false,
+            },
             ShardQuery::MetricCounters(metric_index) => ShardResponse::MetricCounters(
                 (self.metric_counters.as_ref())
                     .map(|counters| counters.get(metric_index).copied().unwrap_or_default()),

@@ -22,8 +22,8 @@ use crate::rows::RowTable;
 use crate::tally::{RetryQueue, RevealSchedule, Tally};
 use crate::withheld_layers::{WithheldLayers, iterate_with_prefetch};
 use crate::{
-    ChannelBatch, Command, CommandError, MetricCounters, ShardAudit, ShardCounters, ShardId,
-    ShardIdentity, ShardProgress, ShardQuery, ShardResponse, compute_exchange_interval_ms,
+    ChannelBatch, Command, CommandError, DeltaProgress, MetricCounters, ShardAudit, ShardCounters,
+    ShardId, ShardIdentity, ShardProgress, ShardQuery, ShardResponse, compute_exchange_interval_ms,
 };
 
 /// An `Intake` processes the reports that this shard owns itself once they reach this size.
@@ -140,6 +140,8 @@ impl Shard {
                 }
             }
             Ok(Command::CloseIntake) => self.state.is_intake_closed = true,
+            Ok(Command::Secrets(_)) if self.state.is_intake_closed => {}
+            Ok(Command::Secrets(secrets)) => self.tally.apply_secrets(&secrets, &mut self.state)?,
             // Replicas of a newer release apply this entry, so skipping it would diverge from them.
             Err(CommandError::UnsupportedVersion(version)) => {
                 let path = self.files.directory().into();
@@ -214,19 +216,15 @@ impl Shard {
                 ShardResponse::KeyFeed(rows.read_key_page(*cursor, *max_bytes)?)
             }
             ShardQuery::DeltaProgress => {
-                let ShardState {
-                    channels,
-                    combiner,
-                    reveals,
-                    ..
-                } = &self.state;
-                let is_flushed = combiner.is_empty() && channels.get_pending_bytes() == 0;
-                ShardResponse::DeltaProgress(crate::DeltaProgress {
-                    unflushed_since_ms: (!is_flushed).then(|| reveals.clock_ms()),
-                    sent_sequences: channels.get_sent_sequences(),
-                    received_sequences: channels.get_received_sequences(),
-                })
+                ShardResponse::DeltaProgress(self.state.get_delta_progress())
             }
+            ShardQuery::Secrets { cursor, max_bytes } => ShardResponse::Secrets(
+                rows.read_secrets(&self.state.metrics, *cursor, *max_bytes)?,
+            ),
+            ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
+                channels: self.state.get_delta_progress(),
+                has_reveals: self.state.reveals.iterate_groups().next().is_some(),
+            },
             ShardQuery::MetricCounters(metric_index) => {
                 let state = &self.state;
                 ShardResponse::MetricCounters(self.identity.has_metric_counters().then(|| {
@@ -420,6 +418,15 @@ impl ShardState {
                 .then(|| RetryQueue::new(identity.has_fair_retries())),
             is_intake_closed: false,
             is_final: false,
+        }
+    }
+
+    fn get_delta_progress(&self) -> DeltaProgress {
+        let is_flushed = self.combiner.is_empty() && self.channels.get_pending_bytes() == 0;
+        DeltaProgress {
+            unflushed_since_ms: (!is_flushed).then(|| self.reveals.clock_ms()),
+            sent_sequences: self.channels.get_sent_sequences(),
+            received_sequences: self.channels.get_received_sequences(),
         }
     }
 

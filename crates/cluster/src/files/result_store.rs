@@ -209,7 +209,12 @@ impl ResultStore {
             true => {
                 metadata.may_restore_result(&result) && !unverified_epochs.contains(&result.epoch)
             }
-            false => metadata.is_live(get_group(result)),
+            // Any other file of a rebuilt epoch may be from an earlier generation.
+            false => {
+                metadata.is_live(get_group(result))
+                    && (metadata.epochs[&result.epoch].generation == 0
+                        || state.current.computed_results.contains(&result))
+            }
         };
         self.new_results = self.iterate_stored().filter(is_new).collect();
     }
@@ -224,8 +229,9 @@ impl ResultStore {
     fn is_from_lost_log(&self, state: &StateFile, metadata: &Metadata, result: ResultId) -> bool {
         (self.found_results.contains(&result) || self.discarded_results.contains(&result))
             && !state.current.computed_results.contains(&result)
-            && (metadata.epochs.get(&result.epoch))
-                .is_some_and(|record| record.has_lost_reports || record.is_incomplete)
+            && (metadata.epochs.get(&result.epoch)).is_some_and(|record| {
+                record.has_lost_reports || record.is_incomplete || record.generation > 0
+            })
             && !metadata.has_undecodable_data(result.epoch)
     }
 

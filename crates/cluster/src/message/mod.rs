@@ -2,6 +2,7 @@
 //!
 //! [`crate::version`] has the rules for adding a variant or a field.
 
+mod generations;
 mod raft_message;
 mod rollback;
 
@@ -14,13 +15,14 @@ use asterism_shard::{ChannelBatch, ShardId, ShardQuery, ShardResponse};
 use asterism_storage::FormatVersion;
 use asterism_transport::TrafficClass;
 use bytes::Bytes;
+pub(crate) use generations::GenerationIds;
 pub(crate) use raft_message::RaftMessage;
 pub(crate) use rollback::{Evidence, RollbackPing, RollbackRisk, UnwitnessedStart};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
-use crate::metadata::{Metadata, NodeReport, ResultId, Tombstone};
+use crate::metadata::{Loss, Metadata, NodeReport, RebuildChange, ResultId, Tombstone};
 use crate::recovery::{Generation, RecoveryRequest, RecoveryResponse};
 use crate::stored::encode_value;
 
@@ -32,6 +34,8 @@ pub(crate) struct Frame {
     pub boot_id: u64,
     pub log_positions: LogPositions,
     pub metadata_version: u64,
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub generation_ids: GenerationIds,
     pub messages: Vec<Message>,
 }
 
@@ -284,6 +288,15 @@ pub(crate) enum Request {
     Recovery(Box<RecoveryRequest>),
     /// Like `ReadMetadata`, whose response grows with the metrics and the epochs.
     ReadRevision,
+    /// Asks the leader of the metadata group to commit a change.
+    CommitRebuild(RebuildChange),
+}
+
+/// Send it with `Context::call_with_retries`, and repeat it for as long as the evidence remains.
+impl From<Loss> for Request {
+    fn from(loss: Loss) -> Self {
+        Self::CommitRebuild(RebuildChange::RecordLoss(loss))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

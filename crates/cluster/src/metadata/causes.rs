@@ -344,7 +344,8 @@ fn list_disputed_results(metadata: &Metadata, observations: &Observations) -> Ve
             let record = metadata.get_shard(epoch, shard)?;
             let placement = &record.placement;
             nodes.retain(|&node| placement.contains(node));
-            let (_, copy_count) = count_result_copies(observations, epoch, shard, placement);
+            let (_, copy_count) =
+                count_result_copies(metadata, observations, epoch, shard, placement);
             let is_disputed = record.digest.is_none()
                 && copy_count < nodes.len()
                 && copy_count < raft::majority(placement.replicas.len());

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::lost_history::HistoryChange;
 use super::relays::{Drain, RelayChange};
-use super::{ClusterTime, Digest, EpochRecord, Metadata, Placement, RecoveryChanges};
+use super::{
+    ClusterTime, Digest, EpochRecord, Metadata, Placement, RebuildChange, RecoveryChanges,
+};
 use crate::ids::{DiskId, RaftGroupId};
 
 /// A log entry of the metadata group is a list of changes. The leader plans all but
@@ -42,6 +44,7 @@ pub(crate) enum Change {
     SkipVersions(u64),
     /// Adds the closed record of an epoch below `next_epoch`, which only a lost history has served.
     RecordLostEpoch(Epoch, EpochRecord),
+    Rebuild(RebuildChange),
 }
 
 impl Metadata {
@@ -144,6 +147,7 @@ impl Metadata {
             Change::RecordIncident(cause) => self.record_incident(cause),
             Change::MarkLostReports(epoch) => self.get_epoch_mut(epoch)?.has_lost_reports = true,
             Change::Recover(changes) => self.apply_recovery(changes)?,
+            Change::Rebuild(change) => self.apply_rebuild_change(change)?,
             Change::History(change) => self.apply_history_change(change)?,
             Change::Relay(name, change) => self.apply_relay_change(&name, change),
             Change::CountDrainTime(epoch, wall_ms) => self.count_drain_time(epoch, wall_ms)?,

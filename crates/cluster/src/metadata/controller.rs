@@ -11,6 +11,7 @@ use super::incidents::{plan_incidents, plan_skipped_epochs, plan_unerased_remova
 use super::lost_history::{plan_lost_history, plan_restored_results};
 use super::placement::Planner;
 use super::public_keys::plan_public_keys;
+use super::rebuild::plan_restarts;
 use super::relays::{plan_old_relay_counts, plan_relay_changes};
 use super::upgrade::plan_upgrade;
 use super::{
@@ -37,6 +38,10 @@ pub(crate) fn plan_changes(
         return changes;
     }
     changes.extend(plan_disk_changes(metadata, observations));
+    // A generation can only start on the current disks.
+    if changes.is_empty() {
+        changes = plan_restarts(metadata, observations, rng);
+    }
     changes.extend(plan_restored_results(metadata, observations));
     // A close removes the replicas that report an incident, so both commit together.
     changes.extend(plan_incidents(metadata, observations));
@@ -217,6 +222,9 @@ pub(super) fn create_epoch(
         has_v4_rules: true,
         lost_close: None,
         has_v5_rules: metadata.is_upgraded(),
+        has_log: false,
+        generation: 0,
+        rebuild: Default::default(),
     }
 }
 
@@ -240,13 +248,14 @@ fn select_draining_voters(
 
 fn plan_closes(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
     let epochs = metadata.iterate_live_epochs();
-    let closing = epochs.filter(|(_, record)| record.state == EpochState::Closing);
+    let closing =
+        epochs.filter(|(_, record)| record.state == EpochState::Closing && !record.is_replaying());
     let closes = closing.filter_map(|(epoch, record)| {
         let digests = record
             .iterate_shards()
             .map(|(shard, ShardRecord { placement, .. })| {
                 let (digest, copy_count) =
-                    count_result_copies(observations, epoch, shard, placement);
+                    count_result_copies(metadata, observations, epoch, shard, placement);
                 (copy_count > placement.replicas.len() / 2).then_some(digest)
             });
         Some(Change::CloseEpoch(epoch, digests.collect::<Option<_>>()?))
@@ -257,6 +266,7 @@ fn plan_closes(metadata: &Metadata, observations: &Observations) -> Vec<Change> 
 /// Returns the digest that most replicas of a shard have fsynced, and their number. Retiring ones
 /// count, because they keep their files until the assigned ones have them.
 pub(super) fn count_result_copies(
+    metadata: &Metadata,
     observations: &Observations,
     epoch: Epoch,
     shard: ShardId,
@@ -264,7 +274,12 @@ pub(super) fn count_result_copies(
 ) -> (Option<Digest>, usize) {
     let nodes = placement.replicas.iter().chain(&placement.retiring);
     let reports = nodes.filter_map(|&node| observations.get_report(node));
+    // An older report may list the files of an earlier generation.
+    let record = &metadata.epochs[&epoch];
     let digests: Vec<_> = reports
+        .filter(|report| {
+            record.generation == 0 || report.metadata_version >= record.get_start_version()
+        })
         .flat_map(|report| &report.new_results)
         .filter(|result| (result.epoch, result.shard) == (epoch, shard))
         .map(|result| result.digest)

@@ -10,6 +10,7 @@ mod metrics;
 mod observation;
 mod placement;
 mod public_keys;
+mod rebuild;
 mod recovery;
 mod relays;
 mod status;
@@ -34,6 +35,7 @@ pub(crate) use observation::{
     ClusterTime, GroupReport, HealthReport, NodeObservation, NodeReport, Observations,
 };
 pub(crate) use public_keys::RandomnessReport;
+pub(crate) use rebuild::{Loss, RebuildChange};
 pub(crate) use recovery::RecoveryChanges;
 pub(crate) use relays::{RelayChange, RelayObservations, RelayTracker};
 use serde::{Deserialize, Serialize};
@@ -96,6 +98,9 @@ pub(crate) struct Metadata {
     expired_deletions: BTreeSet<(Epoch, NodeId)>,
     #[serde(default, with = "asterism_storage::since_v4")]
     lost_history: Option<lost_history::LostHistory>,
+    /// The highest generation that any epoch has had.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub generation: u32,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +162,14 @@ pub(crate) struct EpochRecord {
     /// Whether the shards apply the rules of version 5. It is fixed at the creation.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub has_v5_rules: bool,
+    /// Whether the collectors write the epoch's reports to the report log. It is fixed at the creation.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub has_log: bool,
+    /// Grows with each rebuild, which replaces the shards by empty ones. The first is 0.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub generation: u32,
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub rebuild: rebuild::RebuildRecord,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,6 +244,7 @@ impl Metadata {
             reserved_keys: BTreeMap::new(),
             expired_deletions: BTreeSet::new(),
             lost_history: None,
+            generation: 0,
         };
         metadata.apply_genesis(genesis)?;
         for record in metadata.members.values_mut() {
@@ -313,7 +327,7 @@ impl Metadata {
         );
         let disk_id = self.members.get(&node)?.disk_id?;
         let is_reserved = self.supports_v4()
-            && placement.version > record.created_version
+            && placement.version > record.get_start_version()
             && placement.replicas.len() % 2 == 1
             && placement.replicas.contains(&node)
             && placement.retiring.is_empty();

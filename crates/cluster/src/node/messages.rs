@@ -38,7 +38,9 @@ impl Node {
             frame.messages.retain(Message::is_ping);
         }
         frame.remove_forbidden(self.sync.is_removed(sender), is_forwarded);
-        for message in frame.messages.extract_if(.., |message| message.is_ping()) {
+        for mut message in frame.messages.extract_if(.., |message| message.is_ping()) {
+            let own_ids = &self.state.current.generation_ids;
+            message.retain_common_generations(own_ids, &frame.generation_ids);
             if let Message::Ping(ping) = message {
                 self.handle_ping(sender, frame.boot_id, ping, is_forwarded);
             }
@@ -47,8 +49,14 @@ impl Node {
         if state.record_log_positions(sender, frame.boot_id, frame.log_positions) {
             self.peers.record_admitted_frame(sender);
             self.observe_metadata_version(frame.metadata_version);
-            for message in frame.messages {
-                self.handle_message(sender, message);
+            for mut message in frame.messages {
+                let own_ids = &self.state.current.generation_ids;
+                if message.retain_common_generations(own_ids, &frame.generation_ids) {
+                    self.handle_message(sender, message);
+                } else if let Message::Request(call_id, _) = message {
+                    let response = Response::Failed(Unavailable::NotReady);
+                    (self.context).send_message(sender, Message::Response(call_id, response));
+                }
             }
         }
     }
@@ -239,6 +247,9 @@ impl Node {
                 replica.propose_changes(Some(caller), &[Change::Admin(command)])?;
             }
             Request::Recovery(request) => return self.handle_recovery_request(caller, *request),
+            Request::CommitRebuild(change) => replicas
+                .wake_replica(RaftGroupId::Metadata)?
+                .propose_changes(Some(caller), &[Change::Rebuild(change)])?,
             Request::OpenSnapshot(group) => {
                 Uploader::open_snapshot(context, replicas, caller, group)?
             }
@@ -425,6 +436,7 @@ impl Node {
         remote_messages: &mut Vec<(NodeId, Message)>,
     ) -> bool {
         let mut has_delivered = false;
+        let former_ids = self.state.current.generation_ids.clone();
         for (destination, message) in std::mem::take(&mut self.context.messages) {
             if destination == self.context.node_id {
                 has_delivered = true;
@@ -432,6 +444,12 @@ impl Node {
             } else {
                 remote_messages.push((destination, message));
             }
+        }
+        // A local response may have brought the metadata of a rebuild.
+        let own_ids = &self.state.current.generation_ids;
+        if *own_ids != former_ids {
+            remote_messages
+                .retain_mut(|(_, message)| message.retain_common_generations(own_ids, &former_ids));
         }
         has_delivered
     }
@@ -444,6 +462,7 @@ impl Node {
         let header = FrameHeader {
             boot_id: self.rollback.boot_id(),
             metadata_version: self.sync.get_version(),
+            generation_ids: self.state.current.generation_ids.clone(),
             active_positions: self.replicas.get_active_log_positions(),
             all_positions: match has_ping {
                 true => self.replicas.get_log_positions(),

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::origin::Origin;
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::layout::NODE_STATE_FILE;
-use crate::message::{RollbackRisk, UnwitnessedStart};
+use crate::message::{GenerationIds, RollbackRisk, UnwitnessedStart};
 use crate::metadata::{ResultId, Tombstone};
 use crate::stored::{read_value, write_value};
 
@@ -48,6 +48,9 @@ pub(crate) struct NodeState {
     pub cluster_version: FormatVersion,
     #[serde(default, with = "asterism_storage::since_v2")]
     pub rollback: RollbackRecord,
+    /// The generations to which `replicas` belong.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub generation_ids: GenerationIds,
     /// The recent result files that replicas wrote from logs that are not known to be lost. It follows
     /// the other fields from file version 5.
     #[serde(skip)]
@@ -122,6 +125,7 @@ impl NodeState {
             peer_disks: BTreeMap::new(),
             cluster_version: FormatVersion::V1,
             rollback: RollbackRecord::default(),
+            generation_ids: GenerationIds::new(),
             computed_results: BTreeSet::new(),
         }
     }

@@ -9,7 +9,7 @@ use super::PeerTable;
 use crate::context::Context;
 use crate::event::Action;
 use crate::ids::LogPositions;
-use crate::message::{Frame, Message, Response};
+use crate::message::{Frame, GenerationIds, Message, Response};
 use crate::version::Versioned;
 
 /// A frame is closed at this size, far below the transport's limit.
@@ -19,6 +19,7 @@ const FRAME_TARGET_BYTES: usize = 1 << 20;
 pub(crate) struct FrameHeader {
     pub boot_id: u64,
     pub metadata_version: u64,
+    pub generation_ids: GenerationIds,
     /// Only a replica that was just polled can have written a new record.
     pub active_positions: LogPositions,
     /// For the frames that have a ping.
@@ -121,6 +122,7 @@ fn send_frame(
         boot_id: header.boot_id,
         log_positions: log_positions.clone(),
         metadata_version: header.metadata_version,
+        generation_ids: header.generation_ids.clone(),
         messages,
     };
     let frame = frame.encode();

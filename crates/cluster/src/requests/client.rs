@@ -175,6 +175,11 @@ fn create_empty_response(query: &ShardQuery) -> ShardResponse {
         ShardQuery::Rows { .. } => ShardResponse::Rows(Default::default()),
         ShardQuery::KeyFeed { .. } => ShardResponse::KeyFeed(Default::default()),
         ShardQuery::DeltaProgress => ShardResponse::DeltaProgress(Default::default()),
+        ShardQuery::Secrets { .. } => ShardResponse::Secrets(Default::default()),
+        ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
+            channels: Default::default(),
+            has_reveals: false,
+        },
         ShardQuery::MetricCounters(_) => ShardResponse::MetricCounters(Some(Default::default())),
     }
 }

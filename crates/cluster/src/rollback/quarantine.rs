@@ -354,6 +354,9 @@ impl RollbackDetector {
         // new identity, which has never voted.
         if !self.boot_logs.contains_key(&group)
             && replica.id != ReplicaId::new_initial(scope.context.node_id)
+            && scope.state.current.replicas[&group]
+                .initial_voters
+                .is_empty()
             && !replica.id.is_reserved()
         {
             return Some(Members::default());

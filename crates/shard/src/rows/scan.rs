@@ -1,12 +1,14 @@
 //! Reads rows in key order and keys in reveal order.
 
-use asterism_protocol::LayerKey;
+use asterism_protocol::{LayerKey, Metric};
 use asterism_storage::Result;
 
 use super::RowTable;
 use super::definition::StoredDefinition;
 use crate::message::Counts;
 use crate::query::clamp_page_bytes;
+use crate::row_key::truncate_values;
+use crate::secrets::{Secret, SecretPage};
 use crate::{KeyFeedPage, KeyFeedPageBuilder, RevealedKey, RowPage, RowPageBuilder};
 
 /// A scan prefetches the keys of the next batch of rows, and the offsets of the batch after it.
@@ -58,6 +60,31 @@ impl RowTable {
             row_index += 1;
         }
         Ok(page.finish(row_index as u64, row_index < self.len()))
+    }
+
+    pub fn read_secrets(
+        &self,
+        metrics: &[Metric],
+        cursor: u64,
+        max_bytes: u32,
+    ) -> Result<SecretPage> {
+        let (mut secrets, mut row_index) = (Vec::new(), cursor as usize);
+        while row_index < self.len() && secrets.len() < clamp_page_bytes(max_bytes) {
+            let definition = self.read_definition(row_index)?;
+            let row = definition.parse();
+            let secret = Secret {
+                group: row.group,
+                key: LayerKey(*row.key),
+                prefix: truncate_values(row.encoded_values, row.group.layer_index),
+                value: row.value,
+            };
+            secret.write(metrics, &mut secrets);
+            row_index += 1;
+        }
+        Ok(SecretPage {
+            secrets: secrets.into(),
+            next_cursor: row_index as u64,
+        })
     }
 
     /// Returns the published rows from `start_key` up to `end_key`, ascending. It omits a row whose

@@ -7,8 +7,10 @@ use asterism_storage::{Result, StorageError};
 use super::Tally;
 use super::retry_queue::{RetryQueue, RunningRetry};
 use super::schedule::{GroupKeyBytes, RevealPhase, RevealTask};
+use crate::codec::Reader;
 use crate::layer_message::{LayerMessage, RecordUnpacker};
 use crate::routing::TagGroupId;
+use crate::secrets::{MetricIndexes, Secret};
 use crate::shard::ShardState;
 
 /// The size of the stored records that one step processes.
@@ -54,6 +56,56 @@ impl Tally {
             return self.run_step(task, state);
         }
         state.reveals.enqueue_task(task);
+        Ok(())
+    }
+
+    /// Creates the row of each of `secrets` that has none, and queues the count of its stored layers.
+    pub fn apply_secrets(&mut self, secrets: &[u8], state: &mut ShardState) -> Result<()> {
+        let (mut reader, indexes) = (Reader(secrets), MetricIndexes::new(&state.metrics));
+        while !reader.is_empty() {
+            let secret = Secret::read(&mut reader, &indexes).and_then(|secret| {
+                let metric = &state.metrics[secret.group.metric_index as usize];
+                metric
+                    .attributes()
+                    .get(usize::from(secret.group.layer_index))?;
+                Some((str::from_utf8(secret.value).ok()?, secret, metric))
+            });
+            let Some((
+                value,
+                Secret {
+                    group, key, prefix, ..
+                },
+                metric,
+            )) = secret
+            else {
+                state.counters.malformed_messages += 1;
+                break;
+            };
+            let group_key = self.router.hash_group(&group);
+            if self.rows.find_row(group_key, &group)?.is_some() {
+                continue;
+            }
+            let recovered = RecoveredGroup {
+                key,
+                value: value.into(),
+                opened_layers: OpenedLayers::default(),
+            };
+            let row_index = self.rows.insert_row(&group, metric, prefix, &recovered)?;
+            state.counters.row_count += 1;
+            (self.store).read_group(group_key, 0, 1, &mut self.stored_records)?;
+            if self.stored_records.iter().next().is_some() {
+                // A task that is queued already finds the row in its next step.
+                state.reveals.insert_task(RevealTask {
+                    key: group_key.0,
+                    group,
+                    prefix: prefix.to_vec(),
+                    phase: RevealPhase::Counting {
+                        row_index,
+                        next_record_index: 0,
+                    },
+                });
+            }
+        }
         Ok(())
     }
 
@@ -106,6 +158,10 @@ impl Tally {
         state: &mut ShardState,
     ) -> Result<()> {
         let (key, group, attempt) = (retry.key, retry.group, &mut retry.attempt);
+        // A logged secret has revealed the group since, and its task counts the layers.
+        if self.rows.find_row(GroupKey(key), &group)?.is_some() {
+            return Ok(());
+        }
         let chunk = self.read_chunk(
             key,
             group,
@@ -161,8 +217,16 @@ impl Tally {
             key,
             group,
             prefix,
-            phase,
+            mut phase,
         } = task;
+        if let RevealPhase::Recovering(_) = phase
+            && let Some(row_index) = self.rows.find_row(GroupKey(key), &group)?
+        {
+            phase = RevealPhase::Counting {
+                row_index,
+                next_record_index: 0,
+            };
+        }
         let first_record_index = match &phase {
             RevealPhase::Recovering(attempt) => attempt.next_record_index(),
             RevealPhase::Counting {

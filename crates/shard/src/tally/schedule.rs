@@ -198,6 +198,13 @@ impl RevealSchedule {
         Some(task)
     }
 
+    /// Enqueues `task`, unless its group has one.
+    pub(super) fn insert_task(&mut self, task: RevealTask) {
+        if self.active_groups.insert(task.key) {
+            self.enqueue_task(task);
+        }
+    }
+
     /// Records that the group of the new task `key` has failed before.
     pub(super) fn mark_retry(&mut self, key: GroupKeyBytes) {
         self.backoffs.entry(key).or_default();

@@ -275,6 +275,7 @@ fn list_queries() -> [ShardQuery; 4] {
 
 fn consume_response(response: ShardResponse) {
     match response {
+        ShardResponse::Secrets(_) | ShardResponse::BarrierProgress { .. } => {}
         ShardResponse::Counters(_)
         | ShardResponse::MetricCounters(_)
         | ShardResponse::DeltaProgress(_) => {}

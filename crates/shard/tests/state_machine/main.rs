@@ -11,4 +11,5 @@ mod released_rules;
 mod replication;
 mod retries;
 mod sealing;
+mod secrets;
 mod spilling;

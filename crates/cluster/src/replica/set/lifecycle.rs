@@ -2,6 +2,9 @@
 //!
 //! A replica is recorded in the node state before it starts, so its identity is never used twice.
 
+use std::collections::BTreeSet;
+
+use asterism_protocol::Epoch;
 use asterism_storage::{Result, StorageError};
 
 use super::ReplicaSet;
@@ -35,10 +38,24 @@ impl ReplicaSet {
             metadata.is_live(group)
                 && placement.is_some_and(|placement| placement.contains(node_id))
         };
+        let state = &mut file.current;
+        let former_ids =
+            std::mem::replace(&mut state.generation_ids, metadata.list_generation_ids());
+        let is_rebuilt = |epoch: Epoch| {
+            let record = &metadata.epochs[&epoch];
+            record.get_generation_id() != former_ids.get(&epoch).copied()
+                && !state.tombstone.contains(epoch)
+        };
+        let epochs = metadata.epochs.keys().copied();
+        let rebuilt_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| is_rebuilt(epoch)));
+        (state.computed_results).retain(|result| !rebuilt_epochs.contains(&result.epoch));
         // A recovery that has lost the record of an epoch creates it again, with another hash key.
         let is_recreated = |group: RaftGroupId| {
             let record = group.epoch().and_then(|epoch| metadata.epochs.get(&epoch));
             record.is_some_and(|record| record.created_version > file.current.bootstrapped_version)
+                || group
+                    .epoch()
+                    .is_some_and(|epoch| rebuilt_epochs.contains(&epoch))
         };
         let groups = file.current.replicas.keys().copied();
         let obsolete = groups.filter(|&group| !is_assigned(group) || is_recreated(group));
@@ -46,6 +63,9 @@ impl ReplicaSet {
             self.remove_replica(context, file, group);
         }
         let state = &mut file.current;
+        (context.messages).retain_mut(|(_, message)| {
+            message.retain_common_generations(&state.generation_ids, &former_ids)
+        });
         let is_current_disk = metadata.is_current_disk(node_id, state.disk_id);
         for (group, placement) in metadata.iterate_placements() {
             if !is_current_disk || !is_assigned(group) || state.replicas.contains_key(&group) {
@@ -278,8 +298,13 @@ impl ReplicaSet {
             _ => None,
         };
         let directory = layout::get_replica_directory(group, state.disk_id, record.id);
-        let checkpoint =
-            manifest.unwrap_or_else(|| Checkpoint::new_initial(&record.initial_voters));
+        let checkpoint = manifest.unwrap_or_else(|| {
+            let mut checkpoint = Checkpoint::new_initial(&record.initial_voters);
+            for voter in &mut checkpoint.state.voters {
+                *voter = record.id.with_node(voter.node());
+            }
+            checkpoint
+        });
         let log = self.recovered_logs.remove(&(group, record.id));
         let log = log.unwrap_or_else(|| RaftLog::new(group, record.id));
         let tail = log.summarize().tail;
@@ -310,11 +335,14 @@ fn plan_initial_voter(
     };
     let initial_voters = &metadata.get_shard(epoch, shard)?.initial_voters;
     let record = metadata.epochs.get(&epoch)?;
-    let is_allowed = record.created_version > state.bootstrapped_version
+    let is_allowed = record.get_start_version() > state.bootstrapped_version
         && record.initial_disks.get(&state.node_id) == Some(&state.disk_id)
         && initial_voters.contains(&state.node_id);
     is_allowed.then(|| ReplicaRecord {
-        id: ReplicaId::new_initial(state.node_id),
+        id: match record.get_generation_id() {
+            Some(generation_id) => ReplicaId::new_restarted(state.node_id, generation_id),
+            None => ReplicaId::new_initial(state.node_id),
+        },
         initial_voters: initial_voters.clone(),
     })
 }
