@@ -5,11 +5,15 @@
 
 mod memory_store;
 mod object;
+mod scanner;
+mod sealed_bytes;
 mod store;
 mod stream;
 
 pub use memory_store::MemoryStore;
-pub use object::{ObjectError, ObjectHeader, decode_header, open_object, seal_object};
+pub use object::{ObjectError, ObjectHeader, UnsealedObject, decode_header, open_object};
+pub use scanner::{LogScanner, StreamEnd};
+pub use sealed_bytes::{open_bytes, seal_bytes};
 pub use store::{ObjectEntry, Store, StoreError, StoreRequest, StoreResponse};
 pub use stream::{
     ObjectId, StreamId, StreamSummary, format_epoch_prefix, format_log_prefix, format_stream_prefix,

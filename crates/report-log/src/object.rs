@@ -52,28 +52,49 @@ pub enum ObjectError {
     DamagedReports,
 }
 
-/// Returns the object with the concatenation of `batches`, each of which is framed as
-/// [`parse_batch`] expects. Two calls for one ID must have equal arguments.
-pub fn seal_object(header: &ObjectHeader, epoch_key: &[u8; 32], batches: &[Bytes]) -> Bytes {
-    let encoded = postcard::to_stdvec(header).expect("every sequence has a known length");
-    let reports_offset = HEADER_OFFSET + encoded.len() + CHECKSUM_SIZE_BYTES;
-    let reports_bytes: usize = batches.iter().map(Bytes::len).sum();
-    let mut object = Vec::with_capacity(reports_offset + reports_bytes + aead::MAX_TAG_LEN);
-    object.extend_from_slice(MAGIC);
-    object.push(VERSION);
-    object.extend_from_slice(&(encoded.len() as u32).to_be_bytes());
-    object.extend_from_slice(&encoded);
-    object.extend_from_slice(&crc32fast::hash(&object).to_be_bytes());
-    for batch in batches {
-        object.extend_from_slice(batch);
+/// The content of an object. Two values with one ID must be equal.
+pub struct UnsealedObject {
+    /// The unencrypted part.
+    pub header: ObjectHeader,
+    /// The `hash_key` of the epoch.
+    pub epoch_key: [u8; 32],
+    /// The reports. Each batch is framed as [`parse_batch`] expects.
+    pub batches: Vec<Bytes>,
+}
+
+impl UnsealedObject {
+    /// Returns the size of the framed reports.
+    pub fn get_reports_bytes(&self) -> usize {
+        self.batches.iter().map(Bytes::len).sum()
     }
-    let (associated_data, reports) = object.split_at_mut(reports_offset);
-    let (key, nonce) = derive_key(epoch_key, header.id);
-    let tag = key
-        .seal_in_place_separate_tag(nonce, aead::Aad::from(associated_data), reports)
-        .expect("an object is far below the limit of AES-GCM");
-    object.extend_from_slice(tag.as_ref());
-    object.into()
+
+    /// Returns the object.
+    pub fn seal(&self) -> Bytes {
+        let Self {
+            header,
+            epoch_key,
+            batches,
+        } = self;
+        let encoded = postcard::to_stdvec(header).expect("every sequence has a known length");
+        let reports_offset = HEADER_OFFSET + encoded.len() + CHECKSUM_SIZE_BYTES;
+        let reports_bytes = self.get_reports_bytes();
+        let mut object = Vec::with_capacity(reports_offset + reports_bytes + aead::MAX_TAG_LEN);
+        object.extend_from_slice(MAGIC);
+        object.push(VERSION);
+        object.extend_from_slice(&(encoded.len() as u32).to_be_bytes());
+        object.extend_from_slice(&encoded);
+        object.extend_from_slice(&crc32fast::hash(&object).to_be_bytes());
+        for batch in batches {
+            object.extend_from_slice(batch);
+        }
+        let (associated_data, reports) = object.split_at_mut(reports_offset);
+        let (key, nonce) = derive_cipher(epoch_key, header.id);
+        let tag = key
+            .seal_in_place_separate_tag(nonce, aead::Aad::from(associated_data), reports)
+            .expect("an object is far below the limit of AES-GCM");
+        object.extend_from_slice(tag.as_ref());
+        object.into()
+    }
 }
 
 /// Returns the header of the object that was read from the key of `id`, without decrypting it.
@@ -91,7 +112,7 @@ pub fn open_object(
     let (header, reports_offset) = split_header(id, &object)?;
     let mut object = Vec::from(object);
     let (associated_data, ciphertext) = object.split_at_mut(reports_offset);
-    let (key, nonce) = derive_key(epoch_key, id);
+    let (key, nonce) = derive_cipher(epoch_key, id);
     let reports = key
         .open_in_place(nonce, aead::Aad::from(associated_data), ciphertext)
         .map_err(|_| ObjectError::DamagedReports)?;
@@ -121,16 +142,21 @@ fn split_header(id: ObjectId, object: &[u8]) -> Result<(ObjectHeader, usize), Ob
     Ok((header, checked.len() + CHECKSUM_SIZE_BYTES))
 }
 
-fn derive_key(epoch_key: &[u8; 32], id: ObjectId) -> (aead::LessSafeKey, aead::Nonce) {
-    let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, b"asterism report log").extract(epoch_key);
-    let info = [&id.stream.0.to_be_bytes()[..]];
-    let material = (secret.expand(&info, &aead::AES_256_GCM)).expect("the key is one hash long");
+fn derive_cipher(epoch_key: &[u8; 32], id: ObjectId) -> (aead::LessSafeKey, aead::Nonce) {
     let mut nonce = [0; aead::NONCE_LEN];
     nonce[4..].copy_from_slice(&id.sequence.to_be_bytes());
     (
-        aead::LessSafeKey::new(material.into()),
+        derive_key(epoch_key, &id.stream.0.to_be_bytes()),
         aead::Nonce::assume_unique_for_key(nonce),
     )
+}
+
+/// `label` is the 8 bytes of a stream's ID, or the longer key of another object.
+pub(crate) fn derive_key(epoch_key: &[u8; 32], label: &[u8]) -> aead::LessSafeKey {
+    let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, b"asterism report log").extract(epoch_key);
+    let info = [label];
+    let material = (secret.expand(&info, &aead::AES_256_GCM)).expect("the key is one hash long");
+    aead::LessSafeKey::new(material.into())
 }
 
 #[cfg(test)]
@@ -163,8 +189,12 @@ mod tests {
             summary,
         };
         let batches = [&b"\0\x05first"[..], b"\0\x06second"].map(Bytes::from);
-        let object = seal_object(&header, &EPOCH_KEY, &batches);
-        (header, object)
+        let object = UnsealedObject {
+            header: header.clone(),
+            epoch_key: EPOCH_KEY,
+            batches: batches.into(),
+        };
+        (header, object.seal())
     }
 
     #[test]

@@ -1,0 +1,183 @@
+//! Finds the end of each stream of an epoch, without the epoch's key.
+
+use std::collections::BTreeMap;
+
+use asterism_protocol::Epoch;
+
+use crate::object::{ObjectError, decode_header};
+use crate::store::{StoreRequest, StoreResponse};
+use crate::stream::{ObjectId, StreamId, StreamSummary, format_log_prefix, format_stream_prefix};
+
+const PAGE_SIZE: usize = 256;
+
+/// The last object of a stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StreamEnd {
+    /// Its sequence plus 1. The scan does not check that the earlier objects exist.
+    pub object_count: u64,
+    /// Its summary, which covers the whole stream.
+    pub summary: Result<StreamSummary, ObjectError>,
+}
+
+/// Execute [`Self::create_request`] and pass its response to [`Self::handle_response`], until there
+/// is no request. After an error, repeat the request. Their number is logarithmic in the length of
+/// a stream. The result covers every object that existed when the scan began.
+pub struct LogScanner {
+    epoch: Epoch,
+    step: Step,
+    streams: BTreeMap<StreamId, StreamEnd>,
+}
+
+enum Step {
+    FindStream {
+        start_after: Option<String>,
+    },
+    /// `known` exists, and no object after `limit` did when it was probed.
+    FindEnd {
+        known: ObjectId,
+        limit: Option<u64>,
+    },
+    ReadEnd(ObjectId),
+    Finished,
+}
+
+impl LogScanner {
+    /// Starts a scan of `epoch`.
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            step: Step::FindStream { start_after: None },
+            streams: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the next request, or `None` once the scan is complete.
+    pub fn create_request(&self) -> Option<StoreRequest> {
+        Some(match self.step {
+            Step::FindStream { ref start_after } => StoreRequest::List {
+                prefix: format_log_prefix(self.epoch),
+                start_after: start_after.clone(),
+                max_count: 1,
+            },
+            Step::FindEnd { known, limit } => {
+                let sequence = select_probe(known.sequence, limit);
+                StoreRequest::List {
+                    prefix: format_stream_prefix(self.epoch, known.stream),
+                    start_after: Some(ObjectId { sequence, ..known }.format_key()),
+                    max_count: PAGE_SIZE,
+                }
+            }
+            Step::ReadEnd(id) => StoreRequest::Read {
+                key: id.format_key(),
+            },
+            Step::Finished => return None,
+        })
+    }
+
+    /// Takes the response to the last request.
+    ///
+    /// # Panics
+    ///
+    /// If `response` answers another kind of request.
+    pub fn handle_response(&mut self, response: StoreResponse) {
+        self.step = match (&self.step, response) {
+            (Step::FindStream { .. }, StoreResponse::Entries(mut entries)) => {
+                entries.pop().map_or(Step::Finished, |entry| {
+                    match ObjectId::parse_key(&entry.key) {
+                        Some(known) => Step::FindEnd { known, limit: None },
+                        None => Step::FindStream {
+                            start_after: Some(entry.key),
+                        },
+                    }
+                })
+            }
+            (&Step::FindEnd { known, limit }, StoreResponse::Entries(entries)) => {
+                let probe = select_probe(known.sequence, limit);
+                let mut ids = entries.iter().rev();
+                match ids.find_map(|entry| ObjectId::parse_key(&entry.key)) {
+                    Some(last) if entries.len() < PAGE_SIZE => Step::ReadEnd(last),
+                    Some(known) => Step::FindEnd { known, limit },
+                    None if probe == known.sequence => Step::ReadEnd(known),
+                    None => Step::FindEnd {
+                        known,
+                        limit: Some(probe),
+                    },
+                }
+            }
+            (&Step::ReadEnd(id), StoreResponse::Object(object)) => {
+                let end = StreamEnd {
+                    object_count: id.sequence.saturating_add(1),
+                    summary: decode_header(id, &object.unwrap_or_default())
+                        .map(|header| header.summary),
+                };
+                self.streams.insert(id.stream, end);
+                let sequence = u64::MAX;
+                Step::FindStream {
+                    start_after: Some(ObjectId { sequence, ..id }.format_key()),
+                }
+            }
+            _ => panic!("the response does not answer the scanner's request"),
+        };
+    }
+
+    /// Returns the streams that are scanned so far.
+    pub fn into_streams(self) -> BTreeMap<StreamId, StreamEnd> {
+        self.streams
+    }
+}
+
+/// Returns the sequence after which the next page starts: doubling, and then bisecting.
+fn select_probe(known: u64, limit: Option<u64>) -> u64 {
+    match limit {
+        None => known.saturating_mul(2),
+        Some(limit) if limit.saturating_sub(known) < PAGE_SIZE as u64 => known,
+        Some(limit) => known.midpoint(limit),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryStore, ObjectHeader, UnsealedObject};
+
+    #[test]
+    fn scan_finds_the_last_object_of_each_stream_with_few_requests() {
+        const COUNTS: [u64; 7] = [1, 2, 256, 257, 258, 513, 20_000];
+        let mut store = MemoryStore::default();
+        let stray_key = "epochs/3/log/0000000000000001.bak";
+        store.objects.insert(stray_key.into(), Default::default());
+        for (index, count) in (0..).zip(COUNTS) {
+            for sequence in 0..count {
+                let id = ObjectId {
+                    epoch: Epoch(3),
+                    stream: StreamId(index),
+                    sequence,
+                };
+                let object = UnsealedObject {
+                    header: ObjectHeader {
+                        id,
+                        metric_count: 0,
+                        summary: StreamSummary::new(sequence as u32),
+                    },
+                    epoch_key: [0; 32],
+                    batches: Vec::new(),
+                };
+                store.objects.insert(id.format_key(), object.seal());
+            }
+        }
+        let (mut scanner, mut request_count) = (LogScanner::new(Epoch(3)), 0);
+        while let Some(request) = scanner.create_request() {
+            scanner.handle_response(store.execute_request(request));
+            request_count += 1;
+        }
+        let expected = COUNTS.map(|object_count| StreamEnd {
+            object_count,
+            summary: Ok(StreamSummary::new(object_count as u32 - 1)),
+        });
+        assert_eq!(
+            Vec::from_iter(scanner.into_streams().into_values()),
+            expected
+        );
+        assert!(request_count < 60, "request_count is {request_count}");
+    }
+}
