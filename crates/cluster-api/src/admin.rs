@@ -63,6 +63,15 @@ pub enum AdminCommand {
         /// The other relays that the check has counted. None may be leaving or removed.
         remaining_names: Vec<String>,
     },
+    /// Adds a row to [`crate::MetricRecord::hidden_rows`], or removes it.
+    SetRowHidden {
+        /// The metric's name.
+        metric: String,
+        /// The row's values, outermost first.
+        values: Vec<String>,
+        /// False shows the row again.
+        is_hidden: bool,
+    },
 }
 
 /// A command that changes only the state of the node that gets it.

@@ -1,9 +1,12 @@
 //! What the cluster stores about a metric besides its definition. None of it is in the digest.
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
-use asterism_protocol::Epoch;
-use serde::{Deserialize, Serialize};
+use asterism_protocol::{Epoch, Metric};
+use asterism_storage::{FormatVersion, since_v5};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
 const MAX_DESCRIPTION_BYTES: usize = 1024;
 const MAX_OWNER_BYTES: usize = 256;
@@ -17,10 +20,13 @@ pub struct MetricRecord {
     pub first_epoch: Epoch,
     /// The fields that an operator can update.
     pub annotations: MetricAnnotations,
+    /// The values of each row that no query or export shows, with its descendants, in any epoch.
+    #[serde(default, with = "since_v5")]
+    pub hidden_rows: BTreeSet<Vec<String>>,
 }
 
 /// The fields of a metric that can change after its registration.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MetricAnnotations {
     /// What the metric measures, as plain text.
@@ -29,6 +35,34 @@ pub struct MetricAnnotations {
     pub owner: String,
     /// The Unix time at which the cluster retires the metric.
     pub expires_ms: Option<u64>,
+    /// The attributes of which each client reports only one value in an epoch.
+    #[serde(with = "since_v5")]
+    pub constant_attributes: BTreeSet<String>,
+    /// The numeric attributes of which clients record only integers.
+    #[serde(with = "since_v5")]
+    pub integer_attributes: BTreeSet<String>,
+}
+
+/// JSON and TOML omit an empty declaration, because release 0.3 refuses unknown fields. A derived
+/// `skip_serializing_if` would also omit it from the binary formats, which have no field names.
+impl Serialize for MetricAnnotations {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_text = serializer.is_human_readable();
+        let mut declarations = Vec::from(self.list_declarations());
+        declarations.retain(|(_, names)| match is_text {
+            true => !names.is_empty(),
+            false => FormatVersion::get_active() >= FormatVersion::V5,
+        });
+        let mut fields =
+            serializer.serialize_struct("MetricAnnotations", 3 + declarations.len())?;
+        fields.serialize_field("description", &self.description)?;
+        fields.serialize_field("owner", &self.owner)?;
+        fields.serialize_field("expires_ms", &self.expires_ms)?;
+        for (field, names) in declarations {
+            fields.serialize_field(field, names)?;
+        }
+        fields.end()
+    }
 }
 
 impl MetricAnnotations {
@@ -43,8 +77,36 @@ impl MetricAnnotations {
             .is_some_and(|expires_ms| expires_ms <= unix_ms)
     }
 
-    /// Checks the limit of each field.
-    pub fn validate_fields(&self) -> Result<(), String> {
+    /// Returns whether an attribute is declared constant or integer.
+    pub fn has_declarations(&self) -> bool {
+        (self.list_declarations().iter()).any(|(_, names)| !names.is_empty())
+    }
+
+    fn list_declarations(&self) -> [(&'static str, &BTreeSet<String>); 2] {
+        [
+            ("constant_attributes", &self.constant_attributes),
+            ("integer_attributes", &self.integer_attributes),
+        ]
+    }
+
+    /// Checks the limit of each field, and that `metric` has the declared attributes.
+    pub fn validate_fields(&self, metric: &Metric) -> Result<(), String> {
+        let find_attribute =
+            |name: &str| (metric.attributes().iter()).find(|entry| entry.name == name);
+        for name in &self.constant_attributes {
+            if find_attribute(name).is_none() {
+                return Err(format!(
+                    "constant_attributes has {name:?}, expected an attribute of the metric"
+                ));
+            }
+        }
+        for name in &self.integer_attributes {
+            if find_attribute(name).is_none_or(|attribute| attribute.buckets.is_none()) {
+                return Err(format!(
+                    "integer_attributes has {name:?}, expected an attribute with buckets"
+                ));
+            }
+        }
         for (field, text, max_bytes) in [
             ("description", &self.description, MAX_DESCRIPTION_BYTES),
             ("owner", &self.owner, MAX_OWNER_BYTES),

@@ -97,6 +97,12 @@ impl Versioned for Response {
 impl Versioned for AdminCommand {
     fn get_required_version(&self) -> FormatVersion {
         match self {
+            Self::SetRowHidden { .. } => FormatVersion::V5,
+            Self::ApplyAnnotatedMetrics(_, entries)
+                if entries.values().any(|entry| entry.has_declarations()) =>
+            {
+                FormatVersion::V5
+            }
             Self::AddNode(_)
             | Self::RemoveNode(_)
             | Self::SetReplicationFactor(_)

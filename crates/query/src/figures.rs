@@ -12,7 +12,7 @@ use crate::ranking::RowSum;
 use crate::source::MetricSource;
 
 /// The normal quantile of a two-sided 95% interval.
-const Z_SCORE: f64 = 1.96;
+pub const Z_SCORE: f64 = 1.96;
 const TAIL_PROBABILITY: f64 = 0.025;
 /// The threshold has no effect on a sample that is this many standard deviations above it.
 const MAX_TRUNCATION_Z_SCORE: u64 = 6;
@@ -23,11 +23,11 @@ pub struct FigureContext {
     is_sampled: bool,
     pub is_lower_bound: bool,
     /// Whether one client can count in several rows.
-    has_overlapping_rows: bool,
-    /// Whether the values are summed over attributes between the prefix and theirs.
+    pub has_overlapping_rows: bool,
+    /// Whether the values are summed over other attributes, or filtered.
     pub is_summed: bool,
-    /// The distinct clients with the prefix, if it has a row.
-    pub parent_clients: Option<u64>,
+    /// An upper bound of the distinct clients of all selected reports.
+    pub max_clients: Option<u64>,
     /// Whether each value is one stored row that has lost no report.
     has_exact_rows: bool,
     /// Until the close, a report that the parent has counted may be in transit to any child.
@@ -61,7 +61,7 @@ impl FigureContext {
             is_sampled,
             has_overlapping_rows: source.metric().mode() == Mode::AllValues,
             is_summed,
-            parent_clients: None,
+            max_clients: None,
             is_lower_bound: is_incomplete || is_rollup || (is_summed && !is_covered),
             has_exact_rows: has_totals && !is_summed,
             parent_reports: parent_reports.map(|bounds| Interval {
@@ -69,16 +69,6 @@ impl FigureContext {
                 max: revealed_reports.max(*bounds.end()) as f64,
             }),
             revealed_reports: revealed_reports as f64,
-        }
-    }
-
-    /// Removes an inexact upper bound of the parent, which derives from the totals of all metrics.
-    pub fn hide_other_metrics(&mut self) {
-        if self
-            .parent_reports
-            .is_some_and(|parent| parent.min < parent.max)
-        {
-            self.remove_parent_bound();
         }
     }
 
@@ -113,14 +103,15 @@ impl FigureContext {
         self.has_overlapping_rows && self.is_summed
     }
 
-    /// Returns `None` if the rows of `sum` have no client in common. At one extreme its largest row has
-    /// all clients. At the other, the rows are disjoint and each sealed report adds a client.
+    /// Returns `None` if the rows of `sum` have no client in common. At the upper extreme, the rows are
+    /// disjoint and each sealed report adds a client.
     pub fn compute_client_bounds(&self, sum: RowSum) -> Option<ClientBounds> {
-        let min = sum.max_row_clients;
         let max = self.get_max_report_count().map(|report_count| {
             let max = sum.counts.clients + (report_count - self.revealed_reports as u64);
-            max.min(self.parent_clients.unwrap_or(u64::MAX)).max(min)
+            max.min(self.max_clients.unwrap_or(u64::MAX))
         });
+        // The minimum exceeds the maximum only if clients vary an attribute that is declared constant.
+        let min = sum.min_clients.min(max.unwrap_or(u64::MAX));
         (self.has_overlapping_rows).then_some(ClientBounds { min, max })
     }
 
@@ -150,8 +141,8 @@ impl FigureContext {
     }
 
     /// Returns what is known about a value that is not published.
-    pub fn classify_absence(&self, is_collected: bool) -> Absence {
-        match (is_collected, self.has_exact_rows) {
+    pub fn classify_absence(&self, is_collected: bool, may_be_hidden: bool) -> Absence {
+        match (is_collected, self.has_exact_rows && !may_be_hidden) {
             (false, _) => Absence::NotCollected,
             (true, true) => Absence::BelowThreshold,
             (true, false) => Absence::Unknown,

@@ -1,21 +1,43 @@
-//! The buckets of a numeric attribute in order, and the bounds of its quantiles.
+//! The buckets of a numeric attribute in order, and the bounds of its quantiles and its mean.
 
 use std::ops::RangeInclusive;
 
 use asterism_protocol::Boundaries;
 
-use crate::documents::{Bucket, Figures, Histogram, Quantile};
+use crate::distribution::Distribution;
+use crate::documents::{Bucket, Figures, Histogram, Interval, Quantile, Statistics};
+use crate::figures::FigureContext;
+use crate::ranking::Snapshot;
+use crate::source::MetricSource;
 
 const QUANTILE_PERCENTS: [u8; 6] = [25, 50, 75, 90, 95, 99];
 
+/// Returns `None` unless the listed attribute is numeric. The distribution is `None` like the mean.
+pub fn describe_numbers(
+    source: &MetricSource,
+    snapshot: &Snapshot,
+    context: &FigureContext,
+) -> Option<(Histogram, Option<Distribution>)> {
+    let attribute = &source.metric().attributes()[snapshot.selection().depth - 1];
+    let integer_names = &source.get_record().annotations.integer_attributes;
+    Some(build_histogram(
+        &attribute.compute_boundaries()?,
+        integer_names.contains(&attribute.name),
+        |label| snapshot.find_figures(context, label),
+        context.get_report_count_range(),
+        context.has_final_counts(),
+    ))
+}
+
 /// `find_figures` returns the figures of a published label. `report_counts` bounds the reports
 /// with the prefix. With `has_final_counts`, none of the remainder belongs to a published bucket.
-pub fn build_histogram(
+fn build_histogram(
     boundaries: &Boundaries,
+    is_integer: bool,
     find_figures: impl Fn(&str) -> Option<Figures>,
     report_counts: Option<RangeInclusive<u64>>,
     has_final_counts: bool,
-) -> Histogram {
+) -> (Histogram, Option<Distribution>) {
     let buckets = Vec::from_iter((0..boundaries.bucket_count()).map(|index| {
         let value = boundaries.format_label(index);
         let figures = find_figures(&value);
@@ -53,7 +75,45 @@ pub fn build_histogram(
         })
     });
     let quantiles = quantiles.collect();
-    Histogram { buckets, quantiles }
+    // The two unbounded buckets count as their finite end, because no mean has a bound otherwise.
+    let bound_bucket = |index| match boundaries.get_range(index) {
+        (Some(start), Some(end)) => Interval {
+            min: start as f64,
+            max: (end - i64::from(is_integer)) as f64,
+        },
+        (start, end) => {
+            let limit = start.or(end).unwrap_or_default() as f64;
+            Interval {
+                min: limit,
+                max: limit,
+            }
+        }
+    };
+    let bound_buckets = |first, last| Interval {
+        min: bound_bucket(first).min,
+        max: bound_bucket(last).max,
+    };
+    let report_counts = report_counts.filter(|counts| *counts.end() > 0);
+    let distribution = report_counts.map(|report_counts| Distribution {
+        rows: Vec::from_iter(
+            (0..)
+                .map(bound_bucket)
+                .take(buckets.len())
+                .zip(buckets.iter().map(get_reports)),
+        ),
+        remainder: bound_buckets(lowest_index, highest_index),
+        range: bound_buckets(0, buckets.len() - 1),
+        report_counts,
+    });
+    let mean = distribution.as_ref().map(Distribution::bound_mean);
+    let statistics = Statistics { quantiles, mean };
+    (
+        Histogram {
+            buckets,
+            statistics,
+        },
+        distribution,
+    )
 }
 
 #[cfg(test)]
@@ -66,7 +126,7 @@ mod tests {
     use super::{Figures, build_histogram};
 
     #[test]
-    fn quantile_intervals_contain_true_quantiles() {
+    fn intervals_contain_true_quantiles_and_mean() {
         for seed in 0..1000 {
             let mut rng = StdRng::seed_from_u64(seed);
             let scale = [Scale::Linear, Scale::Exponential][rng.random_range(0..2)];
@@ -101,14 +161,21 @@ mod tests {
                         .sum(),
                 )..=report_count as u64 + excess_count,
             );
-            let histogram = build_histogram(
+            let (histogram, _) = build_histogram(
                 &boundaries,
+                seed % 3 == 0,
                 |label| published.get(label).copied(),
                 report_count_range,
                 published_rate == 1.0,
             );
-            assert_eq!(histogram.quantiles.len(), 6);
-            for quantile in histogram.quantiles {
+            let sum: i64 = numbers.iter().map(|&number| number.clamp(0, 100)).sum();
+            let mean = histogram.statistics.mean.unwrap();
+            assert!(
+                (mean.min..=mean.max).contains(&(sum as f64 / report_count as f64)),
+                "seed={seed}"
+            );
+            assert_eq!(histogram.statistics.quantiles.len(), 6);
+            for quantile in histogram.statistics.quantiles {
                 let truth =
                     numbers[(report_count * usize::from(quantile.percent)).div_ceil(100) - 1];
                 let (start, end) = (quantile.at_least, quantile.below);

@@ -7,6 +7,7 @@
 mod archive;
 mod config;
 mod delta_barrier;
+mod distribution;
 pub mod documents;
 mod error;
 mod export;

@@ -1,11 +1,11 @@
 //! Typed reads of the shards of one epoch.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use asterism_cluster_api::{
-    Cluster, ClusterView, EpochState, EpochView, NodeFault, ReadError, Unavailable,
+    Cluster, ClusterView, EpochState, EpochView, MetricRecord, NodeFault, ReadError, Unavailable,
 };
 use asterism_protocol::{Epoch, Metric, Mode};
 use asterism_shard::{MetricCounters, RowPage, ShardCounters, ShardId, ShardQuery, ShardResponse};
@@ -70,6 +70,14 @@ impl EpochSource {
 
     pub fn get_metric(&self, metric_index: u32) -> Option<&Metric> {
         self.view.metrics.get(metric_index as usize)
+    }
+
+    /// Returns what the cluster stores about a metric besides its definition.
+    pub fn get_record(&self, metric_index: u32) -> &MetricRecord {
+        static EMPTY_RECORD: LazyLock<MetricRecord> = LazyLock::new(MetricRecord::default);
+        let metric = self.get_metric(metric_index);
+        (metric.and_then(|metric| self.view.metric_records.get(&metric.id())))
+            .unwrap_or(&EMPTY_RECORD)
     }
 
     pub fn get_result_digests(&self) -> &[Option<[u8; 32]>] {
@@ -177,6 +185,25 @@ impl MetricSource {
         &self.epoch.view.metrics[self.metric_index as usize]
     }
 
+    pub fn get_record(&self) -> &MetricRecord {
+        self.epoch.get_record(self.metric_index)
+    }
+
+    /// Returns the depths of the attributes that are declared constant per client and epoch.
+    pub fn list_constant_depths(&self) -> impl Iterator<Item = usize> {
+        let names = &self.get_record().annotations.constant_attributes;
+        let attributes = (1..).zip(self.metric().attributes());
+        attributes.filter_map(|(depth, attribute)| names.contains(&attribute.name).then_some(depth))
+    }
+
+    /// Returns whether a row at `depth` or above that leads to `prefix` or continues it is hidden.
+    pub fn has_hidden_rows(&self, prefix: &[String], depth: usize) -> bool {
+        let mut rows = self.get_record().hidden_rows.iter();
+        rows.any(|row| {
+            row.len() <= depth && row.iter().zip(prefix).all(|(left, right)| left == right)
+        })
+    }
+
     /// Whether its counts are of a sample, and nothing about its sealed reports may be shown.
     pub fn is_private(&self) -> bool {
         self.metric().mode() == Mode::DifferentiallyPrivate
@@ -190,8 +217,7 @@ impl MetricSource {
 
     /// Returns whether the epoch had ended when the metric was registered.
     pub fn precedes_registration(&self) -> bool {
-        let record = self.epoch.view.metric_records.get(&self.metric().id());
-        record.is_some_and(|record| self.epoch.summary.epoch < record.first_epoch)
+        self.epoch.summary.epoch < self.get_record().first_epoch
     }
 
     /// Returns `None` for a private metric, and if the epoch's shards do not count reports per metric.

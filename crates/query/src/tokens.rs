@@ -5,6 +5,7 @@ use asterism_credentials::{BearerToken, TokenFile, TokenFileError};
 use crate::{OperatorConfig, TokenScope};
 
 /// What a token permits.
+#[derive(Clone)]
 pub enum Role {
     Limited(TokenScope),
     ReadOnly,

@@ -44,6 +44,9 @@ pub struct Arguments {
     /// row's share, so that files can be concatenated.
     #[arg(long)]
     labels: bool,
+    /// End each row with bucket_at_least and bucket_below, the numeric bounds of its last value.
+    #[arg(long)]
+    bucket_bounds: bool,
     /// Export an epoch although it is incomplete. Its rows then have the labels.
     #[arg(long)]
     allow_incomplete: bool,
@@ -87,6 +90,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     );
     query.extend(arguments.attribute.map(|name| ("attribute", name)));
     query.extend(arguments.labels.then(|| ("labels", true.to_string())));
+    query.extend(
+        arguments
+            .bucket_bounds
+            .then(|| ("bucket_bounds", true.to_string())),
+    );
     query.extend(arguments.bom.then(|| ("bom", true.to_string())));
     query.extend(
         arguments

@@ -1,10 +1,12 @@
 //! Formats the figures that the operator API has computed.
 
-use asterism_query::documents::{Absence, ClientBounds, Figures, Interval};
+use asterism_query::documents::{Absence, ClientBounds, Figures, Interval, Quantile};
 
-pub const SHARE_DEFINITION: &str = "Share is of the reports with the prefix. Its interval allows for any content of the sealed ones.";
+pub const SHARE_DEFINITION: &str = "Share is of the reports with the prefix and filters. Its interval allows for any content of the sealed ones.";
 
 pub const ROW_SUM_DEFINITION: &str = "Clients are distinct. In the row sum, a client counts once for each summed row that it reported.";
+
+pub const MEAN_DEFINITION: &str = "The mean counts a number outside of the buckets as their min or max. Its bounds hold whatever is sealed.";
 
 pub fn name_count_columns(is_sampled: bool) -> [&'static str; 2] {
     match is_sampled {
@@ -26,14 +28,42 @@ pub fn format_counts(figures: Figures, is_lower_bound: bool) -> [String; 2] {
     let bound_sign = if is_lower_bound { "≥" } else { "" };
     let clients = match figures.distinct_clients {
         None => format!("{bound_sign}{}", figures.counts.clients),
-        Some(ClientBounds { min, max: None }) => format!("≥{min}"),
-        Some(ClientBounds {
-            min,
-            max: Some(max),
-        }) if min < max => format!("{min} to {max}"),
-        Some(ClientBounds { min, .. }) => min.to_string(),
+        Some(bounds) => format_bounds(bounds),
     };
     [clients, format!("{bound_sign}{second}")]
+}
+
+pub fn format_bounds(bounds: ClientBounds) -> String {
+    match bounds {
+        ClientBounds { min, max: None } => format!("≥{min}"),
+        ClientBounds {
+            min,
+            max: Some(max),
+        } if min < max => format!("{min} to {max}"),
+        ClientBounds { min, .. } => min.to_string(),
+    }
+}
+
+/// Rounds each bound outward, so that it stays true.
+pub fn format_mean(mean: Option<Interval>) -> String {
+    let Some(Interval { min, max }) = mean else {
+        return "-".to_owned();
+    };
+    // Adding 0 removes the sign of a negative zero.
+    match [(min * 1000.0).floor(), (max * 1000.0).ceil()].map(|bound| bound / 1000.0 + 0.0) {
+        [min, max] if min == max => min.to_string(),
+        [min, max] => format!("{min} to {max}"),
+    }
+}
+
+/// Uses the notation of the bucket labels.
+pub fn format_quantile(quantile: &Quantile) -> String {
+    match (quantile.at_least, quantile.below) {
+        (Some(start), Some(end)) => format!("[{start},{end})"),
+        (Some(start), None) => format!(">={start}"),
+        (None, Some(end)) => format!("<{end}"),
+        (None, None) => "-".to_owned(),
+    }
 }
 
 /// Returns an empty text unless `figures` is a sum in which a client can count several times.

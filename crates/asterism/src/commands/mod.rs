@@ -6,6 +6,7 @@ mod bootstrap;
 mod certificates;
 mod check_stop;
 mod client_config;
+mod compare;
 mod demo;
 mod epoch;
 mod export;
@@ -19,6 +20,7 @@ mod query;
 mod randomness;
 mod recover;
 mod relay;
+mod rows;
 mod selection;
 mod settings;
 mod signing_key;
@@ -66,6 +68,11 @@ pub enum Command {
     Query(query::Arguments),
     /// Print the counts of a few values across epochs.
     Trend(trend::Arguments),
+    /// Compare two branches or versions, with a confidence interval.
+    Compare(compare::Arguments),
+    /// Hide published rows from every view and export.
+    #[command(subcommand)]
+    Rows(rows::Arguments),
     /// Write every published row of a metric as JSONL, CSV or Parquet.
     Export(export::Arguments),
     /// Show the health of the nodes and epochs.
@@ -135,6 +142,8 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Submit(arguments) => block_on(submit::run_command(arguments)),
         Command::Query(arguments) => block_on(query::run_command(arguments)),
         Command::Trend(arguments) => block_on(trend::run_command(arguments)),
+        Command::Compare(arguments) => block_on(compare::run_command(arguments)),
+        Command::Rows(arguments) => block_on(rows::run_command(arguments)),
         Command::Export(arguments) => block_on(export::run_command(arguments)),
         Command::Status(arguments) => block_on(status::run_command(arguments)),
         Command::Acknowledge(arguments) => block_on(acknowledge::run_command(arguments)),

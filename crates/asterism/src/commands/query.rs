@@ -1,13 +1,13 @@
 //! `query`: the values below a prefix, by descending client count, or in order if they are numeric.
 
 use anyhow::{Result, ensure};
-use asterism_query::documents::{Absence, Figures, Finality, Quantile, ValuesPage};
+use asterism_query::documents::{Absence, Figures, Finality, Statistics, ValuesPage};
 use clap::Args;
 
 use super::DirectoryArgument;
 use super::figures::{
-    ROW_SUM_DEFINITION, SHARE_DEFINITION, format_counts, format_row_sum, format_share,
-    name_count_columns,
+    MEAN_DEFINITION, ROW_SUM_DEFINITION, SHARE_DEFINITION, format_bounds, format_counts,
+    format_mean, format_row_sum, format_share, name_count_columns,
 };
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
@@ -85,8 +85,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ),
     };
     print_values(&page, &rows, histogram.is_some())?;
-    if let Some(histogram) = histogram.filter(|histogram| !histogram.quantiles.is_empty()) {
-        print_quantiles(&histogram.quantiles)?;
+    let statistics = histogram.map(|histogram| &histogram.statistics);
+    let statistics = statistics.filter(|statistics| !statistics.quantiles.is_empty());
+    if let Some(statistics) = statistics {
+        print_statistics(statistics)?;
     }
     let finality = Finality::new(page.state, page.is_incomplete, page.is_stale);
     eprintln!(
@@ -104,6 +106,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if has_row_sums(&page) {
         eprintln!("{ROW_SUM_DEFINITION}");
     }
+    if statistics.is_some() {
+        eprintln!("{MEAN_DEFINITION}");
+    }
+    describe_selection(&page).for_each(|text| eprintln!("{text}"));
     if let Some(reports) = page.metric_reports {
         let sign = if page.is_incomplete { "≥" } else { "" };
         eprintln!(
@@ -154,7 +160,7 @@ fn has_row_sums(page: &ValuesPage) -> bool {
     (page.values.iter()).any(|row| row.figures.distinct_clients.is_some())
 }
 
-fn print_quantiles(quantiles: &[Quantile]) -> Result<()> {
+fn print_statistics(Statistics { quantiles, mean }: &Statistics) -> Result<()> {
     let format_bound =
         |bound: Option<i64>| bound.map_or("unbounded".into(), |bound| bound.to_string());
     let rows = quantiles.iter().map(|quantile| {
@@ -165,7 +171,29 @@ fn print_quantiles(quantiles: &[Quantile]) -> Result<()> {
         ]
     });
     let table = format_table(["quantile", "at least", "below"], rows);
-    print_line(format_args!("\n{table}"))
+    print_line(format_args!("\n{table}\n\nmean: {}", format_mean(*mean)))
+}
+
+fn describe_selection(page: &ValuesPage) -> impl Iterator<Item = String> {
+    let matching = page.matching.map(|matching| {
+        let [clients, reports] = [matching.clients, matching.reports].map(format_bounds);
+        format!("The filters match {reports} reports of {clients} clients.")
+    });
+    let constancy = page.constancy.as_ref().map(|constancy| {
+        let names = constancy.attributes.join(", ");
+        match constancy.is_contradicted {
+            true => format!(
+                "Clients have changed {names} within the epoch, so constant_attributes is ignored."
+            ),
+            false => format!(
+                "The lower bounds of clients assume that none changed {names} within the epoch."
+            ),
+        }
+    });
+    let hidden_rows = page
+        .has_hidden_rows
+        .then(|| "An administrator has hidden rows. They count as sealed.".to_owned());
+    [matching, constancy, hidden_rows].into_iter().flatten()
 }
 
 fn describe_coverage(page: &ValuesPage) -> Option<String> {

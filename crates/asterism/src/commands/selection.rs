@@ -18,6 +18,9 @@ pub struct RowSelection {
     /// The value of the first attribute. Repeat the option for each further attribute.
     #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
     prefix: Vec<String>,
+    /// Count only the reports with this value. Filters on one attribute are alternatives.
+    #[arg(long = "filter", value_name = "ATTRIBUTE=VALUE")]
+    filters: Vec<String>,
 }
 
 impl RowSelection {
@@ -41,12 +44,11 @@ impl RowSelection {
         &self.metric
     }
 
-    /// Returns the `prefix` parameters.
+    /// Returns the `prefix` and `filter` parameters.
     pub fn build_query(&self) -> Vec<(&'static str, String)> {
-        self.prefix
-            .iter()
-            .map(|value| ("prefix", value.clone()))
-            .collect()
+        let prefix = self.prefix.iter().map(|value| ("prefix", value.clone()));
+        let filters = self.filters.iter().map(|text| ("filter", text.clone()));
+        prefix.chain(filters).collect()
     }
 }
 

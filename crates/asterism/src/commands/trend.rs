@@ -7,8 +7,8 @@ use clap::Args;
 
 use super::DirectoryArgument;
 use super::figures::{
-    SHARE_DEFINITION, describe_absence, format_change, format_counts, format_share,
-    name_count_columns,
+    MEAN_DEFINITION, SHARE_DEFINITION, describe_absence, format_change, format_counts, format_mean,
+    format_quantile, format_share, name_count_columns,
 };
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
@@ -30,6 +30,9 @@ pub struct Arguments {
     /// A value. Repeat the option for more [default: the 5 most common of the last epoch with any]
     #[arg(long = "value", value_name = "VALUE", allow_hyphen_values = true)]
     values: Vec<String>,
+    /// Print the mean and the quantiles of a numeric attribute instead of values.
+    #[arg(long, conflicts_with = "values")]
+    statistics: bool,
     /// Number of epochs, of which --epoch is the last.
     #[arg(long, value_name = "N", default_value_t = 12)]
     epoch_count: usize,
@@ -41,6 +44,23 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = OperatorClient::load(&arguments.cluster.directory)?;
     let (epoch, path) = arguments.selection.resolve_path(&client, "trend").await?;
+    if arguments.statistics {
+        let metric = client
+            .find_metric(arguments.selection.metric_name())
+            .await?;
+        let name = arguments.attribute.as_ref();
+        ensure!(
+            (metric.attributes().iter()).any(|attribute| attribute.buckets.is_some()
+                && name.is_none_or(|name| *name == attribute.name)),
+            "--statistics needs an attribute with buckets; select one with --attribute"
+        );
+        let trend = arguments.fetch_trend(&client, &path, None).await?;
+        return if arguments.json {
+            print_json(&trend)
+        } else {
+            print_statistics(&trend)
+        };
+    }
     let mut values = arguments.values.clone();
     if values.is_empty() {
         values = arguments.select_common_values(&client, epoch).await?;
@@ -48,13 +68,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let (mut trend, mut restart_count) = (Trend::default(), 0);
     // Several long values would exceed the limit on a request's size.
     while let Some(value) = values.get(trend.values.len()) {
-        let mut query = arguments.build_query();
-        query.extend([
-            ("epoch_count", arguments.epoch_count.to_string()),
-            ("value", value.clone()),
-        ]);
-        let is_stale = |trend: &Trend| trend.points.iter().any(|point| point.summary.is_stale);
-        let response = client.get_confirmed_json(&path, &query, is_stale).await?;
+        let response = arguments.fetch_trend(&client, &path, Some(value)).await?;
         match append_trend(&mut trend, response) {
             Err(_) if restart_count < MAX_RESTART_COUNT => {
                 (trend, restart_count) = (Trend::default(), restart_count + 1);
@@ -69,6 +83,19 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 impl Arguments {
+    async fn fetch_trend(
+        &self,
+        client: &OperatorClient,
+        path: &str,
+        value: Option<&String>,
+    ) -> Result<Trend> {
+        let mut query = self.build_query();
+        query.push(("epoch_count", self.epoch_count.to_string()));
+        query.extend(value.map(|value| ("value", value.clone())));
+        let is_stale = |trend: &Trend| trend.points.iter().any(|point| point.summary.is_stale);
+        client.get_confirmed_json(path, &query, is_stale).await
+    }
+
     fn build_query(&self) -> Vec<(&'static str, String)> {
         let mut query = self.selection.build_query();
         query.extend(self.attribute.clone().map(|name| ("attribute", name)));
@@ -122,6 +149,39 @@ fn append_trend(trend: &mut Trend, other: Trend) -> Result<()> {
         point.counts.extend(other.counts);
         point.is_lower_bound |= other.is_lower_bound;
     }
+    Ok(())
+}
+
+fn print_statistics(trend: &Trend) -> Result<()> {
+    let rows = trend.points.iter().map(|point| {
+        let statistics = point.statistics.clone().unwrap_or_default();
+        let format_percent = |percent| {
+            let quantile = statistics
+                .quantiles
+                .iter()
+                .find(|quantile| quantile.percent == percent);
+            quantile.map_or("-".to_owned(), format_quantile)
+        };
+        let [p25, p50, p75, p90, p95, p99] = [25, 50, 75, 90, 95, 99].map(format_percent);
+        let summary = point.summary;
+        [
+            summary.epoch.to_string(),
+            format_time(summary.start_ms),
+            summary.finality().to_string(),
+            format_mean(statistics.mean),
+            p25,
+            p50,
+            p75,
+            p90,
+            p95,
+            p99,
+        ]
+    });
+    let header = [
+        "epoch", "start", "counts", "mean", "p25", "p50", "p75", "p90", "p95", "p99",
+    ];
+    print_line(format_table(header, rows))?;
+    eprintln!("\n{MEAN_DEFINITION} - marks an unknown figure.");
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! The TOML file of metric definitions and their annotations.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -63,6 +63,10 @@ struct MetricTable {
     owner: String,
     #[serde(default, deserialize_with = "parse_expiry_ms")]
     expires: Option<u64>,
+    #[serde(default)]
+    constant_attributes: BTreeSet<String>,
+    #[serde(default)]
+    integer_attributes: BTreeSet<String>,
 }
 
 impl MetricTable {
@@ -73,8 +77,12 @@ impl MetricTable {
             description: self.description.trim().replace("\r\n", "\n"),
             owner: self.owner,
             expires_ms: self.expires,
+            constant_attributes: self.constant_attributes,
+            integer_attributes: self.integer_attributes,
         };
-        annotations.validate_fields().map_err(anyhow::Error::msg)?;
+        annotations
+            .validate_fields(&metric)
+            .map_err(anyhow::Error::msg)?;
         Ok((metric, annotations))
     }
 }
@@ -114,6 +122,16 @@ mod tests {
             ("c", "expires = '01/02/2030'", "line 12,"),
             ("c", "expires = 2030-01-02T03:04:05", "line 12,"),
             ("c", &format!("owner = '{:257}'", ""), "owner has 257 bytes"),
+            (
+                "c",
+                "constant_attributes = ['b']",
+                "constant_attributes has \"b\"",
+            ),
+            (
+                "c",
+                "integer_attributes = ['a']",
+                "expected an attribute with buckets",
+            ),
             ("B", "", "at line 5 and at line 9"),
         ] {
             let file = tempfile::NamedTempFile::new().unwrap();

@@ -40,6 +40,11 @@ impl Metadata {
                 self.annotate_metrics(annotations)
             }
             AdminCommand::RetireMetric(name) => self.retire_metric(&name),
+            AdminCommand::SetRowHidden {
+                metric,
+                values,
+                is_hidden,
+            } => self.set_row_hidden(&metric, values, is_hidden),
             AdminCommand::AddNode(member) => self.add_node(member),
             AdminCommand::RemoveNode(node) => self.drain_node(node),
             AdminCommand::SetReplicationFactor(factor) => self.set_replication_factor(factor),

@@ -9,6 +9,8 @@ use asterism_protocol::{Epoch, Metric, MetricId};
 use super::{Change, Metadata};
 
 const MAX_METRIC_COUNT: usize = 16_384;
+/// The hidden rows are part of every copy of the metadata.
+const MAX_HIDDEN_BYTES: usize = 256 << 10;
 const EXPIRY_NOTICE_DAYS: u64 = 30;
 const MAX_NOTICE_NAME_COUNT: usize = 5;
 
@@ -42,8 +44,10 @@ impl Metadata {
         entries: BTreeMap<String, MetricAnnotations>,
     ) -> Result<(), String> {
         for (name, annotations) in entries {
-            (annotations.validate_fields()).map_err(|error| format!("metric {name:?}: {error}"))?;
-            let metric_id = self.find_metric_id(&name)?;
+            let metric = self.find_metric(&name)?;
+            (annotations.validate_fields(metric))
+                .map_err(|error| format!("metric {name:?}: {error}"))?;
+            let metric_id = metric.id();
             let is_retired = self.retired_metrics.contains_key(&metric_id);
             let record = self.get_metric_record_mut(metric_id);
             if is_retired && annotations.expires_ms > record.annotations.expires_ms {
@@ -119,7 +123,7 @@ impl Metadata {
     /// A mixing relay confirms reports that it cannot read, so every epoch that may have listed the
     /// metric still accepts it. A collector that lacks this change lists it in any epoch that has a key.
     pub(super) fn retire_metric(&mut self, name: &str) -> Result<(), String> {
-        let metric_id = self.find_metric_id(name)?;
+        let metric_id = self.find_metric(name)?.id();
         let reserved_epochs = self.reserved_keys.keys().filter(|_| self.supports_v4());
         let last_epoch = self.epochs.keys().chain(reserved_epochs).max();
         let last_epoch = last_epoch.copied().unwrap_or_default();
@@ -127,11 +131,46 @@ impl Metadata {
         Ok(())
     }
 
-    fn find_metric_id(&self, name: &str) -> Result<MetricId, String> {
+    pub(super) fn set_row_hidden(
+        &mut self,
+        name: &str,
+        values: Vec<String>,
+        is_hidden: bool,
+    ) -> Result<(), String> {
+        let metric = self.find_metric(name)?;
+        let (metric_id, attribute_count) = (metric.id(), metric.attributes().len());
+        if !(1..=attribute_count).contains(&values.len()) {
+            return Err(format!(
+                "the row has {} values, expected 1 to {attribute_count} for metric {name:?}",
+                values.len()
+            ));
+        }
+        let rows = &mut self.get_metric_record_mut(metric_id).hidden_rows;
+        if !is_hidden {
+            rows.remove(&values);
+            return Ok(());
+        }
+        rows.insert(values);
+        let rows = self
+            .metric_records
+            .values()
+            .flat_map(|record| &record.hidden_rows);
+        match rows
+            .flatten()
+            .map(|value| value.len() + size_of::<u64>())
+            .sum()
+        {
+            ..=MAX_HIDDEN_BYTES => Ok(()),
+            size_bytes => Err(format!(
+                "the hidden rows of all metrics would have {size_bytes} bytes, expected at most \
+                 {MAX_HIDDEN_BYTES}; hide a common parent instead"
+            )),
+        }
+    }
+
+    fn find_metric(&self, name: &str) -> Result<&Metric, String> {
         let metric = self.metrics.iter().find(|metric| metric.name() == name);
-        metric
-            .map(Metric::id)
-            .ok_or_else(|| format!("metric {name:?} is not registered"))
+        metric.ok_or_else(|| format!("metric {name:?} is not registered"))
     }
 
     fn get_metric_record_mut(&mut self, metric_id: MetricId) -> &mut MetricRecord {
@@ -146,6 +185,61 @@ mod tests {
 
     use super::super::tests::create_metadata;
     use super::*;
+
+    #[test]
+    fn hidden_rows_are_validated_and_can_be_shown_again() {
+        let metric = Metric::new("theme", 50, vec![Attribute::new("a", 1)]).unwrap();
+        let mut metadata = create_metadata(3, None).unwrap();
+        metadata.register_metrics(vec![metric.clone()]).unwrap();
+        for (is_hidden, expected_count) in [(true, 1), (true, 1), (false, 0), (false, 0)] {
+            metadata
+                .set_row_hidden("theme", vec!["x".into()], is_hidden)
+                .unwrap();
+            assert_eq!(
+                metadata.metric_records[&metric.id()].hidden_rows.len(),
+                expected_count
+            );
+        }
+        for (name, values, expected) in [
+            ("other", vec!["x".into()], "is not registered"),
+            ("theme", vec![], "has 0 values"),
+            ("theme", vec!["x".into(); 2], "has 2 values"),
+            (
+                "theme",
+                vec!["x".repeat(MAX_HIDDEN_BYTES)],
+                "expected at most 262144",
+            ),
+        ] {
+            let message = metadata.set_row_hidden(name, values, true).unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn declarations_are_encoded_from_version_5_and_need_it() {
+        use asterism_storage::FormatVersion;
+
+        use crate::version::Versioned;
+
+        let declared = MetricAnnotations {
+            constant_attributes: ["a".into()].into(),
+            ..Default::default()
+        };
+        for (version, expected) in [
+            (FormatVersion::V4, &Default::default()),
+            (FormatVersion::V5, &declared),
+        ] {
+            let bytes = version
+                .run_codec(|| postcard::to_stdvec(&(&declared, 7u8)))
+                .unwrap();
+            let decoded: (MetricAnnotations, u8) =
+                version.run_codec(|| postcard::from_bytes(&bytes)).unwrap();
+            assert_eq!(decoded, (expected.clone(), 7));
+            let entries = [("theme".into(), expected.clone())].into();
+            let command = AdminCommand::ApplyAnnotatedMetrics(vec![], entries);
+            assert_eq!(command.get_required_version(), version);
+        }
+    }
 
     #[test]
     fn first_epoch_is_that_of_the_first_registration() {

@@ -1,5 +1,6 @@
 //! The JSON bodies of the operator API.
 
+mod comparison;
 mod results;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use asterism_cluster_api::{EpochState, MetricAnnotations};
 use asterism_protocol::{Epoch, Metric};
 use serde::{Deserialize, Serialize};
 
+pub use self::comparison::*;
 pub use self::results::*;
 
 /// The response to `GET /v1/epochs`.
@@ -268,6 +270,21 @@ pub struct ExpireRequest {
     /// Lets a node without an archive delete results that may be in no archive.
     #[serde(default)]
     pub allow_unarchived: bool,
+}
+
+/// The body of `POST` and `DELETE /v1/metrics/{name}/hidden-rows`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HiddenRow {
+    /// The row's values, outermost first.
+    pub values: Vec<String>,
+}
+
+/// The response to `GET /v1/metrics/{name}/hidden-rows`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HiddenRowList {
+    /// The rows, ascending.
+    pub rows: Vec<HiddenRow>,
 }
 
 /// The body of `POST /v1/time/confirm`.

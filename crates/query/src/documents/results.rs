@@ -147,6 +147,34 @@ pub struct ValuesPage {
     /// Only for a numeric attribute. It is independent of search and page.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub histogram: Option<Histogram>,
+    /// The reports that match the filters, of which the shares are fractions. Only with a filter that
+    /// does not continue the prefix, and not for a private metric.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub matching: Option<Matching>,
+    /// Only if a bound of distinct clients depends on attributes that are declared constant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub constancy: Option<Constancy>,
+    /// True if hidden rows count as sealed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_hidden_rows: bool,
+}
+
+/// The bounds of what a prefix and its filters select, whatever the sealed reports contain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Matching {
+    /// Distinct clients.
+    pub clients: ClientBounds,
+    /// Reports.
+    pub reports: ClientBounds,
+}
+
+/// The declaration that lets rows add up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Constancy {
+    /// The constant attributes that the rows are summed over.
+    pub attributes: Vec<String>,
+    /// True if the counts prove that clients have varied one. The bounds then ignore the declaration.
+    pub is_contradicted: bool,
 }
 
 /// The distribution of a numeric attribute over the reports with a prefix.
@@ -154,8 +182,19 @@ pub struct ValuesPage {
 pub struct Histogram {
     /// Every bucket, ascending.
     pub buckets: Vec<Bucket>,
-    /// Empty if the number of reports with the prefix is 0 or unknown.
+    /// Its quantiles and mean.
+    #[serde(flatten)]
+    pub statistics: Statistics,
+}
+
+/// The summary of a numeric attribute, whatever the sealed reports contain.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Statistics {
+    /// Empty if the number of selected reports is 0 or unknown.
     pub quantiles: Vec<Quantile>,
+    /// The mean of the numbers, each limited to the `min` and `max` of the buckets. `None` like `quantiles`.
+    #[serde(default)]
+    pub mean: Option<Interval>,
 }
 
 /// One bucket of a [`Histogram`].
@@ -220,6 +259,9 @@ pub struct TrendPoint {
     pub absence: Absence,
     /// The [`Figures::share`] of a value that is not published.
     pub unpublished_share: Option<Interval>,
+    /// Only for a numeric attribute.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statistics: Option<Statistics>,
 }
 
 /// One value in one epoch.

@@ -22,7 +22,7 @@ pub struct Breakdown {
 impl Breakdown {
     /// Keeps the elements of `columns` that belong to the prefix and to the listed attribute.
     pub fn remove_unused_columns(&self, columns: &mut Vec<String>) {
-        let Selection { prefix, depth } = &self.selection;
+        let Selection { prefix, depth, .. } = &self.selection;
         columns.truncate(*depth);
         columns.drain(prefix.len()..depth - 1);
     }

@@ -1,14 +1,20 @@
 //! The columns that follow the attributes, in every format.
 
+use super::ExportOptions;
 use super::labels::{Labels, Timestamp};
 use crate::documents::Figures;
 use crate::figures::FigureContext;
+
+/// The inclusive start and the exclusive end of a bucket. `None` is unbounded.
+pub type BucketRange = (Option<i64>, Option<i64>);
 
 /// A row without its values.
 #[derive(Clone, Copy, Default)]
 pub struct Row {
     pub depth: u8,
     pub figures: Figures,
+    /// That of the last value.
+    pub bucket_range: BucketRange,
 }
 
 pub enum Cell<'a> {
@@ -30,10 +36,11 @@ pub struct Column {
 /// New columns go last, because programs may read CSV by index.
 pub fn list_columns(
     is_private: bool,
-    has_labels: bool,
+    options: &ExportOptions,
     breakdown: Option<&FigureContext>,
 ) -> Vec<Column> {
     use Cell::*;
+    let has_labels = options.has_label_columns;
     let mut columns = Vec::new();
     let mut add = |name, read_cell| columns.push(Column { name, read_cell });
     add("depth", |row, _| Integer(row.depth.into()));
@@ -74,6 +81,14 @@ pub fn list_columns(
         });
         add("max_distinct_clients", |row, _| {
             OptionalInteger(row.figures.get_client_bounds().max)
+        });
+    }
+    if options.has_bucket_columns {
+        add("bucket_at_least", |row, _| {
+            OptionalFraction(row.bucket_range.0.map(|bound| bound as f64))
+        });
+        add("bucket_below", |row, _| {
+            OptionalFraction(row.bucket_range.1.map(|bound| bound as f64))
         });
     }
     columns

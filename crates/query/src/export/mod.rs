@@ -7,9 +7,11 @@ mod parquet;
 mod text;
 mod tree;
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 use std::str::FromStr;
 
+use asterism_protocol::Attribute;
 use asterism_shard::row_key::RowKeyParts;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -18,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 pub use self::breakdown::Breakdown;
-use self::columns::{Column, list_columns};
+use self::columns::{BucketRange, Column, Row, list_columns};
 pub use self::labels::Labels;
 use self::parquet::ParquetEncoder;
 use self::text::{CsvEncoder, JsonlEncoder};
@@ -81,6 +83,8 @@ pub struct ExportOptions {
     pub breakdown: Option<Breakdown>,
     /// Whether each row ends with the [`Labels`] and its share.
     pub has_label_columns: bool,
+    /// Whether each row ends with the numeric bounds of its last value.
+    pub has_bucket_columns: bool,
     /// CSV only: whether text that a spreadsheet would evaluate gets a leading apostrophe.
     pub escapes_formulas: bool,
     /// CSV only: whether the file starts with the byte order mark that Excel needs.
@@ -96,6 +100,7 @@ impl ExportOptions {
             depth: None,
             breakdown: None,
             has_label_columns: false,
+            has_bucket_columns: false,
             escapes_formulas: true,
             has_byte_order_mark: false,
         }
@@ -131,6 +136,36 @@ struct Layout {
     attribute_names: Vec<String>,
     columns: Vec<Column>,
     labels: Labels,
+    /// The bounds of each bucket by its label, for each attribute. Empty without the bucket columns.
+    bucket_ranges: Vec<HashMap<Vec<u8>, BucketRange>>,
+}
+
+impl Layout {
+    #[inline]
+    fn build_row(&self, key: &RowKeyParts<'_>, figures: Figures) -> Row {
+        let ranges = self.bucket_ranges.get(usize::from(key.depth) - 1);
+        let range = ranges.and_then(|ranges| ranges.get(key.values.clone().last()?));
+        Row {
+            depth: key.depth,
+            figures,
+            bucket_range: range.copied().unwrap_or_default(),
+        }
+    }
+}
+
+fn list_bucket_ranges(attribute: &Attribute) -> HashMap<Vec<u8>, BucketRange> {
+    let Some(boundaries) = attribute.compute_boundaries() else {
+        return HashMap::new();
+    };
+    let indexes = 0..boundaries.bucket_count();
+    indexes
+        .map(|index| {
+            (
+                boundaries.format_label(index).into(),
+                boundaries.get_range(index),
+            )
+        })
+        .collect()
 }
 
 trait RowEncoder {
@@ -153,7 +188,7 @@ fn write_file(
         .breakdown
         .as_ref()
         .map(|breakdown| &breakdown.context);
-    let columns = list_columns(source.is_private(), options.has_label_columns, context);
+    let columns = list_columns(source.is_private(), options, context);
     let mut attribute_names = name_attribute_columns(source, &columns);
     if let Some(breakdown) = &options.breakdown {
         breakdown.remove_unused_columns(&mut attribute_names);
@@ -167,6 +202,10 @@ fn write_file(
         attribute_names,
         columns,
         labels,
+        bucket_ranges: (source.metric().attributes().iter())
+            .filter(|_| options.has_bucket_columns)
+            .map(list_bucket_ranges)
+            .collect(),
     };
     match options.format {
         ExportFormat::Jsonl => {

@@ -101,6 +101,7 @@ impl<'a, W: Write + Send> ParquetEncoder<'a, W> {
 
 impl<W: Write + Send> RowEncoder for ParquetEncoder<'_, W> {
     fn write_row(&mut self, mut key: RowKeyParts<'_>, figures: Figures) -> Result<(), QueryError> {
+        self.rows.push(self.layout.build_row(&key, figures));
         for column in &mut self.string_columns {
             let value = key.values.next();
             column.definition_levels.push(value.is_some().into());
@@ -110,8 +111,6 @@ impl<W: Write + Send> RowEncoder for ParquetEncoder<'_, W> {
                 self.value_bytes += value.len();
             }
         }
-        let depth = key.depth;
-        self.rows.push(Row { depth, figures });
         if self.rows.len() >= MAX_GROUP_ROW_COUNT || self.value_bytes >= MAX_GROUP_VALUE_BYTES {
             self.write_row_group()?;
         }

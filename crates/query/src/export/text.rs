@@ -5,7 +5,7 @@ use std::io::{self, Write};
 
 use asterism_shard::row_key::RowKeyParts;
 
-use super::columns::{Cell, Row};
+use super::columns::Cell;
 use super::{ExportOptions, Layout, RowEncoder};
 use crate::documents::Figures;
 use crate::error::QueryError;
@@ -24,7 +24,7 @@ impl<'a, W> JsonlEncoder<'a, W> {
 
 impl<W: Write> RowEncoder for JsonlEncoder<'_, W> {
     fn write_row(&mut self, key: RowKeyParts<'_>, figures: Figures) -> Result<(), QueryError> {
-        let (output, depth) = (&mut self.output, key.depth);
+        let (output, row) = (&mut self.output, self.layout.build_row(&key, figures));
         output.write_all(br#"{"values":["#)?;
         for (index, value) in key.values.enumerate() {
             if index > 0 {
@@ -33,7 +33,6 @@ impl<W: Write> RowEncoder for JsonlEncoder<'_, W> {
             serde_json::to_writer(&mut *output, decode_value(value)?).map_err(io::Error::from)?;
         }
         output.write_all(b"]")?;
-        let row = Row { depth, figures };
         // The first column is the depth, which is the length of `values`.
         for column in &self.layout.columns[1..] {
             output.write_all(b",\"")?;
@@ -94,7 +93,7 @@ impl<'a, W: Write> CsvEncoder<'a, W> {
 
 impl<W: Write> RowEncoder for CsvEncoder<'_, W> {
     fn write_row(&mut self, mut key: RowKeyParts<'_>, figures: Figures) -> Result<(), QueryError> {
-        let (layout, depth) = (self.layout, key.depth);
+        let (layout, row) = (self.layout, self.layout.build_row(&key, figures));
         for index in 0..layout.attribute_names.len() {
             if index > 0 {
                 self.output.write_all(b",")?;
@@ -103,7 +102,6 @@ impl<W: Write> RowEncoder for CsvEncoder<'_, W> {
                 self.write_value(decode_value(value)?)?;
             }
         }
-        let row = Row { depth, figures };
         for column in &layout.columns {
             self.output.write_all(b",")?;
             write_cell(

@@ -4,7 +4,7 @@
 //! not closed answers only requests that arrived before its scan started, requests that continue
 //! from its cursor, and requests that explicitly accept older counts.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use asterism_protocol::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
+use super::row_sum::DepthSet;
 use super::{Selection, Snapshot, SnapshotVersion};
 use crate::documents::EpochSummary;
 use crate::error::QueryError;
@@ -41,6 +42,9 @@ pub(super) struct CacheKey {
     lost_shard_count: u16,
     metric_index: u32,
     pub selection: Selection,
+    /// An operator can change both at any time.
+    pub constants: DepthSet,
+    hidden_rows: BTreeSet<Vec<String>>,
 }
 
 /// Which older snapshots a request accepts.
@@ -81,6 +85,8 @@ impl RankingCache {
             lost_shard_count: source.epoch.lost_shard_count,
             metric_index: source.metric_index,
             selection: selection.clone(),
+            constants: source.list_constant_depths().collect(),
+            hidden_rows: source.get_record().hidden_rows.clone(),
         };
         let has_version = |snapshot: &Snapshot| Some(snapshot.version()) == freshness.version;
         let is_fresh = |snapshot: &Snapshot| {

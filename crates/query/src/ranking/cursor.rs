@@ -12,7 +12,7 @@ use crate::source::MetricSource;
 /// Names the last value of a page rather than its index, so that any node can continue after it.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
-    /// Detects a cursor of another epoch, metric, prefix or attribute.
+    /// Detects a cursor of another epoch, metric, prefix, filter or attribute.
     pub query_digest: [u8; 4],
     pub snapshot_version: SnapshotVersion,
     pub clients: u64,
@@ -53,7 +53,10 @@ impl Cursor {
             selection.depth,
             &selection.prefix,
         );
-        compute_digest(&query)
+        match selection.filters.is_empty() {
+            true => compute_digest(&query),
+            false => compute_digest(&(query, &selection.filters)),
+        }
     }
 }
 

@@ -6,65 +6,32 @@
 mod block;
 mod cache;
 mod cursor;
+mod population;
+mod row_sum;
 mod search;
+mod selection;
 mod snapshot;
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::ops::AddAssign;
 
 use asterism_shard::row_key;
 pub use cache::{Freshness, RankingCache};
 pub use cursor::{Cursor, SnapshotVersion};
+pub use row_sum::RowSum;
 pub use search::Search;
+pub use selection::Selection;
 pub use snapshot::Snapshot;
 
 use self::block::{BLOCK_VALUE_COUNT, Block};
+use self::row_sum::{DepthSet, Grouper, RowAccumulator};
 use crate::documents::Counts;
 use crate::error::QueryError;
 use crate::scan::{decode_value, scan_rows};
 use crate::source::MetricSource;
 
 /// The approximate memory of one entry of a breakdown's hash map, without its value.
-const MAP_ENTRY_BYTES: usize = 96;
-
-/// Selects the rows at `depth` that start with `prefix`, grouped by their last value.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Selection {
-    pub prefix: Vec<String>,
-    pub depth: usize,
-}
-
-impl Selection {
-    /// Returns whether each value is a single row, a child of the prefix.
-    pub fn selects_children(&self) -> bool {
-        self.depth == self.prefix.len() + 1
-    }
-}
-
-/// The sum of one or more rows.
-#[derive(Clone, Copy, Default)]
-pub struct RowSum {
-    pub counts: Counts,
-    /// The `clients` of the row that has the most.
-    pub max_row_clients: u64,
-}
-
-impl From<Counts> for RowSum {
-    fn from(counts: Counts) -> Self {
-        Self {
-            counts,
-            max_row_clients: counts.clients,
-        }
-    }
-}
-
-impl AddAssign for RowSum {
-    fn add_assign(&mut self, other: Self) {
-        self.counts += other.counts;
-        self.max_row_clients = self.max_row_clients.max(other.max_row_clients);
-    }
-}
+const MAP_ENTRY_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Ranking {
@@ -73,8 +40,8 @@ pub struct Ranking {
     value_count: usize,
     /// The memory of all blocks but the last.
     full_block_bytes: usize,
-    /// [`RowSum::max_row_clients`] by value index. It is empty if each value is a single row.
-    max_row_clients: Vec<u64>,
+    /// [`RowSum::min_clients`] by value index. It is empty if each value is a single row.
+    min_clients: Vec<u64>,
     pub total: RowSum,
 }
 
@@ -97,24 +64,34 @@ impl Ranking {
     fn build(
         source: &MetricSource,
         selection: &Selection,
+        constants: DepthSet,
         max_bytes: usize,
     ) -> Result<Self, QueryError> {
-        let keys = row_key::build_descendant_range(
-            source.metric_index,
-            selection.depth,
-            &selection.prefix,
-        );
+        let row_depth = selection.get_row_depth();
+        let keys =
+            row_key::build_descendant_range(source.metric_index, row_depth, &selection.prefix);
         let mut ranking = Self::default();
-        let mut sums: HashMap<Box<[u8]>, RowSum> = HashMap::new();
-        let mut sum_bytes = 0;
+        let mut sums: HashMap<Box<[u8]>, RowAccumulator> = HashMap::new();
+        let (mut sum_bytes, mut total) = (0, RowAccumulator::default());
+        let mut total_grouper = Grouper::new(selection, row_depth, constants);
+        let mut grouper = Grouper::new(selection, row_depth, constants.add_depth(selection.depth));
         scan_rows(&source.epoch, keys, |key, counts| {
-            let value = key.values.last().unwrap_or_default();
+            if selection.find_mismatch(&key.values).is_some() {
+                return Ok(());
+            }
+            total.add_row(total_grouper.assign_groups(&key.values), counts);
+            let value = key
+                .values
+                .clone()
+                .nth(selection.depth - 1)
+                .unwrap_or_default();
             if selection.selects_children() {
-                ranking.push_value(value, counts.into());
+                ranking.push_value(value, counts);
             } else if let Some(sum) = sums.get_mut(value) {
-                *sum += counts.into();
+                sum.add_row(grouper.assign_groups(&key.values), counts);
             } else {
-                sums.insert(value.into(), counts.into());
+                let sum = sums.entry(value.into()).or_default();
+                sum.add_row(grouper.assign_groups(&key.values), counts);
                 sum_bytes += MAP_ENTRY_BYTES + value.len();
             }
             if ranking.size_bytes() + sum_bytes > max_bytes {
@@ -122,14 +99,17 @@ impl Ranking {
             }
             Ok(())
         })?;
-        let mut sums = Vec::from_iter(sums);
+        let mut sums = Vec::from_iter(sums.into_iter().map(|(value, rows)| (value, rows.sum)));
         sums.sort_unstable_by(|(left, _), (right, _)| {
             (left.len(), left).cmp(&(right.len(), right))
         });
-        ranking.max_row_clients = Vec::from_iter(sums.iter().map(|(_, sum)| sum.max_row_clients));
+        ranking.min_clients = Vec::from_iter(sums.iter().map(|(_, sum)| sum.min_clients));
         for (value, sum) in sums {
-            ranking.push_value(&value, sum);
+            ranking.push_value(&value, sum.counts);
         }
+        ranking.total = total.sum;
+        ranking.total.min_clients =
+            (ranking.min_clients.iter().copied()).fold(total.sum.min_clients, u64::max);
         Ok(ranking)
     }
 
@@ -190,11 +170,11 @@ impl Ranking {
     fn size_bytes(&self) -> usize {
         self.full_block_bytes
             + self.blocks.last().map_or(0, Block::size_bytes)
-            + size_of_val(&self.max_row_clients[..])
+            + size_of_val(&self.min_clients[..])
     }
 
     /// Values must arrive in row key order.
-    fn push_value(&mut self, value: &[u8], sum: RowSum) {
+    fn push_value(&mut self, value: &[u8], counts: Counts) {
         if self.value_count.is_multiple_of(BLOCK_VALUE_COUNT) {
             let block = self.blocks.last_mut().map(|full_block| {
                 full_block.shrink_to_fit();
@@ -203,9 +183,8 @@ impl Ranking {
             });
             self.blocks.push(block.unwrap_or_default());
         }
-        self.blocks[self.value_count / BLOCK_VALUE_COUNT].push_value(value, sum.counts);
+        self.blocks[self.value_count / BLOCK_VALUE_COUNT].push_value(value, counts);
         self.value_count += 1;
-        self.total += sum;
     }
 
     fn get_entry(&self, index: usize) -> (&[u8], RowSum) {
@@ -215,12 +194,12 @@ impl Ranking {
             .zip(block.list_counts())
             .nth(index % BLOCK_VALUE_COUNT)
             .expect("index is below value_count");
-        let max_row_clients = *self.max_row_clients.get(index).unwrap_or(&counts.clients);
+        let min_clients = *self.min_clients.get(index).unwrap_or(&counts.clients);
         (
             value,
             RowSum {
                 counts,
-                max_row_clients,
+                min_clients,
             },
         )
     }

@@ -3,14 +3,20 @@
 use std::time::Instant;
 
 use asterism_cluster_api::EpochState;
+use asterism_protocol::Mode;
 use asterism_shard::row_key;
 use futures::executor::block_on;
 
 use super::cache::CacheKey;
-use super::{Ranking, Selection, SnapshotVersion};
+use super::population::Population;
+use super::row_sum::DepthSet;
+use super::{Ranking, RowSum, Selection, SnapshotVersion};
 use crate::TokenScope;
 use crate::delta_barrier::wait_for_ancestors;
-use crate::documents::{Absence, Counts, EpochSummary, Figures, MetricReports};
+use crate::documents::{
+    Absence, ClientBounds, Constancy, Counts, EpochSummary, Figures, Finality, Matching,
+    MetricReports,
+};
 use crate::error::QueryError;
 use crate::figures::FigureContext;
 use crate::scan::sum_rows;
@@ -28,7 +34,13 @@ pub struct Snapshot {
     pub parent_absence: Absence,
     /// The totals of the metric, if the prefix is empty and the epoch has them.
     pub metric_reports: Option<MetricReports>,
+    /// Only if the bounds of a sum depend on a declaration of constant attributes.
+    pub constancy: Option<Constancy>,
+    /// The rows that best bound the clients of the whole selection.
+    population_rows: RowSum,
     context: FigureContext,
+    /// Whether the upper bound of the reports derives from the totals of all metrics.
+    depends_on_other_metrics: bool,
     version: SnapshotVersion,
 }
 
@@ -38,9 +50,50 @@ impl Snapshot {
         key: CacheKey,
         max_bytes: usize,
     ) -> Result<Self, QueryError> {
+        let mut snapshot = Self::scan(source, key.clone(), key.constants, max_bytes)?;
+        let depths = key.selection.prefix.len() + 1..=key.selection.get_row_depth();
+        let attributes = Vec::from_iter(
+            (depths.filter(|&depth| key.constants.contains(depth)))
+                .map(|depth| source.metric().attributes()[depth - 1].name.clone()),
+        );
+        if attributes.is_empty() || source.metric().mode() != Mode::AllValues {
+            return Ok(snapshot);
+        }
+        // Rows without a common client cannot have more clients than the row or bound that covers them.
+        let min_clients = snapshot
+            .ranking
+            .total
+            .min_clients
+            .max(snapshot.population_rows.min_clients);
+        let is_contradicted = snapshot.summary.finality() != Finality::Incomplete
+            && snapshot.is_final()
+            && snapshot
+                .context
+                .max_clients
+                .is_some_and(|max| min_clients > max);
+        if is_contradicted {
+            snapshot = Self::scan(source, key, DepthSet::default(), max_bytes)?;
+        }
+        snapshot.constancy = Some(Constancy {
+            attributes,
+            is_contradicted,
+        });
+        Ok(snapshot)
+    }
+
+    fn scan(
+        source: &MetricSource,
+        key: CacheKey,
+        constants: DepthSet,
+        max_bytes: usize,
+    ) -> Result<Self, QueryError> {
         let (scan_start, summary) = (Instant::now(), source.epoch.summary);
-        let ranking = Ranking::build(source, &key.selection, max_bytes)?;
-        let Selection { prefix, depth } = &key.selection;
+        let ranking = Ranking::build(source, &key.selection, constants, max_bytes)?;
+        let population = Population::scan(source, &key.selection, constants)?;
+        let Selection {
+            prefix, filters, ..
+        } = &key.selection;
+        let depth = &key.selection.get_row_depth();
         let is_parent_current = block_on(wait_for_ancestors(source, *depth));
         let sum_depth = |depth| {
             let keys = row_key::build_descendant_range(source.metric_index, depth, prefix);
@@ -61,7 +114,7 @@ impl Snapshot {
             accepted_count.map(|count| count..=count)
         } else {
             let revealed_count = match depth {
-                1 => ranking.total.counts.reports,
+                1 if filters.is_empty() => ranking.total.counts.reports,
                 _ => sum_depth(1)?.unwrap_or_default().reports,
             };
             // Any report of the epoch without a revealed first layer can belong to this metric.
@@ -73,6 +126,13 @@ impl Snapshot {
             }
             Some(revealed_count..=max_count)
         };
+        let depends_on_other_metrics = parent_reports
+            .as_ref()
+            .is_some_and(|bounds| bounds.start() < bounds.end());
+        let parent_reports = match population.as_ref().filter(|_| !filters.is_empty()) {
+            Some(population) => parent_reports.map(|bounds| population.bound_reports(bounds)),
+            None => parent_reports,
+        };
         let is_summed = !key.selection.selects_children();
         let mut context = FigureContext::new(
             source,
@@ -81,7 +141,16 @@ impl Snapshot {
             parent_reports,
             ranking.total.counts.reports,
         );
-        context.parent_clients = parent.map(|parent| parent.clients);
+        let population_rows = population.map_or(ranking.total, |population| population.matching);
+        // Each report that is in none of `population_rows` may be of another client.
+        let max_clients = context.get_max_report_count().map(|report_count| {
+            population_rows.counts.clients
+                + report_count.saturating_sub(population_rows.counts.reports)
+        });
+        context.max_clients = max_clients
+            .into_iter()
+            .chain(parent.map(|parent| parent.clients))
+            .min();
         if !is_parent_current {
             context.remove_parent_bound();
         }
@@ -104,10 +173,14 @@ impl Snapshot {
         );
         Ok(Self {
             version: SnapshotVersion::new(revealed.clients, &totals),
-            absence: context.classify_absence(is_collected),
+            absence: context.classify_absence(is_collected, source.has_hidden_rows(prefix, *depth)),
+            constancy: None,
+            population_rows,
+            depends_on_other_metrics,
             parent: parent.map(|counts| parent_context.compute_figures(counts)),
-            parent_absence: parent_context.classify_absence(is_collected),
-            metric_reports: metric_reports.filter(|_| prefix.is_empty()),
+            parent_absence: parent_context
+                .classify_absence(is_collected, source.has_hidden_rows(prefix, prefix.len())),
+            metric_reports: metric_reports.filter(|_| prefix.is_empty() && filters.is_empty()),
             key,
             scan_start,
             summary,
@@ -119,15 +192,62 @@ impl Snapshot {
     /// Returns the context without what a token of `scope` may not learn.
     pub fn get_context(&self, scope: &TokenScope) -> FigureContext {
         let mut context = self.context.clone();
-        if scope.check_all_metrics().is_err() {
-            context.hide_other_metrics();
+        if self.depends_on_other_metrics && scope.check_all_metrics().is_err() {
+            context.remove_parent_bound();
         }
         context
     }
 
+    /// Returns the bounds of the clients of all selected reports, sealed ones included.
+    pub fn bound_clients(&self, context: &FigureContext) -> ClientBounds {
+        let max = context.get_max_report_count().and(context.max_clients);
+        let mut min = match context.has_overlapping_rows {
+            true => self
+                .population_rows
+                .min_clients
+                .max(self.ranking.total.min_clients),
+            false => self.population_rows.counts.clients,
+        };
+        if let Some(parent) = self
+            .parent
+            .filter(|_| self.key.selection.filters.is_empty())
+        {
+            min = parent.counts.clients;
+        }
+        ClientBounds {
+            min: min.min(max.unwrap_or(min)),
+            max,
+        }
+    }
+
+    pub fn describe_matching(&self, context: &FigureContext) -> Matching {
+        let range = context.get_report_count_range();
+        Matching {
+            clients: self.bound_clients(context),
+            reports: ClientBounds {
+                min: range
+                    .as_ref()
+                    .map_or(self.population_rows.counts.reports, |range| *range.start()),
+                max: range.map(|range| *range.end()),
+            },
+        }
+    }
+
+    /// Returns the figures of `value`, if it is published.
+    pub fn find_figures(&self, context: &FigureContext, value: &str) -> Option<Figures> {
+        Some(context.compute_sum_figures(self.ranking.find_sum(value)?))
+    }
+
+    pub fn selection(&self) -> &Selection {
+        &self.key.selection
+    }
+
     /// Returns the parent minus the ranking, unless either may lack reports.
     pub fn compute_sealed_remainder(&self) -> Option<Counts> {
-        let parent = self.context.get_max_report_count().and(self.parent)?.counts;
+        let parent = self
+            .parent
+            .filter(|_| self.key.selection.filters.is_empty());
+        let parent = self.context.get_max_report_count().and(parent)?.counts;
         let revealed = self.ranking.total.counts;
         let reports = parent.reports.saturating_sub(revealed.reports);
         // A client with several values counts in several rows, so the difference of `clients` can

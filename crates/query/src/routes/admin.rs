@@ -262,7 +262,7 @@ async fn change_placement(services: &Services, command: AdminCommand) -> AdminRe
     execute_command(services, command).await
 }
 
-async fn execute_command(services: &Services, command: AdminCommand) -> AdminResponse {
+pub async fn execute_command(services: &Services, command: AdminCommand) -> AdminResponse {
     services
         .cluster
         .execute_command(command)

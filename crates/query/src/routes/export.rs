@@ -12,7 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ServiceState;
 use super::parameters::{Parameters, build_bad_request, validate_prefix};
-use super::values::{take_search, take_selection};
+use super::selection::take_selection;
+use super::values::take_search;
 use crate::TokenScope;
 use crate::export::{Breakdown, ExportFormat, ExportOptions, Labels, start_export};
 use crate::ranking::{Freshness, Selection};
@@ -39,6 +40,11 @@ pub async fn get_export(
             ));
         }
         breakdown_query = Some((selection, take_search(&mut parameters)?));
+    }
+    if !parameters.take_list("filter").is_empty() {
+        return Err(build_bad_request(
+            "parameter filter needs the parameter attribute",
+        ));
     }
     let mut options = take_options(&mut parameters, source.metric().attributes())?;
     let allows_incomplete = parameters.take_value("allow_incomplete")?.unwrap_or(false);
@@ -106,7 +112,11 @@ pub async fn get_export(
 
 /// Returns, for example, `-old-by-locale-lower-bounds`.
 fn format_file_name_suffix(source: &MetricSource, breakdown: &Breakdown) -> String {
-    let Selection { prefix, depth } = &breakdown.selection;
+    let Selection {
+        prefix,
+        depth,
+        filters,
+    } = &breakdown.selection;
     // Clients choose the values, so only characters that are safe in a header and a path remain.
     let words = prefix
         .iter()
@@ -118,7 +128,7 @@ fn format_file_name_suffix(source: &MetricSource, breakdown: &Breakdown) -> Stri
     suffix.truncate(MAX_FILE_NAME_PREFIX_BYTES);
     let attribute = &source.metric().attributes()[depth - 1].name;
     suffix += &format!("-by-{attribute:.MAX_FILE_NAME_ATTRIBUTE_BYTES$}");
-    if breakdown.search.is_some() {
+    if breakdown.search.is_some() || !filters.is_empty() {
         suffix += "-filtered";
     }
     if breakdown.context.is_lower_bound {
@@ -141,6 +151,9 @@ fn take_options(
         has_label_columns: parameters
             .take_value("labels")?
             .unwrap_or(defaults.has_label_columns),
+        has_bucket_columns: parameters
+            .take_value("bucket_bounds")?
+            .unwrap_or(defaults.has_bucket_columns),
         escapes_formulas: parameters
             .take_value("escape_formulas")?
             .unwrap_or(defaults.escapes_formulas),

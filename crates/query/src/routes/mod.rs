@@ -1,9 +1,13 @@
 //! The route table, and what applies to every request: authorization and security headers.
 
 mod admin;
+mod compare;
 mod dashboard;
 mod export;
+mod hidden_rows;
 mod parameters;
+mod selection;
+mod series;
 mod status;
 mod trend;
 mod values;
@@ -60,6 +64,8 @@ pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router 
         .route("/values", get(values::get_values))
         .route("/breakdown", get(values::get_breakdown))
         .route("/trend", get(trend::get_trend))
+        .route("/compare", get(compare::get_comparison))
+        .route("/series", get(series::get_series))
         .route("/export", get(export::get_export));
     // These routes apply the token's scope. A limited token is refused on every other one.
     let scoped_routes = Router::new()
@@ -82,6 +88,12 @@ pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router 
         .route("/v1/status", get(status::get_cluster_status))
         .route("/v1/epochs/{epoch}/force-close", post(admin::force_close))
         .route("/v1/metrics/{name}/retire", post(admin::retire_metric))
+        .route(
+            "/v1/metrics/{name}/hidden-rows",
+            get(hidden_rows::get_hidden_rows)
+                .post(hidden_rows::set_row_hidden)
+                .delete(hidden_rows::set_row_hidden),
+        )
         .route("/v1/recover", post(admin::recover_groups))
         .route("/v1/time/confirm", post(admin::confirm_time))
         .route(
@@ -145,14 +157,16 @@ async fn authorize_request(
         .get(header::AUTHORIZATION)
         .and_then(|value| BearerToken::parse(value.as_bytes()))
         .ok_or_else(|| refuse_request("expected the header Authorization: Bearer <token>"))?;
-    let scope = match services.tokens.find_role(&token) {
-        None => return Err(refuse_request("the bearer token is not valid")),
-        Some(Role::ReadOnly | Role::Limited(_)) if !request.method().is_safe() => {
+    let role = (services.tokens.find_role(&token))
+        .ok_or_else(|| refuse_request("the bearer token is not valid"))?;
+    request.extensions_mut().insert(role.clone());
+    let scope = match role {
+        Role::ReadOnly | Role::Limited(_) if !request.method().is_safe() => {
             let detail = "the bearer token is read-only, and this request needs an admin token";
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
-        Some(Role::Limited(scope)) => scope,
-        Some(Role::ReadOnly | Role::Admin) => TokenScope::default(),
+        Role::Limited(scope) => scope,
+        Role::ReadOnly | Role::Admin => TokenScope::default(),
     };
     request.extensions_mut().insert(scope);
     Ok(next.run(request).await)

@@ -24,7 +24,8 @@ use crate::source::{
     is_epoch_change_due, list_epochs, mark_stale, may_lack_epoch,
 };
 
-const MAX_BODY_BYTES: usize = 1 << 20;
+/// Above the 12 MiB that the definitions of the active metrics may have.
+const MAX_BODY_BYTES: usize = 16 << 20;
 
 pub fn build_bad_request(detail: impl Into<String>) -> Problem {
     Problem::new(StatusCode::BAD_REQUEST, detail)
@@ -115,6 +116,17 @@ impl Parameters {
                 build_bad_request(format!("parameter {name} is {text:?}: {error}"))
             }),
             _ => Err(build_bad_request(format!("parameter {name} is repeated"))),
+        }
+    }
+
+    /// Takes a parameter that must occur once. An empty string is a value.
+    pub fn take_required(&mut self, name: &str) -> Result<String, Problem> {
+        match <[String; 1]>::try_from(self.take_list(name)) {
+            Ok([text]) => Ok(text),
+            Err(texts) if texts.is_empty() => {
+                Err(build_bad_request(format!("parameter {name} is required")))
+            }
+            Err(_) => Err(build_bad_request(format!("parameter {name} is repeated"))),
         }
     }
 

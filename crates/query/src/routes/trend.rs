@@ -9,12 +9,14 @@ use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::parameters::{Parameters, build_bad_request, validate_prefix, validate_value};
-use super::values::{take_max_age, take_selection};
+use super::selection::take_selection;
+use super::values::take_max_age;
 use super::{ServiceState, Services};
 use crate::TokenScope;
 use crate::documents::{Absence, Finality, Trend, TrendFigures, TrendPoint};
 use crate::error::QueryError;
 use crate::figures::compute_change;
+use crate::histogram::describe_numbers;
 use crate::ranking::{Freshness, Selection};
 use crate::source::{EpochSource, MetricSource, fetch_confirmed_view, mark_stale};
 
@@ -39,10 +41,14 @@ pub async fn get_trend(
     let allows_unavailable = parameters.take_value("allow_unavailable")?.unwrap_or(false);
     parameters.refuse_remaining()?;
     validate_prefix(&services, &source, &scope, &selection.prefix).await?;
-    if !(1..=MAX_TREND_VALUE_COUNT).contains(&values.len()) {
+    let attribute = &source.metric().attributes()[selection.depth - 1];
+    // A numeric attribute has statistics, which need no value.
+    let min_value_count = usize::from(attribute.buckets.is_none());
+    if !(min_value_count..=MAX_TREND_VALUE_COUNT).contains(&values.len()) {
         return Err(build_bad_request(format!(
-            "parameter value has {} values, expected 1 to {MAX_TREND_VALUE_COUNT}",
-            values.len()
+            "parameter value has {} values, expected {min_value_count} to {MAX_TREND_VALUE_COUNT} for attribute {}",
+            values.len(),
+            attribute.name
         )));
     }
     let confirmed_view = match source.epoch.summary.finality() {
@@ -71,6 +77,7 @@ pub async fn get_trend(
                     is_lower_bound: false,
                     absence: Absence::Unknown,
                     unpublished_share: None,
+                    statistics: None,
                 })
             }
             result => result,
@@ -92,7 +99,6 @@ pub async fn get_trend(
         .buffered(CONCURRENT_TREND_EPOCH_COUNT)
         .try_collect()
         .await?;
-    let attribute = &source.metric().attributes()[selection.depth - 1];
     for (index, value) in values.iter().enumerate() {
         // Modified clients can publish any text, and the dashboard selects the most frequent values.
         if points.iter().all(|point| point.counts[index].is_none()) {
@@ -126,7 +132,7 @@ async fn read_trend_point(
     let context = snapshot.get_context(scope);
     let counts = values.iter().map(|value| {
         Some(TrendFigures {
-            figures: context.compute_sum_figures(snapshot.ranking.find_sum(value)?),
+            figures: snapshot.find_figures(&context, value)?,
             change: Default::default(),
         })
     });
@@ -137,6 +143,8 @@ async fn read_trend_point(
         is_lower_bound: context.is_lower_bound,
         absence: snapshot.absence,
         unpublished_share: context.compute_unpublished_share(),
+        statistics: describe_numbers(source, &snapshot, &context)
+            .map(|(histogram, _)| histogram.statistics),
     })
 }
 

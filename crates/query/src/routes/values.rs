@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use asterism_http::Problem;
-use asterism_protocol::Metric;
 use axum::Json;
 use axum::extract::State;
 
 use super::parameters::{Parameters, build_bad_request, validate_prefix};
+use super::selection::take_selection;
 use super::{ServiceState, Services};
 use crate::TokenScope;
 use crate::documents::{ValueCount, ValuesPage};
 use crate::error::QueryError;
-use crate::histogram::build_histogram;
+use crate::histogram::describe_numbers;
 use crate::ranking::{Cursor, Freshness, Search, Selection, Snapshot};
 use crate::source::MetricSource;
 
@@ -88,13 +88,18 @@ async fn read_page(
             .map(|cursor| cursor.snapshot_version),
     };
     parameters.refuse_remaining()?;
-    let prefix = &request.selection.prefix;
-    validate_prefix(services, &request.source, &request.scope, prefix).await?;
+    validate_prefix(
+        services,
+        &request.source,
+        &request.scope,
+        &request.selection.prefix,
+    )
+    .await?;
     if let Some(cursor) = &request.cursor
         && cursor.query_digest != Cursor::digest_query(&request.source, &request.selection)
     {
         return Err(build_bad_request(
-            "parameter cursor belongs to another epoch, metric, prefix or attribute",
+            "parameter cursor belongs to another epoch, metric, prefix, filter or attribute",
         ));
     }
     let snapshot = services
@@ -136,22 +141,20 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         figures: context.compute_sum_figures(sum),
     });
     let attribute = &source.metric().attributes()[selection.depth - 1];
-    let histogram = attribute.compute_boundaries().map(|boundaries| {
-        build_histogram(
-            &boundaries,
-            |label| Some(context.compute_sum_figures(snapshot.ranking.find_sum(label)?)),
-            context.get_report_count_range(),
-            context.has_final_counts(),
-        )
-    });
+    let matching = (!selection.filters.is_empty() && !source.is_private())
+        .then(|| snapshot.describe_matching(&context));
+    let has_metric_clients =
+        context.has_overlapping_rows && selection.prefix.is_empty() && matching.is_none();
     Ok(ValuesPage {
-        histogram,
+        histogram: describe_numbers(&source, snapshot, &context).map(|(histogram, _)| histogram),
+        matching,
+        constancy: snapshot.constancy.clone(),
+        has_hidden_rows: source.has_hidden_rows(&selection.prefix, selection.get_row_depth()),
         state: snapshot.summary.state,
         is_incomplete: snapshot.summary.is_incomplete,
         is_stale: source.epoch.summary.is_stale,
         attribute: attribute.name.clone(),
-        distinct_clients: (context.compute_client_bounds(snapshot.ranking.total))
-            .filter(|_| selection.prefix.is_empty()),
+        distinct_clients: has_metric_clients.then(|| snapshot.bound_clients(&context)),
         prefix: selection.prefix,
         parent: snapshot.parent,
         parent_absence: snapshot.parent_absence,
@@ -169,32 +172,6 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         next_cursor: next_cursor.map(|cursor| cursor.to_string()),
         is_reordered: cursor
             .is_some_and(|cursor| !cursor.snapshot_version.has_same_order(snapshot.version())),
-    })
-}
-
-/// Without `attribute`, selects the children of the prefix.
-pub fn take_selection(
-    parameters: &mut Parameters,
-    metric: &Metric,
-    attribute: Option<String>,
-) -> Result<Selection, Problem> {
-    let prefix = parameters.take_prefix(&metric.attributes()[..metric.attributes().len() - 1])?;
-    let attributes = metric.attributes()[prefix.len()..].iter();
-    let names: Vec<&str> = attributes
-        .map(|attribute| attribute.name.as_str())
-        .collect();
-    let skipped_count = match attribute {
-        None => 0,
-        Some(attribute) => names.iter().position(|&name| name == attribute).ok_or_else(|| {
-            build_bad_request(format!(
-                "parameter attribute is {attribute:?}, expected an attribute after the prefix: {}",
-                names.join(", ")
-            ))
-        })?,
-    };
-    Ok(Selection {
-        depth: prefix.len() + skipped_count + 1,
-        prefix,
     })
 }
 

@@ -4,6 +4,7 @@
 //! It holds two pages per shard: the one being merged and the one being prefetched.
 
 mod cursor;
+mod hidden;
 mod loser_tree;
 mod pool;
 mod private;
@@ -14,6 +15,7 @@ use asterism_shard::ShardId;
 use asterism_shard::row_key::{self, RowKeyParts};
 
 use self::cursor::ShardCursor;
+use self::hidden::HiddenRows;
 use self::loser_tree::LoserTree;
 pub use self::pool::ScanPool;
 use crate::documents::Counts;
@@ -23,13 +25,24 @@ use crate::source::EpochSource;
 const INVALID_ROW_KEY: QueryError = QueryError::MalformedResponse("an invalid row key");
 
 /// Calls `visit_row` once per distinct key in `keys`, ascending, with its counts summed over all
-/// shards. Every such key must start with `keys.start`, as in each range of [`row_key`]. Must run
+/// shards, unless it is hidden. Every such key must start with `keys.start`, as in each range of [`row_key`]. Must run
 /// inside [`ScanPool::spawn_scan`].
 pub fn scan_rows(
     source: &EpochSource,
     keys: Range<Vec<u8>>,
-    visit_row: impl FnMut(RowKeyParts<'_>, Counts) -> Result<(), QueryError>,
+    mut visit_row: impl FnMut(RowKeyParts<'_>, Counts) -> Result<(), QueryError>,
 ) -> Result<(), QueryError> {
+    // Every key starts with the index of its metric.
+    let metric_index = keys.start.first_chunk().ok_or(INVALID_ROW_KEY)?;
+    let hidden_rows = HiddenRows::new(
+        &source
+            .get_record(u32::from_be_bytes(*metric_index))
+            .hidden_rows,
+    );
+    let visit_row = |key: RowKeyParts<'_>, counts| match hidden_rows.covers_row(&key.values) {
+        true => Ok(()),
+        false => visit_row(key, counts),
+    };
     match private::Rollup::find(source, &keys) {
         Some(rollup) => rollup.scan_rows(source, visit_row),
         None => merge_rows(source, keys, visit_row),

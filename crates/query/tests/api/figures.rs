@@ -1,6 +1,6 @@
 //! Estimates, bounds, shares and changes, which every route must give alike.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 
 use asterism_cluster_api::EpochState;
@@ -11,12 +11,10 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
+use crate::plaintext::{Report, get_document, publish_reports};
 
 const ATTRIBUTES: [&str; 3] = ["age", "locale", "count"];
 const VALUES: [&str; 4] = ["a", "b", "c", "d"];
-
-/// A client's index and its measurement.
-type Report = (usize, [&'static str; 3]);
 
 async fn start_with_private_metric() -> Fixture {
     let fixture = Fixture::start().await;
@@ -25,10 +23,6 @@ async fn start_with_private_metric() -> Fixture {
         view.metrics[0] = metric.with_mode(Mode::DifferentiallyPrivate).unwrap();
     });
     fixture
-}
-
-async fn get_document(fixture: &Fixture, route: &str) -> Value {
-    fixture.get_json(&format!("{METRIC_PATH}/{route}")).await
 }
 
 async fn export_rows(fixture: &Fixture, query: &str) -> Vec<Value> {
@@ -343,7 +337,7 @@ async fn every_share_interval_contains_the_plaintext_share() {
         if is_closed {
             fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
         }
-        let published_rows = publish_reports(&fixture, &reports);
+        let published_rows = publish_reports(&fixture, EPOCH, &reports);
         for row in export_rows(&fixture, "labels=true").await {
             let values = row["values"].as_array().unwrap().iter();
             let mut prefix = Vec::from_iter(values.map(|value| value.as_str().unwrap()));
@@ -428,28 +422,6 @@ fn generate_reports(seed: u64) -> Vec<Report> {
         }
     }
     reports
-}
-
-/// Adds the rows that reach the threshold, and returns their values.
-fn publish_reports<'a>(fixture: &Fixture, reports: &'a [Report]) -> Vec<&'a [&'static str]> {
-    let mut rows = BTreeMap::<_, (BTreeSet<_>, u64)>::new();
-    for (client, values) in reports {
-        for depth in 1..=values.len() {
-            let (clients, report_count) = rows.entry(&values[..depth]).or_default();
-            clients.insert(client);
-            *report_count += 1;
-        }
-    }
-    rows.retain(|_, (clients, _)| clients.len() >= 50);
-    let mut counters = MetricCounters::default();
-    for (index, (values, (clients, report_count))) in rows.iter().enumerate() {
-        let counts = (clients.len() as u64, *report_count);
-        fixture.cluster.add_row(EPOCH, index, values, counts);
-        counters.counted += if values.len() == 1 { counts.1 } else { 0 };
-    }
-    counters.sealed = reports.len() as u64 - counters.counted;
-    fixture.cluster.set_metric_counters(EPOCH, counters);
-    rows.into_keys().collect()
 }
 
 fn compute_share(reports: &[Report], prefix: &[&str], attribute_index: usize, value: &str) -> f64 {

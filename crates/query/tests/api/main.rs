@@ -2,10 +2,14 @@
 
 mod access;
 mod archive;
+mod comparison;
 mod export;
 mod figures;
+mod filters;
 mod fixture;
+mod hidden_rows;
 mod memory_cluster;
+mod plaintext;
 mod s3;
 mod scopes;
 mod values;

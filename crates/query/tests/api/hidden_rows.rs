@@ -1,0 +1,102 @@
+//! Rows that an administrator has hidden.
+
+use asterism_cluster_api::AdminCommand;
+use asterism_protocol::Mode;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::plaintext::*;
+
+const PATH: &str = "/v1/metrics/usage/hidden-rows";
+const ROUTES: [&str; 9] = [
+    "values?prefix=a",
+    "breakdown?attribute=locale",
+    "breakdown?attribute=count",
+    "breakdown?attribute=locale&filter=count=secret-child",
+    "export",
+    "export?labels=true&format=csv",
+    "export?depth=3",
+    "export?attribute=locale",
+    "series?attribute=count&by=locale",
+];
+
+#[tokio::test]
+async fn hidden_row_and_its_descendants_are_on_no_route() {
+    for mode in [Mode::AllValues, Mode::DifferentiallyPrivate] {
+        let fixture = Fixture::start().await;
+        fixture
+            .cluster
+            .update_view(|view| view.metrics[0] = view.metrics[0].clone().with_mode(mode).unwrap());
+        publish_groups(
+            &fixture,
+            EPOCH,
+            &[
+                (60, ["a", "secret", "secret-child"]),
+                (90, ["a", "de", "1"]),
+            ],
+        );
+        // The first pass also fills the cache.
+        for is_hidden in [false, true, false] {
+            let row = is_hidden.then(|| vec!["a".into(), "secret".into()]);
+            update_record(&fixture, |record| {
+                record.hidden_rows = row.into_iter().collect()
+            });
+            for route in ROUTES {
+                let text = fixture.get_text(&format!("{METRIC_PATH}/{route}")).await;
+                assert_eq!(text.contains("secret"), !is_hidden, "{route}: {text}");
+            }
+            let trend = get_document(&fixture, "trend?prefix=a&value=secret").await;
+            assert_eq!(trend["points"][0]["counts"][0].is_null(), is_hidden);
+            let page = get_document(&fixture, "values?prefix=a").await;
+            assert_eq!(page["parent"]["clients"], 150);
+            if is_hidden && mode == Mode::AllValues {
+                assert_eq!(page["sealed"]["reports"], 60);
+                assert_eq!(page["absence"], "unknown");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_an_administrator_changes_or_lists_hidden_rows() {
+    let fixture = Fixture::start().await;
+    update_record(&fixture, |record| {
+        record.hidden_rows = [vec!["a".into()]].into()
+    });
+    let row = json!({"values": ["a"]});
+    let send_request = |method, token| {
+        fixture
+            .build_request(method, PATH)
+            .bearer_auth(token)
+            .json(&row)
+            .send()
+    };
+    for method in [Method::GET, Method::POST, Method::DELETE] {
+        assert_problem(
+            send_request(method, READ_TOKEN).await.unwrap(),
+            403,
+            "admin token",
+        )
+        .await;
+    }
+    let list: Value = send_request(Method::GET, ADMIN_TOKEN)
+        .await
+        .unwrap()
+        .json()
+        .await
+        .unwrap();
+    assert_eq!(list, json!({"rows": [row]}));
+    for (method, is_hidden) in [(Method::POST, true), (Method::DELETE, false)] {
+        assert_eq!(
+            send_request(method, ADMIN_TOKEN).await.unwrap().status(),
+            204
+        );
+        let expected = AdminCommand::SetRowHidden {
+            metric: "usage".into(),
+            values: vec!["a".into()],
+            is_hidden,
+        };
+        assert_eq!(fixture.cluster.commands.lock().pop(), Some(expected));
+    }
+}
