@@ -6,10 +6,11 @@
 
 **Cause.** The child inherits the locked mutex, but not the thread that would unlock it.
 
-**Resolution.** The code is unchanged. POSIX limits the child of a multithreaded process to async-signal-safe functions, and the state under that lock may be partly updated.
-The header and the manual had promised more, and now exclude the case.
+**Fix.** One atomic word counts the calls in progress, beside the ID of their process. A child that finds its parent's ID with a count above 0 knows that the state may be partly updated.
+It takes no lock and does not claim the client: its calls return an error or do nothing, and the parent keeps the client. This costs a `getpid` per call.
+The case was first only excluded in the manual, on the argument that the child cannot repair the state. That is true, but it need not block.
 
 A `pthread_atfork` handler could wait for the calls in progress, but it would delay every `fork` of the host, and block one from a signal handler that has interrupted a call.
 The child would also still wait for the saves and requests that the other thread has taken.
 
-**Test.** `known_issue_fork_during_a_call_blocks_the_child` is expected to fail.
+**Test.** `fork_during_a_call_does_not_block_the_child` forks until 20 forks have hit a call.

@@ -2,7 +2,7 @@
 //
 // Any thread may call any function at any time, until `asterism_close`. After `fork`, the copies of a
 // client share no random value, but only one process may go on using it and its stored state.
-// The child must not use a client that another thread was calling during the `fork`.
+// If another thread was calling the client during the `fork`, the child gets those errors.
 
 #ifndef ASTERISM_H
 #define ASTERISM_H

@@ -3,12 +3,14 @@
 //! No function starts a thread or does I/O. Each holds the client's lock while it computes.
 
 mod action;
+mod call_counter;
 mod fork_guard;
 mod stored_state;
 
 use std::collections::HashMap;
 use std::error::Error;
 use std::ffi::{CString, c_char};
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, ThreadId};
 use std::time::Duration;
@@ -17,12 +19,13 @@ use asterism_client_core::{
     Action, ClientConfig, ClientCore, ClientError, Event, HttpResponse, RequestId,
     parse_retry_after,
 };
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 
 use crate::action::ActionBuffers;
 pub use crate::action::{AsterismAction, AsterismActionKind};
+use crate::call_counter::CallCounter;
 use crate::fork_guard::ForkGuard;
 use crate::stored_state::classify_state;
 
@@ -31,14 +34,37 @@ pub struct AsterismClient {
     core: Mutex<ClientCore>,
     /// By thread, so that a poll frees nothing that another thread is reading.
     buffers: Mutex<HashMap<ThreadId, ActionBuffers>>,
+    calls: CallCounter,
     fork_guard: Mutex<ForkGuard>,
     has_reported_fork: AtomicBool,
     open_time: boot_time::Instant,
 }
 
 impl AsterismClient {
-    fn lock_core(&self, now_ms: u64) -> MutexGuard<'_, ClientCore> {
-        let mut core = self.core.lock();
+    /// Returns `None` after a `fork` during another call.
+    fn use_core<T>(&self, operation: impl FnOnce(&mut ClientCore) -> T) -> Option<T> {
+        let _call = self.calls.begin_call().ok()?;
+        Some(operation(&mut self.core.lock()))
+    }
+
+    fn update_core(&self, now_ms: u64, operation: impl FnOnce(&mut ClientCore)) {
+        self.use_core(|core| operation(self.observe_uptime(core, now_ms)));
+    }
+
+    /// Like [`Self::update_core`], for the calls that decide which process keeps the client.
+    fn claim_core<T>(
+        &self,
+        now_ms: u64,
+        operation: impl FnOnce(&mut ClientCore) -> T,
+    ) -> io::Result<T> {
+        let _call = self.calls.begin_call()?;
+        self.fork_guard.lock().claim_client()?;
+        Ok(operation(
+            self.observe_uptime(&mut self.core.lock(), now_ms),
+        ))
+    }
+
+    fn observe_uptime<'a>(&self, core: &'a mut ClientCore, now_ms: u64) -> &'a mut ClientCore {
         core.observe_uptime(self.open_time.elapsed().as_millis() as u64, now_ms);
         core
     }
@@ -98,6 +124,7 @@ pub unsafe extern "C" fn asterism_open(
         *client = Box::into_raw(Box::new(AsterismClient {
             core: Mutex::new(core),
             buffers: Mutex::default(),
+            calls: CallCounter::default(),
             fork_guard: Mutex::new(ForkGuard::new()?),
             has_reported_fork: false.into(),
             open_time: boot_time::Instant::now(),
@@ -109,7 +136,10 @@ pub unsafe extern "C" fn asterism_open(
 /// Frees a client, which may be null. Changes that were not saved are lost.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_close(client: Option<Box<AsterismClient>>) {
-    drop(client);
+    // After a `fork` during another call, its collections may be inconsistent.
+    if (client.as_ref()).is_some_and(|client| client.calls.begin_call().is_err()) {
+        std::mem::forget(client);
+    }
 }
 
 /// Frees an error message, which may be null.
@@ -156,9 +186,8 @@ pub unsafe extern "C" fn asterism_record(
             .enumerate()
             .map(decode_value)
             .collect::<Result<Vec<_>, _>>()?;
-        client.fork_guard.lock().claim_client()?;
         let metric_name = String::from_utf8_lossy(metric_name);
-        Ok((client.lock_core(now_ms)).record(&metric_name, &values, now_ms)?)
+        Ok(client.claim_core(now_ms, |core| core.record(&metric_name, &values, now_ms))??)
     })
 }
 
@@ -167,14 +196,19 @@ pub unsafe extern "C" fn asterism_record(
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_poll_action(client: &AsterismClient, now_ms: u64) -> AsterismAction {
     let mut buffers = ActionBuffers::default();
-    let result = client.fork_guard.lock().claim_client();
+    let result = client.claim_core(now_ms, |core| core.poll_action(now_ms));
     let action = buffers.convert_action(match result {
-        Ok(()) => client.lock_core(now_ms).poll_action(now_ms),
+        Ok(action) => action,
         Err(_) if client.has_reported_fork.swap(true, Relaxed) => {
             Action::Wait(Duration::from_hours(1))
         }
         Err(error) => Action::Notify(Event::Failed(ClientError::Store(error))),
     });
+    let Ok(_call) = client.calls.begin_call() else {
+        // The map may be locked for good. Only one action has bytes, so this leaks once.
+        std::mem::forget(buffers);
+        return action;
+    };
     let thread_id = thread::current().id();
     match action.kind {
         AsterismActionKind::Wait => client.buffers.lock().remove(&thread_id),
@@ -191,7 +225,7 @@ pub extern "C" fn asterism_handle_save_result(
     is_saved: bool,
     now_ms: u64,
 ) {
-    (client.lock_core(now_ms)).handle_save_result(is_saved, now_ms);
+    client.update_core(now_ms, |core| core.handle_save_result(is_saved, now_ms));
 }
 
 /// Completes a request with its response, whatever its status. `retry_after` is that header, or empty.
@@ -215,7 +249,9 @@ pub unsafe extern "C" fn asterism_handle_response(
         retry_after: parse_retry_after(retry_after, now_ms),
         body: body.to_vec(),
     };
-    (client.lock_core(now_ms)).handle_response(RequestId(request_id), Ok(response), now_ms);
+    client.update_core(now_ms, |core| {
+        core.handle_response(RequestId(request_id), Ok(response), now_ms)
+    });
 }
 
 /// Completes a request that got no response, for example after a timeout.
@@ -232,7 +268,9 @@ pub unsafe extern "C" fn asterism_handle_request_failure(
 ) {
     // SAFETY: The caller guarantees the range.
     let reason = String::from_utf8_lossy(unsafe { reason.as_slice() }).into_owned();
-    (client.lock_core(now_ms)).handle_response(RequestId(request_id), Err(reason), now_ms);
+    client.update_core(now_ms, |core| {
+        core.handle_response(RequestId(request_id), Err(reason), now_ms)
+    });
 }
 
 /// Completes a request of which no byte can have reached the server, because the name resolution, the
@@ -250,29 +288,27 @@ pub unsafe extern "C" fn asterism_handle_connect_failure(
 ) {
     // SAFETY: The caller guarantees the range.
     let reason = String::from_utf8_lossy(unsafe { reason.as_slice() }).into_owned();
-    (client.lock_core(now_ms)).handle_connect_failure(RequestId(request_id), reason, now_ms);
+    client.update_core(now_ms, |core| {
+        core.handle_connect_failure(RequestId(request_id), reason, now_ms)
+    });
 }
 
 /// Returns whether the client still waits for this request. The application may abort any other.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_is_request_needed(client: &AsterismClient, request_id: u64) -> bool {
-    client
-        .core
-        .lock()
-        .list_requests()
-        .contains(&RequestId(request_id))
+    client.use_core(|core| core.list_requests().contains(&RequestId(request_id))) == Some(true)
 }
 
 /// Uploads the pending measurements without waiting for more, as before a shutdown.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_request_flush(client: &AsterismClient) {
-    client.core.lock().request_flush();
+    client.use_core(ClientCore::request_flush);
 }
 
 /// Returns the number of measurements that are neither acknowledged nor dropped.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_count_pending(client: &AsterismClient) -> usize {
-    client.core.lock().count_pending()
+    client.use_core(|core| core.count_pending()).unwrap_or(0)
 }
 
 /// Stops or resumes collection. Stopping erases every value and secret with the next save. Use it for
@@ -280,25 +316,27 @@ pub extern "C" fn asterism_count_pending(client: &AsterismClient) -> usize {
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_set_enabled(client: &AsterismClient, is_enabled: bool) {
     if is_enabled {
-        client.core.lock().enable();
+        client.use_core(ClientCore::enable);
     } else {
-        client.core.lock().disable();
+        client.use_core(ClientCore::disable);
     }
 }
 
 /// Returns whether collection is enabled, as it is for a new client.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_is_enabled(client: &AsterismClient) -> bool {
-    client.core.lock().is_enabled()
+    client.use_core(|core| core.is_enabled()) == Some(true)
 }
 
 /// Returns the PEM `root_certificates` of the settings, which are valid until `asterism_close`. If they
 /// are not empty, the application's HTTP client must trust them.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_get_root_certificates(client: &AsterismClient) -> AsterismBytes {
-    let core = client.core.lock();
-    let pem = core.config().root_certificates.as_deref();
-    AsterismBytes::new(pem.unwrap_or_default().as_bytes())
+    let borrow_pem = |core: &mut ClientCore| {
+        let pem = core.config().root_certificates.as_deref();
+        AsterismBytes::new(pem.unwrap_or_default().as_bytes())
+    };
+    (client.use_core(borrow_pem)).unwrap_or(AsterismBytes::new(&[]))
 }
 
 fn capture_error(operation: impl FnOnce() -> Result<(), Box<dyn Error>>) -> *mut c_char {

@@ -38,35 +38,47 @@ fn only_the_first_process_to_use_a_client_after_a_fork_keeps_it() {
 }
 
 #[test]
-#[should_panic(expected = "the child blocked")]
-fn known_issue_fork_during_a_call_blocks_the_child() {
+fn fork_during_a_call_does_not_block_the_child() {
+    const REFUSED_STATUS: i32 = 7;
     let _guard = TEST_LOCK.lock();
     let (client, is_done) = (open_client(), AtomicBool::new(false));
-    let is_child_blocked = |_| {
+    let run_child = |_| {
         let mut status = 0;
         // SAFETY: The other thread changes no state, and the child exits without returning.
         unsafe {
             let child_id = libc::fork();
             if child_id == 0 {
-                libc::alarm(3);
+                libc::alarm(10);
                 asterism_count_pending(client);
-                libc::_exit(0);
+                if asterism_is_enabled(client) {
+                    libc::_exit(0);
+                }
+                let kinds = [0, 1].map(|_| asterism_poll_action(client, NOW_MS).kind);
+                libc::_exit(if kinds == [Kind::Failed, Kind::Wait] {
+                    REFUSED_STATUS
+                } else {
+                    1
+                });
             }
             libc::waitpid(child_id, &mut status, 0);
         }
-        libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGALRM
+        libc::WIFEXITED(status).then(|| libc::WEXITSTATUS(status))
     };
-    let has_blocked = std::thread::scope(|scope| {
+    // The other forks fall between two calls, so their children have a usable client.
+    let outcomes = std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(Relaxed) {
                 asterism_count_pending(client);
             }
         });
-        let has_blocked = (0..10_000).any(is_child_blocked);
+        let outcomes = (0..10_000).map(run_child).filter(|&code| code != Some(0));
+        let outcomes = Vec::from_iter(outcomes.take(20));
         is_done.store(true, Relaxed);
-        has_blocked
+        outcomes
     });
-    assert!(!has_blocked, "the child blocked");
+    assert_eq!(outcomes, [Some(REFUSED_STATUS); 20]);
+    record_value(client, "es-MX");
+    assert_eq!(deliver_measurements(client, NOW_MS), 1);
 }
 
 #[test]
