@@ -23,8 +23,9 @@ export class ClientError extends Error {
   constructor(
     readonly code: ErrorCode,
     message: string,
+    options?: ErrorOptions,
   ) {
-    super(message);
+    super(message, options);
   }
 }
 
@@ -55,12 +56,15 @@ export class ConnectError extends ClientError {
 /** Returns `error` if it is a {@link ClientError}, and otherwise wraps its message and cause. */
 export function convertError(code: ErrorCode, context: string, error: unknown): ClientError {
   if (error instanceof ClientError) return error;
-  const cause =
-    error instanceof Error && error.cause instanceof Error ? `: ${error.cause.message}` : "";
-  return new ClientError(
-    code,
-    `${context}: ${error instanceof Error ? error.message : String(error)}${cause}`,
-  );
+  const cause = error instanceof Error && error.cause instanceof Error ? [error.cause] : [];
+  const message = [context, ...[error, ...cause].map(describeError)].join(": ");
+  return new ClientError(code, message, { cause: error });
+}
+
+/** The name of a `DOMException` is its cause, and its message can be empty. */
+function describeError(error: unknown): string {
+  if (error instanceof DOMException) return [error.name, error.message].filter(Boolean).join(": ");
+  return error instanceof Error ? error.message : String(error);
 }
 
 export function hasStatus(error: unknown, ...statuses: number[]): boolean {

@@ -31,12 +31,28 @@ export function addTabListeners(
   { onChange, onOnline }: Listeners,
 ): () => void {
   if (lockName === undefined) return () => undefined;
-  const channel = new BroadcastChannel(lockName);
-  channel.onmessage = onChange;
+  let channel: BroadcastChannel | undefined;
+  const openChannel = () => {
+    channel ??= Object.assign(new BroadcastChannel(lockName), { onmessage: onChange });
+  };
+  // A message to an open channel would evict the page from the back/forward cache.
+  const closeChannel = () => {
+    channel?.close();
+    channel = undefined;
+  };
+  const resumePage = ({ persisted }: PageTransitionEvent) => {
+    openChannel();
+    if (persisted) onChange();
+  };
+  openChannel();
   addEventListener("online", onOnline);
+  addEventListener("pagehide", closeChannel);
+  addEventListener("pageshow", resumePage);
   return () => {
     removeEventListener("online", onOnline);
-    channel.close();
+    removeEventListener("pagehide", closeChannel);
+    removeEventListener("pageshow", resumePage);
+    closeChannel();
   };
 }
 

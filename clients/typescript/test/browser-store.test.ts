@@ -52,6 +52,19 @@ test("one profile in Chromium", async (context) => {
     assert.equal(await deliverValue(await openTab()), 1);
   });
 
+  await context.test("an exhausted quota is named as the cause", async () => {
+    const tab = await (await browser.newContext()).newPage();
+    const url = buildUrl(cluster.clientOptions);
+    const session = await tab.context().newCDPSession(tab);
+    await session.send("Storage.overrideQuotaForOrigin", {
+      origin: new URL(url).origin,
+      quotaSize: 1,
+    });
+    await tab.goto(url);
+    const message = await tab.evaluate("clientPromise.catch((error) => error.message)");
+    assert.match(String(message), /^cannot update the client's state: QuotaExceededError/);
+  });
+
   await context.test("a deletion during the first transaction blocks no open", async () => {
     const tab = await (await createProfile())();
     const outcome = await tab.evaluate(async () => {
@@ -364,6 +377,32 @@ test("one profile in Chromium", async (context) => {
       assert.equal(preflightCount, expectedCount);
     }
   });
+});
+
+test("a page returns from the back/forward cache, and delivers what was recorded", async (context) => {
+  const cluster = await startCluster(context);
+  const url = new URL((await servePage(context))(cluster.clientOptions));
+  const ignoreDefaultArgs = ["--disable-back-forward-cache"];
+  const browser = await chromium.launch({ ...LAUNCH_OPTIONS, ignoreDefaultArgs });
+  context.after(() => browser.close());
+  const tab = await browser.newPage();
+  await tab.goto(url.href);
+  await tab.evaluate(`clientPromise.then(async (client) => {
+    addEventListener("pageshow", (event) => (globalThis.isRestored = event.persisted));
+    void client.run();
+  })`);
+  // A page with a transaction in progress is not cached, so the loop's first pass must end.
+  await tab.waitForTimeout(3000);
+  url.search = "second";
+  await tab.goto(url.href);
+  await tab.evaluate(async () => (await clientPromise).record("language", ["web", "de"]));
+  // Playwright does not follow a restored page.
+  const session = await tab.context().newCDPSession(tab);
+  const evaluate = async (expression: string): Promise<unknown> =>
+    (await session.send("Runtime.evaluate", { expression, awaitPromise: true })).result.value;
+  await evaluate("history.back()");
+  const expression = "clientPromise.then(async (client) => isRestored && client.countPending())";
+  await retryAssertion(async () => assert.equal(await evaluate(expression), 0));
 });
 
 /** Returns by how much the queue has shrunk. */

@@ -55,6 +55,12 @@ test("a rejected record is not sent if its retraction fails too", async () => {
   assert.deepEqual(mock.listEpochs(), [100]);
 });
 
+test("a store's exception without a message is named", async () => {
+  const [mock, cause] = [new Mock(), new DOMException("", "QuotaExceededError")];
+  mock.updateState = () => Promise.reject(cause);
+  await assert.rejects(mock.openClient(), { code: "store", message: /QuotaExceededError$/, cause });
+});
+
 test("a drop is reported at the next start after a crash in its write", async () => {
   const mock = new Mock();
   await (await mock.openClient()).record("m0", ["es"]);

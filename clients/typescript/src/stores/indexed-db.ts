@@ -50,12 +50,17 @@ export class IndexedDbStore implements StateStore {
     });
     const { generation: markedGeneration, isUnconfirmed } = await this.marker;
     const opening = indexedDB.open(this.databaseName, DATABASE_VERSION);
+    let creation: IDBTransaction | null | undefined;
     opening.onupgradeneeded = (event: IDBVersionChangeEvent & { dataLoss?: string }) => {
+      creation = opening.transaction;
       const objectStore = opening.result.createObjectStore(OBJECT_STORE_NAME);
       // After damage, Chromium deletes the origin's databases, and sets `dataLoss` for the first open.
       if (event.dataLoss !== "total") objectStore.put(true, NEW_STORE_KEY);
     };
-    const database = await waitForRequest(opening);
+    const database = await waitForRequest(opening).catch((error: unknown) => {
+      // The request only says that the transaction was aborted.
+      throw creation?.error ?? error;
+    });
     // A deletion waits for this connection, and a nested call waits for the deletion.
     database.onversionchange = () => database.close();
     try {
