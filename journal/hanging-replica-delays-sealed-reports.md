@@ -20,5 +20,22 @@
 
 Sending sealed reports before the preparation was rejected. A hanging collector or relay would then block the preparation although the replicas are healthy, and every session with a refused upload would have two.
 
-**Tests.** `known_issue_hanging_replica_delays_a_sealed_report` in `hanging_replicas.rs` and `delivery.test.ts` is expected to fail, and so is `known_issue_hanging_replicas_delay_an_upload_to_a_relay`, with mixing relays.
-`sealed_report_does_not_abort_a_slow_replica_request` and `hanging-replicas.test.ts` fail with the second attempt.
+## Two queues
+
+The requests that prepare measurements and those that deliver reports now have a queue each, in the Rust core and in TypeScript. Each rule answers one of the failures above.
+
+| Rule | Failure that it prevents |
+|---|---|
+| A delivery waits for a request of the evaluation queue, but only for a random 2 to 5 s. With healthy replicas, the order of requests is thus unchanged. | A report at a fixed offset from a request that shows the client's address |
+| Only the report that has waited longest leaves then. The others draw new delays, and no further wait starts while that request hangs. | Reports that arrive together, or 5 s apart |
+| No delivery aborts a request, and the evaluation queue does not wait for a delivery that has overtaken it | Repeated evaluations, and expired single values |
+| A failure selects the server after the one that failed, not after the selected one | Two failures that lead back to the hanging collector |
+| No upload starts while the relay owes the answer to an evaluation, or without a sealed report | Duplicates at two relays, and a second upload in an ordinary session |
+
+Concurrency needed one more check in Rust. An announcement can drop a report that is in flight, and its late answer then removed the metric's next measurement. An answer now applies only to the report that was sent.
+
+**Tests.** `hanging_replicas.rs` and `hanging-replicas.test.ts`. In 24 profiles each, the report follows the hanging request by a delay that varies by over a second. The tests of the two attempts' regressions still pass;
+that of TypeScript now expects the sealed report before the slow evaluation's answer.
+
+**Cost.** A session with a sealed report and replicas that take over 2 s can have two uploads. It already had two when it resumed an upload.
+With healthy replicas, a client without mixing relays still sends one overdue report right after the first requests of a start.

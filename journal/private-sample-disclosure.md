@@ -15,6 +15,6 @@ A second test found that the empty report changed the size of an upload with a w
 
 **Cost.** Every client evaluates a private metric's prefixes and uploads, instead of 10.5% of them. Without relays, a failure of the report's request still occurs only in the sample.
 
-**Open.** An independent, model-run test of mixed releases showed that a client of 0.3.0 without relays posts such an empty report, and tells the application that it was refused. Counts stay exact.
+**Release 0.3.0.** An independent, model-run test of mixed releases showed that a client of 0.3.0 without relays posts such an empty report, and tells the application that it was refused. Counts stay exact.
 A new state version would prevent that, but 0.3.0 could then not open the store at all, and it discloses the sample anyway.
-`known_issue_release_0_3_sends_the_empty_report_of_an_unsampled_client` shows the stored report.
+Returning a store to 0.3.0 is no longer supported. The empty report is still stored at the assignment, because a tab of 0.3.1 that shares the store would otherwise seal the values.

@@ -19,4 +19,4 @@ and none reached release 0.2, which had up to 167. Evaluating at each recording 
 
 `flush` is the first option, at the application's request.
 
-**Test.** `known_issue_single_value_after_the_last_session_is_dropped` is expected to fail.
+**Test.** `single_value_after_the_last_session_is_reported_as_expired_unless_it_is_flushed`. It is a [stated limit](client-limits.md).

@@ -13,7 +13,7 @@ That affected the Rust and C clients. In all clients, the wait for the timeouts 
 
 **Cost.** If no replica answers within 5 s, a relay with a slow clock still moves measurements to the previous epoch.
 A session with a single value from near the rollover still waits for the timeouts of three requests.
-Each process waits the 5 s again, so shorter flushes deliver nothing: `known_issue_hanging_replicas_outlast_a_flush_of_two_seconds`. The check stays, because without it one relay's clock causes wrong counts.
+Each process waits the 5 s again, so shorter flushes deliver nothing, unless an [epoch probe](client-limits.md) decides first. The check stays, because without it one relay's clock causes wrong counts.
 
 **Attempt.** A timeout of 1.5 s lets that flush deliver, but counts a measurement in the wrong epoch if a relay's clock is behind and the first answer of a replica takes 2 s:
 `replica_that_answers_after_two_seconds_overrules_a_relay_with_a_slow_clock`. Until that answer, the client cannot tell the two cases apart.

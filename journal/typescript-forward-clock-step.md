@@ -13,6 +13,6 @@ Single values are excluded, because the pause of a virtual machine stops that cl
 and the other is right and sleeps for 8 days. Both then have the same stored state, read the same clocks and get the same responses, because the services have never heard of either. Any rule treats them alike,
 but the first must deliver its measurement and the second must drop it. The client drops it, and tells the application. The same holds for a custom `readUnixMs`.
 
-**Tests.** "in Node, sleep expires a measurement, but a forward correction does not" and `known_issue_forward_correction_before_the_first_session_expires_a_measurement` in `measurement-loss.test.ts`.
+**Tests.** "in Node, sleep expires a measurement, but a forward correction does not" and "without an uptime, a forward correction before the first session counts as sleep" in `measurement-loss.test.ts`.
 
 **Cost.** One more field per pending measurement in Node. The pause of a virtual machine does not count toward such a measurement's age.

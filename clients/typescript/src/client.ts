@@ -6,7 +6,7 @@ import { Sender, type Progress } from "./sender.js";
 import type { State } from "./state.js";
 import { StoredState } from "./stored-state.js";
 import { addTabListeners, notifyTabs } from "./tabs.js";
-import { drawBackoffMs } from "./timers.js";
+import { drawBackoffMs, waitForTimeout } from "./timers.js";
 
 /** Lets a burst of measurements share one randomness request and one upload. */
 const DEBOUNCE_MS = 2000;
@@ -201,21 +201,4 @@ export class Client {
     this.wakeup.abort();
     this.wakeup = new AbortController();
   }
-}
-
-/** Resolves after `delayMs`, or as soon as one of `signals` is aborted. */
-async function waitForTimeout(
-  delayMs: number,
-  signals: (AbortSignal | undefined)[],
-): Promise<void> {
-  if (signals.some((signal) => signal?.aborted)) return;
-  await new Promise<void>((resolve) => {
-    const finishWait = () => {
-      clearTimeout(timeout);
-      for (const signal of signals) signal?.removeEventListener("abort", finishWait);
-      resolve();
-    };
-    const timeout = setTimeout(finishWait, delayMs);
-    for (const signal of signals) signal?.addEventListener("abort", finishWait);
-  });
 }

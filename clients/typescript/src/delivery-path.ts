@@ -37,6 +37,8 @@ export interface DeliveryPath {
   sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T>;
   /** Returns the time at which the next report is due. */
   sendDueReports(pass: Pass): Promise<number>;
+  /** The same beside a slow preparation, whose end aborts `endSignal`. */
+  sendDuringPreparation(pass: Pass, endSignal: AbortSignal): Promise<number>;
   /** The announcement was outdated, or the network has changed. */
   endSession?(): void;
 }

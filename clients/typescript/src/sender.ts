@@ -6,6 +6,7 @@ import { DirectPath } from "./direct/path.js";
 import { resetBackoffs } from "./entry-timers.js";
 import { ClientError, hasStatus } from "./errors.js";
 import { fetchFirstEpochWithKey } from "./key-destruction.js";
+import { deliverDuring } from "./overtaking.js";
 import { RelayPath } from "./relay/path.js";
 import { buildEvaluation, Status } from "./requests.js";
 import type { State } from "./state.js";
@@ -59,10 +60,10 @@ export class Sender {
       };
     let dueMs = Infinity;
     await runWithLock(this.config.store.lockName, async () => {
+      await deliverDuring(this.runPreparation(pass), (endSignal) =>
+        this.sendDuringPreparation(pass, endSignal),
+      );
       // After a failed preparation, measurements that already have their randomness are still sent.
-      await this.runStep(pass, "preparation", () => this.prepareMeasurements(pass));
-      if (this.config.holdUntilKeyDestroyed)
-        await this.runStep(pass, "destruction_check", () => this.releaseHeldReports(pass));
       await this.runStep(pass, "sending", async () => {
         if (this.hasNetworkChanged)
           await this.stored.updateState((state) => resetBackoffs(state.listPendingEntries()));
@@ -81,6 +82,24 @@ export class Sender {
     this.timers.resetBackoffs();
     this.path.endSession?.();
     this.hasNetworkChanged = true;
+  }
+
+  private async runPreparation(pass: Pass): Promise<void> {
+    await this.runStep(pass, "preparation", () => this.prepareMeasurements(pass));
+    if (this.config.holdUntilKeyDestroyed)
+      await this.runStep(pass, "destruction_check", () => this.releaseHeldReports(pass));
+  }
+
+  /** Returns the delay until the next call. After a failure, the pass's last step repeats it. */
+  private async sendDuringPreparation(pass: Pass, endSignal: AbortSignal): Promise<number> {
+    const { maxIntervalMs, readUnixMs } = this.config;
+    if (pass.signal?.aborted || !this.timers.isStepDue("sending", readUnixMs()))
+      return maxIntervalMs;
+    const dueMs = await this.path.sendDuringPreparation(pass, endSignal).catch((error: unknown) => {
+      pass.reportError(error);
+      return Infinity;
+    });
+    return Math.max(0, Math.min(dueMs - readUnixMs(), maxIntervalMs));
   }
 
   private createPass(progress: Progress, signal?: AbortSignal): Pass {
@@ -114,8 +133,10 @@ export class Sender {
     const state = await this.stored.readState();
     let announcement = this.timers.getAnnouncement(nowMs, state.hasUnassignedSingleValue());
     try {
-      if (!announcement && state.needsCurrentEpoch(nowMs))
+      if (!announcement && state.needsCurrentEpoch(nowMs)) {
         announcement = await pass.getAnnouncement();
+        await this.decideSingleValues(announcement);
+      }
     } finally {
       await this.stored.updateState((state) => {
         // Another tab may have recorded them since the announcement.
@@ -164,20 +185,23 @@ export class Sender {
 
   private async pinCurrentEpoch(nowMs: number): Promise<Announcement> {
     const announcement = await this.path.fetchAnnouncement();
-    const [isPinned, isUndecided] = await this.stored.updateState((state) => {
+    const isPinned = await this.stored.updateState((state) => {
       state.pinEpoch(announcement, nowMs);
       state.dropRetiredMetrics(announcement.retiredMetricIds);
-      return [state.isEnabled(), state.hasUndecidedSingleValue()];
+      return state.isEnabled();
     });
-    if (isUndecided && this.path.fetchServiceTime && !this.path.exceedsBudget) {
-      const timeMs = await this.path.fetchServiceTime(announcement);
-      await this.stored.updateState((state) =>
-        state.expireSingleValues(announcement.epoch, [timeMs, timeMs]),
-      );
-    }
     this.retiredMetricIds = announcement.retiredMetricIds;
     if (isPinned) this.timers.cacheAnnouncement(announcement, nowMs);
     return announcement;
+  }
+
+  private async decideSingleValues(announcement: Announcement): Promise<void> {
+    if (!this.path.fetchServiceTime || this.path.exceedsBudget) return;
+    if (!(await this.stored.readState()).hasUndecidedSingleValue()) return;
+    const timeMs = await this.path.fetchServiceTime(announcement);
+    await this.stored.updateState((state) =>
+      state.expireSingleValues(announcement.epoch, [timeMs, timeMs]),
+    );
   }
 
   /** Includes assigned measurements, because the announcement may have closed their epoch. */

@@ -108,3 +108,20 @@ export function drawBackoffMs({ maxIntervalMs }: Config, failureCount: number): 
   const backoffMs = Math.min(1000 * 2 ** (failureCount - 1), maxIntervalMs);
   return backoffMs - drawInteger(backoffMs / 2);
 }
+
+/** Resolves after `delayMs`, or as soon as one of `signals` is aborted. */
+export async function waitForTimeout(
+  delayMs: number,
+  signals: (AbortSignal | undefined)[],
+): Promise<void> {
+  if (signals.some((signal) => signal?.aborted)) return;
+  await new Promise<void>((resolve) => {
+    const finishWait = () => {
+      clearTimeout(timeout);
+      for (const signal of signals) signal?.removeEventListener("abort", finishWait);
+      resolve();
+    };
+    const timeout = setTimeout(finishWait, delayMs);
+    for (const signal of signals) signal?.addEventListener("abort", finishWait);
+  });
+}

@@ -240,7 +240,7 @@ test("the delays of one metric's reports do not add up", async () => {
   assert.equal(mock.listShareFlags().lastIndexOf(true), 0);
 });
 
-test("known_issue_hanging_replica_delays_a_sealed_report", async () => {
+test("a hanging replica does not delay a sealed report", async () => {
   const mock = Object.assign(new Mock(), { reportStatuses: [503] });
   const first = await mock.openClient();
   await first.record("m0", ["es"]);
@@ -260,5 +260,5 @@ test("known_issue_hanging_replica_delays_a_sealed_report", async () => {
   endHang();
   await pass;
   assert.equal(mock.reports.length, 2);
-  assert.throws(() => assert.equal(reportCount, 1, "the sealed report waited"), /waited/);
+  assert.equal(reportCount, 1, "the sealed report waited");
 });

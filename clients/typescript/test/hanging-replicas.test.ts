@@ -1,6 +1,7 @@
-/** A sealed report must not delay a slow request to a replica, or leave together with one. */
+/** A sealed report overtakes a slow request to a replica, without aborting it or leaving together with it. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { ClientOptions } from "../src/index.js";
@@ -50,6 +51,48 @@ void describe("slow replicas", { concurrency: true }, () => {
         const metrics = METRICS.map((metric) => ({ ...metric, mode }));
         const mock = Object.assign(new MockClass(), { registeredMetrics: metrics });
         await sealReport(mock, { metrics });
-        assert.deepEqual(await runSlowPass(mock, { metrics }), ["evaluate", name]);
+        assert.deepEqual(await runSlowPass(mock, { metrics }), [name, "evaluate", name]);
       });
+
+  test("a report follows a hanging request to a replica at a random time", async () => {
+    const measureDelayMs = async () => {
+      const mock = new Mock();
+      await sealReport(mock);
+      const [timesMs, controller] = [[] as number[], new AbortController()];
+      const sendRequest = async (request: Request, service: string) => {
+        if (!request.url.endsWith("/config")) timesMs.push(performance.now());
+        if (service === "randomness") await once(controller.signal, "abort");
+        if (request.url.endsWith("/reports")) controller.abort();
+        return mock.sendRequest(request);
+      };
+      await (await mock.openClient({ transport: { sendRequest } })).processPending();
+      assert.deepEqual(mock.listEpochs(), [100]);
+      return timesMs[1] - timesMs[0];
+    };
+    const delaysMs = await Promise.all(Array.from({ length: 24 }, measureDelayMs));
+    const [shortestMs, longestMs] = [Math.min(...delaysMs), Math.max(...delaysMs)];
+    assert.ok(shortestMs >= 1000 && longestMs - shortestMs > 1000, delaysMs.join());
+  });
+
+  test("two concurrent failures of a collector do not lead back to it", async () => {
+    const mock = new Mock();
+    await sealReport(mock);
+    const [origins, controller] = [[] as string[], new AbortController()];
+    const sendRequest = async (request: Request, service: string) => {
+      if (service === "collector" && origins.push(new URL(request.url).origin) <= 2) {
+        if (origins.length === 1) await once(controller.signal, "abort");
+        controller.abort();
+        throw new Error("timeout");
+      }
+      return mock.sendRequest(request);
+    };
+    await mock.drainClient(await mock.openClient({ transport: { sendRequest } }));
+    assert.deepEqual([origins[1] === origins[0], origins[2] === origins[0]], [true, false]);
+  });
+
+  test("no upload overtakes an evaluation that a frozen relay has not answered", async () => {
+    const mock = Object.assign(new MockRelays(), { featureBytes: [2, 1] });
+    await sealReport(mock);
+    assert.deepEqual(await runSlowPass(mock), ["evaluate", "uploads"]);
+  });
 });

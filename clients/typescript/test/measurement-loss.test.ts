@@ -161,11 +161,11 @@ test("in Node, sleep expires a measurement, but a forward correction does not", 
 });
 
 // With the mock's `readUnixMs`, the client has no system uptime, as in a browser.
-test("known_issue_forward_correction_before_the_first_session_expires_a_measurement", async () => {
+test("without an uptime, a forward correction before the first session counts as sleep", async () => {
   const mock = Object.assign(new Mock(), { clockErrorMs: -8 * DAY_MS });
   const client = await mock.openClient();
   await client.record("m0", ["es"]);
   mock.clockErrorMs = 0;
   await mock.drainClient(client);
-  assert.throws(() => assert.deepEqual(mock.drops, []), /expired/);
+  assert.deepEqual([mock.reports, mock.drops], [[], [{ metricName: "m0", reason: "expired" }]]);
 });

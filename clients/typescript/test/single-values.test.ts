@@ -150,3 +150,19 @@ test("hanging replicas block no session in a disputed epoch", async () => {
   await client.processPending();
   assert.deepEqual(mock.listEpochs(), [100]);
 });
+
+test("a forwarded evaluation decides a disputed epoch without a request to a replica", async () => {
+  for (const isRelayBehind of [false, true]) {
+    const mock = Object.assign(new MockRelays(), { featureBytes: [2, 1] });
+    mock.trueMs = SCHEDULE.getStartMs(101) - 20_000;
+    const client = await mock.openClient();
+    await mock.deliverValue("es", client);
+    if (isRelayBehind) {
+      mock.documents = { relay: await mock.signConfiguration() };
+      mock.trueMs += 40_000;
+    } else mock.clockErrorMs = 40_000;
+    await client.record("m0", ["es"]);
+    assert.equal((await client.processPending()).acknowledgedCount, Number(!isRelayBehind));
+    assert.ok(mock.urls.every((url) => url.includes("relay")));
+  }
+});

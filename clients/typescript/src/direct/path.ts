@@ -36,15 +36,20 @@ export class DirectPath implements DeliveryPath {
     return this.services.randomness.sendExchange(buildExchange());
   }
 
-  async sendDueReports(pass: Pass): Promise<number> {
+  sendDuringPreparation(pass: Pass, endSignal: AbortSignal): Promise<number> {
+    return this.sendDueReports(pass, endSignal);
+  }
+
+  async sendDueReports(pass: Pass, endSignal?: AbortSignal): Promise<number> {
     // One attempt per report, so that a pass ends even if every request times out.
     const attemptedIds = new Set<string>();
-    while (!pass.signal?.aborted) {
+    while (!pass.signal?.aborted && !endSignal?.aborted) {
       const { lease, dueMs } = await this.stored.updateState((state) => {
         // Read inside the transaction, so that no other tab's timer starts in the future.
         const nowMs = this.timers.observeTime();
         const timers = new SendTimers(this.config, state.listReadyEntries(), nowMs);
         if (attemptedIds.size === 0) timers.countMisses(pass.startMs);
+        if (endSignal && attemptedIds.size === 0) timers.spreadDueEntries();
         timers.startTimers(this.timers.getPauseEndMs("collector"));
         const entry = timers.leaseDueEntry(attemptedIds);
         const lease = entry && { id: entry.id, report: state.sealMeasurement(entry, nowMs) };

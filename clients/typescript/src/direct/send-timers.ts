@@ -41,6 +41,13 @@ export class SendTimers {
     }
   }
 
+  /** Of the entries that became due during one wait, all but the first draw again. */
+  spreadDueEntries(): void {
+    const dueEntries = [...this.heads].filter((entry) => getDueMs(entry) < this.nowMs);
+    dueEntries.sort((left, right) => getDueMs(left) - getDueMs(right));
+    for (const entry of dueEntries.slice(1)) this.drawDelay(entry);
+  }
+
   /** Draws a delay for each entry whose timer is absent, invalid or before `pauseEndMs`. */
   startTimers(pauseEndMs: number): void {
     const { nowMs } = this;

@@ -138,23 +138,20 @@ class Endpoints {
   }
 
   async sendExchange<T>(exchange: Exchange<T>): Promise<T> {
+    const index = this.selectedIndex;
     try {
-      return await sendExchange(
-        this.transport,
-        this.service,
-        this.urls[this.selectedIndex],
-        exchange,
-      );
+      return await sendExchange(this.transport, this.service, this.urls[index], exchange);
     } catch (error) {
       if (error instanceof StatusError && error.retryAfterMs > 0)
         this.timers.pauseService(this.service, error.retryAfterMs);
-      this.selectNextUrl();
+      // Two concurrent failures of one server must not lead back to it.
+      this.selectNextUrl(index);
       throw error;
     }
   }
 
-  selectNextUrl(): void {
-    this.selectedIndex = (this.selectedIndex + 1) % this.urls.length;
+  selectNextUrl(previousIndex = this.selectedIndex): void {
+    this.selectedIndex = (previousIndex + 1) % this.urls.length;
   }
 
   selectRandomUrl(): void {

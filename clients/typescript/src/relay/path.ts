@@ -1,6 +1,6 @@
 /** Gives all pending reports to a mixing relay in one upload. The relay supplies the delay. */
 
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Config, RelaySettings } from "../config.js";
 import type { Announcement, DeliveryPath, Pass } from "../delivery-path.js";
 import {
@@ -10,12 +10,19 @@ import {
   scheduleRetry,
   setTimer,
 } from "../entry-timers.js";
-import { ClientError, convertError } from "../errors.js";
+import { ClientError, convertError, hasStatus } from "../errors.js";
 import { SLOTS_PER_EPOCH } from "../protocol/schedule.js";
 import { UploadLayout } from "../protocol/upload.js";
-import { decodeKeysDocument, parseDocument, sendExchange, type Exchange } from "../requests.js";
+import {
+  buildEvaluation,
+  decodeKeysDocument,
+  parseDocument,
+  sendExchange,
+  Status,
+  type Exchange,
+} from "../requests.js";
 import { clampTime, MAX_UNVERIFIED_AGE_MS, readServiceTimeMs } from "../single-values.js";
-import type { Entry, LatestSession, UnansweredUpload } from "../state-data.js";
+import type { Entry, EpochKey, LatestSession, UnansweredUpload } from "../state-data.js";
 import { isSealed, startsWithIds, type State } from "../state.js";
 import type { StoredState } from "../stored-state.js";
 import type { Timers } from "../timers.js";
@@ -31,6 +38,9 @@ const SUSPENSION_TOLERANCE_MS = 120_000;
 const RANDOMNESS_HEDGE_DELAY_MS = 1000;
 /** The wait for a replica if only the epoch is disputed. A longer one would outlast short sessions. */
 const EPOCH_CHECK_TIMEOUT_MS = 5000;
+const FORWARDING_POLL_INTERVAL_MS = 500;
+/** It is blinded, and its output is discarded. */
+const PROBE_INPUT = utf8ToBytes("epoch probe");
 /** Outlasts an attempt, because a second tab must not hedge an upload. */
 const UPLOAD_LEASE_MS = REQUEST_TIMEOUT_MS + 5000;
 
@@ -124,10 +134,7 @@ export class RelayPath implements DeliveryPath {
     const needsEpoch = state.listPendingEntries().some(({ epoch }) => epoch === undefined);
     if (needsEpoch && localEpoch === announcement.epoch + 1) {
       // Either the local clock is ahead or the relay's is behind. Without a replica, the relay decides.
-      const replicaEpoch = await this.fetchReplicaEpoch(EPOCH_CHECK_TIMEOUT_MS).catch(
-        () => announcement.epoch,
-      );
-      if (replicaEpoch >= localEpoch)
+      if (await this.hasEpochEnded(announcement))
         announcement = await this.relays.fetchAnnouncement(localEpoch, standbyKey);
     }
     const { epoch, signed } = announcement;
@@ -140,6 +147,22 @@ export class RelayPath implements DeliveryPath {
     if (signed && state.listPendingEntries().length > 0)
       this.windows = computeLaterWindows(this.config, epoch, signed.slot);
     return announcement;
+  }
+
+  /**
+   * Replicas refuse to evaluate in an epoch that has ended, so a verified evaluation that the relay
+   * forwards proves its epoch without another connection.
+   */
+  private async hasEpochEnded(key: EpochKey): Promise<boolean> {
+    const sendProbe = this.relays.prepareProbe(() => buildEvaluation(key, [PROBE_INPUT]));
+    try {
+      if (await sendProbe?.(AbortSignal.timeout(RANDOMNESS_HEDGE_DELAY_MS))) return false;
+    } catch (error) {
+      if (hasStatus(error, Status.gone)) return true;
+    }
+    return (
+      (await this.fetchReplicaEpoch(EPOCH_CHECK_TIMEOUT_MS).catch(() => key.epoch)) > key.epoch
+    );
   }
 
   private fetchReplicaEpoch(timeoutMs?: number): Promise<number> {
@@ -196,6 +219,19 @@ export class RelayPath implements DeliveryPath {
     if (windows && isComplete && this.config.hasSessionBudget)
       await this.stored.updateState((state) => state.countSession(windows, this.isFlushing));
     return dueMs;
+  }
+
+  async sendDuringPreparation(pass: Pass): Promise<number> {
+    const state = await this.stored.readState();
+    // New measurements wait, so that they share one upload with those that lack randomness.
+    if (!state.listPendingEntries().some(isSealed)) return Infinity;
+    await pass.getAnnouncement();
+    const nowMs = this.timers.observeTime();
+    // A relay that owes an answer may be frozen, and an upload to it would have an unknown outcome.
+    if (this.relays.isForwarding) return nowMs + FORWARDING_POLL_INTERVAL_MS;
+    const pauseEndMs = this.isFlushing ? -Infinity : this.timers.getPauseEndMs("overload");
+    const dueMs = Math.max(this.getNextDueMs(state), pauseEndMs);
+    return dueMs <= nowMs ? this.sendUploads(pass) : dueMs;
   }
 
   private async sendUploads(pass: Pass): Promise<number> {

@@ -23,6 +23,8 @@ export interface PendingUpload extends Upload {
 }
 
 export class Relays {
+  /** A forwarded evaluation is in flight. */
+  isForwarding = false;
   private readonly pool: ServerPool;
   /** The preferred relay forwards evaluations, and has failed none since its configuration. */
   private canForward = false;
@@ -68,6 +70,7 @@ export class Relays {
     return async (signal) => {
       // Until it answers. An upload to a frozen or dead relay would have an unknown outcome.
       [this.canForward, this.pool.unresponsiveUrl] = [false, url];
+      this.isForwarding = true;
       try {
         const output = await this.sendExchange(url, buildExchange(), signal);
         [this.canForward, this.pool.unresponsiveUrl] = [true, undefined];
@@ -75,8 +78,17 @@ export class Relays {
       } catch (error) {
         if (error instanceof StatusError) this.pool.unresponsiveUrl = undefined;
         throw error;
+      } finally {
+        this.isForwarding = false;
       }
     };
+  }
+
+  /** Like `prepareForwarding`, for an optional request, whose failure says nothing about the relay. */
+  prepareProbe<T>(buildExchange: () => Exchange<T>): Attempt<T> | undefined {
+    const url = this.pool.preferredUrl;
+    if (!this.canForward || url === undefined) return undefined;
+    return (signal) => this.sendExchange(url, buildExchange(), signal);
   }
 
   /**

@@ -62,7 +62,7 @@ impl ClientCore {
 
     /// Returns `None` unless a check is in flight whose answer the round can do without.
     pub(super) fn get_destruction_deadline_ms(&self) -> Option<u64> {
-        let request = self.in_flight.first()?;
+        let request = self.queues.evaluation().first()?;
         let (answers, schedule) = (&self.key_destruction.answers, &self.config.schedule);
         let is_required = self.key_destruction.was_unanswered
             || (answers.len() + 1 == self.randomness.urls.len()
@@ -80,7 +80,7 @@ impl ClientCore {
         if (self.get_destruction_deadline_ms()).is_some_and(|deadline_ms| deadline_ms <= now_ms) {
             let reason = format!("no response within {CHECK_TIMEOUT_MS} ms");
             self.key_destruction.has_timed_out = true;
-            self.handle_response(self.in_flight[0].id, Err(reason), now_ms);
+            self.handle_response(self.queues.evaluation()[0].id, Err(reason), now_ms);
         }
     }
 

@@ -1,11 +1,12 @@
 //! The client of one user profile.
 //!
 //! No request leaves while the state has unsaved changes, so a restart forgets nothing that was sent.
-//! One request at a time is in flight, together with at most one hedge at another server.
+//! [`queues`] has the rules for concurrent requests.
 
 mod key_destruction;
 mod mixing;
 mod preparation;
+mod queues;
 mod reports;
 mod timers;
 
@@ -13,6 +14,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
+use asterism_oprf::BlindedBatch;
 use asterism_protocol::{Epoch, Mode};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -20,10 +22,11 @@ use zeroize::Zeroizing;
 use self::key_destruction::KeyDestruction;
 use self::mixing::{Mixing, UploadStep};
 use self::preparation::{Preparation, PreparationStep};
+use self::queues::{InFlight, Queues};
 use self::reports::ReportStep;
 use self::timers::Timers;
 use crate::failover::Failure;
-use crate::services::{Destination, Endpoints, RequestResult};
+use crate::services::{Endpoints, EpochKey, RequestResult};
 use crate::state::{Drops, State};
 use crate::{ClientConfig, ClientError, Generator, HttpRequest, Result, Service, StoredState};
 
@@ -50,9 +53,7 @@ pub struct ClientCore {
     preparation: Preparation,
     key_destruction: KeyDestruction,
     mixing: Mixing,
-    /// The identifier of the latest request.
-    request_id: RequestId,
-    in_flight: Vec<InFlight>,
+    queues: Queues,
     /// Evaluations and reports alternate, so that neither starves the other.
     was_last_request_an_evaluation: bool,
     events: VecDeque<Event>,
@@ -119,19 +120,13 @@ pub enum DropReason {
     AlreadyRecorded,
 }
 
-struct InFlight {
-    id: RequestId,
-    step: Step,
-    destination: Destination,
-    start_ms: u64,
-}
-
 /// The purpose of a request.
 enum Step {
     Preparation(PreparationStep),
     Report(ReportStep),
     Configuration,
     Time,
+    EpochProbe(Box<BlindedBatch>),
     DestructionCheck,
     Upload(UploadStep),
 }
@@ -173,8 +168,7 @@ impl ClientCore {
             save_error: None,
             preparation: Preparation::default(),
             key_destruction: KeyDestruction::default(),
-            request_id: RequestId(0),
-            in_flight: Vec::new(),
+            queues: Queues::default(),
             was_last_request_an_evaluation: false,
             events: VecDeque::from_iter(is_lost.then_some(Event::Failed(ClientError::StateLost))),
             drops,
@@ -268,7 +262,7 @@ impl ClientCore {
         self.timers.cancel_save_delay();
         self.state.erase_partitions();
         self.drops.clear();
-        self.cancel_requests();
+        self.queues.clear_all();
         self.mixing.end_session();
     }
 
@@ -374,7 +368,7 @@ impl ClientCore {
         now_ms: u64,
     ) {
         let now_ms = self.observe_time(now_ms);
-        let Some(request) = self.take_request(id) else {
+        let Some(request) = self.queues.take_request(id) else {
             return;
         };
         let destination = request.destination;
@@ -385,6 +379,9 @@ impl ClientCore {
             Step::Report(step) => self.finish_report(step, destination, result, now_ms),
             Step::Configuration => self.finish_configuration(destination, result, failure, now_ms),
             Step::Time => self.finish_time_request(destination, result, failure, now_ms),
+            Step::EpochProbe(batch) => {
+                self.finish_epoch_probe(*batch, destination, result, failure, now_ms)
+            }
             Step::DestructionCheck => self.finish_destruction_check(destination, result, now_ms),
             Step::Upload(step) => self.finish_upload(step, destination, result, failure, now_ms),
         }
@@ -393,12 +390,12 @@ impl ClientCore {
 
     /// Returns the requests whose response is still needed. The application may abort any other.
     pub fn list_requests(&self) -> Vec<RequestId> {
-        self.in_flight.iter().map(|request| request.id).collect()
+        self.queues.list_ids()
     }
 
     /// Forgets a request that the application has aborted. It is repeated if it is still needed.
     pub fn cancel_request(&mut self, id: RequestId) {
-        let Some(InFlight { destination, .. }) = self.take_request(id) else {
+        let Some(InFlight { destination, .. }) = self.queues.take_request(id) else {
             return;
         };
         // Otherwise an application whose timeout is below the transport's never leaves a hanging server.
@@ -406,15 +403,6 @@ impl ClientCore {
             Service::Collector => self.collector.select_next_url(destination.index),
             Service::Randomness => self.randomness.select_next_url(destination.index),
         }
-    }
-
-    fn cancel_requests(&mut self) {
-        self.in_flight.clear();
-    }
-
-    fn take_request(&mut self, id: RequestId) -> Option<InFlight> {
-        let index = self.in_flight.iter().position(|request| request.id == id)?;
-        Some(self.in_flight.remove(index))
     }
 
     /// Returns `now_ms`, or the latest earlier reading if `now_ms` is only slightly before it.
@@ -437,20 +425,17 @@ impl ClientCore {
         );
         let (step, (request, destination)) = match request {
             PlannedRequest::Preparation(plan) => self.start_preparation(plan),
-            PlannedRequest::Report(step, report) => self.start_report(step, report),
+            PlannedRequest::Report(step) => self.start_report(step),
             PlannedRequest::Configuration(relay_index) => self.start_configuration(relay_index),
             PlannedRequest::Time(replica_index) => self.start_time_request(replica_index),
+            PlannedRequest::EpochProbe(relay_index, key) => {
+                self.start_epoch_probe(relay_index, key)
+            }
             PlannedRequest::DestructionCheck => self.start_destruction_check(),
             PlannedRequest::Upload(relay_index, epoch) => self.start_upload(relay_index, epoch),
         };
-        self.request_id.0 += 1;
-        self.in_flight.push(InFlight {
-            id: self.request_id,
-            step,
-            destination,
-            start_ms: now_ms,
-        });
-        Action::SendRequest(self.request_id, request)
+        let id = (self.queues).push_request(step, destination, now_ms, &mut *self.generator);
+        Action::SendRequest(id, request)
     }
 
     /// The end of an epoch is deliberately no deadline: the whole fleet would wake at one instant.
@@ -460,9 +445,8 @@ impl ClientCore {
         } else {
             self.get_separate_due_ms(now_ms)
         };
-        let due_ms = due_ms
-            .or(self.get_destruction_deadline_ms())
-            .unwrap_or(u64::MAX)
+        let due_ms = (due_ms.unwrap_or(u64::MAX))
+            .min(self.get_destruction_deadline_ms().unwrap_or(u64::MAX))
             .min(self.timers.get_recheck_ms(now_ms));
         self.mixing.expect_poll(due_ms);
         Duration::from_millis(due_ms.saturating_sub(now_ms))
@@ -486,9 +470,10 @@ impl ClientCore {
 /// A request that can be sent once the state is saved.
 enum PlannedRequest {
     Preparation(preparation::Plan),
-    Report(ReportStep, Vec<u8>),
+    Report(ReportStep),
     /// With the index of the relay.
     Configuration(usize),
+    EpochProbe(usize, EpochKey),
     Upload(usize, Epoch),
     /// With the index of the randomness replica.
     Time(usize),

@@ -283,7 +283,7 @@ impl ClientCore {
             .active
             .insert_outputs(key.epoch, inputs, &outputs);
         self.timers.reset_preparation();
-        self.cancel_requests();
+        self.queues.clear_evaluation();
         Ok(())
     }
 }

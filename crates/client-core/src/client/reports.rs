@@ -22,11 +22,17 @@ const MAX_MISSED_COUNT: u8 = 2;
 pub(super) struct ReportStep {
     metric_index: usize,
     epoch: Epoch,
+    report: Vec<u8>,
 }
 
 impl ClientCore {
     pub(super) fn plan_separate_request(&mut self, now_ms: u64) -> Option<PlannedRequest> {
-        if !self.in_flight.is_empty() {
+        if (self.queues.get_overtaking_ms()).is_some_and(|start_ms| start_ms <= now_ms) {
+            self.keep_waiting_report(now_ms);
+            self.schedule_reports(now_ms);
+            return self.plan_report(now_ms);
+        }
+        if !self.queues.can_start_evaluation() {
             return None;
         }
         self.schedule_reports(now_ms);
@@ -42,10 +48,13 @@ impl ClientCore {
     }
 
     pub(super) fn get_separate_due_ms(&mut self, now_ms: u64) -> Option<u64> {
-        if !self.in_flight.is_empty() {
+        let report_ms = self.find_next_report().map(|(due_ms, _)| due_ms);
+        if let Some(start_ms) = self.queues.get_overtaking_ms() {
+            return report_ms.map(|due_ms| due_ms.max(start_ms));
+        }
+        if !self.queues.can_start_evaluation() {
             return None;
         }
-        let report_ms = self.find_next_report().map(|(due_ms, _)| due_ms);
         let preparation_ms = Some(self.timers.get_preparation_due_ms()).filter(|&ms| ms > now_ms);
         [report_ms, preparation_ms, self.get_destruction_check_ms()]
             .into_iter()
@@ -53,8 +62,32 @@ impl ClientCore {
             .min()
     }
 
+    /// The report that has waited longest for the evaluation queue leaves now, which is a random
+    /// time. The other overdue ones draw again, or they would follow it at once.
+    fn keep_waiting_report(&mut self, now_ms: u64) {
+        let Some(start_ms) = self.queues.get_overtaking_ms() else {
+            return;
+        };
+        if self.timers.overtaking_ms.replace(start_ms) == Some(start_ms) {
+            return;
+        }
+        let Some((_, metric_index)) = self.find_next_report().filter(|&(ms, _)| ms <= now_ms)
+        else {
+            return;
+        };
+        for metric in &self.config.metrics {
+            for entry in self.state.active.list_sendable(metric, None) {
+                entry.due_ms.take_if(|due_ms| *due_ms <= now_ms);
+            }
+        }
+        self.set_due_time(metric_index, now_ms);
+    }
+
     /// Gives each sendable measurement a due time that is neither overdue nor within a pause.
     fn schedule_reports(&mut self, now_ms: u64) {
+        if self.queues.is_delivering() {
+            return;
+        }
         let held_epoch = self.get_first_held_epoch();
         let timers = &mut self.timers;
         // A server must not be able to shrink the window by delaying its responses.
@@ -97,8 +130,11 @@ impl ClientCore {
         }
     }
 
-    /// Returns the earliest due time, and the index of its metric.
+    /// Returns the earliest due time, and the index of its metric, unless a report is in flight.
     fn find_next_report(&mut self) -> Option<(u64, usize)> {
+        if self.queues.is_delivering() {
+            return None;
+        }
         let held_epoch = self.get_first_held_epoch();
         let metrics = self.config.metrics.iter().enumerate();
         let due_times = metrics.filter_map(|(index, metric)| {
@@ -127,16 +163,15 @@ impl ClientCore {
         let step = ReportStep {
             metric_index,
             epoch,
+            report,
         };
-        Some(PlannedRequest::Report(step, report))
+        Some(PlannedRequest::Report(step))
     }
 
-    pub(super) fn start_report(
-        &self,
-        step: ReportStep,
-        report: Vec<u8>,
-    ) -> (Step, (HttpRequest, Destination)) {
-        let request = self.collector.build_request(REPORTS_PATH, Some(report));
+    pub(super) fn start_report(&self, step: ReportStep) -> (Step, (HttpRequest, Destination)) {
+        let request = self
+            .collector
+            .build_request(REPORTS_PATH, Some(step.report.clone()));
         (Step::Report(step), request)
     }
 
@@ -156,6 +191,10 @@ impl ClientCore {
         let accepted_status = ReportStatus::Accepted.code();
         let result = (self.collector).decode_response(destination, result, accepted_status, Ok);
         let partition = &mut self.state.active;
+        if !partition.is_first_report(id, &step.report) {
+            // An announcement has closed its epoch or retired its metric meanwhile.
+            return;
+        }
         let appears_closed =
             partition.has_ended(epoch) && self.config.schedule.close_ms(epoch) <= now_ms;
         if let Some(ProblemType::EpochClosed | ProblemType::UnknownMetric) = refusal {

@@ -21,6 +21,8 @@ pub(super) struct Timers {
     pub collector_resume_ms: u64,
     /// The client waited for a response or a save since it last scheduled its reports.
     pub was_busy: bool,
+    /// The latest time at which the reports stopped waiting for the evaluation queue.
+    pub overtaking_ms: Option<u64>,
     pub latest_ms: u64,
     epoch_validity_ms: Range<u64>,
     /// The local time from which the services may be in a later epoch than the announced one.
@@ -44,6 +46,7 @@ impl Timers {
             max_send_delay_ms: max_send_delay.min(grace_fraction).as_millis() as u64,
             collector_resume_ms: 0,
             was_busy: false,
+            overtaking_ms: None,
             latest_ms: 0,
             epoch_validity_ms: 0..0,
             earliest_rollover_ms: 0,

@@ -238,6 +238,11 @@ impl Partition {
         Some((entry.epoch?, entry.report.as_ref()?.bytes.to_vec()))
     }
 
+    pub fn is_first_report(&self, metric_id: MetricId, report: &[u8]) -> bool {
+        let entry = self.queues.get(&metric_id).and_then(VecDeque::front);
+        entry.is_some_and(|entry| entry.report.iter().any(|first| first.bytes == report))
+    }
+
     /// Removes the first entry of a metric, and returns it.
     pub fn remove_report(&mut self, metric_id: MetricId) -> Option<Entry> {
         let entry = self.queues.get_mut(&metric_id)?.pop_front();

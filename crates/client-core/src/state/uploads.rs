@@ -20,11 +20,14 @@ pub(crate) struct UnansweredUpload {
 impl Partition {
     /// The budget does not apply to sealed reports, because they cannot move to a later epoch.
     pub fn find_applicable_budget(&self, metrics: &[Metric]) -> Option<&SessionBudget> {
+        (self.session_budget.as_ref()).filter(|_| !self.has_sealed_report(metrics))
+    }
+
+    pub fn has_sealed_report(&self, metrics: &[Metric]) -> bool {
         let queues = metrics
             .iter()
             .filter_map(|metric| self.queues.get(&metric.id()));
-        let has_report = queues.flatten().any(Entry::is_sealed);
-        self.session_budget.as_ref().filter(|_| !has_report)
+        queues.flatten().any(Entry::is_sealed)
     }
 
     pub fn get_session_budget(&mut self) -> &mut SessionBudget {

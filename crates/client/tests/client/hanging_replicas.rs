@@ -1,5 +1,6 @@
 //! Short sessions with a sealed report, while randomness replicas are slow or hang.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -79,14 +80,12 @@ async fn assert_delivery_with_hanging_replicas(has_relays: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sealed report waited")]
-async fn known_issue_hanging_replica_delays_a_sealed_report() {
+async fn hanging_replica_does_not_delay_a_sealed_report() {
     assert_delivery_with_hanging_replicas(false).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sealed report waited")]
-async fn known_issue_hanging_replicas_delay_an_upload_to_a_relay() {
+async fn hanging_replicas_do_not_delay_an_upload_to_a_relay() {
     assert_delivery_with_hanging_replicas(true).await;
 }
 
@@ -159,4 +158,64 @@ async fn slow_evaluation_does_not_split_an_upload_of_new_measurements() {
     client.record("m1", &NEW_VALUES).unwrap();
     client.flush().await;
     assert_eq!(relays.lock().uploads.len(), 2);
+}
+
+/// A replica sees the client's address, and a collector must not be able to match its times.
+#[tokio::test(start_paused = true)]
+async fn report_follows_a_hanging_replica_request_at_a_random_time() {
+    let mut delays = BTreeSet::new();
+    for _ in 0..24 {
+        let profile = Profile::create(false, Mode::AllValues).await;
+        let first_index = profile.relays.lock().urls.len();
+        profile.run_session(60 * SECOND, 10 * SECOND).await;
+        let state = profile.relays.lock();
+        let (urls, times) = (
+            &state.urls[first_index..],
+            &state.request_times[first_index..],
+        );
+        assert!(
+            matches!(urls, [keys, report] if keys.ends_with("/keys") && report.ends_with("/reports"))
+        );
+        delays.insert(times[1] - times[0]);
+    }
+    let (shortest, longest) = (*delays.first().unwrap(), *delays.last().unwrap());
+    assert!(
+        shortest >= 2 * SECOND && longest - shortest > SECOND,
+        "{delays:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_keep_their_random_delays_while_replicas_hang() {
+    let (relays, store, mut config) = (MockRelays::new(), MemoryStore::default(), create_config());
+    config.max_send_delay = 600 * SECOND;
+    let client = relays.open_client(config.clone(), &store);
+    for metric in &config.metrics {
+        client.record(metric.name(), &VALUES).unwrap();
+    }
+    client.process_pending().await;
+    relays.lock().replica_delays = [60 * SECOND; 2];
+    let client = relays.open_client(config, &store);
+    timeout(700 * SECOND, client.flush()).await.unwrap();
+    let times_ms = Vec::from_iter(relays.mock.lock().attempts.iter().map(|(ms, _)| *ms));
+    let gaps_ms = Vec::from_iter(times_ms.windows(2).map(|pair| pair[1] - pair[0]));
+    // With independent delays, a gap is below 150 ms with a probability of 0.6%.
+    assert!(
+        gaps_ms.iter().filter(|&&ms| ms < 150).count() <= 5,
+        "{gaps_ms:?}"
+    );
+    assert!(BTreeSet::from_iter(&gaps_ms).len() >= 20, "{gaps_ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_answer_for_a_dropped_report_removes_no_other_measurement() {
+    let profile = Profile::create(false, Mode::AllValues).await;
+    sleep(14 * DAY).await;
+    // The report is still in flight when the announcement closes its epoch.
+    profile.relays.lock().replica_delays = [6 * SECOND; 2];
+    profile.relays.lock().faults = [("/reports", Fault::LateAcknowledgement)].into();
+    let client = profile.open_client();
+    client.record("m0", &NEW_VALUES).unwrap();
+    timeout(DAY, client.flush()).await.unwrap();
+    assert_eq!(profile.relays.mock.list_epochs(), [102]);
 }

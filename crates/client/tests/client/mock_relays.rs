@@ -43,6 +43,8 @@ pub struct RelayState {
     /// Registered beside the metrics of the mock.
     pub extra_metrics: Vec<Metric>,
     pub urls: Vec<String>,
+    /// When each request of `urls` started.
+    pub request_times: Vec<Instant>,
     /// The URL and the body of every upload.
     pub uploads: Vec<(String, Vec<u8>)>,
 }
@@ -59,6 +61,8 @@ pub enum Fault {
     FailedHandshake,
     /// The answer takes a second.
     Slow,
+    /// Status 204 after 5 s. Nothing is stored.
+    LateAcknowledgement,
     /// No answer until the transport's timeout.
     Frozen,
     /// No connection until the transport's connect timeout.
@@ -179,6 +183,7 @@ impl Transport for MockRelays {
         let fault = {
             let mut state = self.lock();
             state.urls.push(url.clone());
+            state.request_times.push(Instant::now());
             if url.ends_with(UPLOAD_PATH) {
                 state.uploads.push((url.clone(), body.clone()));
             }
@@ -209,6 +214,10 @@ impl Transport for MockRelays {
             Some(Fault::Unreachable) => {
                 tokio::time::sleep(Duration::from_secs(10)).await;
                 return Err(ConnectError("timeout".into()).into());
+            }
+            Some(Fault::LateAcknowledgement) => {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                build_response(204, Vec::new())
             }
             Some(Fault::Frozen) => {
                 tokio::time::sleep(Duration::from_secs(30)).await;

@@ -330,24 +330,34 @@ async fn scheduler_that_starts_a_process_for_each_pass_delivers() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the single value was dropped")]
-async fn known_issue_single_value_after_the_last_session_is_dropped() {
-    let (relays, store) = (MockRelays::new(), MemoryStore::default());
-    relays.mock.lock().mode = Mode::SingleValue;
-    let mut config = create_relay_config();
-    config.metrics = crate::mock::create_config_with_mode(Mode::SingleValue).metrics;
-    let client = relays.open_client(config.clone(), &store);
-    client.record("m1", &VALUES).unwrap();
-    run_session(&client, 60 * SECOND).await;
-    assert_eq!(relays.mock.lock().reports.len(), 1);
-    // The application exits a minute later, and next runs in the following epoch.
-    client.record("m0", &VALUES).unwrap();
-    run_session(&client, 60 * SECOND).await;
-    drop(client);
-    sleep(7 * DAY).await;
-    run_session(&relays.open_client(config, &store), 60 * SECOND).await;
-    let report_count = relays.mock.lock().reports.len();
-    assert_eq!(report_count, 2, "the single value was dropped");
+async fn single_value_after_the_last_session_is_reported_as_expired_unless_it_is_flushed() {
+    for (is_flushed, expected_epochs, expected_reasons) in [
+        (false, &[100][..], &[DropReason::Expired][..]),
+        (true, &[100, 100], &[]),
+    ] {
+        let (relays, store) = (MockRelays::new(), MemoryStore::default());
+        relays.mock.lock().mode = Mode::SingleValue;
+        let mut config = create_relay_config();
+        config.metrics = crate::mock::create_config_with_mode(Mode::SingleValue).metrics;
+        let client = relays.open_client(config.clone(), &store);
+        client.record("m1", &VALUES).unwrap();
+        run_session(&client, 60 * SECOND).await;
+        assert_eq!(relays.mock.lock().reports.len(), 1);
+        // The application exits a minute later, and next runs in the following epoch.
+        client.record("m0", &VALUES).unwrap();
+        run_session(&client, 60 * SECOND).await;
+        if is_flushed {
+            client.flush().await;
+        }
+        drop(client);
+        sleep(7 * DAY).await;
+        let (sender, reasons) = std::sync::mpsc::channel();
+        let client = (relays.open_client(config, &store))
+            .with_drop_handler(move |drop| sender.send(drop.reason).unwrap());
+        run_session(&client, 60 * SECOND).await;
+        assert_eq!(relays.mock.list_epochs(), expected_epochs);
+        assert_eq!(Vec::from_iter(reasons.try_iter()), expected_reasons);
+    }
 }
 
 #[tokio::test(start_paused = true)]

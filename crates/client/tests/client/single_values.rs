@@ -98,12 +98,11 @@ async fn clock_that_restarts_at_each_boot_moves_no_value_to_the_next_epoch() {
 
 /// The client sees the same inputs as for a correct clock and a recording at 2 hours, whose value must count.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = r#"left: ["first", "first"]"#)]
-async fn known_issue_clock_corrected_before_a_restart_moves_a_single_value() {
+async fn single_value_counts_in_its_recorded_epoch_after_a_correction_between_runs() {
     let correct_times = [(2 * HOUR_S, 0), (DAY_S, 0)];
     assert_counted_values(correct_times, true, FIRST_VALUES).await;
     let times = [(-HOUR_S, 3 * HOUR_S), (DAY_S, 0)];
-    assert_counted_values(times, true, SECOND_VALUES).await;
+    assert_counted_values(times, true, FIRST_VALUES).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -274,9 +273,46 @@ async fn hanging_replicas_do_not_outlast_a_short_flush_in_a_disputed_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Elapsed")]
-async fn known_issue_hanging_replicas_outlast_a_flush_of_two_seconds() {
+async fn unreachable_replicas_do_not_outlast_a_flush_of_two_seconds() {
     flush_in_a_disputed_epoch(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn epoch_probe_does_not_confirm_a_relay_with_a_slow_clock() {
+    for fault in [None, Some(Fault::Frozen), Some(Fault::Status(200))] {
+        let relays = MockRelays::new();
+        relays.lock().features.forwards_evaluations = true;
+        let client = relays.open_client(create_relay_config(), &MemoryStore::default());
+        client.record("m0", &FIRST_VALUES).unwrap();
+        client.flush().await;
+        sleep(6 * DAY + 20 * SECOND).await;
+        relays.lock().configuration_ms = Some(EpochSchedule::default().start_ms(Epoch(101)) - 1);
+        (relays.lock().faults).extend(fault.map(|fault| ("/evaluate", fault)));
+        client.record("m0", &FIRST_VALUES).unwrap();
+        timeout(60 * SECOND, client.flush()).await.unwrap_err();
+        relays.lock().configuration_ms = None;
+        timeout(DAY, client.flush()).await.unwrap();
+        assert_eq!(relays.mock.list_epochs(), [100, 101]);
+    }
+}
+
+/// Until a replica answers, this looks like a relay with a slow clock.
+#[tokio::test(start_paused = true)]
+async fn disputed_epoch_delays_a_flush_by_six_seconds_if_no_replica_answers() {
+    let relays = MockRelays::new();
+    relays.lock().features.forwards_evaluations = true;
+    let store = MemoryStore::default();
+    for (error_ms, expected_duration) in [(0, Default::default()), (7 * DAY_S * 1000, 6 * SECOND)] {
+        relays.mock.lock().client_clock_error_ms = error_ms;
+        let client = relays.open_client(create_relay_config(), &store);
+        client.record("m0", &FIRST_VALUES).unwrap();
+        let start_time = tokio::time::Instant::now();
+        client.flush().await;
+        assert_eq!(start_time.elapsed(), expected_duration);
+        relays.lock().replica_delays = [60 * SECOND; 2];
+        relays.lock().faults = [("/evaluate", Fault::Frozen)].into();
+    }
+    assert_eq!(relays.mock.list_epochs(), [100, 100]);
 }
 
 async fn flush_in_a_disputed_epoch(timeout_s: u32) {

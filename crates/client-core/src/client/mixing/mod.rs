@@ -41,6 +41,8 @@ pub(super) struct Mixing {
     session: Option<Session>,
     /// When the application was told to poll again.
     expected_poll_ms: u64,
+    /// When the idle one of the two queues can start a request beside that of the other.
+    concurrent_due_ms: Option<u64>,
     registration_retry_count: u32,
 }
 
@@ -63,6 +65,7 @@ impl Mixing {
             replicas: ServerPool::new(config.randomness_urls.len(), timers.max_interval, generator),
             session: None,
             expected_poll_ms: u64::MAX,
+            concurrent_due_ms: None,
             registration_retry_count: 0,
         }
     }
@@ -105,7 +108,7 @@ impl ClientCore {
         let expected_poll_ms = std::mem::replace(&mut self.mixing.expected_poll_ms, u64::MAX);
         let was_suspended = now_ms.saturating_sub(expected_poll_ms) > CLOCK_TOLERANCE_MS;
         if was_suspended {
-            self.cancel_requests();
+            self.queues.clear_all();
         }
         if was_suspended || !self.mixing.schedule.has_started() {
             let budget = (self.state.active).find_applicable_budget(&self.config.metrics);
@@ -113,8 +116,13 @@ impl ClientCore {
             self.mixing.schedule.observe_start(session_ms, now_ms);
         }
         self.expire_epoch_check(now_ms);
-        if !self.in_flight.is_empty() {
-            return self.plan_hedge(now_ms);
+        self.mixing.concurrent_due_ms = None;
+        if !self.queues.evaluation().is_empty() || self.queues.is_delivering() {
+            return self.plan_hedge(now_ms).or_else(|| {
+                (self.plan_concurrent_request(now_ms))
+                    .inspect_err(|&due_ms| self.mixing.concurrent_due_ms = Some(due_ms))
+                    .ok()
+            });
         }
         (self.mixing.session).take_if(|session| was_suspended || session.end_ms <= now_ms);
         let pending_count = self.count_pending();
@@ -189,11 +197,15 @@ impl ClientCore {
 
     /// Returns the time of the next hedge or timeout, or without a request in flight that of the next session.
     pub(super) fn get_session_due_ms(&self, now_ms: u64) -> Option<u64> {
-        if self.in_flight.is_empty() {
+        if self.queues.evaluation().is_empty() && !self.queues.is_delivering() {
             return Some(self.mixing.schedule.get_due_ms());
         }
         let hedge_ms = self.find_hedge(now_ms).map(|hedge| hedge.start_ms);
-        let times = [hedge_ms, self.get_epoch_check_deadline_ms()];
+        let times = [
+            hedge_ms,
+            self.get_epoch_check_deadline_ms(),
+            self.mixing.concurrent_due_ms,
+        ];
         times.into_iter().flatten().filter(|&ms| ms > now_ms).min()
     }
 
@@ -232,17 +244,9 @@ impl ClientCore {
         if let Some(request) = self.plan_time_request(replica, now_ms) {
             return Ok(request);
         }
-        let session = self.mixing.session.as_ref();
-        let (server, evaluation_ms) = match session.and_then(|session| session.forwarder_index) {
-            Some(index) => (
-                (Service::Collector, index),
-                self.mixing.relays.get_forwarding_due_ms(),
-            ),
-            None => ((Service::Randomness, replica.index), replica.start_ms),
-        };
-        let mut evaluation = self.plan_evaluation(Some(server), now_ms);
-        let delayed_evaluation = evaluation.take_if(|_| evaluation_ms > now_ms);
-        let retry_ms = delayed_evaluation.map_or(u64::MAX, |_| evaluation_ms);
+        let evaluation = self.plan_session_evaluation(replica, now_ms);
+        let retry_ms = *evaluation.as_ref().err().unwrap_or(&u64::MAX);
+        let mut evaluation = evaluation.ok();
         if let Some(request) = evaluation.take_if(|_| !self.was_last_request_an_evaluation) {
             return Ok(request);
         }
@@ -253,10 +257,55 @@ impl ClientCore {
         })
     }
 
+    /// Returns the evaluation that is due, or else when a failed one is.
+    fn plan_session_evaluation(
+        &mut self,
+        replica: Attempt,
+        now_ms: u64,
+    ) -> Result<PlannedRequest, u64> {
+        let session = self.mixing.session.as_ref();
+        let (server, due_ms) = match session.and_then(|session| session.forwarder_index) {
+            Some(index) => (
+                (Service::Collector, index),
+                self.mixing.relays.get_forwarding_due_ms(),
+            ),
+            None => ((Service::Randomness, replica.index), replica.start_ms),
+        };
+        let evaluation = self.plan_evaluation(Some(server), now_ms).ok_or(u64::MAX)?;
+        (due_ms <= now_ms).then_some(evaluation).ok_or(due_ms)
+    }
+
+    /// Returns the request of the idle queue while the other has one in flight, or else when it is due.
+    fn plan_concurrent_request(&mut self, now_ms: u64) -> Result<PlannedRequest, u64> {
+        if !self.has_current_session(now_ms) {
+            return Err(u64::MAX);
+        }
+        if self.queues.can_start_evaluation() {
+            let replica = self.mixing.replicas.plan_attempt(None, &[], now_ms);
+            let replica = replica.expect("the pool has a server");
+            return match self.plan_time_request(replica, now_ms) {
+                Some(request) => Ok(request),
+                None => self.plan_session_evaluation(replica, now_ms),
+            };
+        }
+        let start_ms = self.queues.get_overtaking_ms().ok_or(u64::MAX)?;
+        // A relay that owes an answer may be frozen, and an upload to it would have an unknown outcome.
+        let is_relay_busy = (self.queues.evaluation().iter())
+            .any(|request| request.destination.service == Service::Collector);
+        // New measurements wait, so that they share one upload with those that lack randomness.
+        if is_relay_busy || !self.state.active.has_sealed_report(&self.config.metrics) {
+            return Err(u64::MAX);
+        }
+        if now_ms < start_ms {
+            return Err(start_ms);
+        }
+        self.plan_upload(now_ms)
+    }
+
     /// Repeats the request in flight at another server, if it has taken too long.
     fn plan_hedge(&mut self, now_ms: u64) -> Option<PlannedRequest> {
         let hedge = (self.find_hedge(now_ms)).filter(|hedge| hedge.start_ms <= now_ms)?;
-        match self.in_flight.last()?.step {
+        match self.queues.evaluation().last()?.step {
             Step::Configuration => Some(PlannedRequest::Configuration(hedge.index)),
             Step::Time => Some(PlannedRequest::Time(hedge.index)),
             _ => self.plan_evaluation(Some((Service::Randomness, hedge.index)), now_ms),
@@ -264,7 +313,7 @@ impl ClientCore {
     }
 
     fn find_hedge(&self, now_ms: u64) -> Option<Attempt> {
-        let request = self.in_flight.last()?;
+        let request = self.queues.evaluation().last()?;
         let (pool, delay_ms) = match request.step {
             Step::Configuration => (&self.mixing.relays, CONFIGURATION_HEDGE_MS),
             Step::Time if !self.mixing.session.as_ref()?.time.allows_hedge() => return None,
@@ -276,7 +325,7 @@ impl ClientCore {
             }
             _ => return None,
         };
-        if self.in_flight.len() == 1
+        if self.queues.evaluation().len() == 1
             && matches!(
                 (&request.step, request.destination.service),
                 (Step::Preparation(_), Service::Collector)
@@ -286,7 +335,7 @@ impl ClientCore {
             let hedge_ms = request.start_ms.saturating_add(delay_ms).max(now_ms);
             return pool.plan_attempt(None, &[], hedge_ms);
         }
-        let attempts = self.in_flight.iter().map(|request| Attempt {
+        let attempts = self.queues.evaluation().iter().map(|request| Attempt {
             index: request.destination.index,
             start_ms: request.start_ms,
         });
@@ -360,7 +409,7 @@ impl ClientCore {
                 return;
             }
         };
-        self.cancel_requests();
+        self.queues.clear_evaluation();
         self.mixing.relays.prefer_server(index);
         if let Some(previous) = self.mixing.session.take() {
             (session.end_ms, session.uploads) = (previous.end_ms, previous.uploads);
@@ -449,7 +498,7 @@ impl ClientCore {
             return Ok(());
         };
         // A hedge that is still in flight needs the document too.
-        if self.in_flight.is_empty() {
+        if self.queues.evaluation().is_empty() {
             self.preparation.keys = None;
         }
         if current_epoch > epoch {

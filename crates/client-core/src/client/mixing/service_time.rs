@@ -2,19 +2,28 @@
 //!
 //! A signed slot is too coarse to tell the epoch of a single value from near the epoch's start.
 //! And if the local clock is in the next epoch, either it is ahead or the relay's is behind.
+//! An *epoch probe* decides that without another connection: replicas refuse to evaluate in an epoch
+//! that has ended, so a verified evaluation that the relay forwards proves its epoch.
 
+use asterism_oprf::BlindedBatch;
 use asterism_protocol::KeysDocument;
 
 use crate::client::preparation::read_service_time_ms;
 use crate::client::{ClientCore, Event, PlannedRequest, Step};
-use crate::failover::{Attempt, Failure};
-use crate::services::{Destination, KEYS_PATH, OK_STATUS, RequestResult, decode_document};
+use crate::failover::{Attempt, EVALUATION_HEDGE_MS, Failure};
+use crate::services::{
+    Destination, EpochKey, KEY_DESTROYED_STATUS, KEYS_PATH, OK_STATUS, RequestResult,
+    decode_document,
+};
 use crate::{ClientError, HttpRequest, MAX_UNVERIFIED_AGE_MS};
 
 /// Replicas that time out would otherwise be asked in turn forever.
 const MAX_FAILURE_COUNT: usize = 3;
 /// The wait for a replica if only the epoch is disputed. A longer one would outlast short sessions.
 const EPOCH_CHECK_TIMEOUT_MS: u64 = 5000;
+
+/// It is blinded, and its output is discarded.
+const PROBE_INPUT: &[u8] = b"epoch probe";
 
 /// What a session knows of the time of the services.
 pub(super) struct ServiceTime {
@@ -25,6 +34,7 @@ pub(super) struct ServiceTime {
     failure_count: usize,
     /// The local clock is in the epoch after the announced one.
     is_epoch_disputed: bool,
+    has_sent_probe: bool,
     /// The relay that served the configuration.
     relay_index: usize,
 }
@@ -41,6 +51,7 @@ impl ServiceTime {
             announced_ms: now_ms,
             failure_count: 0,
             is_epoch_disputed,
+            has_sent_probe: false,
             relay_index,
         }
     }
@@ -63,10 +74,18 @@ impl ClientCore {
         replica: Attempt,
         now_ms: u64,
     ) -> Option<PlannedRequest> {
-        let time = &self.mixing.session.as_ref()?.time;
-        let needs_epoch = time.is_epoch_disputed && self.state.active.has_unassigned_measurement();
-        if !needs_epoch && !self.state.active.has_undecided_single_value(&self.config) {
-            return None;
+        let (session, partition) = (self.mixing.session.as_ref()?, &self.state.active);
+        let time = &session.time;
+        if !partition.has_undecided_single_value(&self.config) {
+            if !(time.is_epoch_disputed && partition.has_unassigned_measurement()) {
+                return None;
+            }
+            if let Some(relay_index) = session.forwarder_index.filter(|_| !time.has_sent_probe) {
+                return Some(PlannedRequest::EpochProbe(
+                    relay_index,
+                    partition.get_pinned_key()?,
+                ));
+            }
         }
         if replica.start_ms <= now_ms && time.failure_count < MAX_FAILURE_COUNT {
             return Some(PlannedRequest::Time(replica.index));
@@ -77,20 +96,68 @@ impl ClientCore {
         None
     }
 
-    /// Returns `None` unless time requests are in flight on which no single value depends.
+    /// Returns `None` unless a probe is in flight, or time requests on which no single value depends.
     pub(super) fn get_epoch_check_deadline_ms(&self) -> Option<u64> {
-        let request = self.in_flight.first()?;
-        (matches!(request.step, Step::Time)
-            && !self.state.active.has_undecided_single_value(&self.config))
-        .then(|| request.start_ms.saturating_add(EPOCH_CHECK_TIMEOUT_MS))
+        let request = self.queues.evaluation().first()?;
+        let timeout_ms = match request.step {
+            Step::EpochProbe(_) => EVALUATION_HEDGE_MS,
+            Step::Time if !self.state.active.has_undecided_single_value(&self.config) => {
+                EPOCH_CHECK_TIMEOUT_MS
+            }
+            _ => return None,
+        };
+        Some(request.start_ms.saturating_add(timeout_ms))
     }
 
     pub(super) fn expire_epoch_check(&mut self, now_ms: u64) {
         if (self.get_epoch_check_deadline_ms()).is_some_and(|deadline_ms| deadline_ms <= now_ms)
             && let Some(session) = &mut self.mixing.session
         {
-            session.time.is_epoch_disputed = false;
-            self.cancel_requests();
+            // After a probe, the replicas are asked.
+            session.time.is_epoch_disputed &=
+                matches!(self.queues.evaluation()[0].step, Step::EpochProbe(_));
+            self.queues.clear_evaluation();
+        }
+    }
+
+    pub(in crate::client) fn start_epoch_probe(
+        &mut self,
+        relay_index: usize,
+        key: EpochKey,
+    ) -> (Step, (HttpRequest, Destination)) {
+        let session = self.mixing.session.as_mut();
+        session.expect("the probe was planned").time.has_sent_probe = true;
+        let batch = BlindedBatch::new([PROBE_INPUT], &mut *self.generator)
+            .expect("one short input is within the limits");
+        let (path, body) = (key.build_evaluation_path(), batch.request().to_vec());
+        let request = (self.collector).build_request_to(relay_index, &path, Some(body));
+        (Step::EpochProbe(Box::new(batch)), request)
+    }
+
+    /// A destroyed key shows that the relay is behind. Other failures leave the decision to the replicas.
+    pub(in crate::client) fn finish_epoch_probe(
+        &mut self,
+        batch: BlindedBatch,
+        destination: Destination,
+        result: RequestResult,
+        failure: Failure,
+        now_ms: u64,
+    ) {
+        let (index, key) = (destination.index, self.state.active.get_pinned_key());
+        let (Some(session), Some(key)) = (&mut self.mixing.session, key) else {
+            return;
+        };
+        let result = (self.collector)
+            .decode_response(destination, result, OK_STATUS, Ok)
+            .and_then(|body| Ok(batch.finalize(&key.decode_public_key()?, &body)?));
+        match result {
+            Ok(_) => session.time.is_epoch_disputed = false,
+            Err(error) if error.has_status(KEY_DESTROYED_STATUS) => {
+                (self.mixing.relays).handle_failure(index, failure, now_ms, &mut *self.generator);
+                self.events.push_back(Event::Failed(error));
+                self.mixing.end_session();
+            }
+            Err(_) => {}
         }
     }
 
@@ -130,12 +197,12 @@ impl ClientCore {
                 let (relay_index, generator) = (session.time.relay_index, &mut *self.generator);
                 (self.mixing.relays).handle_failure(relay_index, failure, now_ms, generator);
                 self.events.push_back(Event::Failed(disagreement));
-                self.cancel_requests();
+                self.queues.clear_evaluation();
                 self.mixing.end_session();
             }
             Ok(Ok(time_ms)) => {
                 let time_ms = time_ms.max(session.time.slot_start_ms);
-                self.cancel_requests();
+                self.queues.clear_evaluation();
                 self.mixing.replicas.prefer_server(index);
                 self.apply_service_time(time_ms, now_ms);
             }
