@@ -7,6 +7,7 @@ use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardResponse};
 
 use crate::event::Reply;
+use crate::history::CheckStep;
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::message::{Request, Response};
 
@@ -31,6 +32,7 @@ pub(crate) enum Continuation {
         known_version: u64,
     },
     Revision,
+    HistoryCheck(Box<CheckStep>),
     ReadShard(Epoch, ShardId, Reply<Result<ShardResponse, ReadError>>),
     Status(Reply<Result<ClusterStatus, Health>>),
     Command(Reply<Result<(), AdminError>>),

@@ -4,15 +4,18 @@
 use std::path::{Path, PathBuf};
 
 use asterism_cluster_api::NodeId;
-use asterism_storage::{Disk, FileId, FileSet, Result};
+use asterism_storage::{Disk, FileId, FileSet, FormatVersion, Result, StorageError};
 use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
 
+use crate::history::History;
 use crate::ids::ReplicaId;
 use crate::layout;
 use crate::stored::{read_value, write_value};
 
-const MANIFEST_VERSION: u32 = 1;
+const MANIFEST_VERSION: u32 = 2;
+/// The file version through release 0.3.1, which has no `history`.
+const V4_MANIFEST_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Phase {
@@ -46,6 +49,8 @@ pub(crate) struct Checkpoint {
     pub file_set: u64,
     pub root: Option<FileId>,
     pub files: Vec<FileId>,
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub history: Box<History>,
 }
 
 impl Checkpoint {
@@ -66,11 +71,13 @@ impl Checkpoint {
     }
 
     pub fn read_manifest(disk: &dyn Disk, replica_directory: &Path) -> Result<Option<Self>> {
-        read_value(
-            disk,
-            &layout::get_manifest_path(replica_directory),
-            MANIFEST_VERSION,
-        )
+        let path = layout::get_manifest_path(replica_directory);
+        match read_value(disk, &path, MANIFEST_VERSION) {
+            Err(StorageError::UnsupportedVersion { .. }) => {
+                FormatVersion::V4.run_codec(|| read_value(disk, &path, V4_MANIFEST_VERSION))
+            }
+            result => result,
+        }
     }
 
     pub fn write_manifest(&self, disk: &dyn Disk, replica_directory: &Path) -> Result<()> {

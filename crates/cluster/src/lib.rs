@@ -25,7 +25,7 @@
 //! | `calls`, `store_calls` | Requests to other nodes and to the report log's store that await a response |
 //! | `event` | The inputs and the outputs of the node |
 //! | `job` | All blocking work |
-//! | The others | Formats and state machines: `log`, `metadata`, `message`, `node_state` and so on |
+//! | The others | Formats and state machines: `history`, `log`, `metadata`, `message`, `node_state` and so on |
 
 mod boot;
 mod calls;
@@ -40,6 +40,7 @@ mod event;
 mod files;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod history;
 mod ids;
 mod ingest;
 mod inventory;

@@ -44,6 +44,7 @@ impl Versioned for Request {
     fn get_required_version(&self) -> FormatVersion {
         match self {
             Self::Execute(command) => command.get_required_version(),
+            Self::CheckHistory(_) => FormatVersion::V5,
             Self::Intake { .. }
             | Self::ReadShard(
                 _,
@@ -70,6 +71,7 @@ impl Versioned for Request {
 impl Versioned for Response {
     fn get_required_version(&self) -> FormatVersion {
         match self {
+            Self::IntakeCommitted(..) | Self::KeyPage(..) | Self::History(_) => FormatVersion::V5,
             Self::Failed(
                 Unavailable::NotReady
                 | Unavailable::NoQuorum

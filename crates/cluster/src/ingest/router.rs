@@ -19,6 +19,7 @@ use crate::calls::{Continuation, IntakeAttempt};
 use crate::context::Context;
 use crate::disk_monitor::DiskMonitor;
 use crate::event::Reply;
+use crate::history::KeyPositions;
 use crate::ids::{LogId, RaftGroupId};
 use crate::message::{Request, Response};
 use crate::metadata_sync::MetadataSync;
@@ -49,6 +50,7 @@ pub(crate) struct IntakeRouter {
     last_stall_ms: BTreeMap<NodeId, u64>,
     backpressure: Option<Unavailable>,
     is_credit_scarce: bool,
+    pub key_positions: KeyPositions,
 }
 
 /// What decides where an intake goes.
@@ -176,6 +178,7 @@ impl IntakeRouter {
         for (task_id, task) in std::mem::take(&mut self.tasks) {
             self.advance_intake(context, inputs, task_id, task);
         }
+        (self.key_positions).retain_epochs(|epoch| !inputs.is_intake_closed(epoch));
         let mut waiting = self.tasks.values().filter(|task| task.targets.is_empty());
         let mut leaders = inputs
             .replicas
@@ -236,6 +239,7 @@ impl IntakeRouter {
                 metric_count: task.intake.metric_count,
                 intake: task.intake.payload.clone(),
                 is_deferrable: task.max_deferral_ms > 0,
+                key_positions: (self.key_positions).get_dependencies(task.intake.epoch),
             };
             let attempt = IntakeAttempt {
                 task_id,
@@ -322,18 +326,18 @@ impl IntakeRouter {
             start_ms,
             ..
         } = attempt;
-        if matches!(response, Response::Committed) {
+        if response.is_committed() {
             self.last_stall_ms.remove(&target);
         }
         let Some(mut task) = self.tasks.remove(&task_id) else {
             return;
         };
-        if matches!(response, Response::Committed) && task.targets.first() != Some(&target) {
+        if response.is_committed() && task.targets.first() != Some(&target) {
             self.hedge_credit = MAX_HEDGE_CREDIT.min(self.hedge_credit + HEDGE_COST);
         }
         task.targets.retain(|&node| node != target);
         match response {
-            Response::Committed => {
+            Response::Committed | Response::IntakeCommitted(..) => {
                 let latency_ms = (context.now_ms() - start_ms).saturating_sub(task.max_deferral_ms);
                 self.hedge_delay.record_latency(latency_ms);
                 return (task.reply)(IntakeOutcome::Accepted);

@@ -205,7 +205,7 @@ impl Worker {
                 "each entry must be applied once, in order"
             );
             match entry.kind() {
-                EntryKind::Empty | EntryKind::Membership => {}
+                EntryKind::Empty | EntryKind::Membership | EntryKind::History => {}
                 EntryKind::Freeze => self.is_frozen = true,
                 _ if self.is_frozen => {}
                 _ => {

@@ -159,7 +159,14 @@ impl RaftLog {
         };
         let payloads = entries.iter().map(|entry| entry.data.clone());
         let (segment, position) = log.append_record(header.encode(), payloads.clone());
-        self.index_record(&header, &segment, position, payloads.map(Some));
+        // A slice would keep its whole frame in memory.
+        let payloads = (header.entries.iter().zip(payloads)).map(|(entry, data)| {
+            Some(match entry.kind.is_resident() {
+                true => Bytes::copy_from_slice(&data),
+                false => data,
+            })
+        });
+        self.index_record(&header, &segment, position, payloads);
     }
 
     /// Applies a record whose payloads start at `position`.
@@ -281,7 +288,7 @@ impl RaftLog {
         let mut index = self.first_cached_index.max(self.first_index);
         while index <= persisted_index && self.get_bytes_after(index - 1) > cache_bytes {
             let entry = &mut self.entries[(index - self.first_index) as usize];
-            if entry.kind() != EntryKind::Membership {
+            if !entry.kind().is_resident() {
                 entry.cached_data = None;
             }
             index += 1;
@@ -320,7 +327,7 @@ impl raft::Storage for RaftLog {
     }
 
     /// Never reads the disk. Replication waits for a fetch of the payloads that are not in memory.
-    /// The other callers need only the kinds and the membership changes, which stay cached.
+    /// The other callers need only the kinds and the resident payloads.
     fn entries(
         &self,
         low: u64,

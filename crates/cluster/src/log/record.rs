@@ -53,6 +53,8 @@ pub(crate) enum EntryKind {
     CloseIntake,
     /// Ends a shard in a forced close: it writes its results and ignores later entries.
     Freeze,
+    /// A [`crate::history::HistoryEntry`]. It needs format version 5 on every member.
+    History,
 }
 
 /// An entry without its index.
@@ -72,17 +74,29 @@ impl EntryKind {
             Self::Intake => b"i",
             Self::CloseIntake => b"x",
             Self::Freeze => b"f",
+            Self::History => b"h",
         }
+    }
+
+    /// Returns whether the commit of the entry needs its payload, which then stays in memory.
+    pub fn is_resident(self) -> bool {
+        matches!(self, Self::Membership | Self::History)
     }
 
     pub fn from_raft(entry: &Entry) -> Self {
         if entry.entry_type != EntryType::EntryNormal {
             return Self::Membership;
         }
-        [Self::Intake, Self::Command, Self::CloseIntake, Self::Freeze]
-            .into_iter()
-            .find(|kind| entry.context == kind.to_context())
-            .unwrap_or(Self::Empty)
+        [
+            Self::Intake,
+            Self::Command,
+            Self::CloseIntake,
+            Self::Freeze,
+            Self::History,
+        ]
+        .into_iter()
+        .find(|kind| entry.context == kind.to_context())
+        .unwrap_or(Self::Empty)
     }
 }
 

@@ -12,7 +12,7 @@ use asterism_storage::{Disk, Result, StorageError};
 use bytes::Bytes;
 
 use super::record::{
-    EntryKind, RecordHeader, SEGMENT_HEADER, SYNC_MARKER_FILE, Segment, decode_sync_marker,
+    RecordHeader, SEGMENT_HEADER, SYNC_MARKER_FILE, Segment, decode_sync_marker,
     find_later_version, get_padding,
 };
 use super::{RaftLog, SharedLog};
@@ -130,7 +130,7 @@ fn index_segment(segment: &Arc<Segment>, content: &[u8], replicas: &mut Recovere
         let mut rest = &content[offset + range.start..];
         let payloads = record.entries.iter().map(|entry| {
             let payload = rest.split_off(..entry.size_bytes as usize)?;
-            (entry.kind == EntryKind::Membership).then(|| Bytes::copy_from_slice(payload))
+            (entry.kind.is_resident()).then(|| Bytes::copy_from_slice(payload))
         });
         let position = segment.start_position + (offset + range.start) as u64;
         replicas

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use asterism_cluster_api::{AdminCommand, ClusterStatus, NodeId, ScarceResource, Unavailable};
 use asterism_protocol::Epoch;
-use asterism_shard::{ChannelBatch, ShardId, ShardQuery, ShardResponse};
+use asterism_shard::{ChannelBatch, KeyFeedPage, Position, ShardId, ShardQuery, ShardResponse};
 use asterism_storage::FormatVersion;
 use asterism_transport::TrafficClass;
 use bytes::Bytes;
@@ -21,6 +21,7 @@ pub(crate) use rollback::{Evidence, RollbackPing, RollbackRisk, UnwitnessedStart
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
+use crate::history::{CheckRequest, CheckResult, Dependencies};
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::metadata::{Loss, Metadata, NodeReport, RebuildChange, ResultId, Tombstone};
 use crate::recovery::{Generation, RecoveryRequest, RecoveryResponse};
@@ -145,6 +146,9 @@ pub(crate) enum Message {
         epoch: Epoch,
         metric_count: u32,
         batch: ChannelBatch,
+        /// The position of the source from which the batch comes, or a later one.
+        #[serde(default, with = "asterism_storage::since_v5")]
+        position: Option<Position>,
     },
     /// `destination` has applied the batches of `source` through `sequence`.
     BatchAcknowledgement {
@@ -154,6 +158,9 @@ pub(crate) enum Message {
         sequence: u64,
         /// Whether the batch after `sequence` has arrived and waits to be applied.
         is_next_queued: bool,
+        /// A position of `destination` that has applied them.
+        #[serde(default, with = "asterism_storage::since_v5")]
+        position: Option<Position>,
     },
     Request(u64, Request),
     Response(u64, Response),
@@ -177,9 +184,13 @@ impl Message {
             // The same exchange cuts a batch for the opposite channel, and they share its frame.
             Self::BatchAcknowledgement { .. } => TrafficClass::Bulk,
             Self::LinkProbe { .. } => TrafficClass::Bulk,
-            Self::Response(_, Response::Shard(_) | Response::Chunk(_) | Response::Recovery(_)) => {
-                TrafficClass::Transfer
-            }
+            Self::Response(
+                _,
+                Response::Shard(_)
+                | Response::KeyPage(..)
+                | Response::Chunk(_)
+                | Response::Recovery(_),
+            ) => TrafficClass::Transfer,
             Self::Forward {
                 is_control: false, ..
             } => TrafficClass::Bulk,
@@ -195,6 +206,7 @@ impl Message {
             | Self::Request(_, Request::Intake { group, .. }) => Some(group.log_id()),
             Self::Batch { epoch, .. }
             | Self::BatchAcknowledgement { epoch, .. }
+            | Self::Request(_, Request::CheckHistory(CheckRequest { epoch, .. }))
             | Self::Request(_, Request::ReadShard(epoch, ..)) => Some(LogId::Epoch(*epoch)),
             _ => None,
         }
@@ -272,6 +284,9 @@ pub(crate) enum Request {
         /// Whether the leader may hold it for up to one heartbeat interval.
         #[serde(default, with = "asterism_storage::since_v3")]
         is_deferrable: bool,
+        /// The positions of the keys with which the collector may have opened layers.
+        #[serde(default, with = "asterism_storage::since_v5")]
+        key_positions: Dependencies,
     },
     ReadShard(Epoch, ShardId, ShardQuery),
     ReadMetadata,
@@ -290,6 +305,7 @@ pub(crate) enum Request {
     ReadRevision,
     /// Asks the leader of the metadata group to commit a change.
     CommitRebuild(RebuildChange),
+    CheckHistory(CheckRequest),
 }
 
 /// Send it with `Context::call_with_retries`, and repeat it for as long as the evidence remains.
@@ -318,9 +334,18 @@ pub(crate) enum Response {
         revision: u32,
         metadata_version: u64,
     },
+    /// Replaces `Committed` for an intake that has a timeline.
+    IntakeCommitted(ShardId, Position),
+    /// Replaces `Shard` for revealed keys that have a timeline.
+    KeyPage(KeyFeedPage, Position),
+    History(CheckResult),
 }
 
 impl Response {
+    pub fn is_committed(&self) -> bool {
+        matches!(self, Self::Committed | Self::IntakeCommitted(..))
+    }
+
     /// Returns why a request did not get the response that its caller expects.
     pub fn get_failure(&self) -> Unavailable {
         match self {

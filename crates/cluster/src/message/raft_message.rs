@@ -5,6 +5,7 @@ use protobuf::ProtobufEnum;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
+use crate::history::Timelines;
 use crate::ids::ReplicaId;
 use crate::log::{LogEntry, LogTail};
 
@@ -24,6 +25,9 @@ pub(crate) struct RaftMessage {
     context: Bytes,
     /// The entries after `index`.
     entries: Vec<LogEntry>,
+    /// Those of the sender's log, if the receiver must compare them with its own.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub timelines: Timelines,
 }
 
 impl RaftMessage {
@@ -33,6 +37,10 @@ impl RaftMessage {
 
     pub fn is_append(&self) -> bool {
         self.message_type == MessageType::MsgAppend.value()
+    }
+
+    pub fn is_from_leader(&self) -> bool {
+        self.is_append() || self.message_type == MessageType::MsgSnapshot.value()
     }
 
     /// Returns whether this is an append whose entries are all committed already.
@@ -76,6 +84,7 @@ impl RaftMessage {
                 .into_iter()
                 .map(LogEntry::from_raft)
                 .collect(),
+            timelines: Timelines::default(),
         }
     }
 

@@ -256,7 +256,12 @@ fn plan_closes(metadata: &Metadata, observations: &Observations) -> Vec<Change> 
             .map(|(shard, ShardRecord { placement, .. })| {
                 let (digest, copy_count) =
                     count_result_copies(metadata, observations, epoch, shard, placement);
-                (copy_count > placement.replicas.len() / 2).then_some(digest)
+                // A stopped epoch is marked, and a cluster has no timelines before its upgrade.
+                let is_checked = record.is_incomplete
+                    || !metadata.is_upgraded()
+                    || (observations.find_leader(RaftGroupId::Shard(epoch, shard)))
+                        .is_some_and(|(_, report)| !report.is_check_pending);
+                (is_checked && copy_count > placement.replicas.len() / 2).then_some(digest)
             });
         Some(Change::CloseEpoch(epoch, digests.collect::<Option<_>>()?))
     });

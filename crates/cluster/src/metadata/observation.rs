@@ -66,6 +66,9 @@ pub(crate) struct GroupReport {
     pub healthy_replicas: Vec<NodeId>,
     /// True if the voters are exactly the placement's replicas, and all of them know it.
     pub is_settled: bool,
+    /// True until a shard's final state has passed the check of [`crate::history`], if it needs one.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub is_check_pending: bool,
 }
 
 pub(crate) struct NodeObservation<'a> {

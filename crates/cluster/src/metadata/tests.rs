@@ -162,7 +162,7 @@ fn draining_node_keeps_its_replica_while_its_only_replacement_is_lost() {
 }
 
 #[test]
-fn epoch_closes_only_when_a_majority_has_each_result() {
+fn epoch_closes_only_when_a_majority_has_each_result_and_each_check_has_passed() {
     let metadata = run_controller(create_metadata(3, None).unwrap(), &observe_time(100));
     let metadata = run_controller(metadata, &observe_time(209));
     assert_eq!(metadata.epochs[&Epoch(1)].state, EpochState::Grace);
@@ -171,18 +171,41 @@ fn epoch_closes_only_when_a_majority_has_each_result() {
         shard: ShardId(shard),
         digest: [1; 32],
     });
-    let report = NodeReport {
-        new_results: new_results.collect(),
-        ..NodeReport::default()
-    };
-    let mut observations = observe_time(210);
-    for (node, expected) in [(1, EpochState::Closing), (2, EpochState::Closed)] {
-        let observation = NodeObservation {
-            disk_id: DiskId::INITIAL,
-            unix_ms: 0,
-            report: Some(&report),
+    // `None` stands for a shard without a leader.
+    for (node_count, is_check_pending, expected) in [
+        (1, Some(false), EpochState::Closing),
+        (2, None, EpochState::Closing),
+        (2, Some(true), EpochState::Closing),
+        (2, Some(false), EpochState::Closed),
+    ] {
+        let leaders = new_results.clone().filter_map(|result| {
+            let report = GroupReport {
+                term: 1,
+                voter_count: 3,
+                healthy_replicas: Vec::new(),
+                is_settled: true,
+                is_check_pending: if result.shard.0 == 5 {
+                    is_check_pending?
+                } else {
+                    false
+                },
+            };
+            Some((RaftGroupId::Shard(result.epoch, result.shard), report))
+        });
+        let report = NodeReport {
+            new_results: new_results.clone().collect(),
+            led_groups: leaders.collect(),
+            ..NodeReport::default()
         };
-        observations.nodes.insert(NodeId(node), observation);
+        let mut observations = observe_time(210);
+        for node in 1..=node_count {
+            let observation = NodeObservation {
+                disk_id: DiskId::INITIAL,
+                unix_ms: 0,
+                report: Some(&report),
+            };
+            observations.nodes.insert(NodeId(node), observation);
+        }
         assert_eq!(
             run_controller(metadata.clone(), &observations).epochs[&Epoch(1)].state,
             expected

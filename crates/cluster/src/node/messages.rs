@@ -105,11 +105,20 @@ impl Node {
                         .replicas
                         .has_catch_up_space(&self.context, &self.disk, group))
                     && let Some(replica) = self.replicas.get_mut(&group)
-                    && let Err(error) = replica.handle_raft_message(message)
                 {
-                    let (context, state) = (&mut self.context, &mut self.state);
-                    self.replicas
-                        .rebuild_replica(context, state, &self.sync, group, &error);
+                    let is_from_leader = message.is_from_leader();
+                    match replica.handle_raft_message(message) {
+                        Ok(true) => {}
+                        Ok(false) => {
+                            let scope = borrow_rollback_scope!(self);
+                            (self.rollback).handle_forked_group(scope, group, is_from_leader);
+                        }
+                        Err(error) => {
+                            let (context, state) = (&mut self.context, &mut self.state);
+                            (self.replicas)
+                                .rebuild_replica(context, state, &self.sync, group, &error);
+                        }
+                    }
                 }
             }
             Message::LinkProbe { sent_ms, is_reply } => {
@@ -124,6 +133,7 @@ impl Node {
                 epoch,
                 metric_count,
                 batch,
+                position,
             } => {
                 let group = RaftGroupId::Shard(epoch, batch.destination);
                 if let Some((replica, metadata)) =
@@ -135,6 +145,7 @@ impl Node {
                         &metadata.metrics,
                         metric_count,
                         batch,
+                        position,
                     );
                 }
             }
@@ -144,13 +155,16 @@ impl Node {
                 destination,
                 sequence,
                 is_next_queued,
+                position,
             } => {
                 if let Some(replica) = self.replicas.get_mut(&RaftGroupId::Shard(epoch, source)) {
                     let now_ms = self.context.now_ms();
                     replica.channels.handle_acknowledgement(
+                        &mut replica.consensus,
                         destination,
                         sequence,
                         is_next_queued,
+                        position,
                         now_ms,
                     );
                 }
@@ -189,10 +203,12 @@ impl Node {
                 metric_count,
                 intake,
                 is_deferrable,
+                key_positions,
             } => {
                 replicas.check_intake_space(&self.disk, group)?;
                 let metrics = &self.sync.metadata().ok_or(Unavailable::NotReady)?.metrics;
                 let replica = replicas.wake_replica(group)?;
+                replica.propose_key_positions(&key_positions)?;
                 replica.handle_intake(
                     context,
                     caller,
@@ -227,6 +243,9 @@ impl Node {
             Request::ReadRevision => replicas
                 .wake_replica(RaftGroupId::Metadata)?
                 .start_read(caller, ReadQuery::Revision)?,
+            Request::CheckHistory(check) => replicas
+                .wake_replica(RaftGroupId::Shard(check.epoch, check.shard))?
+                .start_history_check(caller, check)?,
             Request::ReadStatus => {
                 let status = self.create_inspector().compute_local_status();
                 return Ok(Some(Response::Status(Box::new(
@@ -359,7 +378,14 @@ impl Node {
                     reply(is_confirmed.then(|| self.create_view().into()));
                 }
             }
+            Continuation::HistoryCheck(step) => {
+                let group = RaftGroupId::Shard(step.epoch, step.shard);
+                if let Some(replica) = self.replicas.get_mut(&group) {
+                    replica.finish_check_step(context, *step, response);
+                }
+            }
             Continuation::ReadShard(epoch, shard, reply) => {
+                let response = (self.intakes.key_positions).unwrap_page(epoch, shard, response);
                 self.recovery
                     .observe_read(&self.state, epoch, shard, &response);
                 reply(requests::finish_read(&self.sync, epoch, shard, response));

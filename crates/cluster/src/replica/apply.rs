@@ -29,7 +29,7 @@ pub(super) struct ApplyQueue {
     pub identity: Option<ShardIdentity>,
     worker: WorkerState,
     is_open: bool,
-    committed_index: u64,
+    pub committed_index: u64,
     pub dispatched_index: u64,
     pub applied_index: u64,
     /// The last entry with a visible effect. An intake has none before the next exchange, so it
@@ -256,6 +256,7 @@ impl Replica {
             index,
             term,
             state: self.apply_queue.dispatched_state.clone(),
+            history: self.consensus.history.create_checkpoint(index).into(),
             ..self.checkpoint.clone()
         }
     }
@@ -285,11 +286,12 @@ impl Replica {
             self.requests.complete_proposal(context, index, outcome);
         }
         for (caller, response) in output.responses {
-            context.send_response(caller, response);
+            context.send_response(caller, self.finish_read(response));
         }
         self.channels.record_output(
             output.batches,
             &output.progress.trimmed_sequences,
+            self.get_applied_position(),
             context.now_ms(),
         );
         self.progress = output.progress;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use asterism_cluster_api::{EpochState, NodeId};
 use asterism_protocol::Metric;
-use asterism_shard::{ChannelBatch, Command, ShardId, ShardProgress};
+use asterism_shard::{ChannelBatch, Command, Position, ShardId, ShardProgress};
 use bytes::Bytes;
 
 use super::Replica;
@@ -38,6 +38,8 @@ pub(crate) struct Channels {
     /// What this leader has proposed in its term.
     proposed: Proposed,
     has_pending_messages: bool,
+    /// The position of the state machine, which has cut the batches and applied the deliveries.
+    applied_position: Option<Position>,
 }
 
 #[derive(Default)]
@@ -60,6 +62,7 @@ impl Channels {
             schedule: ExchangeSchedule::new(shard_count),
             proposed: Proposed::default(),
             has_pending_messages: false,
+            applied_position: None,
         }
     }
 
@@ -100,8 +103,10 @@ impl Channels {
         &mut self,
         batches: Vec<ChannelBatch>,
         trimmed_sequences: &[u64],
+        applied_position: Option<Position>,
         now_ms: u64,
     ) {
+        self.applied_position = applied_position;
         // Otherwise the next tick sends the batches of all shards in one frame.
         self.has_pending_messages |= self.schedule.has_token(now_ms);
         for batch in batches {
@@ -152,6 +157,7 @@ impl Channels {
         metrics: &[Metric],
         metric_count: u32,
         batch: ChannelBatch,
+        position: Option<Position>,
     ) {
         let source = usize::from(batch.source.0);
         if !consensus.is_established_leader()
@@ -170,6 +176,9 @@ impl Channels {
             .max(progress.received_sequences[source]);
         if batch.sequence == inbox.accepted_sequence + 1 {
             inbox.accepted_sequence = batch.sequence;
+            if let Some(position) = position {
+                consensus.record_dependency(batch.source, position);
+            }
             self.deliveries.push_back(batch);
         } else {
             // The sender may have missed an acknowledgement, so repeat it.
@@ -179,9 +188,11 @@ impl Channels {
 
     pub fn handle_acknowledgement(
         &mut self,
+        consensus: &mut Consensus,
         destination: ShardId,
         sequence: u64,
         is_next_queued: bool,
+        position: Option<Position>,
         now_ms: u64,
     ) {
         let Some(outbox) = self.outboxes.get_mut(usize::from(destination.0)) else {
@@ -194,6 +205,9 @@ impl Channels {
             outbox.last_progress_ms = now_ms;
         }
         if sequence > outbox.acknowledged_sequence {
+            if let Some(position) = position {
+                consensus.record_dependency(destination, position);
+            }
             outbox.acknowledged_sequence = sequence;
             outbox.last_progress_ms = now_ms;
             self.has_pending_messages |= outbox
@@ -232,6 +246,7 @@ impl Channels {
         if deliveries.is_empty() && acknowledgements.is_empty() && !has_local_work {
             return None;
         }
+        consensus.propose_dependencies()?;
         let delivery_count = deliveries.len();
         let previous_ms = self.proposed.exchange_time_ms;
         let entry = Command::Exchange {
@@ -275,7 +290,7 @@ impl Channels {
         } = self;
         let total_window_bytes = context.tuning.get_channel_window_bytes() as usize;
         let shard_count = outboxes.len();
-        let metric_count = progress.metric_count;
+        let (metric_count, position) = (progress.metric_count, self.applied_position);
         for (index, (outbox, inbox)) in outboxes.iter_mut().zip(inboxes).enumerate() {
             let other = ShardId(index as u16);
             let sequence = progress.received_sequences[index];
@@ -297,6 +312,7 @@ impl Channels {
                         epoch,
                         metric_count,
                         batch,
+                        position,
                     },
                 );
             }
@@ -307,6 +323,7 @@ impl Channels {
                     destination: shard,
                     sequence,
                     is_next_queued,
+                    position,
                 };
                 context.send_message(leader, message);
             }

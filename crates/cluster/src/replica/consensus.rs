@@ -2,6 +2,7 @@
 
 mod fetch;
 mod followers;
+mod timelines;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -14,8 +15,9 @@ use raft::eraftpb::{self, Entry, MessageType};
 use super::SnapshotState;
 use super::deferred_appends::DeferredAppends;
 use super::raft_group::RaftGroup;
-use crate::checkpoint::{GroupState, Phase};
+use crate::checkpoint::{Checkpoint, GroupState, Phase};
 use crate::context::Context;
+use crate::history::History;
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::log::{EntryKind, SharedLog};
 use crate::message::{Message, RaftMessage};
@@ -32,6 +34,11 @@ pub(crate) struct Consensus {
     pub(super) raft: RaftGroup,
     /// The state after the last committed entry.
     pub(super) state: GroupState,
+    /// Also after the last committed entry.
+    pub(super) history: History,
+    /// That of the group's epoch, or 0 for the metadata group. `None` until the cluster is upgraded.
+    pub(super) generation: Option<u32>,
+    proposed_history: timelines::ProposedHistory,
     /// False while the replica cannot persist or apply. It then acts as if its node were down.
     pub(super) is_active: bool,
     /// True while the replica is inactive only for lack of disk space. It still frees its log.
@@ -62,7 +69,7 @@ pub(crate) struct Consensus {
 /// What Raft has decided.
 pub(super) enum Decision<'a> {
     /// An entry is committed, and leaves the group in this state.
-    Commit(&'a Entry, &'a GroupState),
+    Commit(&'a Entry, &'a GroupState, &'a History),
     /// A majority has confirmed the leadership for a read.
     Read(raft::ReadState),
 }
@@ -78,13 +85,16 @@ impl Consensus {
         group: RaftGroupId,
         id: ReplicaId,
         raft: RaftGroup,
-        state: GroupState,
+        checkpoint: &Checkpoint,
     ) -> Self {
         Self {
             group,
             id,
             raft,
-            state,
+            state: checkpoint.state.clone(),
+            history: History::clone(&checkpoint.history),
+            generation: None,
+            proposed_history: Default::default(),
             is_active: false,
             is_paused: false,
             is_stalled: false,
@@ -223,6 +233,7 @@ impl Consensus {
             tracing::debug!(group = %self.group, ?leader_term, "leadership changed");
             self.leader_term = leader_term;
             self.role_tick_count = 0;
+            self.proposed_history = Default::default();
             self.deferred = DeferredAppends::default();
         }
         has_changed
@@ -305,7 +316,10 @@ impl Consensus {
         }
         for entry in committed_entries {
             self.commit_entry(&entry);
-            handle_decision(context, Decision::Commit(&entry, &self.state));
+            handle_decision(
+                context,
+                Decision::Commit(&entry, &self.state, &self.history),
+            );
             self.raft.record_applied(entry.index);
         }
     }
@@ -322,18 +336,27 @@ impl Consensus {
     }
 
     fn send_raft_messages(&mut self, context: &mut Context, messages: Vec<eraftpb::Message>) {
-        let (now_ms, deferred) = (context.now_ms(), &mut self.deferred);
+        let mut due_messages = Vec::new();
         for message in messages {
-            deferred.route_message(message, now_ms, |message| {
-                send_raft_message(context, self.group, message)
-            });
+            (self.deferred).route_message(message, context.now_ms(), |due| due_messages.push(due));
+        }
+        for message in due_messages {
+            self.send_raft_message(context, message);
         }
     }
 
     fn send_deferred_appends(&mut self, context: &mut Context) {
-        for append in self.deferred.take_appends() {
-            send_raft_message(context, self.group, append);
+        for append in Vec::from_iter(self.deferred.take_appends()) {
+            self.send_raft_message(context, append);
         }
+    }
+
+    fn send_raft_message(&self, context: &mut Context, message: eraftpb::Message) {
+        let destination = ReplicaId(message.to).node();
+        let timelines = self.list_offered_timelines(&message);
+        let mut message = RaftMessage::from_raft(message);
+        message.timelines = timelines;
+        context.send_message(destination, Message::Raft(self.group, message));
     }
 
     fn record_fast_followers(&mut self) {
@@ -350,8 +373,9 @@ impl Consensus {
     }
 
     fn commit_entry(&mut self, entry: &Entry) {
+        self.history.record_entry(entry);
         match EntryKind::from_raft(entry) {
-            EntryKind::Empty | EntryKind::Command | EntryKind::Intake => {}
+            EntryKind::Empty | EntryKind::Command | EntryKind::Intake | EntryKind::History => {}
             EntryKind::CloseIntake => self.state.phase = self.state.phase.max(Phase::IntakeClosed),
             EntryKind::Freeze => self.state.phase = Phase::Frozen,
             EntryKind::Membership => {
@@ -367,14 +391,6 @@ impl Consensus {
             self.raft.report_unreachable(*member);
         }
     }
-}
-
-fn send_raft_message(context: &mut Context, group: RaftGroupId, message: eraftpb::Message) {
-    let destination = ReplicaId(message.to).node();
-    context.send_message(
-        destination,
-        Message::Raft(group, RaftMessage::from_raft(message)),
-    );
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ mod credit;
 mod deferred_appends;
 mod deferred_intakes;
 mod exchange_schedule;
+mod history;
 mod idle;
 mod membership;
 mod raft_group;
@@ -35,6 +36,7 @@ pub(crate) use set::ReplicaSet;
 
 use crate::checkpoint::{Checkpoint, Phase};
 use crate::context::Context;
+use crate::history::HistoryCheck;
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::log::{EntryKind, LogTail, RaftLog, SharedLog};
 use crate::message::RaftMessage;
@@ -56,6 +58,9 @@ pub(crate) struct Replica {
     requests: requests::PendingRequests,
     deferred_intakes: deferred_intakes::DeferredIntakes,
     pub channels: channels::Channels,
+    history_check: HistoryCheck,
+    /// [`crate::metadata::EpochRecord::is_incomplete`] at this leader's last tick.
+    is_epoch_stopped: bool,
     rate_meter: catch_up::RateMeter,
     stall: stall::StallDetector,
     throttle: Throttle,
@@ -104,11 +109,13 @@ impl Replica {
             shard_files: None,
             is_reopen_requested: false,
             idle_since_ms: None,
-            consensus: consensus::Consensus::new(group, id, raft, checkpoint.state.clone()),
+            consensus: consensus::Consensus::new(group, id, raft, &checkpoint),
             apply_queue: apply::ApplyQueue::new(identity, &checkpoint),
             requests: requests::PendingRequests::default(),
             deferred_intakes: Default::default(),
             channels: channels::Channels::new(identity.map_or(0, |identity| identity.shard_count)),
+            history_check: HistoryCheck::default(),
+            is_epoch_stopped: false,
             rate_meter: Default::default(),
             stall: Default::default(),
             throttle: Throttle::default(),
@@ -192,14 +199,18 @@ impl Replica {
         self.update_activity(false, false);
     }
 
-    pub fn handle_raft_message(&mut self, message: RaftMessage) -> Result<()> {
-        match message.into_raft() {
-            Some(message) if self.admits_term(message.term) => {
-                self.consensus
-                    .handle_message(message, &mut self.snapshot, &self.directory)
+    /// Returns false, and ignores `message`, if it proves that the group's history has forked.
+    pub fn handle_raft_message(&mut self, mut message: RaftMessage) -> Result<bool> {
+        let timelines = std::mem::take(&mut message.timelines);
+        if let Some(message) =
+            (message.into_raft()).filter(|message| self.admits_term(message.term))
+        {
+            if self.consensus.is_from_fork(&message, &timelines) {
+                return Ok(false);
             }
-            _ => Ok(()),
+            (self.consensus).handle_message(message, &mut self.snapshot, &self.directory)?;
         }
+        Ok(true)
     }
 
     /// Processes the output of Raft. Returns whether this replica gained or lost the leadership.
@@ -210,19 +221,28 @@ impl Replica {
             self.requests.fail_all(context);
             self.deferred_intakes.fail_all(context);
             self.channels.reset();
+            self.history_check = HistoryCheck::default();
         }
+        self.consensus.poll_timeline(&mut context.rng);
         self.consensus
             .poll_output(context, log, |context, decision| match decision {
                 Decision::Read(read) => self.requests.confirm_read(&read.request_ctx, read.index),
-                Decision::Commit(entry, state) => {
+                Decision::Commit(entry, state, history) => {
                     let kind = EntryKind::from_raft(entry);
                     self.apply_queue.record_commit(entry.index, kind, state);
                     if kind == EntryKind::Intake {
-                        self.requests
-                            .complete_intake(context, entry.index, state.phase);
+                        let position = history.timelines.find_position(entry.index);
+                        (self.requests).complete_intake(
+                            context,
+                            self.group,
+                            entry.index,
+                            state.phase,
+                            position,
+                        );
                     }
                 }
             });
+        self.answer_history_checks(context);
         has_changed
     }
 

@@ -351,6 +351,13 @@ impl RaftGroup {
         raft::Storage::term(self.log(), index).ok()
     }
 
+    /// Returns the entries after the last [`Self::record_applied`]. Only resident payloads are certain.
+    pub fn list_unapplied_entries(&self) -> Vec<Entry> {
+        let log = &self.node.raft.raft_log;
+        (log.entries(log.applied + 1, None, GetEntriesContext::empty(false)))
+            .expect("the log holds every entry after the last checkpoint")
+    }
+
     pub fn has_committed_in_term(&self) -> bool {
         self.node.raft.commit_to_current_term()
     }

@@ -205,6 +205,7 @@ impl Replica {
                 learners: Vec::new(),
                 phase,
             },
+            history: self.consensus.compute_log_history().into(),
             ..self.checkpoint.clone()
         }
     }

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use asterism_cluster_api::Unavailable;
 use asterism_protocol::Metric;
-use asterism_shard::{Command, ShardQuery};
+use asterism_shard::{Command, Position, ShardQuery};
 use bytes::Bytes;
 
 use super::Replica;
 use crate::checkpoint::Phase;
 use crate::context::Context;
+use crate::history::CheckRequest;
+use crate::ids::RaftGroupId;
 use crate::job::{Read, ReadQuery};
 use crate::log::EntryKind;
 use crate::message::{Caller, Response};
@@ -28,6 +30,9 @@ pub(super) struct PendingRequests {
     unconfirmed_reads: BTreeMap<u64, Read>,
     /// Reads that wait for the state machine to reach an index.
     confirmed_reads: VecDeque<(u64, Read)>,
+    /// Checks of the history by read ID, each with its read index once that is confirmed. They wait
+    /// only for the commit, so a backlog of the state machine delays no other shard's reads.
+    checks: BTreeMap<u64, (Option<u64>, Caller, CheckRequest)>,
 }
 
 impl Replica {
@@ -113,15 +118,56 @@ impl Replica {
         }
         Ok(())
     }
+
+    /// Starts a check of the history, which goes through the leader's read index.
+    pub fn start_history_check(
+        &mut self,
+        caller: Caller,
+        mut check: CheckRequest,
+    ) -> Result<(), Unavailable> {
+        let leader = (self.consensus.get_leader_position()).ok_or(Unavailable::NoQuorum)?;
+        let (positions, requests) = (&mut check.positions, &mut self.requests);
+        // The rebuild that ended an earlier generation has replayed its reports.
+        positions.retain(|position| position.generation >= leader.generation);
+        if (positions.iter()).any(|position| position.generation > leader.generation) {
+            return Err(Unavailable::NotReady);
+        } else if requests.checks.len() >= MAX_PENDING_READ_COUNT {
+            return Err(Unavailable::Overloaded);
+        }
+        requests.next_read_id += 1;
+        (requests.checks).insert(requests.next_read_id, (None, caller, check));
+        (self.consensus.raft).request_read_index(requests.next_read_id);
+        Ok(())
+    }
+
+    pub(super) fn answer_history_checks(&mut self, context: &mut Context) {
+        let (committed_index, term) = (self.apply_queue.committed_index, self.term());
+        let checks = (self.requests.checks).extract_if(.., |_, (read_index, ..)| {
+            read_index.is_some_and(|index| index <= committed_index)
+        });
+        for (_, (_, caller, check)) in checks {
+            let result = check.evaluate(&self.consensus.history, term);
+            context.send_response(caller, Response::History(result));
+        }
+    }
 }
 
 impl PendingRequests {
     /// Answers the intake at `index`. Log order decides whether it precedes the close.
-    pub fn complete_intake(&mut self, context: &mut Context, index: u64, phase: Phase) {
-        let response = if phase == Phase::Open {
-            Response::Committed
-        } else {
-            Response::IntakeClosed
+    pub fn complete_intake(
+        &mut self,
+        context: &mut Context,
+        group: RaftGroupId,
+        index: u64,
+        phase: Phase,
+        position: Option<Position>,
+    ) {
+        let response = match (group, position) {
+            _ if phase != Phase::Open => Response::IntakeClosed,
+            (RaftGroupId::Shard(_, shard), Some(position)) if position.index == index => {
+                Response::IntakeCommitted(shard, position)
+            }
+            _ => Response::Committed,
         };
         self.complete_proposal(context, index, response);
     }
@@ -133,10 +179,13 @@ impl PendingRequests {
     }
 
     pub fn confirm_read(&mut self, read_id: &[u8], index: u64) {
-        let read_id = read_id.try_into().map(u64::from_le_bytes);
-        let read = read_id
-            .ok()
-            .and_then(|read_id| self.unconfirmed_reads.remove(&read_id));
+        let Ok(read_id) = read_id.try_into().map(u64::from_le_bytes) else {
+            return;
+        };
+        if let Some((read_index, ..)) = self.checks.get_mut(&read_id) {
+            *read_index = Some(index);
+        }
+        let read = self.unconfirmed_reads.remove(&read_id);
         self.confirmed_reads.extend(read.map(|read| (index, read)));
     }
 
@@ -158,6 +207,9 @@ impl PendingRequests {
     pub fn fail_all(&mut self, context: &mut Context) {
         for caller in std::mem::take(&mut self.proposals).into_values() {
             context.send_response(caller, Response::Failed(Unavailable::Timeout));
+        }
+        for (_, caller, _) in std::mem::take(&mut self.checks).into_values() {
+            context.send_response(caller, Response::Failed(Unavailable::NoQuorum));
         }
         let confirmed_reads = self.take_reads(u64::MAX);
         for read in std::mem::take(&mut self.unconfirmed_reads)

@@ -149,6 +149,9 @@ pub(crate) fn select_target(
     if let Request::Execute(AdminCommand::Node(node, _)) = *request {
         return peers.is_up(node, now_ms).then_some(node);
     }
+    if let Request::CheckHistory(check) = request {
+        return peers.find_leader(RaftGroupId::Shard(check.epoch, check.shard), now_ms);
+    }
     let Request::ReadShard(epoch, shard, query) = request else {
         return peers.find_leader(RaftGroupId::Metadata, now_ms);
     };

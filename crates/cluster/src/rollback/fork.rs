@@ -133,7 +133,7 @@ impl RollbackDetector {
         }
     }
 
-    fn discard_replicas(
+    pub(super) fn discard_replicas(
         &mut self,
         scope: &mut RollbackScope,
         is_discarded: impl Fn(RaftGroupId) -> bool,

@@ -10,6 +10,7 @@
 
 mod abandoned;
 mod check;
+mod comparison;
 mod fork;
 mod quarantine;
 

@@ -105,12 +105,11 @@ impl Inspector<'_> {
             metadata_version: self.sync.get_version(),
             led_groups: leaders
                 .map(|(&group, replica)| {
-                    (
-                        group,
-                        replica
-                            .consensus
-                            .describe_group(get_placement(group), is_up),
-                    )
+                    let mut report = replica
+                        .consensus
+                        .describe_group(get_placement(group), is_up);
+                    report.is_check_pending = replica.is_history_check_pending();
+                    (group, report)
                 })
                 .collect(),
             randomness: self.randomness.create_report(self.context, self.sync),

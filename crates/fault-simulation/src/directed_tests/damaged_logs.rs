@@ -319,10 +319,9 @@ fn known_issue_lost_marker_beside_unacknowledged_entries_marks_the_epoch() {
     );
 }
 
-/// The disk equals one whose process has crashed half a second earlier, which must serve.
+/// The disk equals one whose process has crashed half a second earlier.
 #[test]
-#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
-fn known_issue_rollback_of_the_last_second_is_not_marked() {
+fn rollback_of_the_last_second_is_no_silent_loss() {
     let (is_complete, is_marked) = lose_last_writes(LostEntries::Several, 20_000, restore_marker);
     assert!(
         is_complete || is_marked,

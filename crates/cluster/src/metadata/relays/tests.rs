@@ -85,6 +85,7 @@ impl Fixture {
                 voter_count: 1,
                 healthy_replicas: vec![NodeId(1)],
                 is_settled: true,
+                is_check_pending: false,
             };
             report.led_groups.insert(group, group_report);
         }

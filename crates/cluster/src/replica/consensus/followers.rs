@@ -137,6 +137,7 @@ impl Consensus {
             voter_count: voters.len(),
             healthy_replicas,
             is_settled,
+            is_check_pending: false,
         }
     }
 }

@@ -136,6 +136,11 @@ impl ReplicaSet {
         let placement = metadata
             .as_ref()
             .and_then(|metadata| metadata.get_placement(group));
+        let record = (metadata.as_ref().zip(group.epoch()))
+            .and_then(|(metadata, epoch)| metadata.epochs.get(&epoch));
+        let is_upgraded = (metadata.as_ref()).is_some_and(|metadata| metadata.is_upgraded());
+        replica.consensus.generation =
+            is_upgraded.then(|| record.map_or(0, |record| record.generation));
         replica.consensus.handle_tick(
             context,
             &replica.snapshot,
@@ -168,11 +173,12 @@ impl ReplicaSet {
                     id.filter(|_| !peers.is_up(node, context.now_ms()))
                 },
             );
-            if let Some(metadata) = &metadata
-                && let Some(epoch) = group.epoch().and_then(|epoch| metadata.epochs.get(&epoch))
-            {
-                replica.tick_shard(context, epoch);
+            if let Some(record) = record {
+                replica.tick_shard(context, record);
             }
+        }
+        if let Some(record) = record {
+            replica.tick_history(context, record);
         }
         true
     }
