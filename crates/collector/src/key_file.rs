@@ -35,7 +35,7 @@ fn generate_seed_file(comment: &str) -> Zeroizing<String> {
 
 /// Returns at least one seed, or the reason why the file is unusable.
 pub(crate) fn read_seed_file(path: &Path) -> Result<Vec<KeyEntry>, String> {
-    let text = Zeroizing::new(std::fs::read_to_string(path).map_err(|error| error.to_string())?);
+    let text = asterism_credentials::read_text_file(path).map_err(|error| error.to_string())?;
     Ok(KeyFile::parse(&text)?.entries)
 }
 

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
+use crate::read_text_file;
+
 /// A TLS file is missing or invalid, or a key does not match its certificate.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot load TLS file {path}: {reason}")]
@@ -17,8 +19,8 @@ pub struct TlsFileError {
 
 /// Reads one or more certificates from a PEM file.
 pub fn read_certificate_chain(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsFileError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+    (read_text_file(path).map_err(pem::Error::Io))
+        .and_then(|text| CertificateDer::pem_slice_iter(text.as_bytes()).collect())
         .and_then(|chain: Vec<_>| {
             if chain.is_empty() {
                 Err(pem::Error::NoItemsFound)
@@ -31,7 +33,8 @@ pub fn read_certificate_chain(path: &Path) -> Result<Vec<CertificateDer<'static>
 
 /// Reads a private key from a PEM file.
 pub fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsFileError> {
-    PrivateKeyDer::from_pem_file(path)
+    (read_text_file(path).map_err(pem::Error::Io))
+        .and_then(|text| PrivateKeyDer::from_pem_slice(text.as_bytes()))
         .map_err(|error| convert_pem_error(path, "private key", error))
 }
 

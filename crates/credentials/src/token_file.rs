@@ -143,12 +143,12 @@ fn read_tokens<Scope: Default>(
     is_optional: bool,
     parse_scope: ScopeParser<Scope>,
 ) -> Result<Tokens<Scope>, TokenFileError> {
-    let text = match std::fs::read_to_string(path) {
-        Err(error) if is_optional && error.kind() == ErrorKind::NotFound => String::new(),
+    let text = match crate::read_text_file(path) {
+        Err(error) if is_optional && error.kind() == ErrorKind::NotFound => String::new().into(),
         result => result.map_err(|error| TokenFileError::Read(path.into(), error))?,
     };
     let mut tokens = Tokens::default();
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let lines = text.lines().map(str::trim);
     for (line_number, line) in (1..).zip(lines) {
         if line.is_empty() || line.starts_with('#') {
             continue;

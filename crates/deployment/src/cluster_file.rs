@@ -85,13 +85,13 @@ impl ClusterFile {
     /// Reads `cluster.json` from `directory` and removes trailing slashes from its URLs.
     pub fn load(directory: &Path) -> Result<Self> {
         let path = directory.join(Self::FILE_NAME);
-        let contents = std::fs::read_to_string(&path).with_context(|| {
+        let contents = asterism_credentials::read_text_file(&path).with_context(|| {
             format!(
                 "cannot read {} (`asterism init` creates it)",
                 path.display()
             )
         })?;
-        let mut file: Self = serde_json::from_str(contents.trim_start_matches('\u{feff}'))
+        let mut file: Self = serde_json::from_str(&contents)
             .with_context(|| format!("{} is not a valid cluster file", path.display()))?;
         let url_lists = [
             &mut file.collector_urls,

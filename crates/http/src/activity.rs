@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::task::AtomicWaker;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
@@ -43,6 +44,9 @@ pub(crate) struct Activity {
     /// Saturates.
     request_count: AtomicU8,
     was_last_request_get: AtomicBool,
+    /// Whether a [`HalfCloseGuard`] exists.
+    allows_half_close: AtomicBool,
+    end_of_input_waker: AtomicWaker,
     /// The input that was read together with the head of the current request.
     head_bytes: AtomicUsize,
     /// Whether the last write or flush had to wait for the client.
@@ -63,6 +67,8 @@ impl Activity {
             progress_count: 0.into(),
             request_count: request_count.into(),
             was_last_request_get: false.into(),
+            allows_half_close: false.into(),
+            end_of_input_waker: AtomicWaker::new(),
             head_bytes: 0.into(),
             is_write_blocked: false.into(),
             has_unread_body: false.into(),
@@ -183,6 +189,23 @@ impl Activity {
     }
 }
 
+/// Withholds the end of the input until a response is complete. hyper would cancel the response.
+pub(crate) struct HalfCloseGuard(Arc<Activity>);
+
+impl HalfCloseGuard {
+    pub fn new(activity: Arc<Activity>) -> Self {
+        activity.allows_half_close.store(true, Relaxed);
+        Self(activity)
+    }
+}
+
+impl Drop for HalfCloseGuard {
+    fn drop(&mut self) {
+        self.0.allows_half_close.store(false, Relaxed);
+        self.0.end_of_input_waker.wake();
+    }
+}
+
 /// A stream that reports its reads and writes to an [`Activity`].
 pub(crate) struct MonitoredStream<'a, T> {
     pub stream: &'a mut T,
@@ -202,6 +225,11 @@ impl<T: AsyncRead + Unpin> AsyncRead for MonitoredStream<'_, T> {
             let mut part = buffer.take(max_bytes);
             ready!(Pin::new(&mut *self.stream).poll_read(context, &mut part))?;
             let size_bytes = part.filled().len();
+            let activity = self.activity;
+            if size_bytes == 0 && activity.allows_half_close.load(Relaxed) {
+                activity.end_of_input_waker.register(context.waker());
+                return Poll::Pending;
+            }
             // SAFETY: `part` is the start of the unfilled bytes, and the read has filled that many.
             unsafe { buffer.assume_init(size_bytes) };
             buffer.advance(size_bytes);

@@ -3,7 +3,7 @@
 //! Each proxy appends an entry to a header, after any entries that the client made up. The first
 //! appended entry is the client's address. Only the operator knows how many the proxies append.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU8;
 use std::sync::Once;
 
@@ -36,6 +36,14 @@ impl ClientAddress {
 impl From<IpAddr> for ClientAddress {
     fn from(address: IpAddr) -> Self {
         Self(match address.to_canonical() {
+            // A translator to IPv6 puts the client's IPv4 address last, under 64:ff9b::/96 (RFC 6052)
+            // or a /96 of 64:ff9b:1::/48 (RFC 8215). With a shorter prefix the last 16 bits are zero.
+            IpAddr::V6(address) if matches!(address.segments(), [0x64, 0xff9b, 0 | 1, ..]) => {
+                match address.segments() {
+                    [_, _, 1, .., 0] => address.into(),
+                    _ => Ipv4Addr::from_bits(address.to_bits() as u32).into(),
+                }
+            }
             IpAddr::V6(address) => {
                 IpAddr::V6((address.to_bits() & !(u128::MAX >> IPV6_PREFIX_BITS)).into())
             }
@@ -193,6 +201,17 @@ mod tests {
     fn addresses_of_one_subscriber_are_equal() {
         for addresses in [
             ["192.0.2.1", "::ffff:192.0.2.1", "192.0.2.2"],
+            ["192.0.2.1", "64:ff9b::192.0.2.1", "64:ff9b::192.0.2.2"],
+            [
+                "192.0.2.1",
+                "64:ff9b:1:5::192.0.2.1",
+                "64:ff9b:1:5::192.0.2.2",
+            ],
+            [
+                "64:ff9b:1:0:c0:2:100:0",
+                "64:ff9b:1:0:c0:2:100:0",
+                "64:ff9b:1:0:c0:2:200:0",
+            ],
             [
                 "2001:db8:0:100::1",
                 "2001:db8:0:1ff::2",

@@ -28,6 +28,10 @@ pub struct ListenerConfig {
     /// Default: false, because a client that connects directly could forge it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub proxy_protocol: bool,
+    /// With `proxy_protocol`, whether a connection without a header is served under its own address,
+    /// as collectors and relays need if they bypass the balancer. Default: false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_direct_connections: bool,
 }
 
 impl ListenerConfig {
@@ -38,6 +42,7 @@ impl ListenerConfig {
             tls: None,
             idle_timeout_s: None,
             proxy_protocol: false,
+            allow_direct_connections: false,
         }
     }
 

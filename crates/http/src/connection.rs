@@ -4,8 +4,8 @@ mod http2;
 
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -25,11 +25,12 @@ use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
 use tokio_util::sync::CancellationToken;
 
-use crate::activity::{Activity, MonitoredStream, Phase};
+use crate::activity::{Activity, HalfCloseGuard, MonitoredStream, Phase};
 use crate::eviction::{EvictionQueue, Registration, WaitState};
 use crate::handshake_queue::HandshakeQueue;
 use crate::metrics::ListenerMetrics;
-use crate::proxy_protocol::read_proxy_header;
+use crate::proxy_protocol::{ProxyHeader, read_proxy_header};
+use crate::response::set_default_cache_control;
 use crate::response_memory::CountedBody;
 use crate::socket::MigratingSocket;
 use crate::{BoxError, Problem, Request, RequestBody, ServerLimits};
@@ -170,7 +171,7 @@ impl Connection {
 
     /// Takes the peer address from a PROXY protocol header. Returns `None` if it has closed the
     /// connection.
-    pub(crate) async fn apply_proxy_header(mut self) -> Option<Self> {
+    pub(crate) async fn apply_proxy_header(mut self, is_optional: bool) -> Option<Self> {
         let context = &self.details.context;
         let mut socket = context.check_socket(tokio::net::TcpStream::from_std(self.stream))?;
         let header = timeout(
@@ -181,11 +182,22 @@ impl Connection {
             result = header => result.ok().and_then(Result::ok).ok_or("proxy_header"),
             reason = context.registration.wait_for_eviction() => Err(reason),
         };
-        let address = result
+        let header = result
             .inspect_err(|reason| context.count_drop(reason))
             .ok()?;
         self.stream = context.check_socket(socket.into_std())?;
-        self.details.peer_address = address.unwrap_or(self.details.peer_address);
+        match header {
+            ProxyHeader::Client(address) => self.details.peer_address = address,
+            ProxyHeader::Missing if !is_optional => {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| {
+                    tracing::warn!("closed a connection without a PROXY protocol header; if collectors, relays or commands connect directly, set listener.allow_direct_connections");
+                });
+                context.count_drop("proxy_header");
+                return None;
+            }
+            ProxyHeader::Missing | ProxyHeader::WithoutAddress => {}
+        }
         Some(self)
     }
 
@@ -344,7 +356,9 @@ impl ConnectionContext {
         let limits = &self.listener.limits;
         let activity = &Arc::new(Activity::new(self.registration.clone(), request_count));
         let service = service_fn(move |request: hyper::Request<Incoming>| {
-            let is_get = request.method() == Method::GET;
+            let method = request.method().clone();
+            let half_close =
+                may_half_close(&request).then(|| HalfCloseGuard::new(activity.clone()));
             let request = request.map(|body| RequestBody::new(body, activity.clone()));
             let response = match check_host(&request) {
                 Ok(()) => Either::Left(
@@ -357,14 +371,15 @@ impl ConnectionContext {
                 }
             };
             response.map_ok(move |mut response| {
-                activity.finish_request(is_get);
+                activity.finish_request(method == Method::GET);
+                set_default_cache_control(&method, response.headers_mut());
                 // Without this header hyper would close a connection that the client may reuse.
                 if activity.has_unread_body.load(Relaxed) {
                     response
                         .headers_mut()
                         .insert(CONNECTION, HeaderValue::from_static("close"));
                 }
-                CountedBody::wrap_response(response, &activity.registration)
+                CountedBody::wrap_response(response, &activity.registration, half_close)
             })
         });
         let result = {
@@ -422,6 +437,16 @@ impl Drop for ConnectionContext {
     fn drop(&mut self) {
         self.listener.metrics.open_connections.dec();
     }
+}
+
+/// Returns whether the client may shut down its write side and still await the response, as `nc`
+/// and some builds of `wget` do. After a `POST` on a persistent connection, the end of the input
+/// means that the client gave up, and cancelling its work relieves an overloaded server.
+fn may_half_close(request: &hyper::Request<Incoming>) -> bool {
+    let connection = request.headers().get(CONNECTION);
+    request.method() != Method::POST
+        || request.version() != Version::HTTP_11
+        || connection.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"close"))
 }
 
 /// Applies RFC 9112, section 3.2. The health checks of some load balancers use HTTP/1.0.

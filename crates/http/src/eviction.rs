@@ -144,9 +144,11 @@ impl Table {
     ///
     /// Their memory is free only once their tasks run, which can be after thousands of new requests.
     /// So while much of it is outstanding, the request of the running task is evicted instead.
+    /// That connection may always displace its own size, or a large one would evict itself.
     fn evict_requests(&mut self, running_key: usize, max_memory_bytes: usize) {
+        let max_closing_bytes = max_memory_bytes / 8 + self.entries[running_key].get_memory_bytes();
         while self.memory_bytes > max_memory_bytes {
-            let key = if self.closing_bytes < max_memory_bytes / 8 {
+            let key = if self.closing_bytes < max_closing_bytes {
                 let oldest = self.waiting[WaitState::IncompleteRequest as usize].first();
                 oldest.map(|&(_, key)| key)
             } else {
@@ -318,6 +320,25 @@ mod tests {
     }
 
     #[test]
+    fn burst_of_one_connection_displaces_idle_ones() {
+        let (queue, start) = (EvictionQueue::new(1000), Instant::now());
+        let connections = [(); 101].map(|()| queue.register_connection(start));
+        let (active, idle_connections) = connections.split_last().unwrap();
+        for connection in idle_connections {
+            connection.set_wait(Some((WaitState::IncompleteRequest, start)), 10);
+        }
+        let wait = (WaitState::IncompleteRequest, start + Duration::from_secs(1));
+        for size_bytes in [200, 500] {
+            active.set_wait(Some(wait), size_bytes);
+        }
+        assert_eq!(active.get_eviction_reason(), None);
+        let reasons = idle_connections
+            .iter()
+            .filter_map(Registration::get_eviction_reason);
+        assert_eq!(reasons.count(), 50);
+    }
+
+    #[test]
     fn evicted_requests_hold_memory_until_they_close() {
         let (queue, start) = (EvictionQueue::new(80), Instant::now());
         let start_request = |elapsed_ms| {
@@ -331,7 +352,7 @@ mod tests {
                 .then_some(connection)
         };
         let mut connections: Vec<_> = (0..100).filter_map(start_request).collect();
-        assert_eq!(connections.len(), 9);
+        assert_eq!(connections.len(), 10);
         connections.retain(|connection| connection.get_eviction_reason().is_none());
         assert!(start_request(100).is_some());
         assert_eq!(connections[0].get_eviction_reason(), Some("memory_limit"));

@@ -30,6 +30,7 @@ pub struct Listener {
     limits: ServerLimits,
     idle_timeout: Option<Duration>,
     has_proxy_header: bool,
+    allows_direct_connections: bool,
     is_overloaded: Option<OverloadCheck>,
     metrics: ListenerMetrics,
 }
@@ -51,6 +52,7 @@ impl Listener {
             idle_timeout: (config.idle_timeout_s)
                 .map(|timeout_s| Duration::from_secs(timeout_s.get().into())),
             has_proxy_header: config.proxy_protocol,
+            allows_direct_connections: config.allow_direct_connections,
             is_overloaded: None,
             metrics: ListenerMetrics::default(),
         };
@@ -181,7 +183,11 @@ impl Listener {
             });
             let prepare_connection = |connection: Connection| async move {
                 match self.has_proxy_header {
-                    true => connection.apply_proxy_header().await,
+                    true => {
+                        connection
+                            .apply_proxy_header(self.allows_direct_connections)
+                            .await
+                    }
                     false => Some(connection),
                 }
             };

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::StatusCode;
 use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::{HeaderMap, Method, StatusCode};
 use serde::Serialize;
 
 /// A response whose body is in memory.
@@ -37,6 +37,14 @@ pub fn build_json_response(document: &impl Serialize) -> Response {
             format!("cannot encode the response: {error}"),
         )
         .to_response(),
+    }
+}
+
+/// Forbids caching unless the handler has decided otherwise. A cache may keep the response to a
+/// `GET` or `HEAD` without `Cache-Control` for as long as it chooses (RFC 9111, section 4.2.2).
+pub(crate) fn set_default_cache_control(method: &Method, headers: &mut HeaderMap) {
+    if matches!(*method, Method::GET | Method::HEAD) {
+        (headers.entry(header::CACHE_CONTROL)).or_insert(HeaderValue::from_static("no-store"));
     }
 }
 

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 
+use crate::activity::HalfCloseGuard;
 use crate::body::ReservedBody;
 use crate::eviction::Registration;
 
@@ -22,17 +23,20 @@ pub(crate) struct CountedBody<B> {
     body: Pin<Box<B>>,
     /// `None` for a [`SharedBuffer`].
     registration: Option<Arc<Registration>>,
+    _half_close: Option<HalfCloseGuard>,
 }
 
 impl<B> CountedBody<B> {
     pub fn wrap_response(
         response: hyper::Response<B>,
         registration: &Arc<Registration>,
+        half_close: Option<HalfCloseGuard>,
     ) -> hyper::Response<Self> {
         let registration = (!is_shared(&response)).then(|| registration.clone());
         response.map(|body| Self {
             body: Box::pin(body),
             registration,
+            _half_close: half_close,
         })
     }
 }

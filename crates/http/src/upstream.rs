@@ -186,7 +186,8 @@ fn read_certificates(path: Option<&Path>) -> Result<Option<Vec<Certificate>>, Up
 }
 
 fn parse_certificates(pem: &[u8]) -> Result<Vec<Certificate>, crate::BoxError> {
-    let certificates = Certificate::from_pem_bundle(pem)?;
+    let certificates =
+        Certificate::from_pem_bundle(asterism_credentials::decode_text(pem).as_bytes())?;
     if certificates.is_empty() {
         return Err("expected a certificate in PEM format".into());
     }

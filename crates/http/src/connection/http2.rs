@@ -27,6 +27,7 @@ use self::frames::{FrameCounts, ScannedStream};
 use super::{Connection, ConnectionContext, ConnectionDetails};
 use crate::activity::{Activity, MonitoredStream, Phase};
 use crate::eviction::WaitState;
+use crate::response::set_default_cache_control;
 use crate::response_memory::count_stream_response;
 use crate::socket::MigratingSocket;
 use crate::tls::HTTP2_PROTOCOL;
@@ -147,12 +148,18 @@ async fn serve_streams<F: Future<Output = Response> + Send>(
     let reason = match result {
         Ok(Err(error)) if is_protocol_error(&error) => return Err("malformed_request"),
         Ok(_) => return Ok(()),
-        Err(reason @ "memory_limit") => return Err(reason),
         Err(reason) => reason,
     };
     // The client learns which of its streams it may repeat on another connection.
     connection.as_mut().graceful_shutdown();
     let is_idle = streams.lock().activities.is_empty();
+    if reason == "memory_limit" {
+        // Its memory is needed now. One poll writes the GOAWAY, but would let a busy client add more.
+        if is_idle {
+            std::future::poll_fn(|task| poll_connection(connection.as_mut(), task)).now_or_never();
+        }
+        return Err(reason);
+    }
     let drain_period = match is_idle {
         true => limits.drain_period.min(super::LINGER_TIMEOUT),
         false => limits.drain_period,
@@ -184,12 +191,14 @@ async fn serve_stream<F: Future<Output = Response>>(
         sleep(limits.handler_timeout).await;
         "handler_timeout"
     };
-    let response = tokio::select! {
+    let method = request.method().clone();
+    let mut response = tokio::select! {
         biased;
         response = handle_request(request) => response,
         reason = wait_for_timeout => return Err(reason),
     };
     activity.enter_phase(Phase::Idle);
+    set_default_cache_control(&method, response.headers_mut());
     let response = response.map(|body| body.into_inner().unwrap_or_default());
     let response = count_stream_response(response, &activity.registration).ok_or("memory_limit")?;
     Ok(response.map(|bytes| {

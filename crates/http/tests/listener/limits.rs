@@ -146,10 +146,11 @@ fn configured_idle_timeout_overrides_the_limits_of_any_service() {
     assert_eq!(listener.limits().idle_timeout.as_secs(), 620);
 }
 
-#[tokio::test]
-async fn proxy_header_names_the_client_and_is_required() {
+/// Returns the address of a server that responds with its client's IP address.
+fn start_proxied_server(allow_direct_connections: bool) -> SocketAddr {
     let listener = Listener::bind(&ListenerConfig {
         proxy_protocol: true,
+        allow_direct_connections,
         ..ListenerConfig::new("127.0.0.1:0")
     })
     .unwrap();
@@ -160,6 +161,46 @@ async fn proxy_header_names_the_client_and_is_required() {
         })
     };
     tokio::spawn(listener.serve(create_service, Default::default()));
+    address
+}
+
+#[tokio::test]
+async fn direct_connection_is_served_beside_proxied_ones_if_allowed() {
+    let address = start_proxied_server(true);
+    let post_request = "POST / HTTP/1.1\r\nhost: a\r\n\r\n";
+    for (header, expected) in [
+        ("", "127.0.0.1"),
+        ("PROXY TCP4 192.0.2.2 10.0.0.1 1 2\r\n", "192.0.2.2"),
+    ] {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream
+            .write_all([header, post_request].concat().as_bytes())
+            .await
+            .unwrap();
+        assert_eq!(read_response(&mut stream).await.1, expected);
+    }
+}
+
+#[tokio::test]
+async fn half_closed_request_gets_its_response_which_forbids_caching() {
+    let listener = Listener::bind(&ListenerConfig::new("127.0.0.1:0")).unwrap();
+    let mut stream = TcpStream::connect(listener.local_address()).await.unwrap();
+    let service = service_fn(|_| async {
+        sleep(Duration::from_millis(20)).await;
+        Ok::<_, Infallible>(build_response("text/plain", "ok"))
+    });
+    stream.write_all(GET_REQUEST.as_ref()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    tokio::spawn(listener.serve(move |_| service, Default::default()));
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.ends_with("\r\n\r\nok"), "{response}");
+    assert!(response.contains("cache-control: no-store"), "{response}");
+}
+
+#[tokio::test]
+async fn proxy_header_names_the_client_and_is_required() {
+    let address = start_proxied_server(false);
     let _silent_stream = TcpStream::connect(address).await.unwrap();
     let signature = b"\r\n\r\n\0\r\nQUIT\n";
     let ipv4_fields = [0x21, 0x11, 0, 12, 192, 0, 2, 2, 10, 0, 0, 1, 0, 1, 1, 187];
@@ -173,16 +214,40 @@ async fn proxy_header_names_the_client_and_is_required() {
             [&signature[..], &[0x20, 0, 0, 0]].concat(),
             Some("127.0.0.1"),
         ),
+        (
+            [&signature[..], &[0x20, 0x11, 0, 0]].concat(),
+            Some("127.0.0.1"),
+        ),
+        (
+            // An extension of type NOOP fills the largest header.
+            [
+                &signature[..],
+                &[0x21, 0x11, 255, 255],
+                &ipv4_fields[4..],
+                &[4, 255, 240],
+                &[0; 65_520],
+            ]
+            .concat(),
+            Some("192.0.2.2"),
+        ),
+        (
+            b"PROXY UNKNOWN a b c d e f \xff\r\n".to_vec(),
+            Some("127.0.0.1"),
+        ),
+        (b"PROXY TCP4 192.0.2\r\n".to_vec(), None),
         (Vec::new(), None),
     ] {
-        let mut stream = TcpStream::connect(address).await.unwrap();
-        stream
-            .write_all(&[header, GET_REQUEST.into()].concat())
-            .await
-            .unwrap();
-        match expected {
-            Some(expected) => assert_eq!(read_response(&mut stream).await.1, expected),
-            None => assert!(stream.read_u8().await.is_err()),
+        let input = [header, GET_REQUEST.into()].concat();
+        for split_index in [0, 3, 15] {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            for part in [&input[..split_index], &input[split_index..]] {
+                let _ = stream.write_all(part).await;
+                sleep(Duration::from_millis(15)).await;
+            }
+            match expected {
+                Some(expected) => assert_eq!(read_response(&mut stream).await.1, expected),
+                None => assert!(stream.read_u8().await.is_err()),
+            }
         }
     }
 }

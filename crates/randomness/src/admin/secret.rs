@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use asterism_credentials::watch_files;
+use asterism_credentials::{read_text_file, watch_files};
 use asterism_storage::{Disk, StorageError};
 use sha2::{Digest, Sha512};
 use tokio::sync::watch;
@@ -56,10 +56,9 @@ impl ReplicaSecret {
     }
 
     fn load(path: &Path) -> Result<Self, StorageError> {
-        let text =
-            Zeroizing::new(std::fs::read(path).map_err(|error| StorageError::io(path, error))?);
+        let text = read_text_file(path).map_err(|error| StorageError::io(path, error))?;
         let mut bytes = SecretBytes::default();
-        hex::decode_to_slice(text.trim_ascii(), bytes.as_mut_slice())
+        hex::decode_to_slice(text.trim(), bytes.as_mut_slice())
             .map_err(|_| StorageError::corrupt(path, "expected 64 hexadecimal digits"))?;
         Ok(Self(bytes))
     }

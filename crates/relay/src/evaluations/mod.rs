@@ -96,13 +96,13 @@ impl EvaluationForwarder {
         path: &Path,
         previous: Option<(String, Arc<Self>)>,
     ) -> Result<Option<(String, Arc<Self>)>, BoxError> {
-        let text = match std::fs::read_to_string(path) {
+        let text = match asterism_credentials::read_text_file(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            result => result?,
+            result => result?.to_string(),
         };
         let forwarder = match previous {
             Some((previous_text, forwarder)) if previous_text == text => forwarder,
-            _ => Self::start(&serde_json::from_str(text.trim_start_matches('\u{feff}'))?)?.into(),
+            _ => Self::start(&serde_json::from_str(&text)?)?.into(),
         };
         Ok(Some((text, forwarder)))
     }
