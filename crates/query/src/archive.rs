@@ -5,16 +5,19 @@
 //! If `EPOCH/` has results that an incomplete epoch lacks, that epoch is in `EPOCH/_remaining/`.
 //! A file that may have other results than the cluster's is copied to `_replaced/` before a write.
 
+mod s3_checksums;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use asterism_credentials::decode_text;
 use asterism_protocol::Metric;
 use aws_lc_rs::digest;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
-use object_store::aws::{AmazonS3Builder, Checksum};
+use object_store::aws::AmazonS3Builder;
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::{Path, PathPart};
@@ -23,6 +26,7 @@ use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
+use self::s3_checksums::ChecksumStore;
 use crate::documents::{EpochDocument, MetricReports};
 use crate::export::{ExportOptions, start_export};
 use crate::s3_connector::S3Connector;
@@ -537,11 +541,11 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
         segments.map(|segment| PathPart::parse(segment).unwrap_or_else(|_| segment.into())),
     );
     let path = config.credentials_path.display();
-    let text = tokio::fs::read_to_string(&config.credentials_path)
+    let contents = tokio::fs::read(&config.credentials_path)
         .await
         .with_context(|| format!("cannot read operator.archive.s3.credentials_path {path}"))?;
     // The parser's message would quote the line, which holds a secret.
-    let credentials: Credentials = toml::from_str(&text).map_err(|_| {
+    let credentials: Credentials = toml::from_str(&decode_text(&contents)).map_err(|_| {
         anyhow!(
             "{path} is invalid: expected TOML with the quoted strings access_key_id, \
              secret_access_key and optionally session_token"
@@ -552,8 +556,6 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
         .with_allow_http(config.endpoint.starts_with("http://"))
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)
-        // A bucket with Object Lock refuses a write without a checksum.
-        .with_checksum_algorithm(Checksum::SHA256)
         .with_http_connector(S3Connector)
         .with_retry(RetryConfig {
             retry_timeout: RETRY_TIMEOUT,
@@ -564,7 +566,7 @@ async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
     if let Some(session_token) = credentials.session_token {
         builder = builder.with_token(session_token);
     }
-    Ok(PrefixStore::new(builder.build()?, prefix))
+    Ok(PrefixStore::new(ChecksumStore::new(builder)?, prefix))
 }
 
 #[cfg(test)]
@@ -632,6 +634,30 @@ mod tests {
             manifest.epoch.row_count = row_count;
             (archive.store_manifest(&directory, manifest, true).await).unwrap();
             assert_eq!(store.list(None).count().await, expected_count);
+        }
+    }
+
+    #[tokio::test]
+    async fn parts_have_checksums_unless_the_store_refuses_them() {
+        use axum::http::{HeaderMap, Method, StatusCode};
+        for (has_object_lock, refusal) in [
+            (true, StatusCode::BAD_REQUEST),
+            (false, StatusCode::NOT_IMPLEMENTED),
+        ] {
+            let handle_request = async move |method: Method, headers: HeaderMap, _: Bytes| {
+                let has_checksum = headers.contains_key("x-amz-checksum-sha256");
+                let is_refused = method == Method::PUT && has_checksum != has_object_lock;
+                let body = "<Result><UploadId>1</UploadId><ETag>1</ETag></Result>";
+                (
+                    if is_refused { refusal } else { StatusCode::OK },
+                    [("etag", "1")],
+                    body,
+                )
+            };
+            let store = start_store(axum::routing::any(handle_request)).await;
+            let mut upload = store.put_multipart(&"file".into()).await.unwrap();
+            upload.put_part("part".into()).await.unwrap();
+            upload.complete().await.unwrap();
         }
     }
 
