@@ -40,6 +40,17 @@ async fn partitions_replays_and_later_runs_verify_but_a_wrong_seed_does_not() {
 }
 
 #[tokio::test]
+async fn sessions_through_relays_continue_across_an_unplanned_rollover() {
+    let options = "--nodes 1 --randomness-nodes 1 --relays 2 --epoch-length 12s --grace-period 2m";
+    let cluster = TestCluster::start_with_reference_metrics(options).await;
+    cluster.wait_for_relays(&[1, 2]).await;
+    cluster.wait_for_new_epoch().await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let line = "simulate --path mixing --threads 1 --reports 1400 --rate 100 --json";
+    cluster.directory.run_command(line).await;
+}
+
+#[tokio::test]
 async fn simulation_trusts_the_randomness_service_only_through_its_own_authority() {
     let cluster =
         TestCluster::start_with_reference_metrics("--tls --nodes 1 --randomness-nodes 1").await;

@@ -10,7 +10,7 @@ use asterism_client_core::{HttpResponse, OBLIVIOUS_REQUEST_MEDIA_TYPE, Oblivious
 use asterism_deployment::{StatusError, get_response_status};
 use asterism_envelope::{EnvelopeSize, EpochConfiguration, RelayFeatures, UPLOAD_PATH, Upload};
 use asterism_oprf::{ELEMENT_SIZE_BYTES, PROOF_SIZE_BYTES, format_evaluation_path};
-use asterism_protocol::ReportStatus;
+use asterism_protocol::{Epoch, ReportStatus};
 use tokio::time::{Instant, timeout};
 
 use super::fleet::{Fleet, Route};
@@ -26,7 +26,7 @@ impl Fleet {
         let address = get_source_address(session.client);
         let mut client = SessionClient {
             fleet: self,
-            epoch_index: session.epoch_index,
+            epoch: self.epochs[session.epoch_index].epoch,
             statistics,
             relays: ServiceClient::new(&self.relays, address, &statistics.relays),
             randomness: ServiceClient::new(&self.randomness, address, &statistics.randomness),
@@ -60,7 +60,8 @@ fn get_source_address(client: u64) -> IpAddr {
 
 struct SessionClient<'a> {
     fleet: &'a Fleet,
-    epoch_index: usize,
+    /// The epoch of the reports, until a service shows that a later one has started.
+    epoch: Epoch,
     statistics: &'a Statistics,
     relays: ServiceClient<'a>,
     randomness: ServiceClient<'a>,
@@ -75,7 +76,7 @@ impl SessionClient<'_> {
     ) -> Result<()> {
         let start_time = Instant::now();
         let path = &self.fleet.configuration_path;
-        let epoch = self.fleet.epochs[self.epoch_index].epoch;
+        let epoch = self.epoch;
         let check_epoch = |response: HttpResponse| {
             let (_, document) = RelayFeatures::split_response(&response.body);
             let served_epoch = EpochConfiguration::parse_unverified(document)?.epoch;
@@ -89,8 +90,7 @@ impl SessionClient<'_> {
         let policy = RetryPolicy::Failover(Some(CONFIGURATION_HEDGE_MS));
         let served_epoch = (self.relays.send_request(policy, request_configuration)).await?;
         // Like a real client, it evaluates in the served epoch, but its reports are sealed already.
-        self.epoch_index =
-            (self.fleet.epochs).partition_point(|each| each.epoch <= served_epoch) - 1;
+        self.epoch = served_epoch;
         let configuration_duration = start_time.elapsed();
         (self.evaluate_prefixes(evaluation, Some(EVALUATION_HEDGE_MS))).await?;
 
@@ -183,22 +183,26 @@ impl SessionClient<'_> {
             return Ok(());
         };
         let (start_time, elements) = (Instant::now(), evaluation.as_bytes());
-        let mut epochs = &self.fleet.epochs[self.epoch_index..];
         let response = loop {
-            let path = format_evaluation_path(epochs[0].epoch.0);
+            let path = format_evaluation_path(self.epoch.0);
             match self.send_evaluation(&path, elements, hedge_delay_ms).await {
                 // A session that crosses the rollover evaluates again, but keeps its sealed reports.
-                Err(error) if epochs.len() > 1 && is_key_destroyed(&error) => epochs = &epochs[1..],
+                Err(error) if is_key_destroyed(&error) => self.epoch.0 += 1,
                 result => break result?,
             }
         };
         let mut samples = self.statistics.samples.borrow_mut();
         samples.evaluation.record(start_time.elapsed(), 1);
         samples.evaluation_count += (elements.len() / ELEMENT_SIZE_BYTES - 1) as u64;
-        if let Evaluation::Sampled(batch) = evaluation {
-            samples
-                .proofs
-                .push((batch, epochs[0].randomness_key, response));
+        // The fleet has no public key of an epoch that it did not plan for.
+        if let Evaluation::Sampled(batch) = evaluation
+            && let Some(keys) = self
+                .fleet
+                .epochs
+                .iter()
+                .find(|keys| keys.epoch == self.epoch)
+        {
+            samples.proofs.push((batch, keys.randomness_key, response));
         }
         Ok(())
     }
