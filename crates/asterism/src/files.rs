@@ -11,6 +11,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::{NamedTempFile, TempDir};
 
+pub use crate::input::read_file;
+
 /// Creates `directory` and its missing parents with mode 0700.
 pub fn create_private_directory(directory: &Path) -> Result<()> {
     DirBuilder::new()
@@ -42,13 +44,9 @@ pub fn write_json_file(path: &Path, document: &impl Serialize) -> Result<()> {
     write_private_file(path, &(serde_json::to_string_pretty(document)? + "\n"))
 }
 
-pub fn read_file(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
 /// `usual_name` tells in an error which document was expected.
 pub fn read_json_file<T: DeserializeOwned>(path: &Path, usual_name: &str) -> Result<T> {
-    serde_json::from_str(read_file(path)?.trim_start_matches('\u{feff}'))
+    serde_json::from_str(&read_file(path)?)
         .with_context(|| format!("{} is not a valid {usual_name}", path.display()))
 }
 

@@ -31,6 +31,7 @@ use clap::Parser;
 
 fn main() {
     let command = commands::Command::parse();
+    process::enable_termination_as_pid_1();
     process::configure_allocator();
     process::reserve_descriptors();
     let status = match commands::run_command(command) {

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use asterism_cluster_api::ClusterStatus;
+use asterism_credentials::decode_text;
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas, send_request};
 use asterism_protocol::Metric;
 use asterism_query::documents::{EpochList, EpochSelector, MetricList};
@@ -39,8 +40,18 @@ impl OperatorClient {
 
     pub fn load_with_retry_period(directory: &Path, retry_period: Duration) -> Result<Self> {
         let mut cluster = ClusterFile::load(directory)?;
-        if let Ok(token) = std::env::var("ASTERISM_TOKEN") {
-            cluster.operator_token = token;
+        if let Some(token) = std::env::var_os("ASTERISM_TOKEN") {
+            // A value that comes from a file may have that file's byte order mark and line break.
+            cluster.operator_token = decode_text(token.as_encoded_bytes()).trim().to_owned();
+            anyhow::ensure!(
+                !cluster.operator_token.is_empty()
+                    && cluster
+                        .operator_token
+                        .bytes()
+                        .all(|byte| byte.is_ascii_graphic()),
+                "ASTERISM_TOKEN is empty or has a space, a second line or a character outside \
+                 ASCII, expected one token"
+            );
         }
         Self::with_retry_period(cluster, retry_period)
     }

@@ -1,14 +1,21 @@
 //! `client-config`: everything that a client ships with. None of it is secret.
 
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use asterism_deployment::ClusterFile;
+use anyhow::{Context, Result, bail};
+use asterism_deployment::{ClusterFile, ListenerKind, Replicas};
+use asterism_envelope::{CONFIGURATION_PATH, EpochConfiguration, VerificationKey};
 use asterism_query::documents::MetricList;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use crate::operator_client::OperatorClient;
 use crate::terminal::print_json;
+
+/// Covers the time in which a collector loads a new `signing.key`.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub async fn run_command(directory: &Path) -> Result<()> {
     let file = ClusterFile::load(directory)?;
@@ -17,17 +24,18 @@ pub async fn run_command(directory: &Path) -> Result<()> {
         .filter(|_| !file.relay_urls.is_empty()))
     .context("cluster.json has no relays; run `asterism relay import` or `asterism relay init`")?;
     let client = OperatorClient::load(directory)?;
-    let certificates = [file.relay_ca_certificate, file.randomness_ca_certificate];
-    let certificates: Option<String> = certificates
-        .into_iter()
-        .flatten()
-        .reduce(|pem, next| pem + &next);
     let MetricList {
         mut metrics,
         retired,
         ..
     } = client.list_metrics().await?;
     metrics.retain(|metric| !retired.contains_key(metric.name()));
+    verify_key(&file, &verification_key).await?;
+    let certificates = [file.relay_ca_certificate, file.randomness_ca_certificate];
+    let certificates: Option<String> = certificates
+        .into_iter()
+        .flatten()
+        .reduce(|pem, next| pem + &next);
     let select_urls = |public_urls: Vec<String>, own_urls| match public_urls.is_empty() {
         true => own_urls,
         false => public_urls,
@@ -41,4 +49,37 @@ pub async fn run_command(directory: &Path) -> Result<()> {
         "epochs": client.get_status().await?.settings.schedule,
         "metrics": metrics,
     }))
+}
+
+/// Fails if the cluster does not sign with `key`, because a release with it could never report.
+async fn verify_key(file: &ClusterFile, key: &VerificationKey) -> Result<()> {
+    let fetch_configuration = async |kind| {
+        let servers = Replicas::new(file, kind, VERIFICATION_TIMEOUT)?;
+        servers.fetch_document(CONFIGURATION_PATH).await
+    };
+    let deadline = Instant::now() + VERIFICATION_TIMEOUT;
+    loop {
+        // A relay serves a new key later, but a build machine may have no access to a collector.
+        let result = match fetch_configuration(ListenerKind::Collector).await {
+            Err(_) => fetch_configuration(ListenerKind::Relay).await,
+            result => result,
+        };
+        match result {
+            Ok(document) if EpochConfiguration::verify(&document, key).is_ok() => return Ok(()),
+            Ok(_) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
+            Ok(_) => bail!(
+                "the cluster does not sign with verification_key {key} of cluster.json, so a \
+                 client with it could not report. Use the cluster.json of the last `signing-key` \
+                 command. After a rotation, copy the key file to the nodes, and allow the relays \
+                 their max_delay"
+            ),
+            Err(error) => {
+                eprintln!(
+                    "warning: verification_key of cluster.json is unverified, because no \
+                     collector or relay serves a configuration: {error:#}"
+                );
+                return Ok(());
+            }
+        }
+    }
 }

@@ -1,8 +1,9 @@
 //! `metrics`: registers, lists and retires metric definitions.
 
+use std::io::{IsTerminal, stderr, stdin};
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use asterism_protocol::{Attribute, Metric};
 use asterism_query::documents::MetricList;
 use clap::Subcommand;
@@ -30,13 +31,18 @@ pub enum Arguments {
         cluster: DirectoryArgument,
         /// Name of the metric.
         name: String,
+        /// Do not ask for confirmation. Without a terminal, the command never asks.
+        #[arg(long)]
+        yes: bool,
     },
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Apply { cluster, file } => apply_metrics(&cluster.directory, &file).await,
-        Arguments::Retire { cluster, name } => retire_metric(&cluster.directory, &name).await,
+        Arguments::Retire { cluster, name, yes } => {
+            retire_metric(&cluster.directory, &name, yes).await
+        }
         Arguments::List(cluster) => print_metrics(
             &OperatorClient::load(&cluster.directory)?
                 .list_metrics()
@@ -78,9 +84,17 @@ async fn apply_metrics(directory: &Path, path: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn retire_metric(directory: &Path, name: &str) -> Result<()> {
+async fn retire_metric(directory: &Path, name: &str, is_confirmed: bool) -> Result<()> {
     let client = OperatorClient::load(directory)?;
     let metric = client.find_metric(name).await?;
+    if !is_confirmed && stdin().is_terminal() && stderr().is_terminal() {
+        eprintln!("A retired metric can never be collected again. Retire {name}? [y/N]");
+        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(
+            matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"),
+            "{name} was not retired"
+        );
+    }
     let path = format!("/v1/metrics/{}/retire", metric.name());
     client
         .send_request(Method::POST, &path, |request| request)

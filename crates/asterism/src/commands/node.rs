@@ -47,7 +47,7 @@ pub enum Arguments {
         #[arg(value_parser = parse_node_id)]
         node: NodeId,
         /// Wait up to this long for it to become safe, such as 90s or 1h.
-        #[arg(long = "wait", value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
+        #[arg(long = "wait", value_name = "DURATION", default_value = "0s", value_parser = crate::input::parse_duration)]
         timeout: Duration,
     },
     /// Let a node vote although its data directory may be an old copy. Its open epochs become incomplete.

@@ -139,7 +139,7 @@ pub struct InitArguments {
     #[arg(long)]
     tls: bool,
     /// The longest time that an envelope waits. A shorter one mixes fewer clients.
-    #[arg(long, alias = "round", value_name = "DURATION", default_value = "8m", value_parser = humantime::parse_duration)]
+    #[arg(long, alias = "round", value_name = "DURATION", default_value = "8m", value_parser = crate::input::parse_duration)]
     max_delay: Duration,
     /// With uploads from fewer networks, envelopes wait for more.
     #[arg(long, value_name = "N", default_value_t = MixingConfig::default().min_sources, value_parser = value_parser!(u32).range(1..=1_000_000))]

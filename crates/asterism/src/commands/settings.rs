@@ -21,8 +21,8 @@ pub struct Arguments {
     #[arg(long, value_name = "N", group = "setting", value_parser = parse_shard_count)]
     shard_count: Option<ShardCountRequest>,
     /// How long a close may wait for missing relays before `drain_timed_out` is raised. Initially 24h.
-    #[arg(long, value_name = "DURATION", group = "setting")]
-    drain_timeout: Option<humantime::Duration>,
+    #[arg(long, value_name = "DURATION", group = "setting", value_parser = crate::input::parse_duration)]
+    drain_timeout: Option<std::time::Duration>,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {

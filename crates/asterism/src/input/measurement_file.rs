@@ -3,28 +3,16 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use asterism_protocol::{MAX_ATTRIBUTE_COUNT, Metric};
 use csv::StringRecord;
 
-use super::csv_file::{CsvFile, fold_name, has_digit, is_blank, is_identifier};
+use super::client_id::{is_summary_label, validate_client_id};
+use super::csv_file::{CsvFile, is_blank};
 use super::numeric_ids::NumericIds;
 use crate::terminal::create_spinner;
 
 const CLIENT_ID_COLUMN: &str = "client_id";
-/// The labels of a spreadsheet's summary row, without case and punctuation.
-const SUMMARY_LABELS: [&str; 6] = [
-    "total",
-    "totals",
-    "subtotal",
-    "grandtotal",
-    "sum",
-    "grandsum",
-];
-/// More rows without an identifier at the ends of a file are reports.
-const MAX_NOTE_COUNT: usize = 5;
-/// This many client IDs that are identifiers show that the others should be too.
-const MIN_IDENTIFIER_COUNT: usize = 10;
 
 /// A file with one report per row, whose header has been read.
 pub struct MeasurementFile {
@@ -62,6 +50,12 @@ impl MeasurementFile {
         names.extend(client_index.map(|_| CLIENT_ID_COLUMN));
         let mut attribute_indexes = csv.find_columns(&names)?;
         attribute_indexes.truncate(attribute_names.len());
+        if csv.title_count() > 0 {
+            let (location, title_count) = (csv.format_location(), csv.title_count());
+            eprintln!(
+                "warning: {location}: title lines above this header are skipped: {title_count}"
+            );
+        }
         Ok(Self {
             csv,
             client_index,
@@ -93,27 +87,14 @@ impl MeasurementFile {
     /// Calls `visit_row` with the client ID and the attribute values of each row, and adds the
     /// line to its error. The client ID is `None` if the file has no such column.
     pub fn read_rows(
-        self,
-        visit_row: impl FnMut(Option<&str>, &[&str]) -> Result<()>,
-    ) -> Result<()> {
-        self.read_rows_with_handler(|result| result, |_| Ok(()), visit_row)
-    }
-
-    /// Like [`Self::read_rows`], but passes the result of each plausibility check to `handle_check`.
-    /// `check_id` is one more such check.
-    pub fn read_rows_with_handler(
         mut self,
-        mut handle_check: impl FnMut(Result<()>) -> Result<()>,
-        mut check_id: impl FnMut(&str) -> Result<()>,
         mut visit_row: impl FnMut(Option<&str>, &[&str]) -> Result<()>,
     ) -> Result<()> {
         let spinner = create_spinner("{human_pos} rows read");
         let mut has_warned = false;
-        let mut is_plausible = true;
         let mut row_count = 0;
         // The index and location of the first row that has the form of a summary row.
         let mut summary_row = None;
-        let mut id_forms = ClientIdForms::default();
         let mut numeric_ids = NumericIds::default();
         let mut period_uses = vec![PeriodUse::default(); self.numeric_indexes.len()];
         while self.csv.advance_record()? {
@@ -125,23 +106,15 @@ impl MeasurementFile {
             let values: Vec<_> = (self.attribute_indexes.iter())
                 .map(|&index| &record[index])
                 .collect();
-            // Each error's location costs a second read of the file.
-            if is_plausible {
-                let check_client_id = |client_id| {
-                    validate_client_id(client_id)?;
-                    check_id(client_id)?;
-                    numeric_ids.check_id(client_id)
-                };
-                let result = (self.check_byte_order_mark())
-                    .and_then(|()| client_id.map_or(Ok(()), check_client_id))
-                    .with_context(|| csv.format_location())
-                    .and_then(|()| {
-                        client_id.map_or(Ok(()), |id| id_forms.check_row(id, &values, csv))
-                    });
-                is_plausible = result.is_ok();
-                handle_check(result)?;
-            }
-            visit_row(client_id, &values).with_context(|| csv.format_location())?;
+            let mut handle_row = || {
+                self.check_byte_order_mark()?;
+                if let Some(client_id) = client_id {
+                    validate_client_id(client_id, &values)?;
+                    numeric_ids.check_id(client_id)?;
+                }
+                visit_row(client_id, &values)
+            };
+            handle_row().with_context(|| csv.format_location())?;
             if summary_row.is_none() && has_summary_form(record) {
                 summary_row = Some((row_count, csv.format_location()));
             }
@@ -162,19 +135,14 @@ impl MeasurementFile {
         }
         // Spreadsheets avoid the comma as a delimiter in the locales where a period groups thousands.
         if self.csv.delimiter() != b',' {
-            handle_check(
-                period_uses
-                    .iter()
-                    .try_for_each(PeriodUse::check_unambiguous),
-            )?;
+            period_uses
+                .iter()
+                .try_for_each(PeriodUse::check_unambiguous)?;
         }
         // Outside the client_id column a label can be a real value, as it is in any earlier row.
         if let Some((_, location)) = summary_row.filter(|&(index, _)| index + 1 == row_count) {
-            handle_check(Err(anyhow!(
-                "{location}: delete this summary row, or move it up if it is a report"
-            )))?;
+            bail!("{location}: delete this summary row, or move it up if it is a report");
         }
-        handle_check(id_forms.check_outer_rows())?;
         ensure!(
             row_count > 0,
             "{} has no row below its header",
@@ -191,79 +159,6 @@ impl MeasurementFile {
                 !(self.csv.record()[index].trim_start()).starts_with('\u{feff}'),
                 "{} starts with a byte order mark, as after concatenating files; remove it",
                 self.csv.columns()[index]
-            );
-        }
-        Ok(())
-    }
-}
-
-fn validate_client_id(client_id: &str) -> Result<()> {
-    ensure!(!client_id.is_empty(), "{CLIENT_ID_COLUMN} is empty");
-    // `Sum` is also a surname.
-    let last_word = (client_id.rsplit(' ').next()).filter(|&word| fold_name(word) != "sum");
-    ensure!(
-        !is_summary_label(client_id) && !last_word.is_some_and(is_summary_label),
-        "{CLIENT_ID_COLUMN} is {client_id:?}; delete this summary row, or rename the client"
-    );
-    Ok(())
-}
-
-/// Recognizes summary rows, separators and notes in any language, by the form of their client IDs.
-#[derive(Default)]
-struct ClientIdForms {
-    previous_client_id: String,
-    identifier_count: usize,
-    /// The rows whose client ID is no identifier.
-    label_count: usize,
-    /// The client ID and the location of the first of them.
-    first_label: Option<(String, String)>,
-    has_label_with_values: bool,
-    has_label_between_identifiers: bool,
-}
-
-impl ClientIdForms {
-    /// Fails for a spreadsheet's subtotal, whose label is the previous client ID and a word.
-    fn check_row(&mut self, client_id: &str, values: &[&str], csv: &CsvFile) -> Result<()> {
-        let previous = &mut self.previous_client_id;
-        if is_identifier(client_id) {
-            self.has_label_between_identifiers |=
-                self.identifier_count > 0 && !is_identifier(previous);
-            self.identifier_count += 1;
-            client_id.clone_into(previous);
-            return Ok(());
-        }
-        let identifiers = client_id.split(' ').filter(|word| has_digit(word));
-        let has_summary_suffix = (client_id.rsplit_once(' '))
-            .is_some_and(|(prefix, last_word)| prefix == previous && is_summary_label(last_word));
-        ensure!(
-            !has_summary_suffix && !identifiers.eq([previous.as_str()]),
-            "{}: {CLIENT_ID_COLUMN} {client_id:?} looks like the subtotal of {previous:?}; delete \
-             the row, or move it if it is a report",
-            csv.format_location()
-        );
-        client_id.clone_into(previous);
-        self.label_count += 1;
-        (self.first_label).get_or_insert_with(|| (client_id.to_owned(), csv.format_location()));
-        self.has_label_with_values |=
-            (values.iter()).any(|value| value.contains(char::is_alphanumeric));
-        Ok(())
-    }
-
-    /// Fails if only a few rows at the start or the end of the file have no identifier.
-    fn check_outer_rows(&self) -> Result<()> {
-        let min_count = if self.has_label_with_values {
-            MIN_IDENTIFIER_COUNT
-        } else {
-            1
-        };
-        if let Some((client_id, location)) = &self.first_label
-            && !self.has_label_between_identifiers
-            && self.label_count <= MAX_NOTE_COUNT
-            && self.identifier_count >= min_count
-        {
-            bail!(
-                "{location}: {CLIENT_ID_COLUMN} {client_id:?} is not one word with a digit like the \
-                 others; delete this summary or note, or move it between other rows if it is a report"
             );
         }
         Ok(())
@@ -315,10 +210,6 @@ fn has_summary_form(record: &StringRecord) -> bool {
         && cells.all(|cell| !cell.contains(char::is_alphabetic))
 }
 
-fn is_summary_label(cell: &str) -> bool {
-    SUMMARY_LABELS.contains(&fold_name(cell).as_str())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -357,19 +248,16 @@ mod tests {
     }
 
     #[test]
-    fn summary_rows_and_notes_are_refused_in_any_language() {
-        let rows = String::from_iter((1..=10).map(|index| format!("{index},5\n")));
+    fn summary_rows_and_notes_are_refused() {
         for (body, line_number) in [
-            (format!("{rows}Gesamtergebnis,50\n"), 12),
-            (format!("{rows}All,5.0\nExported in 2026,\n"), 12),
-            (format!("Kennung,Anzahl\n{rows}"), 2),
-            ("1,5\n1 Ergebnis,5\n2,5\n".into(), 3),
-            ("1,5\nTotal 1,5\n2,5\n".into(), 3),
-            ("ann,5\nann Total,5\nbob,5\n".into(), 3),
-            ("ann,5\nann Sum,5\nbob,5\n".into(), 3),
-            ("ann,5\nGrand Sum,5\n".into(), 3),
-            ("-----,----\n1,5\n".into(), 2),
-            ("Source: warehouse,\n1,5\n".into(), 2),
+            ("ann,5\nbob,5\nGesamtergebnis,10\n", 4),
+            ("1,5\nExported in 2026,\n", 3),
+            ("1,5\n1 Ergebnis,5\n2,5\n", 3),
+            ("1,5\nTotal 1,5\n2,5\n", 3),
+            ("ann,5\nann Total,5\nbob,5\n", 3),
+            ("ann,5\nSum:,5\nbob,5\n", 3),
+            ("-----,----\n1,5\n", 2),
+            ("Source: warehouse,\n1,5\n", 2),
         ] {
             let result = count_rows("{ name = 'tabs' }", &format!("client_id,tabs\n{body}"));
             let expected = format!("line {line_number}: client_id");
@@ -381,25 +269,34 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the summary row is a report")]
-    fn known_issue_unknown_summary_label_among_named_clients_is_a_report() {
-        let contents = "client_id,tabs\nann,5\nbob,5\nGesamtergebnis,10\n";
-        let result = count_rows("{ name = 'tabs' }", contents);
-        assert!(!matches!(result, Ok(3)), "the summary row is a report");
+    fn marker_of_a_missing_value_is_no_client() {
+        let markers = r"\N NULL null (null) NA N/A #N/A <NA> nan None <nil> undefined #REF! - ?";
+        for marker in markers.split(' ') {
+            let message = format!(
+                "{:#}",
+                count_rows_of_ids(&["u1", marker, "u2"]).unwrap_err()
+            );
+            assert!(message.contains("line 3: client_id"), "{message}");
+            assert!(message.contains("marks a missing value"), "{message}");
+        }
     }
 
     #[test]
-    fn client_ids_need_no_digit() {
+    fn every_other_well_formed_row_is_a_report_at_any_position() {
         let rows = String::from_iter((1..=10).map(|index| format!("{index},5\n")));
-        for body in [
-            "Ann,\nAnn Lee,5\n".into(),
-            "Ann Lee,5\nWai Sum,5\nBo Li,5\n".into(),
-            "ann,5\nuser1,5\n".into(),
-            format!("{rows}ann,5\n{rows}bob,\n"),
-            rows + &"ann,5\n".repeat(6),
+        for row in [
+            "Ann,",
+            "Ann Lee,5",
+            "Wai Sum,5",
+            "N,5",
+            "nancy,NULL",
+            "#7,5",
+            "Everyone,50",
         ] {
-            let result = count_rows("{ name = 'tabs' }", &format!("client_id,tabs\n{body}"));
-            assert_eq!(result.unwrap(), body.lines().count());
+            for body in [format!("{row}\n{rows}"), format!("{rows}{row}\n")] {
+                let result = count_rows("{ name = 'tabs' }", &format!("client_id,tabs\n{body}"));
+                assert_eq!(result.unwrap(), 11, "{row}");
+            }
         }
     }
 

@@ -10,4 +10,4 @@ pub use allocator::{configure_allocator, disable_huge_pages};
 pub use core_dumps::disable_core_dumps;
 pub use descriptors::reserve_descriptors;
 pub use exit::exit_process;
-pub use signals::{ignore_hangup, wait_for_termination};
+pub use signals::{enable_termination_as_pid_1, ignore_hangup, wait_for_termination};

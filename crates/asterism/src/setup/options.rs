@@ -159,7 +159,7 @@ fn parse_seconds<const MINIMUM: u64>(text: &str) -> Result<u64> {
     let duration = text
         .parse()
         .map(std::time::Duration::from_secs)
-        .or_else(|_| humantime::parse_duration(text))?;
+        .or_else(|_| crate::input::parse_duration(text))?;
     ensure!(
         duration.subsec_nanos() == 0
             && (MINIMUM..=MAX_DAY_COUNT * 86_400).contains(&duration.as_secs()),

@@ -74,6 +74,10 @@ async fn plan_and_submit_read_every_file_alike() {
             format!("{header}{rows}{commas}"),
             "line 62: the row exceeds",
         ),
+        (
+            format!("Export,by,week,and team\n{header}{rows}"),
+            "line 1: the line looks like a row",
+        ),
         (commas.clone(), "line 1: the row exceeds"),
         (header.to_owned(), "no row below its header"),
     ] {
@@ -83,8 +87,8 @@ async fn plan_and_submit_read_every_file_alike() {
         }
     }
 
-    // The title has as many cells as the header, and "total" is a value of the first attribute.
-    let contents = format!("Export,by,week,and team\n{header}total,,1,60\n{rows}");
+    // The title has several cells, and "total" is a value of the first attribute.
+    let contents = format!("Export,by,week\n{header}total,,1,60\n{rows}");
     directory.write_file("input.csv", &contents);
     let plan = directory.run_json_command(commands[0], "").await;
     assert_eq!(plan["sample_client_count"], 61);

@@ -159,3 +159,62 @@ async fn exit_runs_no_library_destructors() {
     assert!(trace.contains("calling init"), "{trace}");
     assert!(!trace.contains("calling fini"), "{trace}");
 }
+
+#[tokio::test]
+async fn signal_ends_a_command_that_is_pid_1() {
+    for (signal, expected_status) in [("INT", 130), ("TERM", 143)] {
+        let mut parent = tokio::process::Command::new("unshare")
+            .args([
+                "--map-root-user",
+                "--pid",
+                "--fork",
+                "--kill-child",
+                env!("CARGO_BIN_EXE_asterism"),
+            ])
+            .args(["plan", "/dev/stdin"])
+            .stdin(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        // A write beyond the capacity of the pipe returns only once the command is reading.
+        let mut input = parent.stdin.take().unwrap();
+        tokio::io::AsyncWriteExt::write_all(&mut input, &[b'\n'; 1 << 19])
+            .await
+            .unwrap();
+        let path = format!("/proc/{0}/task/{0}/children", parent.id().unwrap());
+        send_signal(
+            std::fs::read_to_string(path)
+                .unwrap()
+                .trim()
+                .parse()
+                .unwrap(),
+            signal,
+        );
+        let status = tokio::time::timeout(std::time::Duration::from_secs(30), parent.wait());
+        assert_eq!(status.await.unwrap().unwrap().code(), Some(expected_status));
+    }
+}
+
+#[tokio::test]
+async fn epoch_length_in_months_is_refused() {
+    let directory = TestDirectory::new();
+    directory
+        .assert_failure("init --epoch-length 1month", "no fixed length")
+        .await;
+}
+
+#[tokio::test]
+async fn token_from_the_environment_may_have_the_line_break_of_its_file() {
+    let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1").await;
+    let token = cluster.load_file().operator_token;
+    for (value, is_valid) in [
+        (format!("\u{feff}{token}\r\n"), true),
+        (format!("{token}\n{token}"), false),
+    ] {
+        let mut command = cluster.directory.build_command("metrics list");
+        let output = command.env("ASTERISM_TOKEN", value).output().await.unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.success(), is_valid, "{message}");
+        assert_eq!(message.contains("ASTERISM_TOKEN"), !is_valid, "{message}");
+    }
+}

@@ -255,6 +255,8 @@ async fn both_releases_report_until_the_old_signing_key_is_retired() {
     let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1 --relays 2").await;
     let directory = &cluster.directory;
     let old_release = ClientRelease::build(&cluster).await;
+    std::fs::create_dir(directory.get_path("build")).unwrap();
+    directory.write_file("build/cluster.json", &directory.read_file("cluster.json"));
     directory
         .assert_failure("signing-key retire --yes", "there is 1 signing key")
         .await;
@@ -279,6 +281,12 @@ async fn both_releases_report_until_the_old_signing_key_is_retired() {
         false,
     )
     .await;
+    directory
+        .assert_failure(
+            "client-config -d build",
+            "does not sign with verification_key",
+        )
+        .await;
     new_release.report_once("a/b/c", 1).await;
     cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
     for _ in 0..3 {

@@ -247,7 +247,30 @@ impl BulkSubmitter {
                     })
             });
         }
+        if metric.mode() == Mode::DifferentiallyPrivate && !selected.is_empty() {
+            self.check_notation(metric, measurements)?;
+        }
         Ok(selected)
+    }
+
+    /// Fails if a client has reported under its ID's other notation. A store of release 0.3.0 has no
+    /// marks of the clients outside the sample, so those would be sampled again.
+    fn check_notation(&self, metric: &Metric, measurements: &[Measurement]) -> Result<()> {
+        let has_reported_as_alias = |measurement: &&Measurement| {
+            derive_alias_secret(self.get_root_secret(), &measurement.client_id).is_some_and(
+                |alias| {
+                    is_sampled(metric, &alias)
+                        && (self.state.shares).contains_share(&derive_mark(metric, &alias))
+                },
+            )
+        };
+        match measurements.iter().find(has_reported_as_alias) {
+            Some(Measurement { client_id, .. }) => Err(ClientError::Config(format!(
+                "client_id {client_id:?} has reported in this epoch in another notation, as 7 and \
+                 7.0; write all IDs as before, or clients would be sampled twice"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Marks the integer IDs outside a private sample, or their other notation would be sampled again.

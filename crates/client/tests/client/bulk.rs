@@ -480,7 +480,11 @@ async fn integer_id_in_two_notations_sends_one_share() {
 }
 
 /// Returns the number of reports that the collector has stored so far.
-async fn submit_private_ids(mock: &Arc<Mock>, store: &MemoryStore, suffix: &str) -> usize {
+async fn submit_private_ids(
+    mock: &Arc<Mock>,
+    store: &MemoryStore,
+    suffix: &str,
+) -> Result<usize, asterism_client::ClientError> {
     mock.lock().mode = Mode::DifferentiallyPrivate;
     let config = create_config_with_mode(Mode::DifferentiallyPrivate);
     let measurements = Vec::from_iter((0..500).map(|index| Measurement {
@@ -489,31 +493,35 @@ async fn submit_private_ids(mock: &Arc<Mock>, store: &MemoryStore, suffix: &str)
     }));
     let connection = BulkSubmitter::connect(config, mock.clone(), store.clone());
     let mut submitter = connection.await.unwrap();
-    submitter.submit("m0", &measurements).await.unwrap();
-    mock.lock().reports.len()
+    submitter.submit("m0", &measurements).await?;
+    Ok(mock.lock().reports.len())
 }
 
 #[tokio::test]
 async fn integer_id_in_two_notations_is_sampled_once() {
     for [first_suffix, second_suffix] in [["", ".0"], [".0", ""]] {
         let (mock, store) = (Mock::new(), MemoryStore::default());
-        let report_count = submit_private_ids(&mock, &store, first_suffix).await;
+        let report_count = submit_private_ids(&mock, &store, first_suffix)
+            .await
+            .unwrap();
         assert!(report_count > 0);
         assert_eq!(
-            submit_private_ids(&mock, &store, second_suffix).await,
+            submit_private_ids(&mock, &store, second_suffix)
+                .await
+                .unwrap(),
             report_count
         );
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "sampled again")]
-async fn known_issue_unsampled_id_of_release_0_3_is_sampled_again_in_another_notation() {
+async fn ids_of_release_0_3_are_refused_in_another_notation() {
     let (mock, mut store) = (Mock::new(), MemoryStore::default());
-    let report_count = submit_private_ids(&mock, &store, "").await;
+    let report_count = submit_private_ids(&mock, &store, "").await.unwrap();
     // That release wrote only the segment of the reports, and not the preceding one of the marks.
     let segment = store.load_segment(1).unwrap().unwrap();
     store.save_segment(0, &segment).unwrap();
-    let total_count = submit_private_ids(&mock, &store, ".0").await;
-    assert_eq!(total_count, report_count, "clients were sampled again");
+    let error = submit_private_ids(&mock, &store, ".0").await.unwrap_err();
+    assert!(error.to_string().contains("another notation"), "{error}");
+    assert_eq!(mock.lock().reports.len(), report_count);
 }

@@ -74,14 +74,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let epoch = client.get_status().await?.current_epoch;
     let mut notations = IdNotations::load(directory, &metric, epoch)?;
     // A report cannot be withdrawn, so the whole file is validated before the first is sent.
-    let (mut rows, mut check_error) =
-        Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
-    if (arguments.dry_run || !has_store_or_marker(directory)?)
-        && let Some(error) = check_error.take()
-    {
-        return Err(error);
-    }
-    let all_rows = rows.omit_later_rows(&metric);
+    let rows = Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
     if arguments.dry_run {
         return (0..rows.len()).try_for_each(|index| {
             let measurement = rows.get_measurement(index);
@@ -95,19 +88,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(error) = submitter.resumption_error() {
         eprintln!("Reports of an interrupted run were refused: {error}");
     }
-    let mut begin_import =
-        |rows: &Rows| submitter.begin_import(rows.iterate_fields().chain([metric.name()]));
-    // An import of a release up to 0.3.0 has the omitted rows in its digest and its progress.
-    let rows = all_rows
-        .filter(|rows| begin_import(rows) > 0)
-        .unwrap_or(rows);
-    let mut sent_count = begin_import(&rows);
-    match check_error {
-        Some(error) if sent_count == 0 => return Err(error),
-        // Releases up to 0.3.0 accepted the file. A corrected one would repeat the rows that are sent.
-        Some(error) => eprintln!("warning: the interrupted import resumes despite: {error:#}"),
-        None => {}
-    }
+    let mut sent_count = submitter.begin_import(rows.iterate_fields().chain([metric.name()]));
     let migrated_count = submitter.get_migrated_import_count();
     if sent_count == 0 && migrated_count > 0 {
         ensure!(

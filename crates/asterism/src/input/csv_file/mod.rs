@@ -1,14 +1,14 @@
 //! CSV files as spreadsheets and people save them.
 //!
-//! The delimiter and the header line are detected, column names are normalized, and empty rows and
-//! repeated headers are skipped. Values are exact, unless the header itself is padded with spaces.
-//! A line that could be either data or something to skip is refused.
+//! `docs/commands.md` states the contract: which line is the header, which lines are skipped, and
+//! which are refused as ambiguous. Every other well-formed line is a row with exact values.
 
 mod header;
 #[cfg(test)]
 mod tests;
 mod validator;
 
+use std::collections::HashSet;
 use std::io::{Cursor, Read};
 use std::path::{Path, PathBuf};
 
@@ -16,37 +16,36 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use asterism_deployment::escape_control_characters;
 use csv::{ByteRecord, ErrorKind, Reader, ReaderBuilder, StringRecord};
 
-use self::header::{Header, list_filled_indexes};
-pub use self::header::{has_digit, is_identifier};
+use self::header::{Header, find_header};
 use self::validator::{LineCounter, RowValidator};
 use crate::terminal::format_list;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const SAMPLE_SIZE_BYTES: u64 = 1 << 20;
+const MAX_TITLE_COUNT: usize = 10;
 
 /// A CSV file whose header has been read.
 pub struct CsvFile {
     path: PathBuf,
     reader: Reader<Box<dyn Read + Send>>,
+    /// Up to the header's last name.
     columns: Vec<String>,
     /// `columns` without case and punctuation.
-    folded_columns: Vec<String>,
+    folded_columns: HashSet<String>,
     /// The column that identifies a row, if the header has it.
     key_index: Option<usize>,
-    /// The fields of the header, with those after its last name.
+    /// The fields of the header, with the empty ones after its last name.
     header_width: usize,
-    /// Most rows fill a field after the header's last name.
-    has_unnamed_column: bool,
     delimiter: u8,
+    /// The header has one name, and the caller gave no delimiter.
+    is_delimiter_unknown: bool,
     is_padded: bool,
-    /// The filled cells of the last title line above the header.
-    title_indexes: Option<Vec<usize>>,
+    title_count: usize,
     record: StringRecord,
 }
 
 impl CsvFile {
-    /// Opens `path`. The header is the first row with the most `expected_columns`, preferably one
-    /// with at least the usual number of cells. The first expected column identifies a row.
+    /// Opens `path`. The first of `expected_columns` identifies a row, and each may be absent.
     pub fn open(path: &Path, expected_columns: &[&str], delimiter: Option<u8>) -> Result<Self> {
         let mut text = super::open_text(path)?;
         let mut sample = Vec::new();
@@ -55,115 +54,76 @@ impl CsvFile {
             .take(SAMPLE_SIZE_BYTES)
             .read_to_end(&mut sample))
         .with_context(|| format!("cannot read {}", path.display()))?;
-        let delimiters = if delimiter.is_some() {
-            delimiter.as_slice()
-        } else {
-            &DELIMITERS
-        };
-        // `max_by_key` returns the last maximum, so the order is reversed to prefer the comma.
-        let header = (delimiters.iter().rev())
-            .filter_map(|&delimiter| Header::find(&sample, delimiter, expected_columns))
-            .max_by_key(|header| header.score);
-        let delimiter = (header.as_ref()).map_or(delimiters[0], |header| header.delimiter);
-        if let Some(header) = header.as_ref().filter(|_| delimiters.len() > 1) {
-            ensure!(
-                !header.may_be_single_column_value(&sample),
-                "{} has either one column, or a title and the delimiter {:?}; pass --delimiter \
-                 with ',' or that character",
-                path.display(),
-                char::from(delimiter)
-            );
-        }
-        let text = RowValidator::new(Cursor::new(sample).chain(text), delimiter);
-        let text: Box<dyn Read + Send> = Box::new(text);
-        let mut file = Self {
-            path: path.to_owned(),
-            reader: create_reader(text, delimiter),
-            delimiter,
-            columns: Vec::new(),
-            folded_columns: Vec::new(),
-            key_index: None,
-            header_width: 0,
-            has_unnamed_column: false,
-            is_padded: false,
-            title_indexes: None,
-            record: StringRecord::new(),
-        };
+        let delimiters = delimiter.map_or(DELIMITERS.to_vec(), |delimiter| vec![delimiter]);
+        let header = find_header(&sample, &delimiters, expected_columns);
+        let mut text = RowValidator::new(
+            Cursor::new(sample).chain(text),
+            (header.as_ref()).map_or(delimiters[0], |header| header.delimiter),
+        );
         let Some(header) = header else {
             // The size of the first row may be the cause.
-            file.skip_record()?;
+            std::io::copy(&mut text, &mut std::io::sink())
+                .with_context(|| format!("cannot read {}", path.display()))?;
             bail!("{} is empty, expected a header line", path.display());
         };
-        file.columns = Vec::from_iter(header.cells.iter().map(|cell| normalize_name(cell)));
-        file.folded_columns = Vec::from_iter(header.cells.iter().map(|cell| fold_name(cell)));
+        let mut columns = Vec::from_iter(header.fields.iter().map(|field| normalize_name(field)));
+        while columns.pop_if(|name| name.is_empty()).is_some() {}
+        let folded_columns = columns.iter().map(|name| fold_name(name));
+        let mut file = Self {
+            path: path.to_owned(),
+            reader: create_reader(Box::new(text), header.delimiter),
+            folded_columns: folded_columns.filter(|name| !name.is_empty()).collect(),
+            key_index: None,
+            header_width: header.fields.len(),
+            delimiter: header.delimiter,
+            is_delimiter_unknown: delimiter.is_none() && columns.len() == 1,
+            is_padded: (header.fields[..columns.len()].iter()).any(|field| field.trim() != field),
+            title_count: 0,
+            record: StringRecord::new(),
+            columns,
+        };
         file.key_index = (expected_columns.first()).and_then(|name| file.find_column(name).ok());
-        // Unless most rows fill the unnamed columns, a cell there comes from a stray delimiter.
-        let wide_rows = (header.data_rows.iter()).filter(|row| row.len() > header.cells.len());
-        file.has_unnamed_column = 2 * wide_rows.count() > header.data_rows.len();
-        file.header_width = header.field_count;
-        file.is_padded = header.cells.iter().any(|cell| cell.trim() != cell);
         file.skip_header(&header)?;
-        file.validate_header(&header)?;
         Ok(file)
     }
 
-    /// Names match despite these characters, which would then stay in the values.
-    fn validate_header(&self, header: &Header) -> Result<()> {
+    /// Skips the header and the lines above it, which may have any encoding.
+    fn skip_header(&mut self, header: &Header) -> Result<()> {
+        let mut record = ByteRecord::new();
+        for row_index in 0..=header.row_index {
+            (self.reader.read_byte_record(&mut record))
+                .with_context(|| format!("cannot read {}", self.path.display()))?;
+            self.record.set_position(record.position().cloned());
+            let filled_fields = record.iter().filter(|field| !field.trim_ascii().is_empty());
+            let filled_count = filled_fields.count();
+            let is_comment = [&b"# "[..], b"sep="]
+                .iter()
+                .any(|prefix| record.as_slice().starts_with(prefix));
+            if row_index == header.row_index || filled_count == 0 || is_comment {
+                continue;
+            }
+            self.title_count += 1;
+            ensure!(
+                (filled_count == 1 || record.len() < self.columns.len())
+                    && self.title_count <= MAX_TITLE_COUNT,
+                "{}: the line looks like a row, but precedes the header {:?}; move that header \
+                 to the top, or delete the line if it is a title",
+                self.format_location(),
+                self.format_columns()
+            );
+        }
         ensure!(
-            !header.cells.concat().contains('\0'),
+            !record.as_slice().contains(&0),
             "{}: the header has NUL bytes, like UTF-16 without a byte order mark; save the file as \
              \"CSV UTF-8\"",
             self.format_location()
         );
-        for delimiter in DELIMITERS.map(char::from) {
-            let has_outer_delimiter = |cells: &Vec<String>| {
-                // A cell such as `|a|` has these characters as part of its text.
-                let text = String::from_iter(cells.iter().map(|cell| {
-                    let inner = cell.trim().strip_prefix(delimiter);
-                    let inner = inner.and_then(|inner| inner.strip_suffix(delimiter));
-                    inner.filter(|inner| !is_blank(inner)).unwrap_or(cell)
-                }));
-                text.trim().trim_matches(delimiter) != text.trim()
-            };
-            ensure!(
-                !(has_outer_delimiter(&header.cells)
-                    && header.data_rows.iter().any(has_outer_delimiter)),
-                "{}: the header starts or ends with {delimiter:?}, but the delimiter is {:?}; \
-                 remove that character from the ends of all lines",
-                self.format_location(),
-                char::from(self.delimiter)
-            );
-        }
         Ok(())
     }
 
-    fn skip_header(&mut self, header: &Header) -> Result<()> {
-        let mut title_rows = header.title_rows.iter().peekable();
-        for row_index in 0..=header.row_index {
-            self.skip_record()?;
-            if let Some((_, title)) = title_rows.next_if(|(index, _)| *index == row_index) {
-                let cells = || title.iter().map(String::as_str);
-                ensure!(
-                    !header.resembles_data(title, self.key_index)
-                        && !self.resembles_header(cells()),
-                    "{}: the line looks like a row or a header, but precedes the header {:?}; \
-                     move that header to the top, or delete the line if it is a title",
-                    self.format_location(),
-                    self.format_columns()
-                );
-                self.title_indexes = Some(list_filled_indexes(cells()));
-            }
-        }
-        Ok(())
-    }
-
-    /// Skips a row in any encoding, and keeps only its position.
-    fn skip_record(&mut self) -> Result<()> {
-        let mut record = ByteRecord::new();
-        (self.reader.read_byte_record(&mut record))
-            .with_context(|| format!("cannot read {}", self.path.display()))?;
-        self.record.set_position(record.position().cloned());
-        Ok(())
+    /// The lines above the header that are neither empty nor a comment.
+    pub fn title_count(&self) -> usize {
+        self.title_count
     }
 
     pub fn delimiter(&self) -> u8 {
@@ -186,9 +146,7 @@ impl CsvFile {
 
     /// Returns whether any column matches `name`, ignoring case and punctuation.
     pub fn has_column(&self, name: &str) -> bool {
-        self.columns
-            .iter()
-            .any(|column| fold_name(column) == fold_name(name))
+        self.folded_columns.contains(&fold_name(name))
     }
 
     /// Returns the index of the one column that matches `name`, ignoring case and punctuation.
@@ -201,6 +159,15 @@ impl CsvFile {
                     indexes.next().is_none(),
                     "{} has more than one column {name:?}",
                     self.path.display()
+                );
+                // The name matches despite another delimiter, which would stay in the values.
+                let column = &self.columns[index];
+                ensure!(
+                    column == name || column.trim_matches(DELIMITERS.map(char::from)) == column,
+                    "{}: the column {column:?} starts or ends with a delimiter other than {:?}; \
+                     remove that character from the ends of all lines",
+                    self.path.display(),
+                    char::from(self.delimiter)
                 );
                 return Ok(index);
             }
@@ -240,26 +207,31 @@ impl CsvFile {
 
     /// Reads the next data row. Returns false at the end of the file.
     pub fn advance_record(&mut self) -> Result<bool> {
-        let mut is_after_title = (self.title_indexes.as_ref())
-            .is_some_and(|indexes| *indexes == list_filled_indexes(&self.record));
         while self.read_raw_record()? {
-            if self.is_repeated_header() {
-                ensure!(
-                    !std::mem::take(&mut is_after_title),
-                    "{}: the header repeats after a line that looks like a title; delete both",
-                    self.format_location()
-                );
-            } else if !self.is_empty_row() {
-                ensure!(
-                    !self.resembles_header(self.record.iter()),
-                    "{}: the line is a header that differs from the first, {:?}; give each header \
-                     its own file",
-                    self.format_location(),
-                    self.format_columns()
-                );
-                self.normalize_record()?;
-                return Ok(true);
+            if self.is_empty_row() {
+                continue;
             }
+            if !self.is_header() {
+                return self.normalize_record().map(|()| true);
+            }
+            // A concatenation leaves a byte order mark before the first field and its quotes.
+            let fields = self.record.iter().filter(|field| !is_blank(field));
+            let names = fields.map(|field| {
+                normalize_name(field.trim_start_matches('\u{feff}').trim_matches('"'))
+            });
+            ensure!(
+                names.eq(self.columns.iter().filter(|name| !name.is_empty()).cloned()),
+                "{}: the line is a header that differs from the first, {:?}; give each header \
+                 its own file",
+                self.format_location(),
+                self.format_columns()
+            );
+            ensure!(
+                self.title_count == 0,
+                "{}: the header repeats in a file with a title, so the preceding line may be a \
+                 title too; delete the titles",
+                self.format_location()
+            );
         }
         Ok(false)
     }
@@ -270,35 +242,12 @@ impl CsvFile {
         self.record.iter().all(is_blank) && !is_empty_value
     }
 
-    /// A concatenation leaves a byte order mark in the first cell, which is punctuation here.
-    fn is_repeated_header(&self) -> bool {
-        let column_count = self.columns.len();
-        let is_name = |(index, column): (usize, &String)| {
-            let cell = &self.record[index];
-            match_name(cell, &self.folded_columns[index])
-                && normalize_name(cell.trim_start_matches('\u{feff}').trim_matches('"')) == *column
-        };
-        column_count > 1
-            && self.record.len() >= column_count
-            && self.columns.iter().enumerate().all(is_name)
-            && self.record.iter().skip(column_count).all(is_blank)
-    }
-
-    /// Returns whether `cells` name the key column and another, or the other columns beside a key
-    /// without a digit, or without a key column most columns.
-    fn resembles_header<'a>(&self, cells: impl Iterator<Item = &'a str> + Clone) -> bool {
-        let has_name =
-            |name: &&String| !name.is_empty() && cells.clone().any(|cell| match_name(cell, name));
-        let count_names = || self.folded_columns.iter().filter(has_name).count();
-        let Some(key_index) = self.key_index else {
-            return count_names() > (self.columns.len() / 2).max(1);
-        };
-        let key = &self.folded_columns[key_index];
-        let key_cell = cells.clone().nth(key_index);
-        if has_name(&key) {
-            return count_names() > 1 || key_cell.is_some_and(|cell| match_name(cell, key));
-        }
-        !key_cell.is_some_and(has_digit) && count_names() >= (self.columns.len() - 1).clamp(1, 2)
+    /// Returns whether the current record has a column name as its key, or in most of its fields.
+    fn is_header(&self) -> bool {
+        let is_name = |field: &str| self.folded_columns.contains(&fold_name(field));
+        let key = self.key_index.and_then(|index| self.record.get(index));
+        let name_count = self.record.iter().filter(|field| is_name(field)).count();
+        key.is_some_and(is_name) || name_count > (self.folded_columns.len() / 2).max(1)
     }
 
     /// Returns the file name and the line of the last record, for an error message.
@@ -336,12 +285,20 @@ impl CsvFile {
 
     fn normalize_record(&mut self) -> Result<()> {
         let (field_count, column_count) = (self.record.len(), self.columns.len());
-        // Even an empty surplus field may come from a delimiter inside an earlier value.
-        let has_surplus = field_count > self.header_width
-            || !(self.has_unnamed_column || self.record.iter().skip(column_count).all(is_blank));
         ensure!(
-            field_count >= column_count && !has_surplus,
-            "{}: the row has {field_count} fields, expected {column_count} as in the header",
+            !self.is_delimiter_unknown
+                || (self.record.iter().skip(1).all(is_blank)
+                    && !self.record[0].contains([';', '\t', '|'])),
+            "{}: the row has a delimiter, but the header {:?} has one column; delete the first \
+             line if it is a title, and otherwise pass --delimiter",
+            self.format_location(),
+            self.format_columns()
+        );
+        // Even an empty surplus field may come from a delimiter inside an earlier value.
+        ensure!(
+            (column_count..=self.header_width).contains(&field_count)
+                && self.record.iter().skip(column_count).all(is_blank),
+            "{}: the row has {field_count} fields, expected {column_count} as the header has names",
             self.format_location()
         );
         self.record.truncate(column_count);
@@ -397,15 +354,8 @@ fn normalize_name(cell: &str) -> String {
 
 /// Converts both `clientID` and `client_id` to `clientid`.
 pub fn fold_name(name: &str) -> String {
-    iterate_folded(name).collect()
-}
-
-/// Returns whether [`fold_name`] converts `cell` to `folded_name`, without an allocation.
-fn match_name(cell: &str, folded_name: &str) -> bool {
-    iterate_folded(cell).eq(folded_name.chars())
-}
-
-fn iterate_folded(name: &str) -> impl Iterator<Item = char> {
     let characters = name.chars().flat_map(char::to_lowercase);
-    characters.filter(|character| character.is_alphanumeric())
+    characters
+        .filter(|character| character.is_alphanumeric())
+        .collect()
 }
