@@ -17,7 +17,7 @@ use crate::checkpoint::Checkpoint;
 use crate::context::Context;
 use crate::ids::{DiskId, LogId, RaftGroupId, ReplicaId};
 use crate::inventory::{Inventory, list_children};
-use crate::job::write_initial_metadata;
+use crate::job::{BacklogFiles, write_initial_metadata};
 use crate::layout;
 use crate::log::{
     LogSummary, LogTail, RecoveredLogs, SYNC_MARKER_FILE, SharedLog, recover_log,
@@ -118,6 +118,7 @@ pub(crate) struct StoredNode {
     /// The epochs that have a directory.
     pub epochs: BTreeSet<Epoch>,
     pub results: BTreeSet<ResultId>,
+    pub backlog: BacklogFiles,
     pub logs: BTreeMap<LogId, SharedLog>,
     pub recovered_logs: RecoveredLogs,
     pub log_summaries: BTreeMap<RaftGroupId, LogSummary>,
@@ -168,6 +169,7 @@ impl StoredNode {
             metadata_copy: MetadataCopy::read_files(disk, &is_damage)?,
             epochs: list_epochs(disk)?,
             results: list_results(disk, &inventory.files)?,
+            backlog: BacklogFiles::read_directory(disk)?,
             logs: BTreeMap::new(),
             recovered_logs: RecoveredLogs::default(),
             log_summaries: BTreeMap::new(),

@@ -32,6 +32,8 @@ pub(crate) enum Continuation {
         known_version: u64,
     },
     Revision,
+    /// The commit of changes to the records of the report log, or the read that follows it.
+    LogRecord,
     HistoryCheck(Box<CheckStep>),
     ReadShard(Epoch, ShardId, Reply<Result<ShardResponse, ReadError>>),
     Status(Reply<Result<ClusterStatus, Health>>),

@@ -122,7 +122,6 @@ impl Context {
     }
 
     /// Sends `request` to the report log's store once. `continuation` gets exactly one result.
-    #[allow(dead_code, reason = "no component uses the store yet")]
     pub fn call_store(&mut self, request: StoreRequest, continuation: StoreContinuation) {
         self.call_store_with(move || request, continuation);
     }

@@ -13,14 +13,16 @@
 //! epochs/EPOCH/DISK/log/POSITION             log segments
 //! epochs/EPOCH/DISK/SHARD-REPLICA/manifest   the current checkpoint
 //! epochs/EPOCH/DISK/SHARD-REPLICA/files/SET  its immutable files
+//! backlog/EPOCH/STREAM-SEQUENCE              encrypted objects that wait for the report log's store
 //! results/EPOCH/SHARD-SHA256                 published rows of a finished shard
 //! ```
 //!
-//! Everything sealed is below `epochs/EPOCH`, so removing that directory deletes it.
+//! Everything sealed is below `epochs/EPOCH` or `backlog/EPOCH`, so removing those deletes it.
 
 use std::path::{Path, PathBuf};
 
 use asterism_protocol::Epoch;
+use asterism_report_log::{ObjectId, StreamId};
 use asterism_shard::ShardId;
 use asterism_storage::FileSet;
 
@@ -35,6 +37,7 @@ pub(crate) const SPARE_INODES_DIRECTORY: &str = "spare-inodes";
 pub(crate) const RELAY_VERSIONS_FILE: &str = "relay-versions";
 pub(crate) const EPOCHS_DIRECTORY: &str = "epochs";
 pub(crate) const RESULTS_DIRECTORY: &str = "results";
+pub(crate) const BACKLOG_DIRECTORY: &str = "backlog";
 pub(crate) const METADATA_COPY_DIRECTORY: &str = "metadata-copy";
 pub(crate) const OBSOLETE_DIRECTORY: &str = "obsolete";
 /// Holds result files during their download.
@@ -60,6 +63,12 @@ pub(crate) fn get_entry_type(path: &Path) -> Option<EntryType> {
         [RELAY_VERSIONS_FILE | "relay-versions.tmp"] => Some(File),
         ["metadata" | EPOCHS_DIRECTORY | RESULTS_DIRECTORY | DOWNLOADS_DIRECTORY] => {
             Some(Directory)
+        }
+        [BACKLOG_DIRECTORY] => Some(Directory),
+        [BACKLOG_DIRECTORY, epoch] => is_epoch(epoch).then_some(Directory),
+        [BACKLOG_DIRECTORY, _, name] => {
+            let name = name.strip_suffix(".tmp").unwrap_or(name);
+            parse_backlog_path(&path.with_file_name(name)).map(|_| File)
         }
         [DOWNLOADS_DIRECTORY, DOWNLOAD_FILE] => Some(File),
         [OBSOLETE_DIRECTORY | METADATA_COPY_DIRECTORY | SPARE_INODES_DIRECTORY] => Some(Directory),
@@ -120,6 +129,24 @@ pub(crate) fn may_hold_key(path: &Path) -> bool {
 pub(crate) fn parse_hex_name(name: &str) -> Option<u64> {
     let number = u64::from_str_radix(name, 16).ok()?;
     (format!("{number:016x}") == name).then_some(number)
+}
+
+pub(crate) fn get_backlog_directory(epoch: Epoch) -> PathBuf {
+    Path::new(BACKLOG_DIRECTORY).join(epoch.to_string())
+}
+
+pub(crate) fn get_backlog_path(id: ObjectId) -> PathBuf {
+    get_backlog_directory(id.epoch).join(format!("{}-{:016x}", id.stream, id.sequence))
+}
+
+pub(crate) fn parse_backlog_path(path: &Path) -> Option<ObjectId> {
+    let (stream, sequence) = path.file_name()?.to_str()?.split_once('-')?;
+    let id = ObjectId {
+        epoch: Epoch(path.parent()?.file_name()?.to_str()?.parse().ok()?),
+        stream: StreamId(parse_hex_name(stream)?),
+        sequence: parse_hex_name(sequence)?,
+    };
+    (get_backlog_path(id) == path).then_some(id)
 }
 
 pub(crate) fn get_spare_inode_path(index: u64) -> PathBuf {

@@ -12,6 +12,7 @@
 //! | `runtime` | Threads, sockets, clocks, metrics and the disk |
 //! | `node` | Routes events, messages and job results |
 //! | `status` | Derives the view, the pings and the health status from the components |
+//! | `report_log` | Writes each intake to the report log before `ingest` gets it |
 //! | `requests`, `ingest` | Select the node for a read, a command or an intake |
 //! | `control`, `rollback` | Decide which time may close an epoch, and whether this disk may vote |
 //! | `files` | Serves, downloads, verifies and deletes snapshots and results |
@@ -57,6 +58,7 @@ mod peers;
 mod recovery;
 mod relay_versions;
 mod replica;
+mod report_log;
 mod requests;
 mod reserve_file;
 mod revision_reader;
@@ -76,6 +78,7 @@ pub use event::{Action, Event, Reply};
 pub use ids::{LogId, RaftGroupId};
 pub use job::{Job, JobQueue, JobResult, execute_job};
 pub use node::Node;
+pub use report_log::LogGauges;
 pub use runtime::{RunningNode, has_cluster_state, initialize_data_directory, start_node};
 pub use status::NodeGauges;
 pub use store_calls::{StoreCall, StoreResult};

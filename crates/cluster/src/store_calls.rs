@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use asterism_report_log::{StoreError, StoreRequest, StoreResponse};
 
+use crate::report_log::LogCall;
+
 /// What the driver answers to a [`StoreCall`].
 pub type StoreResult = Result<StoreResponse, StoreError>;
 
@@ -17,9 +19,8 @@ pub struct StoreCall {
 }
 
 /// The component that gets a [`StoreResult`], and what it needs to continue.
-#[allow(dead_code, reason = "no component uses the store yet")]
 pub(crate) enum StoreContinuation {
-    None,
+    Log(LogCall),
 }
 
 #[derive(Default)]

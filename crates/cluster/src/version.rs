@@ -61,6 +61,7 @@ impl Versioned for Request {
             | Self::ReadShard(_, _, ShardQuery::MetricCounters { .. })
             | Self::Recovery(_) => OLDEST_PEER_VERSION,
             Self::CommitRebuild(_)
+            | Self::CommitLog(_)
             | Self::ReadShard(_, _, ShardQuery::Secrets { .. } | ShardQuery::BarrierProgress) => {
                 FormatVersion::V5
             }
@@ -152,7 +153,7 @@ impl Versioned for Change {
             | Self::History(_)
             | Self::SkipVersions(_)
             | Self::RecordLostEpoch(..) => OLDEST_PEER_VERSION,
-            Self::Rebuild(_) => FormatVersion::V5,
+            Self::Rebuild(_) | Self::Log(..) => FormatVersion::V5,
         }
     }
 }

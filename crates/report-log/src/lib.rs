@@ -16,5 +16,6 @@ pub use scanner::{LogScanner, StreamEnd};
 pub use sealed_bytes::{open_bytes, seal_bytes};
 pub use store::{ObjectEntry, Store, StoreError, StoreRequest, StoreResponse};
 pub use stream::{
-    ObjectId, StreamId, StreamSummary, format_epoch_prefix, format_log_prefix, format_stream_prefix,
+    ObjectId, StreamId, StreamSummary, format_close_marker_key, format_epoch_prefix,
+    format_generation_key, format_log_prefix, format_stream_prefix,
 };

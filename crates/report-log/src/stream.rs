@@ -77,6 +77,17 @@ pub fn format_stream_prefix(epoch: Epoch, stream: StreamId) -> String {
     format!("{}/{stream}", format_log_prefix(epoch))
 }
 
+/// Returns the key that a rebuild or a recovery creates before it lists the log.
+pub fn format_generation_key(generation: u32) -> String {
+    format!("generations/{generation:010}")
+}
+
+/// Returns the key that a close creates before it lists the log. It outlives the epoch's other
+/// objects, because a writer may have missed the close.
+pub fn format_close_marker_key(epoch: Epoch) -> String {
+    format!("closes/{:010}", epoch.0)
+}
+
 /// The commits of a stream's objects, as its writer knew them. It is cumulative, so a check needs
 /// only that of the last object.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

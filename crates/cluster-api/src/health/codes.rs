@@ -172,9 +172,18 @@ define_codes! {
          confirm-time --yes`.";
     VerdictMissing = "verdict_missing", Warning Condition,
         "Ask a storage node that is upgraded, or complete the upgrade.";
+    ReportLogFailing = "report_log_failing", Warning Condition,
+        "Read the node's log, and repair the store, its credentials or the network. Keep the node \
+         running, so that it can prove that the log has caught up. Epochs do not close meanwhile.";
     ArchiveFailing = "archive_failing", Warning Condition,
         "Read the node's log, and repair its archive or its credentials. The epochs do not expire \
          meanwhile.";
+    ReportLogMissing = "report_log_missing", Info Condition,
+        "Give every node the same store with `asterism report-log set`, and restart each in turn. \
+         The next epoch that is created is logged.";
+    ReportLogGap = "report_log_gap", Info Condition,
+        "Clear `report_log_failing` and `report_log_missing`. If this cause stays, it ends with the \
+         epoch, whose counts are exact unless it has to be rebuilt.";
     ArchivePending = "archive_pending", Info Condition,
         "Wait. The epochs do not expire meanwhile.";
     UpgradePending = "upgrade_pending", Info Condition,

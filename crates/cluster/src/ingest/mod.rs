@@ -3,4 +3,4 @@
 mod hedge_delay;
 mod router;
 
-pub(crate) use router::{Intake, IntakeRouter, RoutingInputs};
+pub(crate) use router::{BACKPRESSURE_DELAY_MS, Intake, IntakeResult, IntakeRouter, RoutingInputs};

@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use asterism_cluster_api::{EpochState, IntakeOutcome, NodeId, REQUEST_TIMEOUT, Unavailable};
 use asterism_protocol::Epoch;
-use asterism_shard::{ShardId, split_intake};
+use asterism_shard::{Position, ShardId, split_intake};
 use bytes::Bytes;
 
 use super::hedge_delay::HedgeDelay;
@@ -38,7 +38,7 @@ const STALLED_NODE_BACKOFF_MS: u64 = 1000;
 const MAX_RETRY_DELAY_MS: u64 = 200;
 /// An intake that has waited this long makes the collector refuse new ones before it opens them, so
 /// that the queue drains within its deadlines.
-const BACKPRESSURE_DELAY_MS: u64 = REQUEST_TIMEOUT.as_millis() as u64 / 4;
+pub(crate) const BACKPRESSURE_DELAY_MS: u64 = REQUEST_TIMEOUT.as_millis() as u64 / 4;
 
 #[derive(Default)]
 pub(crate) struct IntakeRouter {
@@ -62,7 +62,7 @@ pub(crate) struct RoutingInputs<'a> {
 }
 
 impl RoutingInputs<'_> {
-    fn is_intake_closed(&self, epoch: Epoch) -> bool {
+    pub fn is_intake_closed(&self, epoch: Epoch) -> bool {
         self.sync
             .metadata()
             .is_some_and(|metadata| match metadata.epochs.get(&epoch) {
@@ -79,11 +79,28 @@ pub(crate) struct Intake {
     pub deadline_ms: u64,
 }
 
+/// The answer to an [`Intake`].
+#[derive(Debug, PartialEq)]
+pub(crate) struct IntakeResult {
+    pub outcome: IntakeOutcome,
+    /// The entry of each part of an accepted intake. Before the upgrade there are none.
+    pub positions: Vec<(ShardId, Position)>,
+}
+
+impl From<IntakeOutcome> for IntakeResult {
+    fn from(outcome: IntakeOutcome) -> Self {
+        Self {
+            outcome,
+            positions: Vec::new(),
+        }
+    }
+}
+
 struct Task {
     intake: Intake,
     /// The shard of the first attempt, if it is available.
     preferred_shard: Option<ShardId>,
-    reply: Reply<IntakeOutcome>,
+    reply: Reply<IntakeResult>,
     start_ms: u64,
     /// For how long a leader may hold an attempt before it proposes it.
     max_deferral_ms: u64,
@@ -117,13 +134,13 @@ impl IntakeRouter {
         context: &mut Context,
         inputs: &RoutingInputs,
         intake: Intake,
-        reply: Reply<IntakeOutcome>,
+        reply: Reply<IntakeResult>,
     ) {
         if inputs.sync.metadata().is_none() {
-            return reply(IntakeOutcome::Unavailable(Unavailable::NotReady));
+            return reply(IntakeOutcome::Unavailable(Unavailable::NotReady).into());
         }
         if intake.epoch > inputs.sync.current_epoch() {
-            return reply(IntakeOutcome::NotStarted);
+            return reply(IntakeOutcome::NotStarted.into());
         }
         // Only a relay's batch has more time than a client's request.
         let is_deferrable =
@@ -208,7 +225,7 @@ impl IntakeRouter {
         let is_over = task.is_epoch_closed || inputs.disk.is_cluster_full();
         if is_over && task.targets.is_empty() || now_ms >= task.intake.deadline_ms {
             let is_outcome_unknown = task.is_outcome_unknown || !task.targets.is_empty();
-            return (task.reply)(match (is_outcome_unknown, task.is_epoch_closed) {
+            let outcome = match (is_outcome_unknown, task.is_epoch_closed) {
                 (true, _) => IntakeOutcome::Unavailable(Unavailable::Timeout),
                 (false, true) if inputs.is_intake_closed(task.intake.epoch) => {
                     IntakeOutcome::Closed
@@ -216,7 +233,8 @@ impl IntakeRouter {
                 // A shard that a recovery has stopped answers like a closed one.
                 (false, true) => IntakeOutcome::Unavailable(Unavailable::NotReady),
                 (false, false) => IntakeOutcome::Unavailable(task.last_failure),
-            });
+            };
+            return (task.reply)(outcome.into());
         }
         let retry_delay_ms = task.attempt_count.saturating_sub(1) * TICK_INTERVAL_MS;
         if !is_over
@@ -340,7 +358,14 @@ impl IntakeRouter {
             Response::Committed | Response::IntakeCommitted(..) => {
                 let latency_ms = (context.now_ms() - start_ms).saturating_sub(task.max_deferral_ms);
                 self.hedge_delay.record_latency(latency_ms);
-                return (task.reply)(IntakeOutcome::Accepted);
+                let positions = match response {
+                    Response::IntakeCommitted(shard, position) => vec![(shard, position)],
+                    _ => Vec::new(),
+                };
+                return (task.reply)(IntakeResult {
+                    outcome: IntakeOutcome::Accepted,
+                    positions,
+                });
             }
             Response::IntakeClosed => task.is_epoch_closed = true,
             other => {
@@ -356,17 +381,23 @@ impl IntakeRouter {
 /// Different outcomes give an unknown one, because some reports may be saved.
 fn split_reply(
     part_count: usize,
-    reply: impl FnOnce(IntakeOutcome),
-) -> impl Iterator<Item = impl FnOnce(IntakeOutcome)> {
+    reply: impl FnOnce(IntakeResult),
+) -> impl Iterator<Item = impl FnOnce(IntakeResult)> {
     let shared = Rc::new((RefCell::new(Vec::new()), reply));
     std::iter::repeat_n(shared, part_count).map(move |shared| {
-        move |outcome| {
-            shared.0.borrow_mut().push(outcome);
-            if let Some((outcomes, reply)) = Rc::into_inner(shared) {
-                reply(if outcomes.into_inner() == vec![outcome; part_count] {
-                    outcome
+        move |result: IntakeResult| {
+            let outcome = result.outcome;
+            shared.0.borrow_mut().push(result);
+            if let Some((results, reply)) = Rc::into_inner(shared) {
+                let results = results.into_inner();
+                reply(if results.iter().all(|result| result.outcome == outcome) {
+                    let positions = results.into_iter().flat_map(|result| result.positions);
+                    IntakeResult {
+                        outcome,
+                        positions: positions.collect(),
+                    }
                 } else {
-                    IntakeOutcome::Unavailable(Unavailable::Timeout)
+                    IntakeOutcome::Unavailable(Unavailable::Timeout).into()
                 });
             }
         }
@@ -391,10 +422,10 @@ mod tests {
             ([overloaded, Accepted], unknown),
         ] {
             let actual = Cell::new(None);
-            let replies = split_reply(2, |outcome| actual.set(Some(outcome)));
+            let replies = split_reply(2, |result| actual.set(Some(result.outcome)));
             for (reply, outcome) in replies.zip(outcomes) {
                 assert_eq!(actual.get(), None);
-                reply(outcome);
+                reply(outcome.into());
             }
             assert_eq!(actual.get(), Some(expected));
         }

@@ -1,5 +1,6 @@
 //! Blocking work, as data. After the start of a node, only [`execute_job`] has its disk.
 
+mod backlog;
 mod deletion;
 mod files;
 mod worker;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use asterism_envelope::DiskVersion;
 use asterism_shard::{ResultFile, ShardQuery, ShardResponse};
 use asterism_storage::{Disk, FileSet, Result, StorageError};
+pub(crate) use backlog::{BacklogFiles, BacklogOutcome, BacklogTask};
 use bytes::Bytes;
 pub(crate) use deletion::{DeletionProgress, DeletionStep};
 pub(crate) use files::{
@@ -74,12 +76,15 @@ pub enum JobQueue {
     Deletion,
     /// Verifies files.
     Scrub,
+    /// Writes, reads and deletes the objects that wait for the report log's store.
+    Backlog,
 }
 
 pub(crate) enum Task {
     WriteLog(LogId, DiskId, Box<LogWrite>),
     SaveState(Box<NodeState>, Option<CopyWrite>),
     SaveRelayVersions(VecDeque<DiskVersion>),
+    Backlog(BacklogTask),
     MeasureSpace,
     ResizeReserve {
         size_bytes: u64,
@@ -122,6 +127,7 @@ pub(crate) enum Outcome {
     LogWritten(LogId, DiskId, Box<LogWrite>, Result<()>),
     StateSaved(Result<Box<NodeState>>),
     RelayVersionsSaved(Result<()>),
+    Backlog(BacklogOutcome),
     SpaceMeasured {
         available_bytes: Option<u64>,
         free_inode_count: Option<u64>,
@@ -170,6 +176,7 @@ impl Job {
             Task::WriteLog(log, ..) => JobQueue::Log(*log),
             Task::SaveState(..) => JobQueue::State,
             Task::SaveRelayVersions(_) => JobQueue::RelayVersions,
+            Task::Backlog(_) => JobQueue::Backlog,
             Task::MeasureSpace => JobQueue::DiskSpace,
             // On the replica's queue, no checkpoint can remove a file of a snapshot before it is pinned.
             Task::ReadManifest(group, ..)
@@ -223,6 +230,7 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
         Task::SaveRelayVersions(disks) => {
             Outcome::RelayVersionsSaved(RelayVersions::write_file(disk, &disks))
         }
+        Task::Backlog(task) => Outcome::Backlog(task.execute_task(disk)),
         Task::MeasureSpace => Outcome::SpaceMeasured {
             available_bytes: disk.get_available_bytes().ok(),
             free_inode_count: disk.get_free_inode_count().ok().flatten(),

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::Checkpoint;
 use crate::history::{CheckRequest, CheckResult, Dependencies};
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
-use crate::metadata::{Loss, Metadata, NodeReport, RebuildChange, ResultId, Tombstone};
+use crate::metadata::{LogChange, Loss, Metadata, NodeReport, RebuildChange, ResultId, Tombstone};
 use crate::recovery::{Generation, RecoveryRequest, RecoveryResponse};
 use crate::stored::encode_value;
 
@@ -306,6 +306,8 @@ pub(crate) enum Request {
     /// Asks the leader of the metadata group to commit a change.
     CommitRebuild(RebuildChange),
     CheckHistory(CheckRequest),
+    /// Asks the leader of the metadata group to commit changes.
+    CommitLog(Vec<(Epoch, LogChange)>),
 }
 
 /// Send it with `Context::call_with_retries`, and repeat it for as long as the evidence remains.

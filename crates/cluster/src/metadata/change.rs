@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::lost_history::HistoryChange;
 use super::relays::{Drain, RelayChange};
 use super::{
-    ClusterTime, Digest, EpochRecord, Metadata, Placement, RebuildChange, RecoveryChanges,
+    ClusterTime, Digest, EpochRecord, LogChange, Metadata, Placement, RebuildChange,
+    RecoveryChanges,
 };
 use crate::ids::{DiskId, RaftGroupId};
 
@@ -45,6 +46,7 @@ pub(crate) enum Change {
     /// Adds the closed record of an epoch below `next_epoch`, which only a lost history has served.
     RecordLostEpoch(Epoch, EpochRecord),
     Rebuild(RebuildChange),
+    Log(Epoch, LogChange),
 }
 
 impl Metadata {
@@ -117,6 +119,7 @@ impl Metadata {
                 (record.state, record.drain) = (EpochState::Closed, None);
                 record.hash_key = [0; 32];
                 record.initial_disks.clear();
+                record.log = Default::default();
                 for (shard, digest) in record.shards.iter_mut().zip(digests) {
                     shard.initial_voters.clear();
                     shard.digest = digest;
@@ -148,6 +151,7 @@ impl Metadata {
             Change::MarkLostReports(epoch) => self.get_epoch_mut(epoch)?.has_lost_reports = true,
             Change::Recover(changes) => self.apply_recovery(changes)?,
             Change::Rebuild(change) => self.apply_rebuild_change(change)?,
+            Change::Log(epoch, change) => self.apply_log_change(epoch, change),
             Change::History(change) => self.apply_history_change(change)?,
             Change::Relay(name, change) => self.apply_relay_change(&name, change),
             Change::CountDrainTime(epoch, wall_ms) => self.count_drain_time(epoch, wall_ms)?,

@@ -225,6 +225,7 @@ pub(super) fn create_epoch(
         has_log: false,
         generation: 0,
         rebuild: Default::default(),
+        log: Default::default(),
     }
 }
 

@@ -13,6 +13,7 @@ mod public_keys;
 mod rebuild;
 mod recovery;
 mod relays;
+mod report_log;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub(crate) use public_keys::RandomnessReport;
 pub(crate) use rebuild::{Loss, RebuildChange};
 pub(crate) use recovery::RecoveryChanges;
 pub(crate) use relays::{RelayChange, RelayObservations, RelayTracker};
+pub(crate) use report_log::{LogChange, LogRecord, StreamRecord};
 use serde::{Deserialize, Serialize};
 pub(crate) use status::{ObserverState, compute_status};
 
@@ -170,6 +172,8 @@ pub(crate) struct EpochRecord {
     pub generation: u32,
     #[serde(default, with = "asterism_storage::since_v5")]
     pub rebuild: rebuild::RebuildRecord,
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub log: LogRecord,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -36,6 +36,7 @@ impl Node {
                     self.disk.shrink_reserve(context);
                 }
             },
+            Outcome::Backlog(outcome) => self.log_writer.handle_backlog_outcome(context, outcome),
             Outcome::RelayVersionsSaved(result) => self.relay_versions.finish_save(result),
             Outcome::SpaceMeasured {
                 available_bytes,

@@ -269,6 +269,13 @@ impl Node {
             Request::CommitRebuild(change) => replicas
                 .wake_replica(RaftGroupId::Metadata)?
                 .propose_changes(Some(caller), &[Change::Rebuild(change)])?,
+            Request::CommitLog(changes) => {
+                let changes = changes
+                    .into_iter()
+                    .map(|(epoch, change)| Change::Log(epoch, change));
+                (replicas.wake_replica(RaftGroupId::Metadata)?)
+                    .propose_changes(Some(caller), &Vec::from_iter(changes))?
+            }
             Request::OpenSnapshot(group) => {
                 Uploader::open_snapshot(context, replicas, caller, group)?
             }
@@ -372,6 +379,7 @@ impl Node {
                 self.sync
                     .finish_fetch(known_version, metadata_result.is_ok());
             }
+            Continuation::LogRecord => self.log_writer.finish_commit(context, &response),
             Continuation::Revision => {
                 let is_confirmed = self.revisions.handle_response(&response, &self.sync);
                 for reply in self.revisions.take_view_replies() {

@@ -20,13 +20,14 @@ use crate::disk_monitor::DiskMonitor;
 use crate::erasing_disk::ErasingDisk;
 use crate::event::{Action, Event};
 use crate::files::{Deleter, Downloader, ReadProber, ResultStore, Scrubber, Uploader};
-use crate::ingest::{Intake, IntakeRouter};
+use crate::ingest::IntakeRouter;
 use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::recovery::Scope;
 use crate::relay_versions::RelayVersions;
 use crate::replica::{Replica, ReplicaSet};
+use crate::report_log::LogWriter;
 use crate::requests::{self, RecoveryCoordinator};
 use crate::revision_reader::RevisionReader;
 use crate::rollback::RollbackDetector;
@@ -52,6 +53,7 @@ pub struct Node {
     scrubber: Scrubber,
     read_prober: ReadProber,
     rollback: RollbackDetector,
+    log_writer: LogWriter,
     intakes: IntakeRouter,
     revisions: RevisionReader,
     recovery: RecoveryCoordinator,
@@ -143,6 +145,7 @@ impl Node {
             downloader: Downloader::default(),
             scrubber: Scrubber::default(),
             read_prober: ReadProber::default(),
+            log_writer: LogWriter::new(stored.backlog),
             intakes: IntakeRouter::default(),
             revisions: RevisionReader::default(),
             recovery: RecoveryCoordinator::default(),
@@ -182,14 +185,9 @@ impl Node {
             }
             Event::StoreResult(call_id, result) => self.handle_store_result(call_id, result),
             Event::SubmitIntake(submission, reply) => {
-                let intake = Intake {
-                    epoch: submission.epoch,
-                    metric_count: submission.metric_count,
-                    payload: submission.intake,
-                    deadline_ms: now.monotonic_ms + submission.timeout.as_millis() as u64,
-                };
                 let inputs = borrow_routing_inputs!(self);
-                self.intakes.submit_intake(context, inputs, intake, reply);
+                self.log_writer
+                    .submit_intake(context, inputs, submission, reply);
             }
             Event::ReadShard {
                 epoch,
@@ -264,7 +262,7 @@ impl Node {
     /// per intake, so that the reports of a closed epoch still get 410.
     pub fn get_backpressure(&self) -> Option<Unavailable> {
         match self.sync.is_ready() {
-            true => self.intakes.backpressure(),
+            true => self.create_inspector().get_backpressure(),
             false => Some(Unavailable::NotReady),
         }
     }
@@ -277,7 +275,9 @@ impl Node {
 
     /// Returns false once this node confirms that it has no sealed data or secret of `epoch`.
     pub fn may_store_epoch(&self, epoch: Epoch) -> bool {
+        let mut logged_epochs = self.log_writer.iterate_stored_epochs(&self.sync);
         self.deleter.may_store_epoch(&self.state, epoch)
+            || logged_epochs.any(|other| other == epoch)
     }
 
     /// Returns whether this node runs on copied files that its peers have yet to verify.
@@ -292,7 +292,9 @@ impl Node {
 
     /// Returns whether stopping now would delay no request of another node.
     pub fn is_drained(&self) -> bool {
-        self.intakes.is_empty() && !self.replicas.values().any(Replica::is_leader)
+        self.intakes.is_empty()
+            && !self.log_writer.has_intakes()
+            && !self.replicas.values().any(Replica::is_leader)
     }
 
     fn handle_tick(&mut self) {
@@ -333,6 +335,9 @@ impl Node {
             .handle_tick(context, borrow_recovery_inputs!(self));
         self.intakes
             .handle_tick(context, borrow_routing_inputs!(self));
+        if let Some(metadata) = self.sync.metadata() {
+            self.log_writer.handle_tick(context, metadata);
+        }
         self.tick_files();
     }
 
@@ -415,6 +420,8 @@ impl Node {
         let mut remote_messages = Vec::new();
         loop {
             self.revisions.poll_read(&mut self.context, &self.sync);
+            let inputs = borrow_routing_inputs!(self);
+            (self.log_writer).poll_writer(&mut self.context, inputs, &mut self.intakes);
             self.route_calls();
             if self
                 .replicas
@@ -535,6 +542,7 @@ impl Node {
             deleter: &self.deleter,
             scrubber: &self.scrubber,
             rollback: &self.rollback,
+            log_writer: &self.log_writer,
             intakes: &self.intakes,
             clock: &self.clock,
             randomness: &self.randomness,

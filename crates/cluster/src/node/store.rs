@@ -6,7 +6,9 @@ use crate::store_calls::{StoreContinuation, StoreResult};
 impl Node {
     pub(super) fn handle_store_result(&mut self, call_id: u64, result: StoreResult) {
         match self.context.store_calls.take_call(call_id) {
-            StoreContinuation::None => drop(result),
+            StoreContinuation::Log(call) => {
+                (self.log_writer).handle_store_result(&mut self.context, call, result)
+            }
         }
     }
 }

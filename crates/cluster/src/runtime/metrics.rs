@@ -96,6 +96,16 @@ impl Collector for GaugeCollector {
                 "Used part of the memory budget",
                 node.used_memory_bytes as f64,
             ),
+            (
+                "report_log_outage_seconds",
+                "For how long the report log's store has failed or lagged",
+                node.report_log.outage_ms as f64 / 1e3,
+            ),
+            (
+                "report_log_backlog_bytes",
+                "Objects on this disk that wait for the report log's store",
+                node.report_log.backlog_bytes as f64,
+            ),
         ];
         let clock_offset = node.clock_offset_ms.map(|offset_ms| {
             let help = "This clock minus the majority's; absent without a majority";
@@ -113,6 +123,16 @@ impl Collector for GaugeCollector {
                 node.repair_count,
             ),
             ("disk_errors", "Failed disk operations", node.io_error_count),
+            (
+                "report_log_written_bytes",
+                "Bytes of reports that the report log's store has taken",
+                node.report_log.written_bytes,
+            ),
+            (
+                "report_log_errors",
+                "Failed requests of the report log's writer",
+                node.report_log.error_count,
+            ),
         ];
         let mut encode_metric = |name, help, metric: &dyn EncodeMetric| {
             metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)

@@ -35,6 +35,12 @@ impl Inspector<'_> {
         HealthReport {
             causes: own_causes
                 .chain(self.list_shard_causes())
+                .chain(
+                    self.sync
+                        .metadata()
+                        .into_iter()
+                        .flat_map(|metadata| self.log_writer.list_causes(self.context, metadata)),
+                )
                 .chain(self.results.list_divergence_causes(self.node_id()))
                 .chain(self.rollback.list_causes(&self.state.current))
                 .chain(self.health.relays().list_causes())
@@ -81,7 +87,7 @@ impl Inspector<'_> {
                 "Disk operations keep failing, because too many files are open",
             );
         }
-        if let Some(reason) = self.intakes.backpressure() {
+        if let Some(reason) = self.get_backpressure() {
             add_cause(
                 CauseCode::IntakeRefused,
                 &format!("A collector refuses reports: {reason}"),

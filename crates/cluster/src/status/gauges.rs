@@ -3,6 +3,7 @@
 use asterism_cluster_api::EpochState;
 
 use super::Inspector;
+use crate::report_log::LogGauges;
 
 /// One node's measurements of itself and of the cluster.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +44,8 @@ pub struct NodeGauges {
     pub repair_count: u64,
     /// Failed disk operations.
     pub io_error_count: u64,
+    /// The writer of the report log.
+    pub report_log: LogGauges,
 }
 
 impl Inspector<'_> {
@@ -74,6 +77,7 @@ impl Inspector<'_> {
             hedge_count: self.context.counters.hedge_count,
             repair_count: self.context.counters.repair_count,
             io_error_count: self.context.counters.io_error_count,
+            report_log: self.log_writer.collect_gauges(now_ms),
             ..NodeGauges::default()
         };
         let Some(metadata) = self.sync.metadata() else {

@@ -7,7 +7,7 @@ mod node_health;
 mod observations;
 mod view;
 
-use asterism_cluster_api::{NodeHealth, NodeId};
+use asterism_cluster_api::{NodeHealth, NodeId, Unavailable};
 pub use gauges::NodeGauges;
 pub(crate) use node_health::HealthMonitor;
 
@@ -20,6 +20,7 @@ use crate::ingest::IntakeRouter;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::ReplicaSet;
+use crate::report_log::LogWriter;
 use crate::rollback::RollbackDetector;
 use crate::state_file::StateFile;
 
@@ -35,6 +36,7 @@ pub(crate) struct Inspector<'a> {
     pub deleter: &'a Deleter,
     pub scrubber: &'a Scrubber,
     pub rollback: &'a RollbackDetector,
+    pub log_writer: &'a LogWriter,
     pub intakes: &'a IntakeRouter,
     pub clock: &'a ConfirmedClock,
     pub randomness: &'a RandomnessObserver,
@@ -45,6 +47,11 @@ pub(crate) struct Inspector<'a> {
 }
 
 impl Inspector<'_> {
+    /// Returns why the collector must refuse new reports, if it must.
+    pub fn get_backpressure(&self) -> Option<Unavailable> {
+        (self.intakes.backpressure()).or(self.log_writer.get_backpressure(self.now_ms()))
+    }
+
     fn now_ms(&self) -> u64 {
         self.context.now_ms()
     }

@@ -116,7 +116,12 @@ impl Inspector<'_> {
             new_results: self.results.new_results().clone(),
             missing_results: self.results.missing_results().clone(),
             tombstone,
-            stored_epochs: self.deleter.list_stored_epochs(self.state, self.sync),
+            stored_epochs: (self
+                .deleter
+                .list_stored_epochs(self.state, self.sync)
+                .into_iter())
+            .chain(self.log_writer.iterate_stored_epochs(self.sync))
+            .collect(),
             confirmed_ms: self.clock.get_confirmed_ms(),
             disk_failure_ms: self.disk.get_failure_duration_ms(self.now_ms()),
             has_paused_shards: self.disk.should_pause_shards(),

@@ -1,0 +1,106 @@
+//! What the metadata knows of an epoch's report log: how long each stream is, and whether a report
+//! may have been acknowledged without an object.
+
+use std::collections::BTreeMap;
+
+use asterism_cluster_api::EpochState;
+use asterism_protocol::Epoch;
+use asterism_report_log::StreamId;
+use serde::{Deserialize, Serialize};
+
+use super::Metadata;
+
+/// It is empty once the epoch is closed.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogRecord {
+    streams: BTreeMap<StreamId, StreamRecord>,
+    /// The first generation that may have acknowledged reports which the log will never get.
+    permanent_gap: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StreamRecord {
+    /// The writer raises it with each change, so a delayed request undoes no later one.
+    pub revision: u64,
+    pub generation: u32,
+    /// The store has had at least this many objects of the stream.
+    pub object_count: u64,
+    /// True while acknowledged objects may be only on the writer's disk. Only the process that has
+    /// set it clears it: a later one cannot prove that this disk is not an old copy.
+    pub has_gap: bool,
+}
+
+/// A collector proposes these from any version of the metadata, so each applies to any state.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum LogChange {
+    UpdateStream(StreamId, StreamRecord),
+    RecordPermanentGap { generation: u32 },
+}
+
+impl LogRecord {
+    pub fn get_stream(&self, stream: StreamId) -> Option<StreamRecord> {
+        self.streams.get(&stream).copied()
+    }
+
+    /// Iterates over the number of objects that the store must have of each stream.
+    #[allow(dead_code, reason = "no replay uses it yet")]
+    pub fn iterate_recorded_counts(&self) -> impl Iterator<Item = (StreamId, u64)> {
+        (self.streams.iter()).map(|(&stream, record)| (stream, record.object_count))
+    }
+
+    pub fn has_permanent_gap(&self) -> bool {
+        self.permanent_gap.is_some()
+    }
+
+    /// Returns whether the log may lack an acknowledged report.
+    pub fn has_gap(&self) -> bool {
+        self.has_gap_before(u32::MAX)
+    }
+
+    /// Returns whether the log may lack a report that was acknowledged before `generation`, which
+    /// the shards of `generation` then lack too.
+    pub fn has_gap_before(&self, generation: u32) -> bool {
+        let gaps = self.streams.values().filter(|record| record.has_gap);
+        (gaps
+            .map(|record| record.generation)
+            .chain(self.permanent_gap))
+        .any(|other| other < generation)
+    }
+}
+
+impl Metadata {
+    pub fn is_closed(&self, epoch: Epoch) -> bool {
+        (self.epochs.get(&epoch)).map_or(epoch < self.next_epoch, |record| {
+            record.state == EpochState::Closed
+        })
+    }
+
+    /// Returns whether nothing needs the objects of `epoch` any more.
+    pub fn is_log_deleted(&self, epoch: Epoch) -> bool {
+        self.is_closed(epoch)
+    }
+
+    /// The highest `N` of `generations/N` that this history knows. A higher one supersedes it.
+    pub fn logged_generation(&self) -> u32 {
+        self.generation
+    }
+
+    pub(super) fn apply_log_change(&mut self, epoch: Epoch, change: LogChange) {
+        let record = self.epochs.get_mut(&epoch);
+        let Some(record) = record.filter(|record| record.state != EpochState::Closed) else {
+            return;
+        };
+        let log = &mut record.log;
+        match change {
+            LogChange::UpdateStream(stream, update) => {
+                let former = log.get_stream(stream);
+                if former.is_none_or(|former| former.revision < update.revision) {
+                    log.streams.insert(stream, update);
+                }
+            }
+            LogChange::RecordPermanentGap { generation } => {
+                log.permanent_gap = Some(generation.min(log.permanent_gap.unwrap_or(generation)));
+            }
+        }
+    }
+}
