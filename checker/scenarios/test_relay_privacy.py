@@ -109,13 +109,13 @@ def test_quota_and_shapes(create_scenario):
     scenario.start_with_relays(envelopes_per_s=1, burst_envelopes=256)
     body = create_upload(8).encode_body()
     bodies = [body[:length] for length in (0, 1, 7, 8, 9, len(body) - 1)]
-    bodies += [body + b"\0", b"\2" + body[1:], b"\1\2" + body[2:], body[:6] + bytes(2)]
-    bodies += [create_upload(*shape).encode_body() for shape in ((7, 384), (24, 384), (512, 128), (8, 385))]
+    bodies += [body + b"\0", b"\1" + body[1:], b"\2\2" + body[2:], body[:6] + bytes(2)]
+    bodies += [create_upload(*shape).encode_body() for shape in ((7, 384), (257, 384), (512, 128), (8, 385))]
     assert {post_body(cluster, each).status for each in bodies} == {400}
     assert post_body(cluster, create_upload(256, 2176).encode_body()).status == 413
     assert post_body(cluster, create_upload(epoch=2).encode_body()).status == 425
     assert cluster.sum_relay_series("stored_envelopes_total") == 0
-    assert post_body(cluster, create_upload(256, 2048).encode_body(), 1).status == 200
+    assert post_body(cluster, create_upload(255, 2048).encode_body(), 1).status == 200
     refusal = post_body(cluster, create_upload(256).encode_body(), 1)
     assert (refusal.status, "retry-after" in refusal.headers) == (429, True)
     assert post_body(cluster, create_upload(256).encode_body(), 2).status == 200

@@ -61,7 +61,8 @@ def test_destroyed_zone_loses_nothing_and_delays_no_close(create_scenario):
 
 def test_running_fleet_gets_zones(create_scenario):
     scenario = create_scenario(INIT_OPTIONS)
-    cluster = start_uploads(scenario, 1000)
+    cluster = scenario.start_with_relays(max_delay_ms=2000)
+    scenario.start_recorders("upload")
     codes = [cause["code"] for cause in cluster.wait_for_status()["health"]["causes"]]
     assert "relay_zones_missing" in codes
     cluster.run_command("relay", "set-zones", "a,a,b,b,c,c")

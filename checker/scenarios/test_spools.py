@@ -100,9 +100,9 @@ def test_default_quota_charges_bytes_and_holding_time(create_scenario, is_repeat
     cluster = scenario.start_with_relays(max_delay_ms=480_000, envelopes_per_s=100, burst_envelopes=65536)
     start_time = time.time()
     statuses = [
-        post_body(cluster, create_upload(16, 32768).encode_body(is_repeat)).status for _ in range(200)
+        post_body(cluster, create_upload(16, 32640).encode_body(is_repeat)).status for _ in range(200)
     ]
-    cost = 512 * (20 if is_repeat else 1)
+    cost = 510 * (20 if is_repeat else 1)
     assert 429 in statuses
     assert 0 < statuses.count(200) <= 1 + (65536 + 100 * (time.time() - start_time)) / cost
     assert post_body(cluster, create_upload().encode_body(), 1).status == 200

@@ -48,11 +48,13 @@ def test_upload_matches_the_vectors():
         key = X25519PrivateKey.from_private_bytes(bytes.fromhex(VECTORS["envelope_private_key"]))
         return [SUITE.decrypt(envelope, key, encode_info(upload.epoch)) for envelope in upload.envelopes]
 
-    body = bytes.fromhex(VECTORS["upload"])
-    size_bytes = int.from_bytes(body[6:8])
-    envelopes = tuple(body[offset : offset + size_bytes] for offset in range(8, len(body), size_bytes))
-    expected = Upload(VECTORS["epoch"], envelopes)
-    assert (expected.encode_body(True), expected.compute_receipt().hex()) == (body, VECTORS["receipt"])
-    reports = [bytes.fromhex(report) for report in VECTORS["reports"]]
+    body, envelopes, offset = bytes.fromhex(VECTORS["upload_2"]), [], 6
+    while offset < len(body):
+        envelopes.append(body[offset + 2 :][: int.from_bytes(body[offset : offset + 2])])
+        offset += 2 + len(envelopes[-1])
+    expected = Upload(VECTORS["epoch"], tuple(envelopes))
+    assert (expected.encode_body(True), expected.compute_receipt().hex()) == (body, VECTORS["receipt_2"])
+    # The last report and the last envelope are of a wide class, which this client does not use.
+    reports = [bytes.fromhex(report) for report in VECTORS["reports_2"][:-1]]
     upload = encrypt_upload(verify_configuration(DOCUMENT, KEYS[0]), reports)
-    assert decrypt_envelopes(upload) == decrypt_envelopes(expected)
+    assert decrypt_envelopes(upload) == decrypt_envelopes(expected)[:-1]

@@ -9,12 +9,7 @@ use asterism_envelope::{
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(upload) = Upload::parse(input) {
         assert_eq!(upload.encode(), input);
-        let prefix_bytes = if upload.envelope_size.is_some() { 0 } else { 2 };
-        let sizes = Vec::from_iter(
-            upload
-                .split_envelopes()
-                .map(|bytes| prefix_bytes + bytes.len()),
-        );
+        let sizes = Vec::from_iter(upload.split_envelopes().map(|bytes| 2 + bytes.len()));
         assert!(sizes.len() <= MAX_ENVELOPE_COUNT);
         assert_eq!(sizes.iter().sum::<usize>(), upload.envelopes.len());
     }

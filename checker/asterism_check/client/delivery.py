@@ -43,12 +43,13 @@ class Upload:
     envelopes: tuple[bytes, ...]
 
     def encode_body(self, is_repeat: bool = False) -> bytes:
-        return struct.pack(">BBIH", 1, is_repeat, self.epoch, len(self.envelopes[0])) + b"".join(
-            self.envelopes
-        )
+        return struct.pack(">BBI", 2, is_repeat, self.epoch) + self._frame_envelopes()
 
     def compute_receipt(self) -> bytes:
-        return hashlib.sha256(self.epoch.to_bytes(4) + b"".join(self.envelopes)).digest()
+        return hashlib.sha256(self.epoch.to_bytes(4) + self._frame_envelopes()).digest()
+
+    def _frame_envelopes(self) -> bytes:
+        return b"".join(map(prefix_length, self.envelopes))
 
 
 def verify_configuration(document: bytes, verification_key: bytes) -> Configuration:

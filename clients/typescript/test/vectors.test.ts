@@ -74,7 +74,7 @@ test("the configuration, envelopes and receipt match the delivery vectors", asyn
     hexToBytes(vectors.envelope_private_key),
     true,
   );
-  const plaintexts = [...vectors.reports, ...Array<string>(6).fill(""), vectors.reports_2[2]];
+  const plaintexts = vectors.reports_2.toSpliced(2, 0, ...Array<string>(6).fill(""));
   const reports = plaintexts.filter(Boolean).map(hexToBytes);
   const expectedBody = Buffer.from(vectors.upload_2, "hex");
   const upload = { epoch, isRepeat: true, envelopes: expectedBody.subarray(6) };

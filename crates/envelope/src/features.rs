@@ -1,13 +1,13 @@
 //! What a relay tells a client about itself, in front of the signed configuration.
 
-/// The query with which a client asks for [`RelayFeatures`]. A relay of release 0.2 ignores it.
+/// The query with which a client asks for [`RelayFeatures`].
 pub const FEATURES_QUERY: &str = "version=2";
 
 /// Differs from the first byte of a signed configuration.
 const VERSION: u8 = 2;
 const FORWARDING_FLAG: u8 = 1;
 
-/// The features of a relay that takes uploads of version 2. They are not signed.
+/// The features of a relay. They are not signed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayFeatures {
     /// The relay forwards evaluations to the randomness service.
@@ -21,7 +21,8 @@ impl RelayFeatures {
         [&[VERSION, flags], document].concat()
     }
 
-    /// Returns the features, or `None` for a relay of release 0.2, and the signed configuration.
+    /// Returns the features, which a response without [`FEATURES_QUERY`] lacks, and
+    /// the signed configuration.
     pub fn split_response(response: &[u8]) -> (Option<Self>, &[u8]) {
         let [VERSION, flags, document @ ..] = response else {
             return (None, response);

@@ -20,34 +20,24 @@ const WIDE_CLASS_DIVISOR: usize = 8;
 pub struct UploadLayout {
     /// Ascending. All but the first are wide.
     class_sizes: Vec<EnvelopeSize>,
-    is_version_1: bool,
 }
 
 impl UploadLayout {
-    /// Returns the layout for an application whose metrics have these report sizes. An upload of
-    /// version 1 has one class, and a power of two as its count.
-    pub fn new(report_sizes_bytes: impl IntoIterator<Item = usize>, is_version_1: bool) -> Self {
+    /// Returns the layout for an application whose metrics have these report sizes.
+    pub fn new(report_sizes_bytes: impl IntoIterator<Item = usize>) -> Self {
         let sizes = report_sizes_bytes.into_iter();
         let mut sizes = Vec::from_iter(sizes.map(EnvelopeSize::for_report_size));
         sizes.sort();
         let median_bytes =
             (sizes.get(sizes.len().saturating_sub(1) / 2)).map_or(0, |size| size.as_bytes());
         let mut class_sizes = vec![sizes.pop().unwrap_or(EnvelopeSize::for_report_size(0))];
-        for size in sizes.into_iter().rev().filter(|_| !is_version_1) {
+        for size in sizes.into_iter().rev() {
             let limit_bytes = (2 * size.as_bytes().max(median_bytes)).max(MAX_NARROW_SIZE_BYTES);
             if class_sizes[0].as_bytes() > limit_bytes {
                 class_sizes.insert(0, size);
             }
         }
-        Self {
-            class_sizes,
-            is_version_1,
-        }
-    }
-
-    /// The value of [`Upload::envelope_size`](crate::Upload::envelope_size).
-    pub fn envelope_size(&self) -> Option<EnvelopeSize> {
-        self.is_version_1.then_some(self.class_sizes[0])
+        Self { class_sizes }
     }
 
     /// Returns how many of the leading reports fit into one upload.
@@ -91,9 +81,7 @@ impl UploadLayout {
             let is_member = |report: &&[u8]| self.find_class(report.len()) == Some(class_index);
             let mut members = reports.clone().filter(is_member);
             for _ in 0..count {
-                if !self.is_version_1 {
-                    envelopes.extend((size.as_bytes() as u16).to_be_bytes());
-                }
+                envelopes.extend((size.as_bytes() as u16).to_be_bytes());
                 let report = members.next().unwrap_or_default();
                 key.seal_envelope(epoch, report, size, rng, &mut envelopes)?;
             }
@@ -113,7 +101,7 @@ impl UploadLayout {
             if let class_index @ 1.. = self.find_class(size_bytes)? {
                 required_counts[class_index] += WIDE_CLASS_DIVISOR;
             }
-            let padded_count = self.pad_count(*required_counts.iter().max()?);
+            let padded_count = pad_count(*required_counts.iter().max()?);
             let (count, size_bytes) = self.measure_upload(padded_count);
             (count <= MAX_ENVELOPE_COUNT && size_bytes <= MAX_ENVELOPE_BYTES)
                 .then_some(padded_count)
@@ -133,23 +121,18 @@ impl UploadLayout {
 
     /// Returns the envelope count of an upload, and its size in bytes without the header.
     fn measure_upload(&self, padded_count: usize) -> (usize, usize) {
-        let prefix_bytes = if self.is_version_1 {
-            0
-        } else {
-            LENGTH_PREFIX_BYTES
-        };
         (self.list_classes(padded_count)).fold((0, 0), |total, (size, count)| {
             (
                 total.0 + count,
-                total.1 + count * (prefix_bytes + size.as_bytes()),
+                total.1 + count * (LENGTH_PREFIX_BYTES + size.as_bytes()),
             )
         })
     }
+}
 
-    fn pad_count(&self, count: usize) -> usize {
-        if self.is_version_1 || count <= 16 {
-            return count.next_power_of_two().max(MIN_ENVELOPE_COUNT);
-        }
-        count.next_multiple_of(1 << (count.ilog2() - 3))
+fn pad_count(count: usize) -> usize {
+    if count <= 16 {
+        return count.next_power_of_two().max(MIN_ENVELOPE_COUNT);
     }
+    count.next_multiple_of(1 << (count.ilog2() - 3))
 }

@@ -11,7 +11,8 @@ pub const MAX_UPLOAD_SIZE_BYTES: usize = HEADER_SIZE_BYTES + MAX_ENVELOPE_BYTES;
 /// The largest number of envelopes in an upload.
 pub const MAX_ENVELOPE_COUNT: usize = 256;
 
-const HEADER_SIZE_BYTES: usize = 8;
+const VERSION: u8 = 2;
+const HEADER_SIZE_BYTES: usize = 6;
 pub(crate) const MIN_ENVELOPE_COUNT: usize = 8;
 pub(crate) const MAX_ENVELOPE_BYTES: usize = 512 << 10;
 
@@ -23,9 +24,8 @@ pub struct Upload<'a> {
     /// Whether one of its reports may have been stored before. The relay then spreads the envelopes
     /// over a longer time, because a burst of duplicates would link them.
     pub is_repeat: bool,
-    /// In version 1, the size of every envelope. In version 2, each has a length prefix instead.
-    pub envelope_size: Option<EnvelopeSize>,
-    /// The output of [`UploadLayout::seal_envelopes`](crate::UploadLayout::seal_envelopes).
+    /// The output of [`UploadLayout::seal_envelopes`](crate::UploadLayout::seal_envelopes): each
+    /// envelope with its length prefix.
     pub envelopes: &'a [u8],
 }
 
@@ -34,40 +34,35 @@ impl<'a> Upload<'a> {
     pub fn parse(body: &'a [u8]) -> Result<Self, UploadError> {
         let mut envelopes = body;
         let truncation = UploadError::Truncated(body.len());
-        let [version, flag, epoch @ ..] = take_array::<6>(&mut envelopes).ok_or(truncation)?;
-        let envelope_size = match version {
-            1 => Some(take_size(&mut envelopes).ok_or(truncation)??),
-            2 => None,
-            _ => return Err(UploadError::Version(version)),
-        };
+        let [version, flag, epoch @ ..] =
+            take_array::<HEADER_SIZE_BYTES>(&mut envelopes).ok_or(truncation)?;
+        if version != VERSION {
+            return Err(UploadError::Version(version));
+        }
         if flag > 1 {
             return Err(UploadError::RepeatFlag(flag));
         }
         let upload = Self {
             epoch: Epoch(u32::from_be_bytes(epoch)),
             is_repeat: flag == 1,
-            envelope_size,
             envelopes,
         };
         let mut count = 0_usize;
         while !envelopes.is_empty() {
-            upload.take_envelope(&mut envelopes).ok_or(truncation)??;
+            take_envelope(&mut envelopes).ok_or(truncation)??;
             count += 1;
         }
-        ((MIN_ENVELOPE_COUNT..=MAX_ENVELOPE_COUNT).contains(&count)
-            && (version == 2 || count.is_power_of_two()))
-        .then_some(upload)
-        .ok_or(UploadError::EnvelopeCount(count))
+        (MIN_ENVELOPE_COUNT..=MAX_ENVELOPE_COUNT)
+            .contains(&count)
+            .then_some(upload)
+            .ok_or(UploadError::EnvelopeCount(count))
     }
 
     /// Returns the request body.
     pub fn encode(&self) -> Vec<u8> {
-        let version = if self.envelope_size.is_some() { 1 } else { 2 };
-        let size_bytes = (self.envelope_size).map(|size| (size.as_bytes() as u16).to_be_bytes());
         [
-            &[version, self.is_repeat.into()],
+            &[VERSION, self.is_repeat.into()],
             &self.epoch.0.to_be_bytes()[..],
-            size_bytes.as_slice().as_flattened(),
             self.envelopes,
         ]
         .concat()
@@ -75,15 +70,8 @@ impl<'a> Upload<'a> {
 
     /// Iterates over the envelopes.
     pub fn split_envelopes(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        let (upload, mut bytes) = (*self, self.envelopes);
-        std::iter::from_fn(move || upload.take_envelope(&mut bytes)?.ok())
-    }
-
-    /// Returns `None` if `bytes` ends before the envelope does.
-    fn take_envelope(&self, bytes: &mut &'a [u8]) -> Option<Result<&'a [u8], UploadError>> {
-        let size = self.envelope_size.map(Ok).or_else(|| take_size(bytes))?;
-        size.map(|size| bytes.split_off(..size.as_bytes()))
-            .transpose()
+        let mut bytes = self.envelopes;
+        std::iter::from_fn(move || take_envelope(&mut bytes)?.ok())
     }
 
     /// Returns the response body with which a relay confirms this upload.
@@ -97,8 +85,11 @@ impl<'a> Upload<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Receipt(pub [u8; 32]);
 
-fn take_size(bytes: &mut &[u8]) -> Option<Result<EnvelopeSize, UploadError>> {
-    take_array(bytes).map(|prefix| EnvelopeSize::parse(u16::from_be_bytes(prefix)))
+/// Returns `None` if `bytes` ends before the envelope does.
+fn take_envelope<'a>(bytes: &mut &'a [u8]) -> Option<Result<&'a [u8], UploadError>> {
+    let size = EnvelopeSize::parse(u16::from_be_bytes(take_array(bytes)?));
+    size.map(|size| bytes.split_off(..size.as_bytes()))
+        .transpose()
 }
 
 /// Why an upload cannot be built or parsed.
@@ -108,7 +99,7 @@ pub enum UploadError {
     #[error("upload of {0} bytes ends inside its header or an envelope")]
     Truncated(usize),
     /// The upload is of another protocol version.
-    #[error("upload version is {0}, expected 1 or 2")]
+    #[error("upload version is {0}, expected {VERSION}; upgrade a client of release 0.2")]
     Version(u8),
     /// The second byte is invalid.
     #[error("repeat flag is {0}, expected 0 or 1")]
@@ -120,9 +111,7 @@ pub enum UploadError {
     )]
     EnvelopeSize(u16),
     /// The upload has too few or too many envelopes.
-    #[error(
-        "envelope count is {0}, expected {MIN_ENVELOPE_COUNT} to {MAX_ENVELOPE_COUNT}, and a power of two in version 1"
-    )]
+    #[error("envelope count is {0}, expected {MIN_ENVELOPE_COUNT} to {MAX_ENVELOPE_COUNT}")]
     EnvelopeCount(usize),
     /// The reports are too many or too large for one upload.
     #[error("report count is {count}, but only the first {max_count} fit into the upload")]

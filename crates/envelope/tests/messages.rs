@@ -34,7 +34,6 @@ fn build_upload(layout: &UploadLayout, reports: &[Vec<u8>]) -> Result<Vec<u8>, U
     let upload = Upload {
         epoch: EPOCH,
         is_repeat: true,
-        envelope_size: layout.envelope_size(),
         envelopes: &layout.seal_envelopes(&key, EPOCH, reports, &mut rng)?,
     };
     Ok(upload.encode())
@@ -49,7 +48,7 @@ fn open_reports(body: &[u8]) -> Vec<Vec<u8>> {
 }
 
 /// Sealing is randomized, so the vectors contain an upload to open instead of one to reproduce.
-fn build_vectors([upload, upload_2]: &[Vec<u8>; 2]) -> Value {
+fn build_vectors(upload: &[u8]) -> Value {
     let keys = [1, 5].map(|byte| SigningKey::from_seed(&[byte; 32]));
     let configuration = create_configuration();
     json!({
@@ -64,32 +63,25 @@ fn build_vectors([upload, upload_2]: &[Vec<u8>; 2]) -> Value {
         "metric_ids": Vec::from_iter(configuration.metric_ids.iter().map(|id| hex::encode(id.0))),
         "configuration": hex::encode(configuration.sign(&keys)),
         "envelope_private_key": hex::encode(create_secret().to_bytes()),
-        "upload": hex::encode(upload),
-        "reports": Vec::from_iter(open_reports(upload).iter().map(hex::encode)),
-        "receipt": hex::encode(Upload::parse(upload).unwrap().compute_receipt().0),
-        "upload_2": hex::encode(upload_2),
-        "reports_2": Vec::from_iter(open_reports(upload_2).iter().map(hex::encode)),
-        "receipt_2": hex::encode(Upload::parse(upload_2).unwrap().compute_receipt().0),
+        "upload_2": hex::encode(upload),
+        "reports_2": Vec::from_iter(open_reports(upload).iter().map(hex::encode)),
+        "receipt_2": hex::encode(Upload::parse(upload).unwrap().compute_receipt().0),
     })
 }
 
 #[test]
 fn messages_match_the_test_vectors() {
     let expected: Value = serde_json::from_slice(&std::fs::read(VECTOR_PATH).unwrap()).unwrap();
-    let uploads =
-        ["upload", "upload_2"].map(|key| hex::decode(expected[key].as_str().unwrap()).unwrap());
-    assert_eq!(build_vectors(&uploads), expected);
+    let upload = hex::decode(expected["upload_2"].as_str().unwrap()).unwrap();
+    assert_eq!(build_vectors(&upload), expected);
 }
 
 #[test]
 #[ignore = "writes the test vectors"]
 fn write_test_vectors() {
     let reports = [b"first report".to_vec(), vec![0xab; 78], vec![0xcd; 1000]];
-    let uploads = [(2, true), (3, false)].map(|(count, is_version_1)| {
-        let layout = UploadLayout::new(reports[..count].iter().map(Vec::len), is_version_1);
-        build_upload(&layout, &reports[..count]).unwrap()
-    });
-    std::fs::write(VECTOR_PATH, format!("{:#}\n", build_vectors(&uploads))).unwrap();
+    let upload = build_upload(&UploadLayout::new(reports.iter().map(Vec::len)), &reports).unwrap();
+    std::fs::write(VECTOR_PATH, format!("{:#}\n", build_vectors(&upload))).unwrap();
 }
 
 #[test]
@@ -139,12 +131,12 @@ fn verification_key_round_trips_and_refuses_the_identity() {
 }
 
 #[test]
-fn size_of_a_version_1_upload_depends_only_on_its_shape() {
-    let [layout, max_layout] = &[315, 32_768].map(|size| UploadLayout::new([1, size], true));
-    for (report_count, envelope_count) in [(1, 8), (8, 8), (9, 16), (25, 32), (256, 256)] {
+fn size_of_an_upload_depends_only_on_its_shape() {
+    let [layout, max_layout] = &[315, 32_768].map(|size| UploadLayout::new([size]));
+    for (report_count, envelope_count) in [(1, 8), (8, 8), (9, 16), (25, 26), (256, 256)] {
         let reports = Vec::from_iter((0..report_count).map(|index| vec![7; 315 - index]));
         let body = build_upload(layout, &reports).unwrap();
-        assert_eq!(body.len(), 8 + envelope_count * 384);
+        assert_eq!(body.len(), 6 + envelope_count * 386);
         assert_eq!(open_reports(&body), reports);
     }
     assert!(build_upload(layout, &vec![vec![7]; 257]).is_err());
@@ -155,8 +147,8 @@ fn size_of_a_version_1_upload_depends_only_on_its_shape() {
 }
 
 #[test]
-fn version_2_pads_by_at_most_an_eighth_above_16() {
-    let layout = UploadLayout::new([1], false);
+fn upload_pads_by_at_most_an_eighth_above_16() {
+    let layout = UploadLayout::new([1]);
     for (report_count, envelope_count) in [
         (1, 8),
         (9, 16),
@@ -175,7 +167,7 @@ fn version_2_pads_by_at_most_an_eighth_above_16() {
 
 #[test]
 fn shape_does_not_show_whether_a_wide_metric_was_recorded() {
-    let layout = UploadLayout::new([200, 315, 4200], false);
+    let layout = UploadLayout::new([200, 315, 4200]);
     for wide_count in 0..=3 {
         let reports = [
             vec![vec![7; 200]; 25 - wide_count],
@@ -201,7 +193,7 @@ fn every_layout_delivers_the_reports_that_it_counts_as_fitting() {
         let mut rng = StdRng::seed_from_u64(seed);
         let sizes =
             Vec::from_iter((0..rng.random_range(1..12)).map(|_| 32_768 >> rng.random_range(0..10)));
-        let layout = UploadLayout::new(sizes.iter().copied(), seed % 4 == 0);
+        let layout = UploadLayout::new(sizes.iter().copied());
         let mut reports =
             Vec::from_iter((0..300).map(|_| vec![7; sizes[rng.random_range(0..sizes.len())]]));
         let count = layout.count_fitting_reports(reports.iter().map(Vec::len));
@@ -221,21 +213,19 @@ fn every_layout_delivers_the_reports_that_it_counts_as_fitting() {
 
 #[test]
 fn upload_of_another_shape_is_refused() {
-    for (is_version_1, expected_lengths) in [
-        (true, vec![8 + 8 * 128, 8 + 16 * 128]),
-        (false, Vec::from_iter((8..=16).map(|count| 6 + count * 130))),
-    ] {
-        let body = build_upload(&UploadLayout::new([1], is_version_1), &vec![vec![7]; 16]).unwrap();
-        let valid_lengths =
-            (0..=body.len()).filter(|&length| Upload::parse(&body[..length]).is_ok());
-        assert_eq!(Vec::from_iter(valid_lengths), expected_lengths);
-        let mut rng = StdRng::seed_from_u64(2);
-        for _ in 0..10_000 {
-            let mut altered = body.clone();
-            altered[rng.random_range(0..8)] = rng.random();
-            if let Ok(upload) = Upload::parse(&altered) {
-                assert_eq!(upload.encode(), altered);
-            }
+    let body = build_upload(&UploadLayout::new([1]), &vec![vec![7]; 16]).unwrap();
+    let valid_lengths = (0..=body.len()).filter(|&length| Upload::parse(&body[..length]).is_ok());
+    assert!(valid_lengths.eq((8..=16).map(|count| 6 + count * 130)));
+    assert_eq!(
+        Upload::parse(&[&[1], &body[1..]].concat()),
+        Err(UploadError::Version(1))
+    );
+    let mut rng = StdRng::seed_from_u64(2);
+    for _ in 0..10_000 {
+        let mut altered = body.clone();
+        altered[rng.random_range(0..8)] = rng.random();
+        if let Ok(upload) = Upload::parse(&altered) {
+            assert_eq!(upload.encode(), altered);
         }
     }
 }
@@ -261,7 +251,7 @@ fn features_are_absent_from_a_plain_configuration() {
 
 #[test]
 fn envelope_opens_only_in_its_epoch() {
-    let body = build_upload(&UploadLayout::new([1], false), &[vec![7]]).unwrap();
+    let body = build_upload(&UploadLayout::new([1]), &[vec![7]]).unwrap();
     let envelope = Upload::parse(&body)
         .unwrap()
         .split_envelopes()
@@ -281,7 +271,7 @@ fn envelope_opens_only_in_its_epoch() {
 
 #[test]
 fn low_order_envelope_key_is_refused() {
-    let (layout, mut rng) = (UploadLayout::new([1], false), StdRng::seed_from_u64(1));
+    let (layout, mut rng) = (UploadLayout::new([1]), StdRng::seed_from_u64(1));
     let result = layout.seal_envelopes(&EnvelopeKey([0; 32]), EPOCH, &[[7]], &mut rng);
     assert_eq!(result, Err(UploadError::EnvelopeKey));
 }

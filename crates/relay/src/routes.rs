@@ -214,7 +214,7 @@ impl Relay {
                 self.quota.refund_cost(address, cost);
                 mixing.build_refusal(refusal)
             }
-            // Clients of release 0.2 take a 503 as proof that nothing was stored.
+            // Unlike after a refusal, the upload may be stored.
             UploadFailure::Unknown => {
                 Problem::new(StatusCode::INTERNAL_SERVER_ERROR, failure.to_string())
             }

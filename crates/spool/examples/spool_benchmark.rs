@@ -113,12 +113,13 @@ fn start_spool(directory: &std::path::Path, relay_index: usize, max_delay: Durat
 
 /// Returns the time until the confirmation.
 async fn store_upload(spool: &Spool, index: u64) -> Duration {
-    let mut envelopes = vec![0; ENVELOPES_PER_UPLOAD * ENVELOPE_SIZE.as_bytes()];
-    envelopes[..8].copy_from_slice(&index.to_le_bytes());
+    let mut envelope = vec![0; 2 + ENVELOPE_SIZE.as_bytes()];
+    envelope[..2].copy_from_slice(&(ENVELOPE_SIZE.as_bytes() as u16).to_be_bytes());
+    envelope[2..10].copy_from_slice(&index.to_le_bytes());
+    let envelopes = envelope.repeat(ENVELOPES_PER_UPLOAD);
     let upload = Upload {
         epoch: EpochSchedule::default().epoch_at(read_unix_ms()),
         is_repeat: false,
-        envelope_size: Some(ENVELOPE_SIZE),
         envelopes: &envelopes,
     };
     let start_time = Instant::now();

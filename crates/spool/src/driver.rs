@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use asterism_envelope::{
-    BatchQuery, DeliveryResult, EpochConfiguration, Receipt, RelayDirective, SpoolReport, Upload,
+    BatchQuery, DeliveryResult, EpochConfiguration, Receipt, RelayDirective, RelaySync, Upload,
 };
 use asterism_protocol::Epoch;
 use asterism_storage::{Disk, StorageError};
@@ -118,29 +118,9 @@ impl Spool {
         self.0.handle_event(Event::Configuration(configuration));
     }
 
-    /// See [`SpoolState::create_report`].
-    pub fn create_report(&self) -> SpoolReport {
-        self.read_state(SpoolState::create_report)
-    }
-
-    /// See [`SpoolState::get_directive_version`].
-    pub fn get_directive_version(&self) -> u64 {
-        self.read_state(|state, _| state.get_directive_version())
-    }
-
-    /// See [`SpoolState::get_checked_disk_version`].
-    pub fn get_checked_disk_version(&self) -> u64 {
-        self.read_state(|state, _| state.get_checked_disk_version())
-    }
-
-    /// See [`SpoolState::list_directive_peers`].
-    pub fn list_directive_peers(&self) -> Vec<String> {
-        self.read_state(|state, _| state.list_directive_peers())
-    }
-
-    /// See [`SpoolState::list_unused_peers`].
-    pub fn list_unused_peers(&self) -> std::collections::BTreeSet<String> {
-        self.read_state(|state, _| state.list_unused_peers())
+    /// See [`SpoolState::create_sync`].
+    pub fn create_sync(&self) -> RelaySync {
+        self.read_state(SpoolState::create_sync)
     }
 
     /// See [`SpoolState::has_receipt`].

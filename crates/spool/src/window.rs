@@ -80,16 +80,15 @@ impl Window {
     /// Lets envelopes that still wait for sources leave within `max_delay` from `now_ms`.
     ///
     /// The header of a large segment is never rewritten, so it is deferred again after a restart.
-    /// The `released_count` of its `total_count` envelopes then shows how much of the delay has passed.
+    /// The `released_share` of its envelopes then shows how much of the delay has passed.
     pub fn end_deferral(
         &mut self,
         settings: &SpoolSettings,
         is_repeat: bool,
-        (released_count, total_count): (u32, u32),
+        released_share: f64,
         now_ms: i64,
     ) {
-        let elapsed_ms = Self::new(settings, 0, is_repeat, false)
-            .estimate_departure_ms(released_count, total_count);
+        let elapsed_ms = Self::new(settings, 0, is_repeat, false).estimate_time_ms(released_share);
         // At least half of a merge period counts. The other half lets a rewrite store the new window.
         let elapsed_ms = elapsed_ms.max(settings.get_merge_period_ms() / 2);
         let received_ms = self.received_ms.max(now_ms - elapsed_ms);
@@ -98,12 +97,11 @@ impl Window {
         }
     }
 
-    /// Returns the expected time by which `count` of `total_count` envelopes have left.
-    pub fn estimate_departure_ms(&self, count: u32, total_count: u32) -> i64 {
-        let share = f64::from(count) / (f64::from(total_count) + 1.0);
-        match count {
-            0 => self.received_ms,
-            _ => self.start_ms + ((self.end_ms - self.start_ms) as f64 * share) as i64,
+    /// Returns the expected time by which `share` of the envelopes have left.
+    pub fn estimate_time_ms(&self, share: f64) -> i64 {
+        match share > 0.0 {
+            true => self.start_ms + ((self.end_ms - self.start_ms) as f64 * share) as i64,
+            false => self.received_ms,
         }
     }
 

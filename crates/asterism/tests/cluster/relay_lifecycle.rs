@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use asterism_envelope::{EnvelopeSize, Upload};
+use asterism_envelope::Upload;
 use asterism_protocol::{Epoch, ProblemType};
 use serde_json::{Value, json};
 
@@ -26,13 +26,14 @@ async fn check_complete_epoch(cluster: &TestCluster, epoch: u32) {
     (cluster.wait_for_rows(epoch, &build_rows("a/b/c", 50, 50))).await;
 }
 
-/// Posts 16 envelopes of 32 KiB to the first relay, and returns the status and the problem type.
+/// Posts 16 envelopes of almost 32 KiB to the first relay, and returns the status and the problem type.
 async fn post_largest_upload(cluster: &TestCluster, epoch: u32, content: u8) -> (u16, Value) {
     let upload = Upload {
         epoch: Epoch(epoch),
         is_repeat: false,
-        envelope_size: Some(EnvelopeSize::for_report_size((32 << 10) - 64)),
-        envelopes: &vec![content; 512 << 10],
+        envelopes: &[&32_640_u16.to_be_bytes()[..], &[content; 32_640]]
+            .concat()
+            .repeat(16),
     };
     let url = format!("{}/v1/uploads", cluster.load_file().relay_urls[0]);
     let request = cluster.create_http_client().post(url).body(upload.encode());

@@ -73,11 +73,14 @@ impl MixingFixture {
     fn seal_reports(&self, epoch: Epoch, reports: &[Vec<u8>]) -> Vec<Vec<u8>> {
         let size = EnvelopeSize::for_report_size(METRICS[0].report_size_bytes());
         let key = &self.configuration.envelope_key;
-        let layout = UploadLayout::new([METRICS[0].report_size_bytes()], true);
+        let layout = UploadLayout::new([METRICS[0].report_size_bytes()]);
         let bytes = layout
             .seal_envelopes(key, epoch, reports, &mut rand::rng())
             .unwrap();
-        bytes.chunks(size.as_bytes()).map(Vec::from).collect()
+        (bytes
+            .chunks(2 + size.as_bytes())
+            .map(|framed| framed[2..].to_vec()))
+        .collect()
     }
 
     fn build_request(&self, epoch: Epoch, revision: u32, envelopes: &[Vec<u8>]) -> RequestBuilder {

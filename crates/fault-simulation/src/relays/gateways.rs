@@ -33,6 +33,7 @@ impl Simulation {
     pub(super) fn poll_gateways(&mut self, id: RelayId) {
         // The relay's own health check pins the current document, as a client's request does.
         self.serve_relay_configuration(id);
+        let zone = self.relays.hosts[&id].zone.clone();
         let (process, now) = self.get_relay(id);
         let status = process.spool.get_status(now);
         let sync = RelaySync {
@@ -42,12 +43,8 @@ impl Simulation {
                 has_backlog: status.overdue_envelope_count > 0 || !status.can_deliver,
                 ..RelayReport::default()
             },
-            spool: process.spool.create_report(now),
-            directive_version: process.spool.get_directive_version(),
-            directive_peers: process.spool.list_directive_peers(),
-            checked_disk_version: process.spool.get_checked_disk_version(),
-            unused_peers: process.spool.list_unused_peers(),
-            zone: self.relays.hosts[&id].zone.clone(),
+            zone,
+            ..process.spool.create_sync(now)
         };
         tracing::debug!(time_ms = self.get_log_time_ms(), %id, ?sync.spool, ?status);
         self.check_disk_id(id, &sync.spool);

@@ -81,7 +81,7 @@ impl Mixing {
         }
         // Until then, the loss of a neighbor's disk would mark the open epochs as incomplete.
         let is_uncommitted = matches!(*self.committed_state.lock(), Some((_, false)));
-        match is_uncommitted && self.spool.create_report().is_synchronized {
+        match is_uncommitted && self.spool.create_sync().spool.is_synchronized {
             true => Err("the cluster has yet to record that this relay has its copies".into()),
             false => Ok(()),
         }

@@ -101,19 +101,15 @@ impl Mixing {
             token_fingerprint: upstream.compute_token_fingerprint().unwrap_or_default(),
             ..RelayReport::default()
         };
-        let mut spool = self.spool.create_report();
-        // A client needs the configuration before it can upload, and a valid certificate.
-        spool.accepts_uploads &=
-            self.serve_configuration().is_ok() && self.check_certificate().is_ok();
-        RelaySync {
+        let mut sync = RelaySync {
             report,
-            spool,
-            directive_version: self.spool.get_directive_version(),
-            directive_peers: self.spool.list_directive_peers(),
-            checked_disk_version: self.spool.get_checked_disk_version(),
             zone: self.zone.clone(),
-            unused_peers: self.spool.list_unused_peers(),
-        }
+            ..self.spool.create_sync()
+        };
+        // A client needs the configuration before it can upload, and a valid certificate.
+        sync.spool.accepts_uploads &=
+            self.serve_configuration().is_ok() && self.check_certificate().is_ok();
+        sync
     }
 }
 

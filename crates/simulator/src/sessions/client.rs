@@ -8,8 +8,8 @@ use asterism_client_core::failover::{CONFIGURATION_HEDGE_MS, EVALUATION_HEDGE_MS
 use asterism_client_core::services::{KEY_DESTROYED_STATUS, KEYS_PATH};
 use asterism_client_core::{HttpResponse, OBLIVIOUS_REQUEST_MEDIA_TYPE, ObliviousRelay};
 use asterism_deployment::{StatusError, get_response_status};
-use asterism_envelope::{EnvelopeSize, EpochConfiguration, RelayFeatures, UPLOAD_PATH, Upload};
-use asterism_oprf::{ELEMENT_SIZE_BYTES, PROOF_SIZE_BYTES, format_evaluation_path};
+use asterism_envelope::{EpochConfiguration, RelayFeatures, UPLOAD_PATH, Upload};
+use asterism_oprf::{ELEMENT_SIZE_BYTES, format_evaluation_path};
 use asterism_protocol::{Epoch, ReportStatus};
 use tokio::time::{Instant, timeout};
 
@@ -32,10 +32,8 @@ impl Fleet {
             randomness: ServiceClient::new(&self.randomness, address, &statistics.randomness),
         };
         match (session.requests, &self.route) {
-            (Requests::Upload(evaluation, size, envelopes), _) => {
-                client
-                    .upload_envelopes(evaluation, size, &envelopes)
-                    .await?;
+            (Requests::Upload(evaluation, envelopes), _) => {
+                client.upload_envelopes(evaluation, &envelopes).await?;
             }
             (Requests::Oblivious(evaluation, config, reports), Route::Oblivious(relay)) => {
                 (client.send_reports(relay, evaluation, config, reports)).await?;
@@ -71,7 +69,6 @@ impl SessionClient<'_> {
     async fn upload_envelopes(
         &mut self,
         evaluation: Option<Evaluation>,
-        envelope_size: Option<EnvelopeSize>,
         envelopes: &[u8],
     ) -> Result<()> {
         let start_time = Instant::now();
@@ -99,7 +96,6 @@ impl SessionClient<'_> {
             let upload = Upload {
                 epoch,
                 is_repeat,
-                envelope_size,
                 envelopes,
             };
             let check = move |response: HttpResponse| {
@@ -216,9 +212,8 @@ impl SessionClient<'_> {
         let deadline = Instant::now() + self.fleet.options.stall_timeout();
         let check = |response: HttpResponse| {
             let (size_bytes, expected_bytes) = (response.body.len(), elements.len());
-            // A replica of release 0.2 appends a proof.
             ensure!(
-                [expected_bytes, expected_bytes + PROOF_SIZE_BYTES].contains(&size_bytes),
+                size_bytes == expected_bytes,
                 "the response has {size_bytes} bytes, expected {expected_bytes}"
             );
             Ok(response.body)

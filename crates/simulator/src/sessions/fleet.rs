@@ -107,10 +107,7 @@ impl Fleet {
                     .metrics
                     .iter()
                     .map(Metric::report_size_bytes);
-                Route::Mixing(
-                    envelope_keys,
-                    UploadLayout::new(report_sizes, features.is_none()),
-                )
+                Route::Mixing(envelope_keys, UploadLayout::new(report_sizes))
             }
         } else {
             let gateway_keys = fetch(ListenerKind::Collector, GATEWAY_PATH).await?;

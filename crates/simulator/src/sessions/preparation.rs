@@ -7,7 +7,6 @@
 
 use anyhow::Result;
 use asterism_client_core::{HttpRequest, ObliviousRelay, ResponseKey, Service};
-use asterism_envelope::EnvelopeSize;
 use asterism_oprf::BlindedBatch;
 use asterism_protocol::Epoch;
 use curve25519_dalek::RistrettoPoint;
@@ -31,7 +30,7 @@ pub(super) struct Session {
 }
 
 pub(super) enum Requests {
-    Upload(Option<Evaluation>, Option<EnvelopeSize>, Vec<u8>),
+    Upload(Option<Evaluation>, Vec<u8>),
     /// The request for the collector's configuration, and one for each report.
     Oblivious(Option<Evaluation>, ObliviousRequest, Vec<ObliviousRequest>),
     /// A real client does its cryptography in the session.
@@ -122,14 +121,9 @@ impl<'a> Preparer<'a> {
         let requests = match &fleet.route {
             Route::Mixing(keys, layout) => {
                 let reports = self.seal_reports(epoch_index, &measurements);
-                let size = layout.envelope_size();
                 let envelopes =
                     layout.seal_envelopes(&keys[epoch_index], epoch, &reports, &mut rand::rng())?;
-                Requests::Upload(
-                    self.blind_prefixes(epoch, slot, &measurements)?,
-                    size,
-                    envelopes,
-                )
+                Requests::Upload(self.blind_prefixes(epoch, slot, &measurements)?, envelopes)
             }
             Route::Oblivious(relay) => {
                 let reports = self.seal_reports(epoch_index, &measurements).into_iter();

@@ -1,8 +1,8 @@
 //! The state that all parts of the state machine use, and their queue of actions.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
-use asterism_envelope::{DiskVersion, RelayRole};
+use asterism_envelope::{DiskVersion, RelayDirective, RelayRole};
 use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 use bytes::Bytes;
@@ -38,12 +38,8 @@ pub(super) struct Context {
     pub durable_disk_version: u64,
     /// `None` after the first directive.
     pub unchecked_start: Option<UncheckedStart>,
-    /// From the latest directive, and true until the first.
-    pub has_unrestored_epochs: bool,
-    /// Whether the latest directive has [`asterism_envelope::RelayDirective::removed_peers`].
-    pub has_removed_peers: bool,
-    /// The latest directive's [`asterism_envelope::RelayDirective::former_peers`].
-    pub former_peers: BTreeSet<String>,
+    /// The latest directive that this process has applied.
+    pub directive: Option<RelayDirective>,
     pub files: Files,
     pub peers: Peers,
     pub sources: Sources,
@@ -88,9 +84,7 @@ impl Context {
             saved_disk_version: 0,
             durable_disk_version: 0,
             unchecked_start: None,
-            has_unrestored_epochs: true,
-            has_removed_peers: false,
-            former_peers: BTreeSet::new(),
+            directive: None,
             files: Files::default(),
             receipts: Receipts::default(),
             sources: Sources::default(),

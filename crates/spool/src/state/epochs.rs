@@ -48,11 +48,6 @@ impl Record {
     }
 
     pub fn apply_directive(&mut self, directive: RelayDirective, rng: &mut StdRng) {
-        if (self.membership.as_ref())
-            .is_some_and(|membership| directive.version < membership.version)
-        {
-            return;
-        }
         for record in self.epochs.values_mut() {
             record.cluster_state = None;
             record.is_incomplete &= record.is_closed;

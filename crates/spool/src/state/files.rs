@@ -119,6 +119,11 @@ impl File {
         }
     }
 
+    /// The last of `n` random times in a window is expected at `n / (n + 1)` of it.
+    pub fn get_released_share(&self) -> f64 {
+        f64::from(self.released_count) / (f64::from(self.envelope_count) + 1.0)
+    }
+
     pub fn is_unreadable(&self) -> bool {
         matches!(self.state, FileState::Unreadable { .. })
     }
@@ -204,6 +209,13 @@ impl File {
     /// Returns whether the peer had all of the file at its last answer, if that is known.
     pub fn is_held_by(&self, peer_index: usize) -> Option<bool> {
         Some(self.get_view(peer_index).status?.held_count >= self.envelope_count)
+    }
+
+    /// Returns whether the peer may hold a part of the file, now or after a repair.
+    pub fn may_be_on(&self, peer_index: usize) -> bool {
+        let is_held = (self.get_view(peer_index).status).is_none_or(|status| status.held_count > 0);
+        self.state != FileState::Obsolete
+            && (is_held || self.lacks_header || self.replicas.contains(&peer_index))
     }
 
     /// Returns whether any peer had all of the file at its last answer.

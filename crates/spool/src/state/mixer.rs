@@ -342,7 +342,7 @@ fn merge_windows(context: &Context, pool: Pool, ids: &[FileId]) -> Window {
         .sources
         .are_sufficient(&context.settings, pool.epoch)
     {
-        window.end_deferral(&context.settings, pool.is_repeat, (0, 0), context.now_ms());
+        window.end_deferral(&context.settings, pool.is_repeat, 0.0, context.now_ms());
     }
     // A takeover may have moved the window of a journal.
     if files

@@ -232,8 +232,8 @@ impl SpoolState {
             if sources.are_sufficient(settings, id.epoch)
                 && (file.ownership == Ownership::Owner || file.released_count > 0)
             {
-                let counts = (file.released_count, file.envelope_count);
-                (file.window).end_deferral(settings, file.is_repeat, counts, now_ms);
+                let share = file.get_released_share();
+                (file.window).end_deferral(settings, file.is_repeat, share, now_ms);
             }
             if let Some(schedule) = &record.schedule {
                 let unix_ms = Deadlines::new(settings, schedule, id.epoch).delivery_ms;
@@ -296,9 +296,7 @@ impl SpoolState {
                 }
             }
             if ownership == Ownership::Owner && file.ownership != ownership {
-                file.drawn_ms = file
-                    .window
-                    .estimate_departure_ms(file.released_count, file.envelope_count);
+                file.drawn_ms = file.window.estimate_time_ms(file.get_released_share());
                 // The released envelopes took no part of the new window.
                 if arbiter.find_unseen_delivery(file).is_some() {
                     file.drawn_ms = now_ms;
@@ -342,19 +340,12 @@ impl SpoolState {
             context.handle_old_copy();
         }
         context.check_disk_version(known_disk);
-        if (directive.disk).is_none_or(|disk| disk.disk_id == context.record.disk.disk_id) {
-            let (version, has_unrestored_epochs) =
-                (directive.version, directive.has_unrestored_epochs);
-            let has_removed_peers = !directive.removed_peers.is_empty();
-            let former_peers = std::mem::take(&mut directive.former_peers);
+        let is_own_disk = known_disk.is_none_or(|disk| disk.disk_id == context.record.disk.disk_id);
+        let is_outdated = (context.record.membership.as_ref())
+            .is_some_and(|membership| directive.version < membership.version);
+        if is_own_disk && !is_outdated {
+            context.directive = Some(directive.clone());
             context.record.apply_directive(directive, &mut context.rng);
-            if (context.record.membership.as_ref())
-                .is_some_and(|membership| membership.version == version)
-            {
-                context.has_unrestored_epochs = has_unrestored_epochs;
-                context.has_removed_peers = has_removed_peers;
-                context.former_peers = former_peers;
-            }
         }
         if let Some(membership) = &context.record.membership {
             context.peers.apply_membership(membership, now_ms);

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use asterism_envelope::{Receipt, RelayRole, SpoolReport};
+use asterism_envelope::{Receipt, RelayRole, RelaySync, SpoolReport};
 use asterism_protocol::Epoch;
 use rand::RngExt;
 
-use super::context::Context;
-use super::files::{File, FileState};
+use super::files::File;
 use super::lease::Ownership;
 use super::peers::{OWN_INDEX, Peer, Peers};
 use super::{SpoolState, polls, witnesses};
@@ -85,47 +84,31 @@ impl SpoolState {
         self.summary.is_caught_up
     }
 
-    /// Returns the version of the directive in use, or 0.
-    pub fn get_directive_version(&self) -> u64 {
-        (self.context.record.membership.as_ref()).map_or(0, |membership| membership.version)
+    /// Returns the request for the collectors, without the relay's `report` and `zone`.
+    pub fn create_sync(&self, now: Now) -> RelaySync {
+        let membership = self.context.record.membership.as_ref();
+        RelaySync {
+            spool: self.create_report(now),
+            directive_version: membership.map_or(0, |membership| membership.version),
+            directive_peers: Vec::from_iter(membership.iter().flat_map(|each| each.peers.clone())),
+            checked_disk_version: self.checkpoint.get_checked_version(),
+            unused_peers: self.list_unused_peers(),
+            ..RelaySync::default()
+        }
     }
 
-    /// Returns [`asterism_envelope::RelaySync::checked_disk_version`].
-    pub fn get_checked_disk_version(&self) -> u64 {
-        self.checkpoint.get_checked_version()
-    }
-
-    /// Lists the peers in the directive in use.
-    pub fn list_directive_peers(&self) -> Vec<String> {
-        let memberships = self.context.record.membership.iter();
-        Vec::from_iter(memberships.flat_map(|membership| membership.peers.clone()))
-    }
-
-    /// Returns [`asterism_envelope::RelaySync::unused_peers`]. The directive must be durable, or a
-    /// restart would send copies to those peers again.
-    pub fn list_unused_peers(&self) -> BTreeSet<String> {
-        let Context {
-            record,
-            peers,
-            files,
-            ..
-        } = &self.context;
+    /// The directive must be durable, or a restart would send copies to these peers again.
+    fn list_unused_peers(&self) -> BTreeSet<String> {
+        let (context, saved_record) = (&self.context, &self.checkpoint.saved_record);
         let is_settled =
-            record.is_synchronized && record.membership == self.checkpoint.saved_record.membership;
+            context.record.is_synchronized && context.record.membership == saved_record.membership;
+        // Only an answer shows the copies that a peer outside a file's header holds.
         let is_unused = |index: usize| {
-            // Only an answer shows the copies that a peer outside a file's header holds.
-            peers[index].is_reachable()
-                && files.iter().all(|(_, file)| {
-                    file.state == FileState::Obsolete
-                        || !(file.lacks_header
-                            || file.replicas.contains(&index)
-                            || (file.get_view(index).status)
-                                .is_none_or(|status| status.held_count > 0))
-                })
+            (is_settled && context.peers[index].is_reachable())
+                && !context.files.iter().any(|(_, file)| file.may_be_on(index))
         };
-        let names = self.context.former_peers.iter().cloned();
-        (names.filter(|name| is_settled && peers.find_neighbor(name).is_some_and(is_unused)))
-            .collect()
+        let names = (context.directive.iter()).flat_map(|each| each.former_peers.clone());
+        (names.filter(|name| context.peers.find_neighbor(name).is_some_and(is_unused))).collect()
     }
 
     /// Returns the report for the cluster.
@@ -221,8 +204,10 @@ impl SpoolState {
             || (pending_peers.peek().is_none()
                 && polls::is_ready(context)
                 && !witnesses::lacks_witness(context));
+        let directive = context.directive.as_ref();
         self.summary.is_caught_up = pending_peers.all(|peer| peer.is_responsive == Some(false))
-            && (context.record.is_synchronized || !context.has_unrestored_epochs)
+            && (context.record.is_synchronized
+                || directive.is_some_and(|each| !each.has_unrestored_epochs))
             && context.peers.iterate_neighbors().any(has_replicated)
             && !context.files.iter().any(|(_, file)| file.is_unreadable())
             && context.record.is_synchronized == self.checkpoint.saved_record.is_synchronized;
@@ -231,7 +216,7 @@ impl SpoolState {
             self.summary.peer_indexes = context.peers.neighbors().to_vec();
             self.summary.peers_changed_ms = now_ms;
         }
-        self.summary.is_caught_up &= !context.has_removed_peers
+        self.summary.is_caught_up &= directive.is_none_or(|each| each.removed_peers.is_empty())
             || !context.files.iter().any(|(id, file)| {
                 file.stored_ms <= self.summary.peers_changed_ms && context.needs_copy(id, file)
             });

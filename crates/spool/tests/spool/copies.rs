@@ -750,12 +750,12 @@ fn former_peer_is_unused_once_no_file_may_be_on_it() {
     world.former_peers.insert("2".into());
     world.run_for(DELAY_MS / 2);
     // Relay 2 holds nothing, but would get the file if relay 0 failed.
-    assert!(world.get_state(1).list_unused_peers().is_empty());
+    assert!(world.get_sync(1).unused_peers.is_empty());
     world.run_for(DELAY_MS);
-    assert_eq!(world.get_state(1).list_unused_peers(), world.former_peers);
+    assert_eq!(world.get_sync(1).unused_peers, world.former_peers);
     world.kill_relay(2);
     world.run_for(3000);
-    assert!(world.get_state(1).list_unused_peers().is_empty());
+    assert!(world.get_sync(1).unused_peers.is_empty());
 }
 
 #[test]

@@ -161,14 +161,31 @@ fn write_fixture() {
 
 #[test]
 fn spool_of_release_0_3_is_delivered_whole_and_remembers_its_receipts() {
-    let mut world = World::start_with(2, 3, create_settings());
-    world.run_for(3 * DELAY_MS);
-    world.replace_disk(0, load_release_disk("0.3.0"));
-    world.answers.extend((0..25).map(|number| (number, Ok(()))));
-    world.run_for(DELAY_MS);
-    world.send_uploads(0, 0..1);
-    world.run_for(CLOSE_MS - world.now_ms);
-    assert_eq!((world.count_duplicates(), world.deliveries.len()), (0, 200));
+    // The uploads of these fixtures had no length prefixes.
+    let upload = asterism_envelope::Upload {
+        epoch: EPOCH,
+        is_repeat: false,
+        envelopes: &Vec::from_iter(
+            (0..8).flat_map(|index| crate::harness::build_envelope((0, index))),
+        ),
+    };
+    for release in ["0.3.0", "0.3.1"] {
+        let mut world = World::start_with(2, 3, create_settings());
+        world.run_for(3 * DELAY_MS);
+        world.replace_disk(0, load_release_disk(release));
+        world.answers.extend((0..25).map(|number| (number, Ok(()))));
+        world.run_for(DELAY_MS);
+        assert!(
+            world.get_state(0).has_receipt(upload.compute_receipt()),
+            "{release}"
+        );
+        world.run_for(CLOSE_MS - world.now_ms);
+        assert_eq!(
+            (world.count_duplicates(), world.deliveries.len()),
+            (0, 200),
+            "{release}"
+        );
+    }
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use asterism_envelope::{
-    BatchQuery, DeliveryResult, DiskVersion, EnvelopeKey, EnvelopeSize, EpochConfiguration,
-    RelayDirective, RelayEpochState, RelayRole, SpoolReport, Upload,
+    BatchQuery, DeliveryResult, DiskVersion, EnvelopeKey, EpochConfiguration, RelayDirective,
+    RelayEpochState, RelayRole, SpoolReport, Upload,
 };
 use asterism_protocol::{Epoch, EpochSchedule, PublicKeyBytes, Slot, parse_batch};
 use asterism_spool::{
@@ -238,6 +238,10 @@ impl World {
         self.get_state(index).get_status(self.read_clocks(index))
     }
 
+    pub fn get_sync(&self, index: usize) -> asterism_envelope::RelaySync {
+        self.get_state(index).create_sync(self.read_clocks(index))
+    }
+
     pub fn get_report(&self, index: usize) -> SpoolReport {
         self.get_state(index).create_report(self.read_clocks(index))
     }
@@ -255,12 +259,11 @@ impl World {
         is_repeat: bool,
         envelope_count: u32,
     ) {
-        let build_envelope = |index: u32| [number, index].map(u32::to_le_bytes).concat().repeat(16);
+        let frame_envelope = |index| [vec![0, 128], build_envelope((number, index))].concat();
         let upload = Upload {
             epoch,
             is_repeat,
-            envelope_size: Some(EnvelopeSize::for_report_size(1)),
-            envelopes: &Vec::from_iter((0..envelope_count).flat_map(build_envelope)),
+            envelopes: &Vec::from_iter((0..envelope_count).flat_map(frame_envelope)),
         };
         let (id, upload) = (number.into(), PreparedUpload::new(upload, number.into()));
         self.answers.remove(&number);
@@ -609,6 +612,10 @@ impl World {
             },
         )
     }
+}
+
+pub fn build_envelope((number, index): EnvelopeId) -> Vec<u8> {
+    [number, index].map(u32::to_le_bytes).concat().repeat(16)
 }
 
 pub fn parse_envelope_id(envelope: &[u8]) -> EnvelopeId {

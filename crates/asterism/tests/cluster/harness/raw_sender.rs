@@ -83,13 +83,12 @@ impl RawSender {
             (reports.iter()).for_each(|report| append_to_batch(&mut batch, report));
             return vec![batch];
         };
-        let layout = UploadLayout::new([reports[0].len()], false);
+        let layout = UploadLayout::new([reports[0].len()]);
         let encode_upload = |reports| {
             let envelopes = layout.seal_envelopes(key, Epoch(0), reports, &mut rand::rng());
             let upload = Upload {
                 epoch: Epoch(0),
                 is_repeat: false,
-                envelope_size: None,
                 envelopes: &envelopes.unwrap(),
             };
             upload.encode()

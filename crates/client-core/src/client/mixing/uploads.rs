@@ -80,7 +80,7 @@ impl ClientCore {
         let is_accepted = |metric: &&Metric| has_ended || self.preparation.is_registered(metric);
         // It depends on the application's metrics, and not on those that a client has recorded.
         let report_sizes = config.metrics.iter().map(Metric::report_size_bytes);
-        let layout = UploadLayout::new(report_sizes, false);
+        let layout = UploadLayout::new(report_sizes);
         let slot = if has_ended {
             Slot(SLOTS_PER_EPOCH)
         } else {
@@ -153,7 +153,6 @@ impl ClientCore {
         let upload = Upload {
             epoch,
             is_repeat: pending.attempts.start_attempt(relay_index),
-            envelope_size: None,
             envelopes: &pending.envelopes,
         };
         let step = UploadStep {
