@@ -24,6 +24,6 @@ and `backlog_that_exceeds_the_extension_of_a_drain_leaves_space_for_the_close`.
 
 **Cost.** With relays, each storage node allocates another 1/32 of the reserve. Such a drain leaves less space for the reveals that it causes. A node that restarts during a drain starts from the space that is left, with a new extension.
 
-**Not fixed.** `known_issue_backlog_above_the_drain_space_blocks_the_close` shows a backlog that does not fit.
+**Not fixed.** `backlog_above_the_drain_space_waits_at_the_relays_until_space_is_freed` shows a backlog that does not fit.
 Accepting it would take the only space in which the close can write its results. A reserve file that grew with the relays' backlog would not be enough either,
 because the relays keep confirming reports after the disks have filled.

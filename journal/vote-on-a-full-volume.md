@@ -25,4 +25,4 @@ Without that file, a write leaves at most 64 times its size, so a vote still fit
 
 **Not fixed.** A program that leaves no space at all gets the whole reserve file within about a minute, as in 0.3.0, because each failed save of the node state releases a part.
 Smaller parts would only delay that within an epoch of a day. The logs, the node state and the result files would have to be written into preallocated blocks, which was not attempted.
-`known_issue_program_that_keeps_writing_takes_the_reserve_file` shows it.
+It is a [stated limit](limits-of-disks-and-clocks.md).

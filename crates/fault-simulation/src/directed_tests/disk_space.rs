@@ -317,8 +317,7 @@ fn known_issue_needed_follower_fills_its_disk_with_the_log_that_it_missed() {
 }
 
 #[test]
-#[should_panic(expected = "expected that the epoch closes")]
-fn known_issue_program_that_keeps_writing_takes_the_reserve_file() {
+fn epoch_closes_unmarked_once_a_program_that_took_the_reserve_file_frees_space() {
     let mut simulation = start_cluster(create_scenario(200, 1));
     assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
     simulation.run_for(5000);
@@ -328,7 +327,12 @@ fn known_issue_program_that_keeps_writing_takes_the_reserve_file() {
         }
         simulation.run_for(1000);
     }
+    simulation.run_for(180_000);
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, 4 * RESERVE_BYTES);
+    }
     wait_for_close(&mut simulation);
+    assert!(!simulation.is_incomplete(EPOCH));
 }
 
 /// A reveal stores the inner layers of a group before it frees the outer ones.

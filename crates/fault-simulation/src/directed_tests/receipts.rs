@@ -1346,8 +1346,7 @@ fn space_that_is_freed_during_a_drain_does_not_stop_it() {
 }
 
 #[test]
-#[should_panic(expected = "expected that the epoch is closed")]
-fn known_issue_backlog_above_the_drain_space_blocks_the_close() {
+fn backlog_above_the_drain_space_waits_at_the_relays_until_space_is_freed() {
     let mut simulation = Simulation::new(Scenario {
         relays: Some(FLEET),
         tuning: Default::default(),
@@ -1356,7 +1355,12 @@ fn known_issue_backlog_above_the_drain_space_blocks_the_close() {
     simulation.start_relays();
     assert_eq!(simulation.run_sessions(3000, 1), 3000);
     fill_disks(&simulation, 0);
+    simulation.run_for(2 * MINUTE_MS);
+    assert!(simulation.count_waiting_reports() > 0);
+    fill_disks(&simulation, 1 << 30);
     simulation.wait_for_first_close();
+    assert_eq!(simulation.count_waiting_reports(), 0);
+    assert!(!simulation.is_incomplete(EPOCH));
 }
 
 #[test]

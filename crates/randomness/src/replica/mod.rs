@@ -200,7 +200,7 @@ impl Replica {
             + MAX_RELAY_CLOCK_OFFSET_MS.min(self.get_epoch_length_ms() / 10);
         let first_ms = self.schedule.start_ms(epoch).saturating_sub(lead_ms);
         let key = (keys.server_keys.get(index as usize))
-            .filter(|_| self.compute_latest_ms() >= first_ms)
+            .filter(|_| self.clock.compute_published_ms() >= first_ms)
             .ok_or(KeyError::NotStarted(epoch))?;
         keys.check_verified(epoch)?;
         Ok(key.clone())

@@ -31,6 +31,21 @@ fn clock_ahead_within_the_epoch_does_not_end_it_early_after_a_restart() {
 }
 
 #[test]
+fn clock_ahead_does_not_serve_the_next_epoch_over_three_seconds_early() {
+    let mut simulation = Simulation::new(2, 0);
+    simulation.advance_time(6 * DAY_MS - 60_000);
+    simulation.machines[0].clock_error_ms = 58_000;
+    simulation.advance_time(1000);
+    assert_eq!(
+        simulation.get_key(0, 101),
+        Err(KeyError::NotStarted(Epoch(101)))
+    );
+    simulation.machines[0].clock_error_ms = 0;
+    simulation.advance_time(56_500);
+    assert!(simulation.get_key(0, 101).is_ok());
+}
+
+#[test]
 fn clock_a_week_behind_does_not_extend_a_key() {
     for replica_count in 1..=2 {
         let mut simulation = Simulation::new(replica_count, 0);
@@ -235,15 +250,17 @@ fn peer_whose_clocks_both_run_fast_destroys_only_its_own_key() {
 
 /// The replicas cannot tell this from an outage of 8 days, after which the key must be destroyed.
 #[test]
-#[should_panic(expected = "Destroyed(Epoch(100))")]
-fn known_issue_all_clocks_ahead_for_over_six_hours_destroy_the_key() {
+fn all_clocks_ahead_for_over_six_hours_destroy_the_key() {
     let mut simulation = Simulation::new(2, 0);
     simulation.set_clock_errors(8 * DAY_MS);
     simulation.restart_after_outage(1000);
     simulation.advance_time(7 * HOUR_MS);
     simulation.set_clock_errors(0);
     simulation.advance_time(1000);
-    simulation.get_key(0, 100).unwrap();
+    assert_eq!(
+        simulation.get_key(0, 100),
+        Err(KeyError::Destroyed(Epoch(100)))
+    );
 }
 
 #[test]
