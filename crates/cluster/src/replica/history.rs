@@ -41,6 +41,7 @@ impl Replica {
     /// Starts the due checks of a shard that this replica leads.
     pub(super) fn tick_history(&mut self, context: &mut Context, record: &EpochRecord) {
         self.is_epoch_stopped = record.is_incomplete;
+        self.is_audited = !record.is_logged() && self.get_generation() > Some(Default::default());
         if let RaftGroupId::Shard(epoch, shard) = self.group
             && let Some(leader) = self.consensus.get_leader_position()
             && self.needs_history_check()

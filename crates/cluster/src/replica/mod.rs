@@ -61,6 +61,8 @@ pub(crate) struct Replica {
     history_check: HistoryCheck,
     /// [`crate::metadata::EpochRecord::is_incomplete`] at this leader's last tick.
     is_epoch_stopped: bool,
+    /// True if `recover` has promoted a survivor of this shard, and the epoch has no report log.
+    is_audited: bool,
     rate_meter: catch_up::RateMeter,
     stall: stall::StallDetector,
     throttle: Throttle,
@@ -116,6 +118,7 @@ impl Replica {
             channels: channels::Channels::new(identity.map_or(0, |identity| identity.shard_count)),
             history_check: HistoryCheck::default(),
             is_epoch_stopped: false,
+            is_audited: false,
             rate_meter: Default::default(),
             stall: Default::default(),
             throttle: Throttle::default(),

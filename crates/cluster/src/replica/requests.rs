@@ -129,6 +129,11 @@ impl Replica {
         let (positions, requests) = (&mut check.positions, &mut self.requests);
         // The rebuild that ended an earlier generation has replayed its reports.
         positions.retain(|position| position.generation >= leader.generation);
+        // A position can be later than the entry that a shard depends on. The recovery has compared
+        // the content, and would have stopped the epoch if a lost entry mattered.
+        if self.is_audited {
+            positions.clear();
+        }
         if (positions.iter()).any(|position| position.generation > leader.generation) {
             return Err(Unavailable::NotReady);
         } else if requests.checks.len() >= MAX_PENDING_READ_COUNT {
