@@ -35,7 +35,6 @@ pub struct Estimate {
 }
 
 pub(super) struct Estimator {
-    sample_client_count: f64,
     unsampled_fraction: f64,
     predictions: Vec<Prediction>,
 }
@@ -75,7 +74,6 @@ impl Estimator {
         let sampled_fraction = sample_client_count as f64 / fleet_size as f64;
         let kernel = Kernel::new(sampled_fraction, threshold.into());
         Self {
-            sample_client_count: sample_client_count as f64,
             unsampled_fraction: 1.0 - sampled_fraction,
             predictions: list_tail_models()
                 .par_iter()
@@ -84,7 +82,9 @@ impl Estimator {
         }
     }
 
-    pub fn estimate_share(&self, spectrum: &Spectrum) -> Estimate {
+    /// `client_count` is the number of sampled clients that `spectrum` has reports of.
+    pub fn estimate_share(&self, spectrum: &Spectrum, client_count: u64) -> Estimate {
+        let client_count = client_count as f64;
         let reports_per_client = compute_reports_per_client(spectrum);
         let mut candidates: Vec<_> = self
             .predictions
@@ -104,10 +104,9 @@ impl Estimator {
         };
         let revealed_share = compute_dot_product(&shares, &weights).clamp(0.0, 1.0);
         // The second term keeps the margin positive at a share of 0 or 1, as in Wilson's interval.
-        let variance = revealed_share * (1.0 - revealed_share)
-            + INTERVAL_Z_SCORE.powi(2) / self.sample_client_count;
-        let margin = INTERVAL_Z_SCORE
-            * (variance * self.unsampled_fraction / self.sample_client_count).sqrt();
+        let variance =
+            revealed_share * (1.0 - revealed_share) + INTERVAL_Z_SCORE.powi(2) / client_count;
+        let margin = INTERVAL_Z_SCORE * (variance * self.unsampled_fraction / client_count).sqrt();
         Estimate {
             revealed_share,
             low: (find_quantile(INTERVAL_TAIL_PROBABILITY) - margin).clamp(0.0, revealed_share),

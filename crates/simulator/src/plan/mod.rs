@@ -1,6 +1,7 @@
 //! Estimates from a plaintext sample what a fleet would reveal, and finds the best attribute order.
 
 mod estimator;
+mod questions;
 pub mod reference;
 mod sample;
 
@@ -12,6 +13,7 @@ use rayon::prelude::*;
 
 pub use estimator::Estimate;
 use estimator::Estimator;
+pub use questions::{Proposal, propose_orders};
 pub use sample::Sample;
 
 /// The number of attribute sets kept at each depth. Up to 8 attributes, that is all of them.
@@ -22,6 +24,7 @@ const SCORE_RESOLUTION: f64 = 1e-4;
 /// Extrapolates one sample to one fleet.
 pub struct Planner<'a> {
     sample: &'a Sample,
+    sample_client_count: u64,
     estimator: Estimator,
 }
 
@@ -52,7 +55,11 @@ impl<'a> Planner<'a> {
             "the fleet size is {fleet_size}, expected at least the sample's {sample_client_count} clients"
         );
         let estimator = Estimator::new(sample_client_count, fleet_size, threshold);
-        Ok(Self { sample, estimator })
+        Ok(Self {
+            sample,
+            sample_client_count,
+            estimator,
+        })
     }
 
     /// Returns an estimate for each depth. `order` lists attribute indexes, outermost first.
@@ -106,9 +113,32 @@ impl<'a> Planner<'a> {
         beam.swap_remove(0).attributes
     }
 
-    fn estimate_share(&self, attributes: &[usize]) -> Estimate {
-        self.estimator
-            .estimate_share(&self.sample.compute_spectrum(attributes))
+    /// Like [`Self::estimate_share`], for only the reports in which `attribute` has `value`. That must
+    /// be one of `attributes`. Returns `None` if the sample lacks the value.
+    pub fn estimate_value_share(
+        &self,
+        attributes: &[usize],
+        attribute: usize,
+        value: &str,
+    ) -> Option<Estimate> {
+        assert!(
+            attributes.contains(&attribute),
+            "attribute {attribute} is not in {attributes:?}"
+        );
+        let sample = self.sample.select_reports(attribute, value);
+        let spectrum = sample.compute_spectrum(attributes);
+        (!spectrum.is_empty()).then(|| {
+            self.estimator
+                .estimate_share(&spectrum, sample.count_clients())
+        })
+    }
+
+    /// Returns the share of the reports that reveal all of `attributes` in an order that starts with them.
+    pub fn estimate_share(&self, attributes: &[usize]) -> Estimate {
+        self.estimator.estimate_share(
+            &self.sample.compute_spectrum(attributes),
+            self.sample_client_count,
+        )
     }
 }
 

@@ -67,6 +67,18 @@ impl Sample {
         self.compute_spectrum(&[]).into_keys().sum::<usize>() as u64
     }
 
+    /// Returns the reports in which `attribute` has `value`.
+    pub(super) fn select_reports(&self, attribute: usize, value: &str) -> Self {
+        let (value_hash, selector) = (compute_hash(value), &self.columns[attribute]);
+        let indexes =
+            Vec::from_iter((0..selector.len()).filter(|&index| selector[index] == value_hash));
+        let select_cells = |column: &Vec<u64>| indexes.iter().map(|&index| column[index]).collect();
+        Self {
+            client_hashes: select_cells(&self.client_hashes),
+            columns: self.columns.iter().map(select_cells).collect(),
+        }
+    }
+
     /// Groups the reports by the values of `attributes`, in any order.
     pub(super) fn compute_spectrum(&self, attributes: &[usize]) -> Spectrum {
         let mut reports: Vec<_> = self

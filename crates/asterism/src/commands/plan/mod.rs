@@ -1,5 +1,7 @@
 //! `plan`: what a fleet would reveal at each depth, estimated from a plaintext sample.
 
+mod questions;
+
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -8,6 +10,7 @@ use asterism_simulator::plan::{Estimate, Planner, Sample, predict_share_widths};
 use clap::Args;
 use serde::Serialize;
 
+use self::questions::{ProposedOrder, Questions, print_proposals};
 use crate::input::{MeasurementFile, parse_delimiter, read_metrics};
 use crate::terminal::{create_spinner, format_table, print_json, print_line};
 
@@ -35,6 +38,13 @@ pub struct Arguments {
     /// Name of the metric in --metrics.
     #[arg(long, value_name = "NAME", requires = "metrics")]
     metric: Option<String>,
+    /// The attributes that one query needs, such as country,feature. Proposes an order for it, and shows
+    /// the coverage of the first attribute's values. Repeat the option for more questions.
+    #[arg(long = "question", value_name = "NAME,...")]
+    questions: Vec<String>,
+    /// List this many of the most common values for each question [default: ranks 1, 2, 5, 10, 20 and so on]
+    #[arg(long, value_name = "N", requires = "questions", value_parser = clap::value_parser!(u16).range(..=1000))]
+    top: Option<u16>,
     /// Field delimiter [default: detected]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     delimiter: Option<u8>,
@@ -51,6 +61,8 @@ struct Plan<'a> {
     threshold: u16,
     given_order: Vec<Layer<'a>>,
     suggested_order: Vec<Layer<'a>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    proposed_orders: Vec<ProposedOrder<'a>>,
 }
 
 #[derive(PartialEq, Serialize)]
@@ -67,7 +79,7 @@ pub fn run_command(mut arguments: Arguments) -> Result<()> {
     if let Some(metric) = &metric {
         arguments.threshold = metric.threshold();
     }
-    let (names, sample) = read_sample(&arguments, metric.as_ref())?;
+    let (names, sample, questions) = read_sample(&arguments, metric.as_ref())?;
     let spinner = create_spinner("comparing attribute orders, {elapsed}");
     let sample_client_count = sample.count_clients();
     let fleet_size = arguments.fleet_size.unwrap_or(sample_client_count);
@@ -89,6 +101,7 @@ pub fn run_command(mut arguments: Arguments) -> Result<()> {
         threshold: arguments.threshold,
         given_order: list_layers((0..names.len()).collect()),
         suggested_order: list_layers(planner.find_best_order()),
+        proposed_orders: questions.propose_orders(&planner, &names, arguments.top.map(usize::from)),
     };
     drop(spinner);
     if arguments.fleet_size.is_none() {
@@ -116,8 +129,11 @@ fn read_metric(arguments: &Arguments) -> Result<Option<Metric>> {
     Ok(Some(metric))
 }
 
-/// Returns the attribute names and the reports.
-fn read_sample(arguments: &Arguments, metric: Option<&Metric>) -> Result<(Vec<String>, Sample)> {
+/// Returns the attribute names, the reports, and the questions with their values.
+fn read_sample(
+    arguments: &Arguments,
+    metric: Option<&Metric>,
+) -> Result<(Vec<String>, Sample, Questions)> {
     let selected_names: Vec<_> = arguments.attributes.iter().map(String::as_str).collect();
     let file = match metric {
         Some(metric) => {
@@ -127,6 +143,7 @@ fn read_sample(arguments: &Arguments, metric: Option<&Metric>) -> Result<(Vec<St
     };
     let names = file.attribute_names().to_vec();
     let mut sample = Sample::new(names.len());
+    let mut questions = Questions::parse(&arguments.questions, &names)?;
     file.read_rows(|client_id, values| {
         ensure!(
             sample.report_count() < MAX_ROW_COUNT,
@@ -140,13 +157,15 @@ fn read_sample(arguments: &Arguments, metric: Option<&Metric>) -> Result<(Vec<St
                 .as_ref()
                 .map_or(values[index], |encoded| &encoded[index])
         });
+        let values = Vec::from_iter(values);
+        questions.add_report(&values);
         match client_id {
-            Some(client_id) => sample.add_report(client_id, values),
-            None => sample.add_report(sample.report_count(), values),
+            Some(client_id) => sample.add_report(client_id, values.iter()),
+            None => sample.add_report(sample.report_count(), values.iter()),
         }
         Ok(())
     })?;
-    Ok((names, sample))
+    Ok((names, sample, questions))
 }
 
 fn print_plan(plan: &Plan) -> Result<()> {
@@ -155,6 +174,9 @@ fn print_plan(plan: &Plan) -> Result<()> {
         plan.sample_report_count, plan.sample_client_count, plan.fleet_size, plan.threshold
     ))?;
     print_order("Given order", &plan.given_order)?;
+    if !plan.proposed_orders.is_empty() {
+        return print_proposals(&plan.proposed_orders);
+    }
     if plan.suggested_order == plan.given_order {
         return print_line("\nNo better order was found.");
     }
