@@ -7,6 +7,7 @@ global:
 rule_files:
   - alerts.yml
   - relay-alerts.yml
+  - result-alerts.yml
 
 scrape_configs:
   # The operator listeners.
@@ -26,3 +27,15 @@ scrape_configs:
   - job_name: relay
     static_configs:
       - targets: [m1.example.net:7601, m2.example.net:7601, m3.example.net:7601]
+
+  # Published results: here the share of clients that crashed, for the five most common versions.
+  # Every node answers for the whole cluster, so one target is enough.
+  - job_name: asterism-results
+    scrape_interval: 1m
+    scheme: https
+    tls_config: { ca_file: ca.pem }
+    authorization: { credentials_file: read.token }
+    metrics_path: /v1/epochs/current/metrics/health/series
+    params: { attribute: [crashed], value: ["yes"], by: [version] }
+    static_configs:
+      - targets: [a.example.com:7401]

@@ -83,6 +83,12 @@ async fn main() -> Result<()> {
         ),
         ("values?prefix=large&search=PAGE-{}77", 100, large_count),
         ("breakdown?attribute=version", 5, 11),
+        ("breakdown?attribute=version&filter=locale=locale-3", 5, 1),
+        (
+            "breakdown?attribute=locale&filter=platform=platform-3&filter=channel=channel-3&filter=version=version-3",
+            5,
+            1,
+        ),
     ] {
         time_values(&cluster, &path, route, request_count, expected_count).await?;
     }

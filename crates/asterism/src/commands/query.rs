@@ -179,7 +179,12 @@ fn describe_selection(page: &ValuesPage) -> impl Iterator<Item = String> {
         let [clients, reports] = [matching.clients, matching.reports].map(format_bounds);
         format!("The filters match {reports} reports of {clients} clients.")
     });
-    let constancy = page.constancy.as_ref().map(|constancy| {
+    let has_bounds = has_row_sums(page) || matching.is_some();
+    let constancy = page
+        .constancy
+        .as_ref()
+        .filter(|constancy| has_bounds || constancy.is_contradicted);
+    let constancy = constancy.map(|constancy| {
         let names = constancy.attributes.join(", ");
         match constancy.is_contradicted {
             true => format!(

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use asterism_cluster_api::{
-    Availability, ClusterStatus, EpochState, EpochStatus, NodeStatus, RelayRole, RelayStatus,
-    Severity,
+    Availability, CauseCode, ClusterStatus, EpochState, EpochStatus, Health, NodeStatus, RelayRole,
+    RelayStatus, Severity,
 };
 use asterism_deployment::escape_control_characters;
 use clap::Args;
@@ -110,13 +110,15 @@ fn print_tables(status: &ClusterStatus, include_all: bool) -> Result<()> {
             "copies",
             "delivery",
             "spool used",
-            "waiting envelopes",
+            "waiting minutes ago",
         ];
         print_line(format_table(header, status.relays.iter().map(format_relay)) + "\n")?;
     }
     if let Some(can_upload) = status.can_upload {
-        let verb = if can_upload { "can" } else { "cannot" };
-        print_line(format_args!("Clients {verb} upload.\n"))?;
+        print_line(format_args!(
+            "{}\n",
+            describe_uploads(can_upload, &status.health)
+        ))?;
     }
     let is_listed = |entry: &&EpochStatus| {
         include_all
@@ -140,6 +142,17 @@ fn print_tables(status: &ClusterStatus, include_all: bool) -> Result<()> {
         ],
         rows,
     ))
+}
+
+/// Follows the verdict, which has no cause until the collectors have had time to hear from the relays.
+fn describe_uploads(can_upload: bool, health: &Health) -> &'static str {
+    let has_cause = |code| health.find_cause(code).is_some();
+    match can_upload {
+        _ if has_cause(CauseCode::NoRelay) => "Clients cannot upload.",
+        _ if has_cause(CauseCode::RandomnessUnavailable) => "Clients cannot create reports.",
+        true => "Clients can upload.",
+        false => "Waiting for the relays to report.",
+    }
 }
 
 fn is_complete(entry: &EpochStatus) -> bool {
@@ -263,4 +276,28 @@ fn format_epoch(status: &ClusterStatus, entry: &EpochStatus) -> [String; 7] {
         },
         format_deletion(entry),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_cluster_api::Cause;
+
+    use super::*;
+
+    #[test]
+    fn upload_statement_agrees_with_the_verdict() {
+        for (can_upload, code, expected) in [
+            (true, None, "Clients can upload."),
+            (
+                true,
+                Some(CauseCode::RandomnessUnavailable),
+                "Clients cannot create reports.",
+            ),
+            (false, None, "Waiting for the relays to report."),
+            (false, Some(CauseCode::NoRelay), "Clients cannot upload."),
+        ] {
+            let health = code.map_or_else(Health::default, |code| Cause::new(code, "").into());
+            assert_eq!(describe_uploads(can_upload, &health), expected);
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Tests of the `asterism` binary, with real processes, sockets, disks and clients.
 
+mod analysis_guide;
 mod archives;
 mod bootstrap;
 mod capacity;

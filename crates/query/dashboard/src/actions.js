@@ -3,7 +3,7 @@
 import { describeError, sendRequest } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { formatBytes } from "./format.js";
-import { buildLink, readRoute } from "./route.js";
+import { buildLink, buildSelection, readRoute } from "./route.js";
 
 /** @import { View } from "./route.js" */
 
@@ -79,11 +79,8 @@ async function downloadWithTimeout(view) {
  * @param {AbortSignal} signal
  * @param {() => void} handleProgress
  */
-async function downloadRows(
-  { route, metric, epoch, apiPath, attributeIndex },
-  signal,
-  handleProgress,
-) {
+async function downloadRows(view, signal, handleProgress) {
+  const { route, metric, epoch, apiPath } = view;
   const form = new FormData(getElement("download-form", HTMLFormElement));
   statusOutput.value = "Downloading";
   const response = await sendRequest(
@@ -91,12 +88,12 @@ async function downloadRows(
     {
       format: String(form.get("format")),
       bom: true,
+      bucket_bounds: form.has("labels") && metric.attributes.some(({ buckets }) => buckets),
       labels: form.has("labels"),
       // The page, the file name and each row say "incomplete".
       allow_incomplete: epoch.is_incomplete,
       ...(form.get("scope") === "view" && {
-        prefix: route.prefix,
-        attribute: metric.attributes[attributeIndex].name,
+        ...buildSelection(view),
         search: route.search,
       }),
     },

@@ -1,12 +1,12 @@
 // The cluster page: health, ingestion rate, nodes, relays and shards.
 
 import { ApiError, fetchDocument } from "./api.js";
-import { renderBadge, renderStatistic } from "./components.js";
+import { renderBadge, renderNote, renderStatistic } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
 import { formatBytes, formatInteger, formatQuantity } from "./format.js";
 import { Freshness } from "./freshness.js";
 import { displayUnknownHealth, displayVerdict } from "./health.js";
-import { getLatestRate, refreshRate, resetRate } from "./rate.js";
+import { expireRate, getLatestRate, refreshRate, resetRate } from "./rate.js";
 import { repeatEachSecond, repeatRefresh } from "./refresh.js";
 import { RELAY_COLUMNS, renderUploadStatus } from "./relays.js";
 import { refreshClosedCounts, updateTimeline } from "./timeline.js";
@@ -59,6 +59,10 @@ export function openClusterPage(signal) {
     if (verdict && !freshness.isStale()) displayVerdict(verdict.health, verdict.note);
     else displayUnknownHealth(freshness.isStale());
     getElement("cluster-details").hidden = !status;
+    // The rate and the timeline claim to show the present.
+    if (expireRate() && status) updateStatistics(status);
+    if (freshness.isStale())
+      updateContent("timeline", renderNote("Unknown without a current status."));
   };
   repeatEachSecond(signal, updateVerdict);
 
@@ -86,7 +90,7 @@ export function openClusterPage(signal) {
     void repeatRefresh(signal, {
       refresh: async (requestSignal) => {
         if (status) await refreshRate(status, requestSignal);
-        if (status) updateDetails(status);
+        if (status && !freshness.isStale()) updateDetails(status);
       },
       handleError: resetRate,
     });
@@ -187,6 +191,8 @@ function renderShards({ epoch, shards, tolerated_failure_count, availability }) 
     return createElement("li", { class: `badge ${severity}`, title }, String(shard.leader ?? "–"));
   });
   let tolerance = `tolerates ${formatQuantity(tolerated_failure_count, "further failure")}`;
+  if (tolerated_failure_count < 0)
+    tolerance = availability === "lost" ? "shards lost" : "electing a leader";
   if (availability === "preparing" || availability === "unavailable") tolerance = availability;
   const note = createElement(
     "span",

@@ -3,7 +3,9 @@
 import { bindActions, resetActions } from "./actions.js";
 import { ApiError, fetchDocument } from "./api.js";
 import { isTokenUnlimited } from "./catalog.js";
+import { bindComparison, refreshComparison, updateComparisonForm } from "./comparison.js";
 import { createElement, getElement, updateContent } from "./dom.js";
+import { bindFilters, updateFilters } from "./filters.js";
 import { formatInteger } from "./format.js";
 import { Freshness } from "./freshness.js";
 import { updateHistogram } from "./histogram.js";
@@ -14,6 +16,7 @@ import { renderUploadStatus } from "./relays.js";
 import {
   RouteError,
   buildLink,
+  buildSelection,
   navigateTo,
   readRoute,
   replaceRoute,
@@ -50,6 +53,8 @@ export function bindExplorePage() {
   bindActions(() => requestedView);
   bindShortcuts(() => requestedView);
   bindTrend(() => displayed);
+  bindFilters(() => requestedView);
+  bindComparison();
   bindSearch();
   const epochSelect = getElement("epoch", HTMLSelectElement);
   epochSelect.addEventListener("change", () => selectEpoch(epochSelect.value));
@@ -82,8 +87,7 @@ export function openExplorePage(route, signal, loadMetrics) {
     const reusedTimeMs = isFirstLoad ? findReusableTimeMs(view) : undefined;
     /** @type {ValuesPage} */
     const page = await fetchDocument(`${view.apiPath}/breakdown`, requestSignal, {
-      attribute: view.metric.attributes[view.attributeIndex].name,
-      prefix: route.prefix,
+      ...buildSelection(view),
       search: route.search,
       offset: route.offset,
       limit: getPageSize(view),
@@ -105,6 +109,8 @@ export function openExplorePage(route, signal, loadMetrics) {
     results.classList.add("no-data");
     updateContent("value-heading", "Values");
     updateHeader(requestedView);
+    updateFilters(requestedView);
+    updateComparisonForm(undefined);
     updateNextSteps(undefined);
     updateContent("histogram");
     updateContent("upload-status");
@@ -175,6 +181,12 @@ function refreshSideCards(signal) {
       updateContent("trend", createElement("p", { class: "warning" }, `Unknown: ${message}.`)),
     isScan: true,
   });
+  void repeatRefresh(signal, {
+    refresh: async (signal) => displayed && refreshComparison(displayed.view, signal),
+    handleError: ({ message }) =>
+      updateContent("comparison", createElement("p", { class: "warning" }, `Unknown: ${message}.`)),
+    isScan: true,
+  });
 }
 
 /** @param {Error} error */
@@ -216,6 +228,8 @@ function displayPage(view, page, newValues, timeMs) {
   updateHeader(view, page);
   results.classList.remove("no-data");
   results.ariaBusy = "false";
+  updateFilters(view);
+  updateComparisonForm(view);
   updateStatistics(view, page);
   const isUnused = page.state === "open" && page.metric_reports?.accepted === 0;
   const isSubmittable = view.metric.lastEpoch === undefined && isTokenUnlimited();
@@ -269,8 +283,8 @@ function createNewValueDetector() {
  * Identifies the list of values, whatever its search and page.
  * @param {View} view
  */
-function buildListLink({ route: { prefix, attribute }, metric, epoch }) {
-  return buildLink({ metric: metric.name, epoch: String(epoch.epoch), prefix, attribute });
+function buildListLink({ route: { prefix, filter, attribute }, metric, epoch }) {
+  return buildLink({ metric: metric.name, epoch: String(epoch.epoch), prefix, filter, attribute });
 }
 
 function bindSearch() {

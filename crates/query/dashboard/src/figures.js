@@ -2,13 +2,15 @@
 
 import { formatCount, formatInteger, formatShare } from "./format.js";
 
-/** @import { Absence, ClientBounds, Figures, Interval, Metric } from "./types.js" */
+/** @import { Absence, ClientBounds, Figures, Interval, Metric, Quantile } from "./types.js" */
 
 const formatSignedPercent = new Intl.NumberFormat("en", {
   style: "percent",
   signDisplay: "exceptZero",
   minimumFractionDigits: 1,
 }).format;
+
+const formatDecimal = new Intl.NumberFormat("en", { signDisplay: "negative" }).format;
 
 /** @param {Metric} metric */
 export function isPrivate(metric) {
@@ -63,6 +65,23 @@ export function formatChange(change) {
   if (typeof change?.min === "number" && change.min === change.max)
     return formatSignedPercent(change.min);
   return formatInterval(change, formatSignedPercent) ?? "?";
+}
+
+/**
+ * Rounds each bound outward, so that it stays true.
+ * @param {Interval} mean
+ */
+export function formatMean(mean) {
+  return formatInterval(mean, formatDecimal) ?? "";
+}
+
+/**
+ * Uses the notation of the bucket labels.
+ * @param {Quantile} quantile
+ */
+export function formatQuantile({ at_least, below }) {
+  if (at_least === null) return below === null ? "–" : `<${below}`;
+  return below === null ? `≥${at_least}` : `[${at_least},${below})`;
 }
 
 /**

@@ -24,11 +24,23 @@ export function displayVerdict({ state, causes }, note) {
       "li",
       {},
       renderBadge(SEVERITIES[severity], severity),
-      createElement("div", {}, createElement("p", {}, message), renderNote(remedy)),
+      createElement(
+        "div",
+        {},
+        createElement("p", {}, ...renderCode(message)),
+        renderNote(...renderCode(remedy)),
+      ),
     ),
   );
   updateContent("health-causes", ...items);
   getElement("health-causes").hidden = !items.length;
+}
+
+/** @param {string} text The server's messages put commands and names in backticks. */
+function renderCode(text) {
+  return text
+    .split(/`([^`]+)`/)
+    .map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
 }
 
 /** @param {boolean} isOverdue False while the first answer can still be expected. */

@@ -2,7 +2,7 @@
 
 import { renderNote } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
-import { describeClients } from "./figures.js";
+import { describeClients, formatMean } from "./figures.js";
 import { formatCount } from "./format.js";
 
 /** @import { Figures, Quantile, ValuesPage } from "./types.js" */
@@ -41,11 +41,18 @@ export function updateHistogram({ histogram, value_count, is_incomplete }) {
     "histogram",
     createElement("ol", { "aria-label": heading }, ...columns),
     createElement("ul", { "aria-label": "Quantiles" }, ...histogram.quantiles.map(renderQuantile)),
+    histogram.mean &&
+      createElement(
+        "p",
+        { class: "mean" },
+        createElement("b", {}, "Mean"),
+        ` ${formatMean(histogram.mean)}`,
+      ),
     renderNote(
       `${heading}; dotted ones are ${absence}. `,
       is_incomplete && "Any bucket may have lost reports. ",
       histogram.quantiles.length
-        ? "Quantiles allow for any content of the sealed reports."
+        ? "Quantiles and the mean allow for any content of the sealed reports. The mean counts a number outside of the buckets as their nearest end."
         : "Quantiles are unknown, because the total is.",
     ),
   );

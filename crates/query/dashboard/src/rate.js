@@ -11,6 +11,8 @@ const MAX_SAMPLE_COUNT = 90;
 const MAX_EPOCH_COUNT = 8;
 /** After a longer interval the chart restarts, because its columns are evenly spaced. */
 const MAX_SAMPLE_INTERVAL_MS = 30_000;
+/** Four refresh intervals. */
+const MAX_RATE_AGE_MS = 8000;
 
 /** @type {{label: string, rate: number}[]} */
 let samples = [];
@@ -21,6 +23,14 @@ let previousReading = {
 
 export function getLatestRate() {
   return samples.at(-1)?.rate;
+}
+
+/** Discards a rate whose next reading is overdue. Returns whether it did. */
+export function expireRate() {
+  const isExpired =
+    samples.length > 0 && performance.now() - previousReading.timeMs > MAX_RATE_AGE_MS;
+  if (isExpired) resetRate(new Error(`no reading within ${MAX_RATE_AGE_MS / 1000} s`));
+  return isExpired;
 }
 
 /** @param {number} epoch */

@@ -5,7 +5,7 @@ import { createElement } from "./dom.js";
 import { formatInteger } from "./format.js";
 
 /** @import { Column } from "./cluster.js" */
-/** @import { ClusterStatus, RelayStatus } from "./types.js" */
+/** @import { ClusterStatus, Health, RelayStatus } from "./types.js" */
 
 /** @type {Column<RelayStatus>[]} */
 export const RELAY_COLUMNS = [
@@ -17,7 +17,7 @@ export const RELAY_COLUMNS = [
     renderCell: renderDelivery,
   },
   {
-    name: "Waiting",
+    name: "Waiting minutes ago",
     isNumber: true,
     renderCell: ({ spool }) =>
       spool ? `≈${formatInteger(spool.waiting_envelope_count)}` : "unknown",
@@ -38,7 +38,7 @@ export const RELAY_COLUMNS = [
  * Returns nothing for a cluster without relays.
  * @param {ClusterStatus} status
  */
-export function renderUploadStatus({ can_upload, relays, epochs }) {
+export function renderUploadStatus({ can_upload, health, relays, epochs }) {
   if (can_upload === null) return [];
   const upRelays = relays.filter(({ is_up }) => is_up);
   const waitingCount = upRelays.reduce(
@@ -64,11 +64,24 @@ export function renderUploadStatus({ can_upload, relays, epochs }) {
       .map(({ epoch }) => `Epoch ${epoch} closes once the relays have delivered it.`),
   ].filter(Boolean);
   return [
-    can_upload
-      ? renderBadge("good", "Clients can upload")
-      : renderBadge("bad", "Clients cannot upload"),
+    renderUploadBadge(can_upload, health),
     delays.length > 0 && createElement("span", { class: "delays" }, ` ${delays.join(" ")}`),
   ];
+}
+
+/**
+ * Follows the verdict, which has no cause until the collectors have had time to hear from the relays.
+ * @param {boolean} canUpload
+ * @param {Health} health
+ */
+function renderUploadBadge(canUpload, { causes }) {
+  const codes = causes.map(({ code }) => code);
+  if (codes.includes("no_relay")) return renderBadge("bad", "Clients cannot upload");
+  if (codes.includes("randomness_unavailable"))
+    return renderBadge("bad", "Clients cannot create reports");
+  return canUpload
+    ? renderBadge("good", "Clients can upload")
+    : renderBadge("neutral", "Waiting for the relays to report");
 }
 
 /** @param {RelayStatus} relay */

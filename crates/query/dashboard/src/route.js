@@ -12,11 +12,14 @@ import { getCatalog } from "./catalog.js";
  * @property {string} metric By default the first.
  * @property {string} epoch By default the latest, or for a retired metric the last with results.
  * @property {string[]} prefix
+ * @property {string[]} filter Each is ATTRIBUTE=VALUE.
  * @property {string} attribute By default the one after the prefix.
  * @property {string} search
  * @property {number} offset The number of matching values before the page.
  * @property {string[]} trend The values of the trend. By default the highest ranked.
  * @property {string} trend_epoch The epoch of the trend's legend. By default `epoch`.
+ * @property {string} by The attribute whose values are compared. By default there is no comparison.
+ * @property {string[]} group The baseline and the treatment. By default the two most common values.
  */
 
 /**
@@ -68,6 +71,9 @@ export function readRoute() {
     metric: parameters.get("metric") ?? "",
     epoch: parameters.get("epoch") ?? "",
     prefix: parameters.getAll("prefix"),
+    filter: parameters.getAll("filter"),
+    by: parameters.get("by") ?? "",
+    group: parameters.getAll("group"),
     attribute: parameters.get("attribute") ?? "",
     search: parameters.get("search") ?? "",
     offset: Math.max(0, parseInt(parameters.get("offset") ?? "") || 0),
@@ -82,13 +88,35 @@ export function buildLink(route) {
 }
 
 /**
- * Returns the link to other values of the view's metric and epoch.
+ * Returns the link to other values of the view's metric and epoch. It keeps the filters that follow `prefix`.
  * @param {View} view
  * @param {string[]} prefix
  * @param {string} [attribute]
  */
 export function buildValuesLink(view, prefix, attribute) {
-  return buildLink({ metric: view.metric.name, epoch: view.route.epoch, prefix, attribute });
+  const names = view.metric.attributes.slice(prefix.length).map(({ name }) => name);
+  const filter = view.route.filter.filter((text) => names.includes(splitFilter(text).name));
+  return buildLink({
+    metric: view.metric.name,
+    epoch: view.route.epoch,
+    prefix,
+    filter,
+    attribute,
+  });
+}
+
+/** @param {string} text ATTRIBUTE=VALUE. */
+export function splitFilter(text) {
+  const [name, ...parts] = text.split("=");
+  return { name, value: parts.join("=") };
+}
+
+/**
+ * Returns the parameters that select the view's rows in the API.
+ * @param {View} view
+ */
+export function buildSelection({ metric, attributeIndex, route: { prefix, filter } }) {
+  return { attribute: metric.attributes[attributeIndex].name, prefix, filter };
 }
 
 /** @param {string} link */

@@ -21,7 +21,7 @@ import {
   formatShare,
   formatTime,
 } from "./format.js";
-import { buildValuesLink } from "./route.js";
+import { buildValuesLink, splitFilter } from "./route.js";
 import { renderValue } from "./value.js";
 
 /** @import { View } from "./route.js" */
@@ -147,14 +147,32 @@ export function updateStatistics(view, page) {
  */
 function describeTotals(
   { metric, route },
-  { parent, parent_absence, revealed, distinct_clients, coverage, metric_reports, is_incomplete },
+  {
+    parent,
+    parent_absence,
+    revealed,
+    distinct_clients,
+    coverage,
+    metric_reports,
+    is_incomplete,
+    matching,
+  },
 ) {
+  if (matching)
+    return [matching.clients, matching.reports].map((bounds) => [
+      formatClientBounds(bounds),
+      "match the filters",
+    ]);
+  if (route.filter.length && isPrivate(metric)) return [["Hidden", "for differential privacy"]];
   if (parent) {
     const figures = [formatClients(parent), formatCount(parent.reports, parent.is_lower_bound)];
-    return figures.map((figure) => [figure, "with this prefix"]);
+    return figures.map((figure) => [
+      figure,
+      route.filter.length ? "match the filters" : "with this prefix",
+    ]);
   }
   if (parent_absence === "not_collected") return Array(2).fill(["–", "not collected"]);
-  if (route.prefix.length) {
+  if (route.prefix.length || route.filter.length) {
     /** @type {[string, string]} */
     const unknown = ["Unknown", "the prefix is not published"];
     const hasBound = parent_absence === "below_threshold";
@@ -199,7 +217,7 @@ function describeCoverage({ route, attributeIndex }, page) {
   const depth = attributeIndex > route.prefix.length ? "at or before" : "at";
   const note =
     sealedCount === undefined
-      ? "of all reports"
+      ? `of ${page.matching ? "the matching" : "all"} reports`
       : `${formatQuantity(sealedCount, "report")} ${outcome} ${depth} ${page.attribute}`;
   return [formatShare(coverage), note];
 }
@@ -270,7 +288,7 @@ function describeFinality({ state, is_incomplete, is_stale, start_ms, end_ms, cl
   const note =
     state === "closing"
       ? "The final counts are being computed."
-      : `Live counts. The close is due at ${formatTime(close_ms)}.`;
+      : `Counts can still increase. The close is due at ${formatTime(close_ms)}.`;
   return { badge: renderBadge("warning", "Provisional"), note };
 }
 
@@ -283,6 +301,7 @@ function renderAttribute(view, index) {
   const { prefix } = view.route;
   const { name } = view.metric.attributes[index];
   const isListed = index === view.attributeIndex;
+  const isFiltered = view.route.filter.some((text) => splitFilter(text).name === name);
   const attributes = {
     href: buildValuesLink(view, prefix.slice(0, index), index > prefix.length ? name : ""),
     class: index >= prefix.length && !isListed && "unfiltered",
@@ -295,6 +314,6 @@ function renderAttribute(view, index) {
     createElement("span", { class: "name" }, name),
     index < prefix.length
       ? renderValue(prefix[index])
-      : createElement("span", {}, isListed ? "by value" : "any"),
+      : createElement("span", {}, isListed ? "by value" : isFiltered ? "filtered" : "any"),
   );
 }

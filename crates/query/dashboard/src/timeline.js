@@ -99,7 +99,12 @@ export function updateTimeline(status) {
   updateContent(
     "timeline",
     createElement("ul", {}, ...rows.reverse()),
-    renderNote("The translucent segment is the grace period. The line is the current time."),
+    renderNote(
+      "The translucent segment is the grace period. ",
+      is_time_known
+        ? "The line is the current time."
+        : "This node reaches no majority, so the states may be outdated.",
+    ),
   );
 }
 

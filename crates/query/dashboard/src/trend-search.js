@@ -4,6 +4,7 @@ import { describeError, fetchDocument } from "./api.js";
 import { renderNote } from "./components.js";
 import { createElement, getElement, moveFocus, updateContent } from "./dom.js";
 import { bindKeys } from "./keyboard.js";
+import { buildSelection } from "./route.js";
 import { renderValue } from "./value.js";
 
 /** @import { View } from "./route.js" */
@@ -72,15 +73,14 @@ export function clearTrendSearch() {
  * @param {AbortSignal} signal
  */
 async function suggestValues(view, text, signal) {
-  const { metric, route, epochs } = view;
+  const { metric, epochs } = view;
   const shownEpochs = epochs.slice(0, epochs.indexOf(view.epoch) + 1).slice(-TREND_EPOCH_COUNT);
   /** @type {Set<string>} */
   const values = new Set();
   for (const { epoch } of shownEpochs.reverse()) {
     /** @type {ValuesPage} */
     const page = await fetchDocument(`epochs/${epoch}/metrics/${metric.name}/breakdown`, signal, {
-      attribute: metric.attributes[view.attributeIndex].name,
-      prefix: route.prefix,
+      ...buildSelection(view),
       search: text,
       limit: MAX_SUGGESTION_COUNT,
       max_age_s: MAX_AGE_S,

@@ -13,7 +13,8 @@ import {
   isPrivate,
 } from "./figures.js";
 import { formatPeriod, formatShortTime } from "./format.js";
-import { readRoute, replaceRoute, storeRoute } from "./route.js";
+import { buildSelection, readRoute, replaceRoute, storeRoute } from "./route.js";
+import { updateStatisticsTrend } from "./statistics-trend.js";
 import { TREND_EPOCH_COUNT, bindTrendSearch, clearTrendSearch } from "./trend-search.js";
 import { renderValue } from "./value.js";
 
@@ -82,6 +83,7 @@ export function selectTrendValues(route, page) {
 export function clearTrend() {
   displayed = undefined;
   updateContent("trend");
+  updateStatisticsTrend([]);
   clearTrendSearch();
 }
 
@@ -90,13 +92,14 @@ export function clearTrend() {
  * @param {AbortSignal} signal
  */
 export async function refreshTrend({ view, trendValues }, signal) {
-  if (!trendValues.length)
-    return updateContent("trend", createElement("p", { class: "empty" }, "No value to compare."));
+  if (!trendValues.length) {
+    updateContent("trend", createElement("p", { class: "empty" }, "No value to compare."));
+    if (!view.metric.attributes[view.attributeIndex].buckets) return;
+  }
   /** @type {(values: string[]) => Promise<Trend>} */
   const fetchTrend = (values) =>
     fetchDocument(`${view.apiPath}/trend`, signal, {
-      attribute: view.metric.attributes[view.attributeIndex].name,
-      prefix: view.route.prefix,
+      ...buildSelection(view),
       value: values,
       epoch_count: TREND_EPOCH_COUNT,
       max_age_s: MAX_AGE_S,
@@ -121,6 +124,8 @@ export async function refreshTrend({ view, trendValues }, signal) {
         Object.assign(point, { is_unavailable: true, absence: "unknown", unpublished_share: null });
     }
   }
+  updateStatisticsTrend(trend.points);
+  if (!trendValues.length) return;
   displayed = { view, trend };
   updateTrend();
 }

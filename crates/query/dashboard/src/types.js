@@ -9,6 +9,11 @@
 /** @typedef {Figures & {value: string}} ValueCount */
 /** @typedef {{description: string, owner: string, expires_ms: number | null}} Annotations */
 /** @typedef {{percent: number, at_least: number | null, below: number | null}} Quantile */
+/** @typedef {{min: number, max: number}} Bounds */
+/** @typedef {{quantiles: Quantile[], mean: Bounds | null}} Statistics */
+/** @typedef {{clients: ClientBounds, reports: ClientBounds}} Matching */
+/** @typedef {{value: string | null, baseline: Bounds, treatment: Bounds, difference: Bounds, relative_difference: Bounds | null}} Outcome */
+/** @typedef {{attribute: string, baseline: Matching, treatment: Matching, has_repeated_clients: boolean, outcomes: Outcome[]}} Comparison */
 /** @typedef {"unknown" | "below_threshold" | "not_collected"} Absence */
 /** @typedef {{metric_names: string[] | null, is_closed_only: boolean}} TokenScope */
 
@@ -26,9 +31,9 @@
 /** @typedef {{current_epoch: number, epochs: EpochSummary[]}} EpochList */
 /** @typedef {Record<"accepted" | "duplicate" | "counted" | "sealed" | "invalid", number>} ReportCounts */
 /** @typedef {EpochSummary & {reports: ReportCounts, row_count: number}} EpochDocument */
-/** @typedef {EpochSummary & {counts: (Figures & {change: Interval} | null)[], is_unavailable?: boolean, is_lower_bound: boolean, absence: Absence, unpublished_share: Interval | null}} TrendPoint */
+/** @typedef {EpochSummary & {counts: (Figures & {change: Interval} | null)[], is_unavailable?: boolean, is_lower_bound: boolean, absence: Absence, unpublished_share: Interval | null, statistics?: Statistics}} TrendPoint */
 /** @typedef {{values: string[], points: TrendPoint[]}} Trend */
-/** @typedef {{severity: "info" | "warning" | "critical", message: string, remedy: string}} Cause */
+/** @typedef {{code: string, severity: "info" | "warning" | "critical", message: string, remedy: string}} Cause */
 /** @typedef {{state: "healthy" | "degraded" | "critical", causes: Cause[]}} Health */
 
 /**
@@ -51,7 +56,10 @@
  * @property {number} value_count
  * @property {number} match_count
  * @property {ValueCount[]} values
- * @property {{buckets: {value: string, figures: Figures | null}[], quantiles: Quantile[]}} [histogram]
+ * @property {{buckets: {value: string, figures: Figures | null}[]} & Statistics} [histogram]
+ * @property {Matching} [matching]
+ * @property {{attributes: string[], is_contradicted: boolean}} [constancy]
+ * @property {boolean} [has_hidden_rows]
  * @property {string | null} next_cursor
  */
 

@@ -4,7 +4,7 @@ import { renderBadge, renderBar, renderSwatch } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
 import { describeClients, formatClients, formatShareInterval, isPrivate } from "./figures.js";
 import { formatCount, formatInteger, formatQuantity } from "./format.js";
-import { buildLink, buildValuesLink } from "./route.js";
+import { buildLink, buildValuesLink, splitFilter } from "./route.js";
 import { getSeriesColor } from "./trend.js";
 import { renderValue } from "./value.js";
 
@@ -20,7 +20,10 @@ import { renderValue } from "./value.js";
 export function updateValueTable(view, page, trendValues, newValues) {
   const summedNames = view.metric.attributes
     .slice(view.route.prefix.length, view.attributeIndex)
-    .map(({ name }) => name);
+    .map(({ name }) => name)
+    .filter(
+      (name) => view.route.filter.filter((text) => splitFilter(text).name === name).length !== 1,
+    );
   updateContent(
     "value-heading",
     `Values of ${page.attribute} `,
@@ -107,14 +110,18 @@ export function updateValueTable(view, page, trendValues, newValues) {
  * @param {View} view
  * @param {ValuesPage} page
  */
-function listDefinitions({ metric }, page) {
-  const { parent, revealed, sealed } = page;
+function listDefinitions({ metric, route }, page) {
+  const { revealed, sealed, constancy } = page;
+  const parent = page.matching ? null : page.parent;
+  const hiddenNote =
+    page.has_hidden_rows && "An administrator has hidden rows. They count as sealed.";
   if (isPrivate(metric)) {
     return [
       "Sampled counts a 10.5% sample. The estimate and the trend are for all clients, ± one standard error.",
       `Only measurements whose attributes all match in ${metric.threshold} sampled clients count. The others are hidden, so shares are unknown.`,
       page.is_lower_bound &&
         `≥\u00a0means at least, because ${page.is_incomplete ? "reports may be lost" : "rarer measurements are left out"}.`,
+      hiddenNote,
     ].filter(Boolean);
   }
   const isSingle = metric.mode === "single_value";
@@ -133,7 +140,7 @@ function listDefinitions({ metric }, page) {
     page.values.some((row) => row.distinct_clients) &&
       "Clients are the bounds of the distinct clients. The order and the bars follow the row sum.",
     page.unpublished_share &&
-      `Share is of the ${base} ${parent ? "with this prefix" : "of this metric"}.`,
+      `Share is of the ${base} ${route.filter.length ? "that match the filters" : parent ? "with this prefix" : "of this metric"}.`,
     page.unpublished_share &&
       (page.is_lower_bound || page.state !== "closed") &&
       "Its interval allows for any content of the sealed ones.",
@@ -141,6 +148,11 @@ function listDefinitions({ metric }, page) {
     (page.is_lower_bound || (sealed ? sealed.reports > 0 : page.coverage !== 1)) &&
       revealed.reports + (totalReports ?? 0) > 0 &&
       `≥\u00a0means at least, because ${page.is_incomplete ? "lost" : "sealed"} reports cannot be attributed to a value or a client.`,
+    constancy &&
+      (constancy.is_contradicted
+        ? `Clients have changed ${constancy.attributes.join(", ")} within the epoch, so the declaration as constant is ignored.`
+        : `The lower bounds of clients assume that none changed ${constancy.attributes.join(", ")} within the epoch.`),
+    hiddenNote,
   ];
   return sentences.filter(Boolean);
 }
@@ -212,6 +224,8 @@ function renderEmptyRow({ route, metric, epoch, epochs, attributeIndex }, page) 
   const threshold = `${metric.threshold} ${isPrivate(metric) ? "sampled clients with equal measurements" : "clients"}`;
   let cause = `Values appear here as they reach ${threshold}. `;
   if (page.absence === "not_collected") cause = "The metric was not collected in this epoch. ";
+  else if (route.filter.length) cause = "No published row matches the filters. ";
+  else if (page.has_hidden_rows) cause = "No value is shown. ";
   else if (attributeIndex > route.prefix.length)
     cause = `No row is published, so the values of ${page.attribute} are unknown. A common one can be spread over sealed rows. `;
   else if (page.state === "closed")

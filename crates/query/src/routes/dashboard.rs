@@ -23,13 +23,16 @@ pub fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     );
     let assets = embed_assets! {
         "image/svg+xml" => ["icon.svg"],
-        "text/css; charset=utf-8" => ["base.css", "cluster.css", "components.css", "explore.css"],
+        "text/css; charset=utf-8" => [
+            "analysis.css", "base.css", "cluster.css", "components.css", "explore.css",
+        ],
         "text/javascript; charset=utf-8" => [
             "actions.js", "api.js", "catalog.js", "chart.js", "cluster.js", "components.js",
             "dom.js", "explore.js", "figures.js", "format.js", "freshness.js", "health.js",
             "keyboard.js", "main.js", "next-steps.js", "rate.js", "refresh.js", "relays.js",
             "route.js", "shortcuts.js", "sidebar.js", "summary.js", "timeline.js", "trend.js",
-            "histogram.js", "trend-search.js", "value.js", "value-table.js",
+            "histogram.js", "trend-search.js", "value.js", "value-table.js", "comparison.js",
+            "filters.js", "statistics-trend.js",
         ],
     };
     assets

@@ -12,4 +12,5 @@ mod memory_cluster;
 mod plaintext;
 mod s3;
 mod scopes;
+mod series;
 mod values;

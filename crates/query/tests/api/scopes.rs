@@ -8,12 +8,13 @@ use crate::fixture::*;
 
 const METRIC_TOKEN: &str = "metric-0123456789abcdef";
 const CLOSED_TOKEN: &str = "closed-0123456789abcdef";
-const RESOURCES: [&str; 5] = [
+const RESOURCES: [&str; 6] = [
     "",
     "/values",
     "/breakdown?attribute=locale",
     "/trend?value=a",
     "/export",
+    "/series",
 ];
 
 /// Epochs 5 and 7 are closed, 6 is closing and 8 is open.
