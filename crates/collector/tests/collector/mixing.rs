@@ -184,7 +184,7 @@ async fn invalid_envelopes_neither_delay_a_batch_nor_change_its_response() {
         .lock_epoch(GRACE_EPOCH)
         .sum_counters();
     assert_eq!(grace_counters.accepted, 0);
-    assert_eq!(fixture.read_metric("padding_envelopes_total"), 256 - 148);
+    assert_eq!(fixture.read_metric("padding_envelopes_total"), 160 - 148);
     let rejected_counts = ["envelope", "length", "unknown_metric"].map(|reason| {
         fixture.read_metric(&format!("rejected_reports_total{{reason=\"{reason}\"}}"))
     });
@@ -303,6 +303,19 @@ async fn sync_needs_a_relay_token_and_a_valid_name() {
     // The mock returns the disk ID as the version.
     let directive: RelayDirective = serde_json::from_slice(&body).unwrap();
     assert_eq!(directive.version, u64::MAX);
+}
+
+#[tokio::test]
+async fn relay_of_release_0_3_0_or_earlier_is_refused_with_the_upgrade_step() {
+    let fixture = Fixture::start_with_config(CollectorConfig::default());
+    let (client, body) = (&fixture.client, r#"{"report":{"name":"a"},"spool":{}}"#);
+    for request in [
+        client.post(fixture.build_url(RELAY_SYNC_PATH)).body(body),
+        (client.get(fixture.build_url(CONFIGURATION_PATH))).header("asterism-relay-report", "{}"),
+    ] {
+        let response = request.bearer_auth(RELAY_TOKEN).send().await.unwrap();
+        assert_problem(response, 400, "must be upgraded").await;
+    }
 }
 
 #[tokio::test]
