@@ -16,6 +16,12 @@ const MAX_DEBOUNCE_MS = 5000;
 const FLUSH_POLL_INTERVAL_MS = 1000;
 const OPT_OUT_RETRY_DELAY_MS = 5000;
 
+/** The arguments of `Client.record`. */
+export interface Measurement {
+  metricName: string;
+  values: readonly (string | number)[];
+}
+
 /** Records measurements and delivers each as one report, with one share per tag and epoch. */
 export class Client {
   private readonly stored: StoredState;
@@ -48,17 +54,29 @@ export class Client {
    * A value above its attribute's `maxBytes` is refused, never truncated. Stores nothing while the
    * client is disabled, or once it knows that the metric is retired.
    */
-  async record(metricName: string, values: readonly (string | number)[]): Promise<void> {
-    const metric = [...this.config.metricsById.values()].find(({ name }) => name === metricName);
-    if (!metric)
-      throw new ClientError("unknown_metric", `metric ${metricName} is not in options.metrics`);
-    const encodedValues = metric.encodeValues(values);
-    if (this.sender.isRetired(metric.id)) {
-      this.config.onDrop({ metricName, reason: "metric_retired" });
-      return;
-    }
-    await this.stored.saveMeasurement(metric, encodedValues, this.config.readUnixMs());
-    this.announceChange();
+  record(metricName: string, values: readonly (string | number)[]): Promise<void> {
+    return this.recordBatch([{ metricName, values }]);
+  }
+
+  /** Like `record` for each of `measurements`, with one write. After a rejection, none is queued. */
+  async recordBatch(measurements: readonly Measurement[]): Promise<void> {
+    const metrics = [...this.config.metricsById.values()];
+    const encoded = measurements.map(({ metricName, values }) => {
+      const metric = metrics.find(({ name }) => name === metricName);
+      if (!metric)
+        throw new ClientError("unknown_metric", `metric ${metricName} is not in options.metrics`);
+      return {
+        metric,
+        values: metric.encodeValues(values),
+        isRetired: this.sender.isRetired(metric.id),
+      };
+    });
+    const collected = encoded.filter(({ isRetired }) => !isRetired);
+    if (collected.length > 0)
+      await this.stored.saveMeasurements(collected, this.config.readUnixMs());
+    for (const { metric } of encoded.filter(({ isRetired }) => isRetired))
+      this.config.onDrop({ metricName: metric.name, reason: "metric_retired" });
+    if (collected.length > 0) this.announceChange();
   }
 
   /**

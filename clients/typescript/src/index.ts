@@ -1,6 +1,6 @@
 /** The Asterism client. `asterism-client/node` adds `FileStore`. */
 
-export { Client } from "./client.js";
+export { Client, type Measurement } from "./client.js";
 export { parseClientConfig } from "./config-document.js";
 export type { ClientOptions, DroppedMeasurement, DropReason } from "./config.js";
 export { ClientError, ConnectError, StatusError, type ErrorCode } from "./errors.js";

@@ -96,6 +96,8 @@ export interface Entry {
   systemUptimeMs?: number;
   /** That client has an `onDrop` callback. */
   hasOnDrop?: boolean;
+  /** It is only in the memory of that client, as `redundancy.ts` describes. */
+  isRedundant?: true;
   /** Empty once the entry is sealed. */
   values: string[];
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */

@@ -47,6 +47,8 @@ export interface OptOut {
 export class State {
   /** The application is told of these once the transition is durable. */
   readonly drops: DroppedMeasurement[] = [];
+  /** Like `drops`, for the entries that were never stored. Their drops are not stored either. */
+  readonly redundantDrops: DroppedMeasurement[] = [];
   /** Whether this update must report `state_lost`. */
   isLost = false;
   private readonly numbering: string;
@@ -139,7 +141,9 @@ export class State {
         `the queue of metric ${metric.name} has reached maxPendingCount ${maxPendingCount}`,
       );
     }
-    if (this.config.hasSessionBudget) observeActivity(this.getSessionBudget(), this.config, nowMs);
+    const isRedundant = this.isRedundant(metric, nowMs) || undefined;
+    if (this.config.hasSessionBudget && !isRedundant)
+      observeActivity(this.getSessionBudget(), this.config, nowMs);
     const id = bytesToHex(randomBytes(12));
     this.data.entries.push({
       id,
@@ -154,6 +158,7 @@ export class State {
       // A virtual machine's pause stops this clock too, and must not move a single value to a later epoch.
       systemUptimeMs: metric.mode === "all_values" ? this.config.readSystemUptimeMs() : undefined,
       hasOnDrop: this.config.hasOnDrop,
+      isRedundant,
       values,
     });
     return id;
@@ -227,7 +232,7 @@ export class State {
       const isCurrent = this.isRestoredSingleValue(entry)
         ? checkRestoredTime(entry.recordedMs, startMs, serviceMs, nowMs)
         : checkAge(this.measureOwnAgeMs(entry), startMs, serviceMs, nowMs);
-      if (isCurrent) entry.recordedEpoch = epoch;
+      if (isCurrent) Object.assign(entry, { recordedEpoch: epoch, isRedundant: undefined });
       else if (isCurrent === false || serviceMs[0] === serviceMs[1])
         this.dropEntries("expired", (other) => other === entry);
     }
@@ -257,8 +262,10 @@ export class State {
     }
     this.correctRecordingTimes();
     for (const entry of this.data.entries) {
-      if (this.getAgeMs(entry) === undefined && !this.isRestoredSingleValue(entry))
+      if (this.getAgeMs(entry) === undefined && !this.isRestoredSingleValue(entry)) {
         entry.recordedMs = this.config.readUnixMs() - this.measureOwnAgeMs(entry);
+        delete entry.isRedundant;
+      }
     }
     const isInAnnouncedEpoch = ({ numbering, recordedEpoch = -1 }: Entry) =>
       numbering === this.numbering && recordedEpoch === announcedEpoch;
@@ -338,7 +345,7 @@ export class State {
         .filter((input) => !(hashInput(input) in secrets.randomness));
       for (const input of inputs) missingInputs.set(hashInput(input), input);
       if (inputs.length > 0) continue;
-      Object.assign(entry, { epoch, numbering: this.numbering });
+      Object.assign(entry, { epoch, numbering: this.numbering, isRedundant: undefined });
       if (!isSampled(metric, hexToBytes(secrets.clientSecret)))
         entry.report = { epoch, bytes: "", newTags: [] };
     }
@@ -455,6 +462,18 @@ export class State {
     }
   }
 
+  private isRedundant({ id, mode }: Metric, nowMs: number): boolean {
+    const pinned = this.getEpochs().at(-1);
+    if (mode === "all_values" || pinned?.epoch !== this.config.schedule.getEpoch(nowMs))
+      return false;
+    return (
+      pinned.secrets?.sharedTags.includes(id) === true ||
+      this.listPendingEntries().some(
+        ({ metricId, epoch }) => metricId === id && epoch === pinned.epoch,
+      )
+    );
+  }
+
   private isHeld(epoch: number): boolean {
     return this.config.holdUntilKeyDestroyed && !this.findEpoch(epoch)?.isKeyDestroyed;
   }
@@ -499,8 +518,9 @@ export class State {
   private dropEntries(reason: DropReason, shouldDrop: (entry: Entry) => boolean): void {
     this.data.entries = this.data.entries.filter((entry) => {
       if (!shouldDrop(entry)) return true;
+      const drops = entry.isRedundant ? this.redundantDrops : this.drops;
       if (this.config.hasOnDrop || entry.hasOnDrop)
-        this.drops.push({ metricName: this.findMetric(entry)?.name ?? entry.metricName, reason });
+        drops.push({ metricName: this.findMetric(entry)?.name ?? entry.metricName, reason });
       return false;
     });
   }

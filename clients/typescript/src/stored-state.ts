@@ -5,6 +5,7 @@ import type { Config } from "./config.js";
 import { ClientError, convertError } from "./errors.js";
 import { hashParts } from "./protocol/encoding.js";
 import type { Metric } from "./protocol/metric.js";
+import { RedundantEntries } from "./redundancy.js";
 import {
   createStateData,
   migrateVersion1,
@@ -17,7 +18,7 @@ const STATE_VERSION = "2";
 const STATE_LOST_MESSAGE =
   "the stored state is missing or damaged; its measurements are lost, and reporting resumes in the next epoch";
 
-/** Keeps no copy in memory, because another tab or process can change the state at any time. */
+/** Keeps no copy of it in memory, because another tab or process can change the state at any time. */
 export class StoredState {
   /**
    * The write of an opt-out has failed. It applies to every read and update until one is durable.
@@ -26,17 +27,25 @@ export class StoredState {
   private unsaved?: { optOut?: OptOut };
   /** The entries whose write has failed. The store may have them until an update is durable. */
   private readonly retractedIds = new Set<string>();
+  private readonly redundant = new RedundantEntries();
 
   constructor(private readonly config: Config) {}
 
-  /** A write can fail after it has taken effect, so a rejection retracts the measurement. */
-  async saveMeasurement(metric: Metric, values: string[], nowMs: number): Promise<void> {
-    let id: string | undefined;
+  /** A write can fail after it has taken effect, so a rejection retracts the measurements. */
+  async saveMeasurements(
+    measurements: { metric: Metric; values: string[] }[],
+    nowMs: number,
+  ): Promise<void> {
+    let ids: string[] = [];
     try {
-      await this.updateState((state) => (id = state.pushMeasurement(metric, values, nowMs)));
+      await this.updateState((state) => {
+        ids = measurements.flatMap(
+          ({ metric, values }) => state.pushMeasurement(metric, values, nowMs) ?? [],
+        );
+      });
     } catch (error) {
-      if (id !== undefined) {
-        this.retractedIds.add(id);
+      if (ids.length > 0) {
+        for (const id of ids) this.retractedIds.add(id);
         await this.updateState(() => undefined).catch(() => undefined);
       }
       throw error;
@@ -70,7 +79,9 @@ export class StoredState {
   async readState(): Promise<State> {
     try {
       const text = await this.config.store.readState();
-      return this.createState(decodeState(text, this.config) ?? replaceDamagedState(text));
+      const data = decodeState(text, this.config) ?? replaceDamagedState(text);
+      this.redundant.insertEntries(data);
+      return this.createState(data);
     } catch (error) {
       throw convertError("store", "cannot read the client's state", error);
     }
@@ -82,6 +93,7 @@ export class StoredState {
     let state!: State;
     let applied: typeof this.unsaved;
     let removedIds: string[] = [];
+    let commitRedundantEntries!: () => void;
     const updateId = bytesToHex(randomBytes(8));
     try {
       await this.config.store.updateState((text) => {
@@ -89,20 +101,23 @@ export class StoredState {
         const data = decoded ?? replaceDamagedState(text);
         applied = this.unsaved;
         removedIds = [...this.retractedIds];
+        const redundantIds = this.redundant.insertEntries(data);
         state = this.createState(data);
         if (!decoded) state.isLost = data.hasUnreportedLoss = true;
         output = applyTransition(state);
         if (state.drops.length > 0) (data.unreportedDrops ??= {})[updateId] = state.drops;
+        commitRedundantEntries = this.redundant.extractEntries(data, redundantIds);
         const json = JSON.stringify(data);
         return `${STATE_VERSION}:${computeChecksum(STATE_VERSION, json)}:${json}`;
       });
     } catch (error) {
       throw convertError("store", "cannot update the client's state", error);
     }
+    commitRedundantEntries();
     if (this.unsaved === applied) this.unsaved = undefined;
     for (const id of removedIds) this.retractedIds.delete(id);
     if (state.isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
-    for (const drop of state.drops) this.config.onDrop(drop);
+    for (const drop of [...state.drops, ...state.redundantDrops]) this.config.onDrop(drop);
     // After a failure, the next start repeats these notifications.
     if (state.isLost && this.config.hasOnError)
       await this.updateState((next) => next.forgetLoss()).catch(() => undefined);

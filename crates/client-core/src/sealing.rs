@@ -1,6 +1,6 @@
 //! From cached randomness to a report in which the client has at most one share per tag.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use asterism_oprf::Output;
 use asterism_protocol::{
@@ -9,7 +9,7 @@ use asterism_protocol::{
 };
 use bytes::Bytes;
 use rand::{CryptoRng, RngExt};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
@@ -26,8 +26,15 @@ pub type ShareId = [u8; 16];
 
 /// Verified OPRF outputs, by the hash of their input. They are boxed, because a table that grows
 /// leaves copies of its entries in freed memory.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct RandomnessCache(HashMap<[u8; 32], Box<[SecretBytes; 2]>>);
+
+/// Sorted, so that a state keeps its encoding when it is loaded, and needs no write.
+impl Serialize for RandomnessCache {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        BTreeMap::from_iter(&self.0).serialize(serializer)
+    }
+}
 
 impl RandomnessCache {
     /// Returns the number of cached outputs.
@@ -183,8 +190,15 @@ pub fn derive_share_id(secret: &SecretBytes, subject: &[u8]) -> ShareId {
 }
 
 /// The shares of one epoch that are in a pending or acknowledged report.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct ShareSet(HashSet<ShareId>);
+
+/// Sorted, like [`RandomnessCache`].
+impl Serialize for ShareSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        BTreeSet::from_iter(&self.0).serialize(serializer)
+    }
+}
 
 impl ShareSet {
     /// Adds `share_id`, and returns whether it is new.

@@ -101,10 +101,21 @@ impl Client {
     ///
     /// A value longer than its attribute's `max_bytes` is an error, and is never truncated.
     pub fn record(&self, metric_name: &str, values: &[impl AsRef<str>]) -> Result<()> {
+        self.record_batch(&[(metric_name, values)])
+    }
+
+    /// Like [`Client::record`] for each metric name and its values, with one write. After an error,
+    /// none is queued.
+    pub fn record_batch<V: AsRef<str>>(
+        &self,
+        measurements: &[(impl AsRef<str>, impl AsRef<[V]>)],
+    ) -> Result<()> {
         self.update_core(|stored, now_ms| {
-            stored.core.record(metric_name, values, now_ms)?;
+            stored.core.record_batch(measurements, now_ms)?;
             stored.save_changes(now_ms).inspect_err(|_| {
-                stored.core.retract_measurement(metric_name);
+                for (metric_name, _) in measurements {
+                    stored.core.retract_measurement(metric_name.as_ref());
+                }
                 // The failed save may have taken effect, and the application may exit next.
                 _ = stored.save_changes(now_ms);
             })

@@ -41,6 +41,8 @@ export class Mock implements Transport, StateStore {
   /** Requests whose URL contains this fail. */
   unreachablePattern?: string;
   requestCount = 0;
+  /** The length of each state that was written. */
+  readonly writeSizes: number[] = [];
   readonly drops: DroppedMeasurement[] = [];
   readonly evaluationSizes: number[] = [];
   readonly attempts: { timeMs: number; report: Buffer }[] = [];
@@ -97,6 +99,7 @@ export class Mock implements Transport, StateStore {
   updateState(transform: (state: string | undefined) => string): Promise<void> {
     const state = transform(this.state);
     if (state !== this.state && this.remainingWriteCount-- <= 0) throw new Error("disk is full");
+    if (state !== this.state) this.writeSizes.push(state.length);
     this.state = state;
     return Promise.resolve();
   }

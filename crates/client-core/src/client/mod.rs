@@ -182,6 +182,7 @@ impl ClientCore {
 
     /// Queues a measurement, with one value per attribute. It is durable after the next save.
     /// A disabled client only validates it, and one that knows that the metric is retired drops it.
+    /// A further single value of an epoch needs no save.
     ///
     /// A value longer than its attribute's `max_bytes` is an error, and is never truncated.
     pub fn record(
@@ -211,16 +212,38 @@ impl ClientCore {
         if partition.count_pending(metric) >= max_count {
             return Err(ClientError::QueueFull(max_count));
         }
-        partition.push_measurement(metric, values, self.uptime_ms, now_ms);
+        let is_redundant = partition.is_redundant(metric, &self.config.schedule, now_ms);
+        partition.push_measurement(metric, values, is_redundant, self.uptime_ms, now_ms);
         if metric.mode() != Mode::AllValues && self.timers.earliest_rollover_ms <= now_ms {
             // Otherwise the next epoch's first value could be dropped as this epoch's second.
             self.timers.invalidate_epoch();
         }
-        if has_budget {
+        if has_budget && !is_redundant {
             (partition.get_session_budget()).observe_activity(&self.config.schedule, now_ms);
         }
         self.mixing.observe_measurement(now_ms);
         self.timers.cancel_save_delay();
+        Ok(())
+    }
+
+    /// Like [`Self::record`] for each metric name and its values. After an error, none is queued.
+    pub fn record_batch<V: AsRef<str>>(
+        &mut self,
+        measurements: &[(impl AsRef<str>, impl AsRef<[V]>)],
+        now_ms: u64,
+    ) -> Result<()> {
+        let drop_count = self.drops.len();
+        for (index, (name, values)) in measurements.iter().enumerate() {
+            if let Err(error) = self.record(name.as_ref(), values.as_ref(), now_ms) {
+                for (name, _) in &measurements[..index] {
+                    self.retract_measurement(name.as_ref());
+                }
+                let later_drops = self.drops.split_off(drop_count).into_iter();
+                (self.drops)
+                    .extend(later_drops.filter(|&(_, reason)| reason != DropReason::MetricRetired));
+                return Err(error);
+            }
+        }
         Ok(())
     }
 

@@ -31,7 +31,7 @@ impl Partition {
         self.drop_entries(DropReason::Expired, drops, |entry| {
             let Some(age_ms) = entry.get_age_ms(numbering, now_ms) else {
                 if !entry.is_restored_single_value {
-                    entry.recorded_ms = Some(now_ms);
+                    (entry.recorded_ms, entry.is_redundant) = (Some(now_ms), false);
                 }
                 return false;
             };
@@ -71,7 +71,7 @@ impl Partition {
                     && !((earliest_ms..expected_ms).contains(&recorded_ms)
                         && config.metrics.iter().any(is_single_value))
                 {
-                    entry.recorded_ms = Some(expected_ms);
+                    (entry.recorded_ms, entry.is_redundant) = (Some(expected_ms), false);
                 }
             }
         }

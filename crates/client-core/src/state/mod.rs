@@ -9,6 +9,7 @@
 mod epochs;
 mod expiry;
 mod partition;
+mod redundancy;
 mod retirement;
 mod session_budget;
 mod single_values;
@@ -100,12 +101,15 @@ pub(crate) struct Entry {
     /// An earlier process recorded it, and its metric has one value per epoch or is not known yet.
     #[serde(skip, default = "assume_single_value")]
     is_restored_single_value: bool,
+    /// It is redundant, as [`redundancy`] defines that, unless it has been assigned since.
+    #[serde(skip)]
+    is_redundant: bool,
     /// An epoch that had started at the recording: the pinned one, or one that was verified later.
     earliest_epoch: Option<Epoch>,
     /// The epoch to which it is assigned.
     epoch: Option<Epoch>,
-    /// Outside a private metric's sample, the report is empty. That is set at the assignment, so that
-    /// an earlier release cannot seal the values. Otherwise such an entry is treated like any other,
+    /// Outside a private metric's sample, the report is empty. That is set at the assignment, because
+    /// release 0.3.1 would otherwise seal the values. Otherwise such an entry is treated like any other,
     /// because the application must not learn the sample.
     report: Option<SealedReport>,
     /// When to send it. Drawn once it is sendable.

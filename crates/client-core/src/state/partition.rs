@@ -22,6 +22,7 @@ pub(crate) struct Partition {
     /// The last entry is the current epoch. It stays until a later one is pinned.
     pub(super) epochs: BTreeMap<Epoch, EpochState>,
     /// No queue is empty.
+    #[serde(serialize_with = "super::redundancy::serialize_queues")]
     pub(super) queues: BTreeMap<MetricId, VecDeque<Entry>>,
     /// A lost state may have held a secret for the next epoch to be pinned.
     pub(super) has_lost_secret: bool,
@@ -77,6 +78,7 @@ impl Partition {
         &mut self,
         metric: &Metric,
         values: Vec<String>,
+        is_redundant: bool,
         uptime_ms: Option<u64>,
         now_ms: u64,
     ) {
@@ -85,6 +87,7 @@ impl Partition {
             recorded_ms: Some(now_ms),
             uptime_ms,
             is_restored_single_value: false,
+            is_redundant,
             earliest_epoch: self.get_pinned_key().map(|key| key.epoch),
             epoch: None,
             report: None,

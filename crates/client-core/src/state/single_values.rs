@@ -50,7 +50,7 @@ impl Partition {
                     continue;
                 }
                 if is_current == Some(true) {
-                    entry.earliest_epoch = Some(epoch);
+                    (entry.earliest_epoch, entry.is_redundant) = (Some(epoch), false);
                 } else if is_current == Some(false) || is_exact {
                     queue.remove(index);
                     drops.push_back((metric.id(), DropReason::Expired));

@@ -53,6 +53,7 @@ impl State {
                 recorded_ms: epoch_state.map(|state| state.local_close_ms),
                 uptime_ms: None,
                 is_restored_single_value: false,
+                is_redundant: false,
                 earliest_epoch: None,
                 epoch: entry.epoch,
                 report: entry.report,

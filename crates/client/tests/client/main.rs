@@ -15,6 +15,8 @@ mod opt_out;
 mod persistence;
 mod private_sample;
 mod random_use;
+mod recording;
+mod scenarios;
 mod schedules;
 mod sessions;
 mod single_values;

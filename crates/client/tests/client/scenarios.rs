@@ -1,0 +1,261 @@
+//! Runs the scenarios that all clients share. `clients/scenarios/README.md` has their format.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use asterism_client::*;
+use asterism_envelope::UPLOAD_PATH;
+use asterism_protocol::{SHARE_SIZE_BYTES, TAG_SIZE_BYTES, has_share, split_report};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+use tokio::time::sleep;
+
+use crate::mock::{create_config, create_config_with_mode};
+use crate::mock_relays::{Fault, MockRelays, create_relay_config};
+use crate::recording::CountingStore;
+
+const SCENARIO_DIRECTORY: &str = "../../clients/scenarios";
+const MAX_PASS_COUNT: usize = 2000;
+/// The mock's metrics have two attributes, and both get the scenario's value.
+const ATTRIBUTE_COUNT: usize = 2;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Scenario {
+    name: String,
+    paths: Option<Vec<Path>>,
+    #[serde(default)]
+    mode: Mode,
+    #[serde(default)]
+    has_session_budget: bool,
+    max_pending_count: Option<usize>,
+    steps: Vec<Step>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Path {
+    Relays,
+    Collectors,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum Step {
+    Record {
+        measurements: Vec<(String, String)>,
+        error: Option<String>,
+    },
+    RunPass,
+    Deliver,
+    Restart,
+    Disable,
+    Enable,
+    SleepS(u64),
+    SetClockErrorS(i64),
+    FailDeliveries(Vec<DeliveryFault>),
+    DamageState,
+    CopyState,
+    RestoreState,
+    ResetWriteCount,
+    Expect(Map<String, Value>),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum DeliveryFault {
+    Refusal,
+    LostResponse,
+}
+
+/// What outlasts a restart of the client.
+struct Profile {
+    relays: Arc<MockRelays>,
+    config: ClientConfig,
+    report_path: &'static str,
+    store: CountingStore,
+    copied_state: Vec<u8>,
+    drops: Arc<Mutex<Vec<&'static str>>>,
+    has_lost_state: bool,
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_passes_the_shared_scenarios() {
+    let paths = fs::read_dir(SCENARIO_DIRECTORY)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let (mut run_count, mut failures) = (0, Vec::new());
+    for file_path in paths.filter(|path| path.extension() == Some("json".as_ref())) {
+        let scenarios: Vec<Scenario> = serde_json::from_slice(&fs::read(&file_path).unwrap())
+            .unwrap_or_else(|error| panic!("{}: {error}", file_path.display()));
+        for scenario in scenarios {
+            for &path in (scenario.paths.as_deref()).unwrap_or(&[Path::Relays, Path::Collectors]) {
+                run_count += 1;
+                if let Err(error) = run_scenario(&scenario, path).await {
+                    failures.push(format!("{}, {path:?}: {error}", scenario.name));
+                }
+            }
+        }
+    }
+    assert!(run_count > 0 && failures.is_empty(), "{failures:#?}");
+}
+
+async fn run_scenario(scenario: &Scenario, path: Path) -> Result<(), String> {
+    let mut profile = Profile::new(scenario, path);
+    let mut client = profile.open_client();
+    for (index, step) in scenario.steps.iter().enumerate() {
+        (profile.run_step(&mut client, step).await)
+            .map_err(|error| format!("step {index}: {error}"))?;
+    }
+    Ok(())
+}
+
+impl Profile {
+    fn new(scenario: &Scenario, path: Path) -> Self {
+        let (mut config, report_path) = match path {
+            Path::Relays => (create_relay_config(), UPLOAD_PATH),
+            Path::Collectors => (create_config(), "/reports"),
+        };
+        config.relay_urls.truncate(1);
+        config.metrics = create_config_with_mode(scenario.mode).metrics;
+        config.max_pending_count = scenario
+            .max_pending_count
+            .unwrap_or(config.max_pending_count);
+        if !scenario.has_session_budget {
+            config.max_send_delay = Duration::ZERO;
+        }
+        let relays = MockRelays::new();
+        relays.mock.lock().mode = scenario.mode;
+        Self {
+            relays,
+            config,
+            report_path,
+            store: CountingStore::default(),
+            copied_state: Vec::new(),
+            drops: Arc::default(),
+            has_lost_state: false,
+        }
+    }
+
+    fn open_client(&self) -> Client {
+        let drops = self.drops.clone();
+        let client = Client::open(self.config.clone(), self.relays.clone(), self.store.clone());
+        (client.unwrap().with_clock(self.relays.clone()))
+            .with_drop_handler(move |drop| drops.lock().push(format_reason(drop.reason)))
+    }
+
+    async fn run_step(&mut self, client: &mut Client, step: &Step) -> Result<(), String> {
+        match step {
+            Step::Record {
+                measurements,
+                error,
+            } => {
+                let batch =
+                    (measurements.iter()).map(|(name, value)| (name, [value; ATTRIBUTE_COUNT]));
+                let code = client
+                    .record_batch(&Vec::from_iter(batch))
+                    .err()
+                    .map(format_error);
+                return compare_values("error", &json!(code), &json!(error));
+            }
+            Step::RunPass => _ = self.run_pass(client).await,
+            Step::Deliver => return self.deliver_measurements(client).await,
+            Step::Restart => *client = self.open_client(),
+            Step::Disable => client.disable().unwrap(),
+            Step::Enable => client.enable().unwrap(),
+            Step::SleepS(duration_s) => sleep(Duration::from_secs(*duration_s)).await,
+            Step::SetClockErrorS(error_s) => {
+                self.relays.mock.lock().client_clock_error_ms = error_s * 1000
+            }
+            Step::FailDeliveries(faults) => {
+                let faults = faults.iter().map(|fault| match fault {
+                    DeliveryFault::Refusal => (self.report_path, Fault::Refusal(503)),
+                    DeliveryFault::LostResponse => (self.report_path, Fault::LostResponse),
+                });
+                self.relays.lock().faults.extend(faults);
+            }
+            Step::DamageState => self.store.save_state(b"").unwrap(),
+            Step::CopyState => self.copied_state = self.store.load_state().unwrap().unwrap(),
+            Step::RestoreState => self.store.save_state(&self.copied_state).unwrap(),
+            Step::ResetWriteCount => self.store.write_sizes.lock().clear(),
+            Step::Expect(expected) => {
+                let actual = self.collect_observations(client);
+                return (expected.iter())
+                    .try_for_each(|(key, value)| compare_values(key, &actual[key], value));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the delay until the next pass.
+    async fn run_pass(&mut self, client: &Client) -> Duration {
+        let progress = client.process_pending().await;
+        self.has_lost_state |= matches!(progress.last_error, Some(ClientError::StateLost));
+        progress.next_delay
+    }
+
+    async fn deliver_measurements(&mut self, client: &Client) -> Result<(), String> {
+        for _ in 0..MAX_PASS_COUNT {
+            let delay = self.run_pass(client).await;
+            if client.count_pending() == 0 {
+                return Ok(());
+            }
+            sleep(delay).await;
+        }
+        Err(format!(
+            "measurements are pending after {MAX_PASS_COUNT} passes"
+        ))
+    }
+
+    fn collect_observations(&self, client: &Client) -> Value {
+        let (relays, mock) = (&self.relays, &self.relays.mock);
+        let extract_share = |mut report: Vec<u8>| {
+            let (_, layer) = split_report(&mut report).unwrap();
+            has_share(layer).then(|| layer[TAG_SIZE_BYTES..][..SHARE_SIZE_BYTES].to_vec())
+        };
+        let shares = Vec::from_iter(mock.lock().reports.iter().cloned().map(extract_share));
+        let epochs = mock.list_epochs().into_iter().zip(&shares);
+        let share_epochs = epochs.filter_map(|(epoch, share)| share.as_ref().map(|_| epoch));
+        let input_count: usize = mock.lock().evaluation_sizes.iter().sum();
+        json!({
+            "epochs": mock.list_epochs(),
+            "share_epochs": Vec::from_iter(share_epochs),
+            "distinct_share_count": BTreeSet::from_iter(shares.iter().flatten()).len(),
+            "repeat_flags": Vec::from_iter(relays.list_upload_shapes().iter().map(|shape| shape.0)),
+            "evaluated_count": input_count / ATTRIBUTE_COUNT,
+            "request_count": relays.lock().urls.len(),
+            "write_count": self.store.write_sizes.lock().len(),
+            "pending_count": client.count_pending(),
+            "is_enabled": client.is_enabled(),
+            "drops": *self.drops.lock(),
+            "has_lost_state": self.has_lost_state,
+        })
+    }
+}
+
+fn compare_values(key: &str, actual: &Value, expected: &Value) -> Result<(), String> {
+    (actual == expected)
+        .then_some(())
+        .ok_or_else(|| format!("{key} is {actual}, expected {expected}"))
+}
+
+fn format_reason(reason: DropReason) -> &'static str {
+    match reason {
+        DropReason::Expired => "expired",
+        DropReason::EpochClosed => "epoch_closed",
+        DropReason::AlreadyRecorded => "already_recorded",
+        reason => panic!("no scenario expects {reason:?}"),
+    }
+}
+
+fn format_error(error: ClientError) -> String {
+    match error {
+        ClientError::UnknownMetric(_) => "unknown_metric".into(),
+        ClientError::Value(_) => "value".into(),
+        ClientError::QueueFull(_) => "queue_full".into(),
+        error => error.to_string(),
+    }
+}
