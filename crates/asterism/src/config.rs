@@ -9,6 +9,7 @@ use asterism_http::ListenerConfig;
 use asterism_query::OperatorConfig;
 use asterism_randomness::RandomnessConfig;
 use asterism_relay::RelayConfig;
+use asterism_report_log::ReportLogConfig;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
@@ -25,6 +26,7 @@ pub struct Config {
     pub log: LogConfig,
     pub node: Option<NodeConfig>,
     pub cluster: Option<ClusterConfig>,
+    pub report_log: Option<ReportLogConfig>,
     pub collector: Option<CollectorConfig>,
     pub operator: Option<OperatorConfig>,
     pub randomness: Option<RandomnessConfig>,
@@ -78,6 +80,7 @@ impl Default for Config {
             log: LogConfig::default(),
             node: None,
             cluster: None,
+            report_log: None,
             collector: None,
             operator: None,
             randomness: None,
@@ -148,6 +151,7 @@ impl Config {
         }
         for (section, is_present) in [
             ("cluster", self.cluster.is_some()),
+            ("report_log", self.report_log.is_some()),
             ("collector", self.collector.is_some()),
             ("operator", self.operator.is_some()),
         ] {
@@ -196,6 +200,9 @@ impl Config {
         }
         if let Some(operator) = &mut self.operator {
             operator.resolve_paths(base_directory);
+        }
+        if let Some(report_log) = &mut self.report_log {
+            report_log.resolve_paths(base_directory);
         }
         if let Some(randomness) = &mut self.randomness {
             randomness.resolve_paths(base_directory);

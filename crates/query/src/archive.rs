@@ -11,25 +11,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use asterism_credentials::decode_text;
+use anyhow::{Context, Result, bail, ensure};
 use asterism_protocol::Metric;
+use asterism_s3::S3Connection;
 use aws_lc_rs::digest;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
-use object_store::path::{Path, PathPart};
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
 use self::s3_checksums::ChecksumStore;
 use crate::documents::{EpochDocument, MetricReports};
 use crate::export::{ExportOptions, start_export};
-use crate::s3_connector::S3Connector;
 use crate::scan::ScanPool;
 use crate::source::{EpochSource, MetricSource};
 use crate::{ArchiveConfig, ExportFormat, S3Config};
@@ -94,14 +92,6 @@ struct ArchivedFile {
     metric: Metric,
     /// A file without rows has no other record of the metric's totals.
     reports: Option<MetricReports>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Credentials {
-    access_key_id: String,
-    secret_access_key: String,
-    session_token: Option<String>,
 }
 
 impl Archive {
@@ -526,47 +516,9 @@ async fn hash_chunks<E>(
 }
 
 async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
-    let is_valid_endpoint = config
-        .endpoint
-        .parse::<axum::http::Uri>()
-        .is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")));
-    ensure!(
-        is_valid_endpoint,
-        "operator.archive.s3.endpoint is {:?}, expected an http or https URL",
-        config.endpoint
-    );
-    // The store percent-encodes each key, so only a segment that it refuses, such as `.`, is encoded here.
-    let segments = config.prefix.split('/');
-    let prefix = Path::from_iter(
-        segments.map(|segment| PathPart::parse(segment).unwrap_or_else(|_| segment.into())),
-    );
-    let path = config.credentials_path.display();
-    let contents = tokio::fs::read(&config.credentials_path)
-        .await
-        .with_context(|| format!("cannot read operator.archive.s3.credentials_path {path}"))?;
-    // The parser's message would quote the line, which holds a secret.
-    let credentials: Credentials = toml::from_str(&decode_text(&contents)).map_err(|_| {
-        anyhow!(
-            "{path} is invalid: expected TOML with the quoted strings access_key_id, \
-             secret_access_key and optionally session_token"
-        )
-    })?;
-    let mut builder = AmazonS3Builder::new()
-        .with_endpoint(&config.endpoint)
-        .with_allow_http(config.endpoint.starts_with("http://"))
-        .with_region(&config.region)
-        .with_bucket_name(&config.bucket)
-        .with_http_connector(S3Connector)
-        .with_retry(RetryConfig {
-            retry_timeout: RETRY_TIMEOUT,
-            ..RetryConfig::default()
-        })
-        .with_access_key_id(credentials.access_key_id)
-        .with_secret_access_key(credentials.secret_access_key);
-    if let Some(session_token) = credentials.session_token {
-        builder = builder.with_token(session_token);
-    }
-    Ok(PrefixStore::new(ChecksumStore::new(builder)?, prefix))
+    let connection = S3Connection::open(config, "operator.archive.s3").await?;
+    let store = ChecksumStore::new(connection.create_builder(RETRY_TIMEOUT))?;
+    Ok(PrefixStore::new(store, connection.get_prefix()))
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use asterism_http::ListenerConfig;
+use asterism_s3::S3Config;
 use serde::{Deserialize, Serialize};
 
 use crate::ExportFormat;
@@ -78,25 +79,6 @@ pub struct ArchiveConfig {
     pub s3: Option<S3Config>,
 }
 
-/// A location in an S3-compatible store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct S3Config {
-    /// The URL of the service, without the bucket.
-    pub endpoint: String,
-    /// The region that requests are signed for.
-    #[serde(default = "get_default_region")]
-    pub region: String,
-    /// An existing bucket.
-    pub bucket: String,
-    /// The key prefix of this cluster's objects.
-    #[serde(default)]
-    pub prefix: String,
-    /// TOML file with `access_key_id`, `secret_access_key` and optionally `session_token`. It is
-    /// read before each use, and no other source of credentials is consulted.
-    pub credentials_path: PathBuf,
-}
-
 fn get_default_limited_tokens_path() -> PathBuf {
     LIMITED_TOKENS_FILE.into()
 }
@@ -107,8 +89,4 @@ fn get_default_cache_mib() -> usize {
 
 fn get_default_archive_format() -> ExportFormat {
     ExportFormat::Parquet
-}
-
-fn get_default_region() -> String {
-    "us-east-1".to_owned()
 }

@@ -18,14 +18,14 @@ mod metrics;
 mod ranking;
 mod retention;
 mod routes;
-mod s3_connector;
 mod scan;
 mod scope;
 mod server;
 mod source;
 mod tokens;
 
-pub use config::{ArchiveConfig, LIMITED_TOKENS_FILE, OperatorConfig, S3Config};
+pub use asterism_s3::S3Config;
+pub use config::{ArchiveConfig, LIMITED_TOKENS_FILE, OperatorConfig};
 pub use export::ExportFormat;
 pub use scope::{ScopeError, TokenScope};
 pub use server::OperatorServer;

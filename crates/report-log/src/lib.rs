@@ -3,6 +3,8 @@
 //! The logic has no I/O. It issues a [`StoreRequest`] and takes the [`StoreResponse`], so the fault
 //! simulation runs it unchanged.
 
+#[cfg(feature = "backends")]
+mod backends;
 mod memory_store;
 mod object;
 mod scanner;
@@ -10,6 +12,8 @@ mod sealed_bytes;
 mod store;
 mod stream;
 
+#[cfg(feature = "backends")]
+pub use backends::{DEFAULT_REGION, ReportLogConfig, S3Config, UnsuitableBucket};
 pub use memory_store::MemoryStore;
 pub use object::{ObjectError, ObjectHeader, UnsealedObject, decode_header, open_object};
 pub use scanner::{LogScanner, StreamEnd};

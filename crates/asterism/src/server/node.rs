@@ -27,12 +27,13 @@ pub async fn run_node(
         certificate_path: identity.certificate_path.clone(),
         private_key_path: identity.private_key_path,
     };
+    let report_log = config.report_log.map(|config| config.open_store());
     let node_shutdown = CancellationToken::new();
     let node = asterism_cluster::start_node(
         config.cluster.unwrap_or_default(),
         transport,
         &config.data_directory,
-        None,
+        report_log.transpose()?,
         &mut registry,
         node_shutdown.clone(),
     )

@@ -2,12 +2,10 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::net::TcpListener;
-use std::path::Path;
-use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 
 use asterism_cluster_api::EpochState;
+use asterism_s3::testing::start_seaweedfs;
 use axum::body::Bytes;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use object_store::ObjectStoreExt;
@@ -15,7 +13,6 @@ use object_store::aws::AmazonS3Builder;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
-use tokio::process::{Child, Command};
 
 use crate::archive::expire_results;
 use crate::export::{Rows, parse_parquet};
@@ -191,43 +188,4 @@ async fn offline_manifest_is_not_overwritten() {
     )
     .await;
     assert_eq!(get_manifest(), expected);
-}
-
-/// Returns the process, which ends when it is dropped, and its S3 endpoint.
-fn start_seaweedfs(directory: &Path) -> (Child, String) {
-    let identities = json!({"identities": [{
-        "name": "test",
-        "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}],
-        "actions": ["Admin"],
-    }]});
-    fs::write(directory.join("s3.json"), identities.to_string()).unwrap();
-    let mut command = Command::new("weed");
-    command
-        .current_dir(directory)
-        .kill_on_drop(true)
-        .stdout(Stdio::null())
-        .stderr(Stdio::null());
-    command.args([
-        "-logdir=.",
-        "server",
-        "-dir=.",
-        "-ip=127.0.0.1",
-        "-master.telemetry=false",
-    ]);
-    command.args(["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]);
-    command.args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"]);
-    command.args(["-master.volumeSizeLimitMB=64", "-volume.max=32"]);
-    let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
-    for (service, pair) in ["s3", "master", "volume", "filer"]
-        .iter()
-        .zip(ports.chunks(2))
-    {
-        command.arg(format!("-{service}.port={}", pair[0]));
-        command.arg(format!("-{service}.port.grpc={}", pair[1]));
-    }
-    (
-        command.spawn().expect("weed is on PATH"),
-        format!("http://127.0.0.1:{}", ports[0]),
-    )
 }

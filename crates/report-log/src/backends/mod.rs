@@ -1,0 +1,104 @@
+//! The stores of a real cluster, on `object_store`.
+
+mod bucket;
+mod directory;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+pub use asterism_s3::{DEFAULT_REGION, S3Config};
+use bytes::Bytes;
+use object_store::path::Path as Key;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use serde::{Deserialize, Serialize};
+
+use self::bucket::BucketStore;
+pub use self::bucket::UnsuitableBucket;
+use self::directory::DirectoryStore;
+use crate::store::{Store, StoreError, StoreResponse};
+
+/// The timeout of a request without a body.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A body adds the time that it takes at this rate.
+const MIN_RATE_BYTES_PER_S: u64 = 256 << 10;
+
+/// The `[report_log]` section of a node's configuration. Exactly one field must be set, and every
+/// node must reach the same store through it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportLogConfig {
+    /// An existing directory. A node never creates it, because it may be a missing mount.
+    pub directory: Option<PathBuf>,
+    /// An S3-compatible store.
+    pub s3: Option<S3Config>,
+}
+
+impl ReportLogConfig {
+    /// Makes each relative path relative to `base_directory`.
+    pub fn resolve_paths(&mut self, base_directory: &Path) {
+        let credentials_path = self.s3.as_mut().map(|s3| &mut s3.credentials_path);
+        for path in self.directory.iter_mut().chain(credentials_path) {
+            *path = base_directory.join(&path);
+        }
+    }
+
+    /// Returns the store without accessing it, so that a node starts during an outage too.
+    pub fn open_store(&self) -> Result<Arc<dyn Store>> {
+        Ok(match (&self.directory, &self.s3) {
+            (Some(directory), None) => Arc::new(DirectoryStore::new(directory.clone())),
+            (None, Some(s3)) => Arc::new(BucketStore::new(s3.clone())),
+            _ => bail!("report_log needs exactly one of directory and s3"),
+        })
+    }
+
+    /// Fails unless a bucket is reachable and can hold the log. The error is an
+    /// [`UnsuitableBucket`] if the bucket has answered.
+    pub async fn check_bucket(&self) -> Result<()> {
+        match &self.s3 {
+            Some(s3) => limit_duration(0, bucket::connect_bucket(s3))
+                .await
+                .map(drop),
+            None => Ok(()),
+        }
+    }
+}
+
+async fn limit_duration<T>(size_bytes: u64, request: impl Future<Output = Result<T>>) -> Result<T> {
+    let timeout = REQUEST_TIMEOUT + Duration::from_secs(size_bytes / MIN_RATE_BYTES_PER_S);
+    let result = tokio::time::timeout(timeout, request).await;
+    result.map_err(|_| anyhow!("the request timed out after {} s", timeout.as_secs()))?
+}
+
+fn convert_error(error: anyhow::Error) -> StoreError {
+    StoreError(format!("{error:#}"))
+}
+
+async fn create_object(
+    store: &impl ObjectStore,
+    key: &Key,
+    content: Bytes,
+) -> Result<StoreResponse> {
+    match store
+        .put_opts(key, content.into(), PutMode::Create.into())
+        .await
+    {
+        Ok(_) => Ok(StoreResponse::Done),
+        // The library also maps a 409 to this error, after which S3 has written nothing.
+        Err(object_store::Error::AlreadyExists { .. }) => {
+            store.head(key).await?;
+            Ok(StoreResponse::AlreadyExists)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+async fn read_object(store: &impl ObjectStore, key: &Key) -> Result<StoreResponse> {
+    let object = match limit_duration(0, async { Ok(store.get(key).await) }).await? {
+        Err(object_store::Error::NotFound { .. }) => return Ok(StoreResponse::Object(None)),
+        result => result?,
+    };
+    let content = limit_duration(object.meta.size, async { Ok(object.bytes().await?) });
+    Ok(StoreResponse::Object(Some(content.await?)))
+}
