@@ -32,6 +32,7 @@ export const RELAY_COLUMNS = [
     isNumber: true,
     renderCell: ({ report }) => `${report.spool_usage_percent}%`,
   },
+  { name: "Zone", renderCell: ({ zone }) => zone || "–" },
 ];
 
 /**

@@ -89,6 +89,7 @@
  * @property {boolean} is_up
  * @property {{name: string, fault: string | null, has_single_copy: boolean, has_backlog: boolean, spool_usage_percent: number}} report
  * @property {string} role
+ * @property {string} [zone]
  * @property {{is_synchronized: boolean, is_below_min_sources: boolean, waiting_envelope_count: number} | null} spool
  */
 

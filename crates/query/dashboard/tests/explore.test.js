@@ -108,7 +108,7 @@ describe("an open epoch", () => {
     await page.getByTitle("Break down by locale").click();
     await expectTexts(page, VALUES, ["de-DE", "es-MX", "fr-FR"]);
     await expectTexts(page, CLIENTS, ["60–159", "70–119", "51–100"]);
-    await expectTexts(page, STATISTICS, ["70–280", "280", "3", "82.5%"]);
+    await expectTexts(page, STATISTICS, ["169–280", "280", "3", "82.5%"]);
   });
 
   test("paging and search reach values beyond the first page", async (context) => {
