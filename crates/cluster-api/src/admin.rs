@@ -36,6 +36,9 @@ pub enum AdminCommand {
     Recover {
         /// The members that are down and never return. They are removed.
         lost_nodes: Vec<NodeId>,
+        /// Opens the keys in the report log that no node has. It never leaves the node.
+        #[serde(skip)]
+        recovery_key: Option<crate::RecoveryKey>,
     },
     /// Stops the collection of the metric with this name for good, and keeps its results.
     RetireMetric(String),

@@ -86,6 +86,8 @@ pub struct ClusterConfig {
     pub rebuild_delay_s: u64,
     /// Whether the verdict is critical without a relay, even if none has reported since the start.
     pub expect_relays: bool,
+    /// The report log has each epoch's key wrapped to this one. See [`crate::RecoveryKey`].
+    pub recovery_public_key: Option<asterism_envelope::EnvelopeKey>,
     /// The disk space for objects that wait while the report log's store is down.
     pub report_log_backlog_mib: u64,
 }
@@ -99,6 +101,7 @@ impl Default for ClusterConfig {
             transfer_rate_mib_per_s: 100,
             rebuild_delay_s: 120,
             expect_relays: false,
+            recovery_public_key: None,
             report_log_backlog_mib: 16_384,
         }
     }

@@ -9,6 +9,7 @@ mod health;
 mod intake_rules;
 mod metric_record;
 mod node_health;
+mod recovery_key;
 mod relay_ring;
 mod status;
 mod stop_risks;
@@ -30,6 +31,7 @@ pub use health::{Acknowledgement, Cause, CauseCode, Health, HealthState, Severit
 pub use intake_rules::Refusal;
 pub use metric_record::{MetricAnnotations, MetricRecord};
 pub use node_health::{NodeFault, NodeHealth};
+pub use recovery_key::RecoveryKey;
 pub use relay_ring::{MIN_RELAY_ZONE_COUNT, RelayRing};
 pub use status::{
     Availability, ClusterStatus, Deletion, EpochStatus, GroupStatus, NodeStatus, RelayStatus,

@@ -32,6 +32,8 @@ pub(crate) enum Continuation {
         known_version: u64,
     },
     Revision,
+    /// A read of a result file for the report log, with the ID of the upload.
+    ResultUpload(u64),
     /// The commit of changes to the records of the report log, or the read that follows it.
     LogRecord,
     HistoryCheck(Box<CheckStep>),

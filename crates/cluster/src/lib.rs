@@ -16,6 +16,7 @@
 //! | `requests`, `ingest` | Select the node for a read, a command or an intake |
 //! | `control`, `rollback` | Decide which time may close an epoch, and whether this disk may vote |
 //! | `files` | Serves, downloads, verifies and deletes snapshots and results |
+//! | `facts` | Keeps the metadata and the result files in the report log |
 //! | `replica` | Consensus, apply, checkpoints and channels |
 //! | `disk_monitor` | Free space and disk failures |
 //! | `reserve_file` | Space that is released on a full disk |
@@ -38,6 +39,7 @@ mod decoder_tests;
 mod disk_monitor;
 mod erasing_disk;
 mod event;
+mod facts;
 mod files;
 #[cfg(fuzzing)]
 pub mod fuzzing;

@@ -20,6 +20,14 @@ pub struct StoreCall {
 
 /// The component that gets a [`StoreResult`], and what it needs to continue.
 pub(crate) enum StoreContinuation {
+    /// Has the ID of an operation of the metadata leader.
+    Facts(u64),
+    Recovery {
+        run_id: u64,
+    },
+    Download {
+        download_id: u64,
+    },
     Log(LogCall),
 }
 

@@ -153,7 +153,7 @@ impl Versioned for Change {
             | Self::History(_)
             | Self::SkipVersions(_)
             | Self::RecordLostEpoch(..) => OLDEST_PEER_VERSION,
-            Self::Rebuild(_) | Self::Log(..) => FormatVersion::V5,
+            Self::Fact(_) | Self::Rebuild(_) | Self::Log(..) => FormatVersion::V5,
         }
     }
 }

@@ -57,7 +57,7 @@ pub struct EnvelopeKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl EnvelopeKey {
     /// Appends the envelope of `report` to `output`. An empty `report` makes a padding envelope.
-    pub(crate) fn seal_envelope(
+    pub fn seal_envelope(
         &self,
         epoch: Epoch,
         report: &[u8],

@@ -19,6 +19,7 @@ mod plan;
 mod query;
 mod randomness;
 mod recover;
+mod recovery_key;
 mod relay;
 mod rows;
 mod selection;
@@ -88,8 +89,10 @@ pub enum Command {
     /// Show an epoch's totals, force its close, or expire results.
     #[command(subcommand)]
     Epoch(epoch::Arguments),
-    /// Continue from the surviving replicas after a majority of disks is lost.
+    /// Continue from the report log and the surviving replicas after most or all disks are lost.
     Recover(recover::Arguments),
+    /// Create the key that `recover` needs, if the directory has none, and configure the nodes for it.
+    RecoveryKey(DirectoryArgument),
     /// Change the replication factor, the shard count or the drain timeout.
     Settings(settings::Arguments),
     /// Show and rotate the tokens of operators, senders and relays.
@@ -151,6 +154,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Node(arguments) => block_on(node::run_command(arguments)),
         Command::Epoch(arguments) => block_on(epoch::run_command(arguments)),
         Command::Recover(arguments) => block_on(recover::run_command(arguments)),
+        Command::RecoveryKey(arguments) => recovery_key::run_command(&arguments.directory),
         Command::Settings(arguments) => block_on(settings::run_command(arguments)),
         Command::Tokens(arguments) => block_on(tokens::run_command(arguments)),
         Command::Certificates(arguments) => certificates::run_command(arguments),

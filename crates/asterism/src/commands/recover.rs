@@ -10,6 +10,7 @@ use reqwest::Method;
 use super::DirectoryArgument;
 use super::node::{disable_node_config, has_other_collector, parse_node_id};
 use crate::operator_client::OperatorClient;
+use crate::setup::recovery_key::read_recovery_key;
 use crate::setup::remove_node_urls;
 use crate::terminal::print_line;
 
@@ -38,7 +39,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = OperatorClient::load(&arguments.cluster.directory)?;
     // A node of an earlier release would recover by its own rules, although others are upgraded.
     client.prefer_upgraded_node().await?;
-    let request = serde_json::json!({ "lost_nodes": arguments.lost_nodes });
+    let mut request = serde_json::json!({ "lost_nodes": arguments.lost_nodes });
+    if let Some(key) = read_recovery_key(&arguments.cluster.directory)? {
+        request["recovery_key"] = serde_json::to_value(key)?;
+    }
     client
         .send_json(Method::POST, "/v1/recover", &request)
         .await?;

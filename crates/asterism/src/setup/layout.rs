@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.json              URLs, CA certificates and the admin and submitter tokens
 //! authority.pem             the cluster's CA with its private key
+//! recovery-key.json         opens the epochs' keys in the report log
 //! node-N/                   everything that node N needs on its machine
 //! gateways.json             what relays need from the cluster, with the relay token
 //! randomness.json           the public description of the randomness service
@@ -21,6 +22,7 @@ use anyhow::{Context, Result, ensure};
 use asterism_cluster_api::NodeId;
 
 pub const AUTHORITY_FILE: &str = "authority.pem";
+pub const RECOVERY_KEY_FILE: &str = "recovery-key.json";
 pub const RANDOMNESS_AUTHORITY_FILE: &str = "randomness-authority.pem";
 pub const RANDOMNESS_SERVICE_FILE: &str = "randomness.json";
 pub const RELAY_AUTHORITY_FILE: &str = "relay-authority.pem";

@@ -13,6 +13,7 @@ mod node_urls;
 mod options;
 mod party;
 mod randomness;
+pub mod recovery_key;
 mod relay;
 mod relay_zones;
 mod replicas;

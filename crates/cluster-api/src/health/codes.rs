@@ -67,6 +67,14 @@ define_codes! {
     RelayDeletionOverdue = "relay_deletion_overdue", Critical Condition,
         "Have the relay operator start the relay, which then deletes. Otherwise have its disk \
          erased, and remove it by force.";
+    RecoveryNeeded = "recovery_needed", Critical Condition,
+        "If these nodes were declared lost, stop them and erase their disks. If they were restored \
+         from old copies, start all of them and run `asterism recover`.";
+    ReportLogForeign = "report_log_foreign", Critical Condition,
+        "Give this cluster an empty directory or prefix in `[report_log]`. To continue the other \
+         cluster instead, restore its cluster directory and run `asterism recover`.";
+    FactsNotLogged = "facts_not_logged", Critical Condition,
+        "Repair the store of the report log. If the message names a damaged object, delete it.";
     MetricsLost = "metrics_lost", Critical Condition,
         "Register them again with `asterism metrics apply`, before any other. If an old copy of a disk has lost them, \
          the reports of all metrics wait at the mixing relays until then.";

@@ -1,4 +1,6 @@
 //! Downloads snapshots and result files, chunk by chunk, at a limited rate.
+//!
+//! If the source is this node itself, a result file comes from the report log.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -11,13 +13,16 @@ use super::ResultStore;
 use crate::calls::Continuation;
 use crate::checkpoint::Checkpoint;
 use crate::context::{Context, Signal};
+use crate::facts::objects::{decode_result_part, format_result_part_key};
 use crate::ids::RaftGroupId;
 use crate::job::{DownloadFiles, Task};
 use crate::layout;
 use crate::message::{Request, Response, TransferOffer};
 use crate::metadata::ResultId;
 use crate::replica::{Replica, ReplicaSet, SnapshotState};
+use crate::store_calls::{StoreContinuation, StoreResult};
 use crate::tuning::{MIB, TICK_INTERVAL_MS};
+use asterism_report_log::{StoreRequest, StoreResponse};
 
 const RETRY_DELAY_MS: u64 = 500;
 /// A chunk is requested again after this many timeouts at most. Then the download starts over.
@@ -123,8 +128,7 @@ impl Downloader {
         request: Request,
     ) {
         let download_id = context.calls.allocate_id();
-        context.call_node(source, request, Continuation::Download { download_id });
-        self.keep_download(Download {
+        let download = Download {
             id: download_id,
             purpose,
             source,
@@ -135,7 +139,9 @@ impl Downloader {
             chunk_bytes: u64::MAX,
             request_ms: 0,
             timer: None,
-        });
+        };
+        download.send_request(context, request, 0);
+        self.keep_download(download);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, targets: &mut DownloadTargets) {
@@ -215,6 +221,33 @@ impl Downloader {
                 if !has_offer && targets.results.record_refusal(result, download.source) => {}
             _ => self.abort_download(context, download),
         }
+    }
+
+    /// Converts a part of a result file into the response that a peer would send.
+    pub fn handle_store_response(
+        &mut self,
+        context: &mut Context,
+        targets: &mut DownloadTargets,
+        download_id: u64,
+        result: StoreResult,
+    ) {
+        let part = match result {
+            Ok(StoreResponse::Object(Some(object))) => decode_result_part(&object),
+            _ => None,
+        };
+        let response = match part {
+            None => Response::Failed(Unavailable::ResultMissing),
+            Some((_, part)) if self.downloads[&download_id].transfer_id.is_some() => {
+                Response::Chunk(part)
+            }
+            Some((size_bytes, _)) => Response::Transfer(TransferOffer {
+                transfer_id: 0,
+                file_sizes: vec![size_bytes],
+                checkpoint: None,
+                is_receiver_redundant: false,
+            }),
+        };
+        self.handle_response(context, targets, download_id, response);
     }
 
     pub fn finish_write(
@@ -303,12 +336,7 @@ impl Downloader {
             offset,
             max_bytes: download.chunk_bytes,
         };
-        let download_id = download.id;
-        context.call_node(
-            download.source,
-            request,
-            Continuation::Download { download_id },
-        );
+        download.send_request(context, request, offset);
         self.keep_download(download);
     }
 
@@ -366,6 +394,20 @@ impl Downloader {
 }
 
 impl Download {
+    fn send_request(&self, context: &mut Context, request: Request, offset: u64) {
+        let download_id = self.id;
+        match self.purpose {
+            Purpose::Result(result) if self.source == context.node_id => {
+                let key = format_result_part_key(&result, offset);
+                context.call_store(
+                    StoreRequest::Read { key },
+                    StoreContinuation::Download { download_id },
+                );
+            }
+            _ => context.call_node(self.source, request, Continuation::Download { download_id }),
+        }
+    }
+
     /// Leaves `files` empty if the offer is inconsistent or no longer needed.
     fn accept_offer(&mut self, targets: &mut DownloadTargets, offer: TransferOffer) {
         (self.transfer_id, self.checkpoint) = (Some(offer.transfer_id), offer.checkpoint);

@@ -376,8 +376,9 @@ impl ResultStore {
         placement: &Placement,
     ) -> ResultSource {
         let holders = placement.replicas.iter().chain(&placement.retiring);
-        let mut candidates = holders
-            .filter(|&&node| node != context.node_id && !self.refusals.contains(&(result, node)));
+        let log = context.has_report_log.then_some(&context.node_id);
+        let mut candidates = (holders.filter(|&&node| node != context.node_id).chain(log))
+            .filter(|&&node| !self.refusals.contains(&(result, node)));
         if candidates.clone().next().is_none() {
             ResultSource::Lost
         } else if candidates.any(|&node| peers.is_up(node, context.now_ms())) {
@@ -389,7 +390,7 @@ impl ResultStore {
 
     /// Selects at random, so that no file or holder that keeps failing blocks the others. Holders
     /// that have refused are asked again only when nothing else is left, and so are the other
-    /// nodes, on which an operator may have restored the file.
+    /// nodes, on which an operator may have restored the file. This node stands for the report log.
     pub fn select_download(
         &self,
         context: &mut Context,
@@ -407,7 +408,10 @@ impl ResultStore {
                 && !self.refusals.contains(&(result, node))
         };
         let (likely, unlikely): (Vec<_>, Vec<_>) = downloads
-            .filter(|&(_, node)| peers.get_ping(node, now_ms).is_some())
+            .filter(|&(_, node)| {
+                peers.get_ping(node, now_ms).is_some()
+                    || node == context.node_id && context.has_report_log
+            })
             .partition(is_likely);
         let candidates = if likely.is_empty() { unlikely } else { likely };
         candidates.into_iter().choose(&mut context.rng)

@@ -46,6 +46,7 @@ pub(crate) enum Change {
     /// Adds the closed record of an epoch below `next_epoch`, which only a lost history has served.
     RecordLostEpoch(Epoch, EpochRecord),
     Rebuild(RebuildChange),
+    Fact(super::FactChange),
     Log(Epoch, LogChange),
 }
 
@@ -109,6 +110,7 @@ impl Metadata {
                 self.get_epoch_mut(epoch)?.old_relay_count = count;
             }
             Change::CloseEpoch(epoch, digests) => {
+                self.request_log_deletion(epoch);
                 let members = self.members.values().map(|record| &record.member);
                 let nodes = members
                     .filter(|member| member.is_storage)
@@ -152,6 +154,7 @@ impl Metadata {
             Change::Recover(changes) => self.apply_recovery(changes)?,
             Change::Rebuild(change) => self.apply_rebuild_change(change)?,
             Change::Log(epoch, change) => self.apply_log_change(epoch, change),
+            Change::Fact(change) => self.apply_fact_change(change),
             Change::History(change) => self.apply_history_change(change)?,
             Change::Relay(name, change) => self.apply_relay_change(&name, change),
             Change::CountDrainTime(epoch, wall_ms) => self.count_drain_time(epoch, wall_ms)?,

@@ -46,7 +46,11 @@ pub(crate) fn plan_changes(
     // A close removes the replicas that report an incident, so both commit together.
     changes.extend(plan_incidents(metadata, observations));
     changes.extend(plan_skipped_epochs(metadata, observations, rng));
-    changes.extend(plan_closes(metadata, observations));
+    let mut closes = plan_closes(metadata, observations);
+    // A close that waits for the report log's store must delay no other change.
+    if !metadata.facts.is_enabled {
+        changes.append(&mut closes);
+    }
     changes.extend(plan_public_keys(metadata, observations));
     // Closing is irreversible, so time advances only on fresh readings from a majority.
     if changes.is_empty()
@@ -61,6 +65,7 @@ pub(crate) fn plan_changes(
         changes.extend(plan_relay_changes(metadata, observations));
         changes.extend(plan_old_relay_counts(metadata, observations));
     }
+    changes.append(&mut closes);
     changes
 }
 
@@ -106,10 +111,11 @@ fn plan_epochs(
         changes.push(Change::AdvanceTime(time));
     }
     changes.extend(metadata.plan_retirements(time.confirmed_ms));
-    // With the next epoch's key, relays serve it even if the cluster is down from now on.
+    // With the next epoch's key, relays serve it even if the cluster is down from now on. The
+    // report log has it even if its store is.
     let next_epoch = Epoch(schedule.epoch_at(time.wall_ms).0.saturating_add(1));
     if changes.is_empty()
-        && !metadata.relays.is_empty()
+        && (!metadata.relays.is_empty() || metadata.facts.is_enabled)
         && next_epoch >= metadata.next_epoch
         && !metadata.epochs.contains_key(&next_epoch)
         && !metadata.reserved_keys.contains_key(&next_epoch)
@@ -372,6 +378,7 @@ fn is_settled(
 fn plan_deletion_confirmations(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
     let confirmed = metadata
         .iterate_pending_deletions()
+        .filter(|(epoch, _)| !metadata.facts.pending_deletions.contains(epoch))
         .filter(|(epoch, node)| {
             observations.get_report(*node).is_some_and(|report| {
                 report.tombstone.contains(*epoch) && !report.stored_epochs.contains(epoch)

@@ -39,6 +39,9 @@ pub(crate) struct LostHistory {
     lost_nodes: BTreeSet<NodeId>,
     /// The number of metrics that have the same index in the lost history.
     metric_count: u32,
+    /// The version of the last snapshot in the report log, unless the log is known to lack something.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    logged_version: Option<u64>,
 }
 
 /// The state of an epoch whose first close may be lost. A backup may have that close's result files.
@@ -60,6 +63,8 @@ pub(crate) enum HistoryChange {
     MarkLostClose(Epoch),
     RestoreResult(ResultId),
     WithdrawLostClose(Epoch),
+    /// The lost history has continued without the report log's store.
+    ConfirmOutage,
 }
 
 /// Must precede every creation and close of an epoch.
@@ -92,6 +97,11 @@ pub(super) fn plan_lost_history(
         && reports.any(|report| (report.randomness.key).is_some_and(|key| key.0 == current_epoch))
     {
         changes.push(Change::History(HistoryChange::SetLastEpoch(current_epoch)));
+    }
+    if (observations.iterate_former_directive_versions())
+        .any(|version| metadata.has_lost_outage(version))
+    {
+        changes.push(Change::History(HistoryChange::ConfirmOutage));
     }
     // A relay stores an epoch only after its admission.
     let mut relays = observations.iterate_relays();
@@ -138,6 +148,7 @@ impl Metadata {
         unix_ms: u64,
         lost_nodes: &BTreeSet<NodeId>,
         metric_count: u32,
+        logged_version: Option<u64>,
     ) -> LostHistory {
         let get_next = |epoch: Epoch| Epoch(epoch.0.saturating_add(1));
         let first_open_epoch = self.iterate_open_keys().map(|(epoch, _)| epoch).min();
@@ -151,12 +162,15 @@ impl Metadata {
             has_relays: !self.relays.is_empty(),
             lost_nodes: lost_nodes.clone(),
             metric_count,
+            logged_version,
         };
         let earlier = self.lost_history.as_ref();
         (history.lost_nodes).extend(earlier.iter().flat_map(|earlier| &earlier.lost_nodes));
         if let Some(earlier) = earlier.filter(|earlier| earlier.last_epoch.is_none()) {
             history.first_future_epoch = history.first_future_epoch.min(earlier.first_future_epoch);
-            history.first_unkeyed_epoch = earlier.first_unkeyed_epoch;
+            if earlier.logged_version.is_none() {
+                history.first_unkeyed_epoch = earlier.first_unkeyed_epoch;
+            }
         }
         // The earlier recovery has yet to mark the epochs that it missed.
         if let Some(earlier) = earlier
@@ -179,11 +193,16 @@ impl Metadata {
         let next_epoch = Epoch(last_epoch.0.saturating_add(1));
         let mut changes = Vec::new();
         for (&epoch, record) in &self.epochs {
+            if self.is_restored_from_log(epoch) {
+                continue;
+            }
             let has_started = epoch <= last_epoch;
             // The recovery of the shards judges the earlier epochs.
             let may_lack_reports =
                 has_started && epoch >= history.first_future_epoch.min(history.first_unkeyed_epoch);
-            let is_key_lost = epoch == next_epoch && epoch >= history.first_unkeyed_epoch;
+            let is_key_lost = history.logged_version.is_none()
+                && epoch == next_epoch
+                && epoch >= history.first_unkeyed_epoch;
             let may_lack_envelopes = history.has_relays
                 && epoch >= history.first_open_epoch
                 && (has_started || is_key_lost);
@@ -215,6 +234,24 @@ impl Metadata {
                 && Some(*epoch) > self.expired_through
         });
         epochs.collect()
+    }
+
+    /// Returns whether the report log had the key of `epoch`, and all that the lost history counted in it.
+    pub fn is_restored_from_log(&self, epoch: Epoch) -> bool {
+        self.lost_history.as_ref().is_some_and(|history| {
+            history.logged_version.is_some()
+                && epoch < history.first_unkeyed_epoch
+                && (self.epochs.get(&epoch)).is_none_or(EpochRecord::is_logged)
+        })
+    }
+
+    /// Returns whether a lost history that has reached `version` went on without the store.
+    pub fn has_lost_outage(&self, version: u64) -> bool {
+        let logged_version = self
+            .lost_history
+            .as_ref()
+            .and_then(|history| history.logged_version);
+        logged_version.is_some_and(|logged| super::facts::has_outage_between(logged, version))
     }
 
     pub fn is_lost_node(&self, node: NodeId) -> bool {
@@ -292,6 +329,7 @@ impl Metadata {
         let history = self.lost_history.as_mut().ok_or(NO_HISTORY)?;
         match change {
             HistoryChange::SetLastEpoch(epoch) => history.last_epoch = Some(epoch),
+            HistoryChange::ConfirmOutage => history.logged_version = None,
             HistoryChange::ConfirmRelays => history.has_relays = true,
             HistoryChange::MarkLostClose(epoch) => {
                 let metric_count = history.metric_count;
@@ -364,6 +402,7 @@ mod tests {
             NodeId(1),
             &BTreeSet::new(),
             &BTreeMap::new(),
+            None,
             &mut StdRng::seed_from_u64(0),
         );
         let metric = Metric::new("later", 50, vec![Attribute::new("a", 1)]).unwrap();

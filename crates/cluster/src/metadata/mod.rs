@@ -4,6 +4,7 @@ mod admin;
 mod causes;
 mod change;
 mod controller;
+mod facts;
 mod incidents;
 mod lost_history;
 mod metrics;
@@ -32,6 +33,7 @@ use asterism_storage::FormatVersion;
 pub(crate) use causes::create_no_quorum_cause;
 pub(crate) use change::Change;
 pub(crate) use controller::plan_changes;
+pub(crate) use facts::{FactChange, MergeError, compute_fingerprint};
 pub(crate) use observation::{
     ClusterTime, GroupReport, HealthReport, NodeObservation, NodeReport, Observations,
 };
@@ -103,6 +105,8 @@ pub(crate) struct Metadata {
     /// The highest generation that any epoch has had.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub generation: u32,
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub facts: facts::FactsRecord,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -248,6 +252,7 @@ impl Metadata {
             reserved_keys: BTreeMap::new(),
             expired_deletions: BTreeSet::new(),
             lost_history: None,
+            facts: facts::FactsRecord::default(),
             generation: 0,
         };
         metadata.apply_genesis(genesis)?;

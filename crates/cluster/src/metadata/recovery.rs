@@ -101,13 +101,15 @@ impl Metadata {
     }
 
     /// Returns the first state of `generation`, whose only voter is on `survivor`. It restores what
-    /// the nodes' disks show of the changes that were lost after this state.
+    /// the nodes' disks show of the changes that were lost after this state. `logged_version` is that
+    /// of the report log's last snapshot, whose facts this state must have.
     pub fn create_recovered(
         &self,
         generation: Generation,
         survivor: NodeId,
         lost_nodes: &BTreeSet<NodeId>,
         surveys: &BTreeMap<NodeId, NodeSurvey>,
+        logged_version: Option<u64>,
         rng: &mut StdRng,
     ) -> Self {
         const INVARIANT: &str = "the changes name only members and epochs of this state";
@@ -121,7 +123,14 @@ impl Metadata {
         if !self.is_upgraded() && kept_nodes.all(|node| surveys.get(node).is_some_and(is_upgraded))
         {
             metadata.cluster_version = FormatVersion::CURRENT;
-            return metadata.create_recovered(generation, survivor, lost_nodes, surveys, rng);
+            return metadata.create_recovered(
+                generation,
+                survivor,
+                lost_nodes,
+                surveys,
+                logged_version,
+                rng,
+            );
         }
         metadata.version = generation.get_first_counter();
         for (node, survey) in surveys {
@@ -151,7 +160,7 @@ impl Metadata {
         };
         metadata.apply_recovery(changes).expect(INVARIANT);
         let mut changes = metadata.plan_lost_closes(surveys);
-        changes.extend(metadata.plan_lost_epochs(surveys, rng));
+        changes.extend(metadata.plan_lost_epochs(surveys, logged_version.is_some(), rng));
         let mut metadata = metadata.apply_changes(changes).expect(INVARIANT);
         (metadata.reserved_keys).retain(|&epoch, _| !is_deleted(surveys, epoch));
         metadata.clear_ring();
@@ -160,15 +169,21 @@ impl Metadata {
         let clocks = surveys.values().map(|node| node.unix_ms);
         let unix_ms = clocks.fold(self.time_ms, u64::max);
         let last_epoch = self.settings.schedule.epoch_at(unix_ms);
+        let metric_count = metadata.metrics.len() as u32;
+        metadata.lost_history = (self.supports_v4())
+            .then(|| self.create_lost_history(unix_ms, lost_nodes, metric_count, logged_version));
+        if logged_version.is_some() {
+            // The next generation fences the lost majority, even if no epoch is rebuilt.
+            metadata.generation += 1;
+            metadata.rebuild_logged_epochs();
+        }
         let lossy_epochs = metadata.epochs.keys().copied().filter(|&epoch| {
             !metadata.relays.is_empty()
+                && !metadata.is_restored_from_log(epoch)
                 && (epoch <= last_epoch || !self.has_hash_key(epoch))
                 && (self.takes_batches(epoch) || metadata.takes_batches(epoch))
         });
         let mut changes = Vec::from_iter(lossy_epochs.map(Change::MarkLostReports));
-        let metric_count = metadata.metrics.len() as u32;
-        metadata.lost_history = (self.supports_v4())
-            .then(|| self.create_lost_history(unix_ms, lost_nodes, metric_count));
         changes.extend(metadata.plan_loss_marks(unix_ms));
         let closed_epochs = (self.iterate_live_epochs().map(|(epoch, _)| epoch)).filter(|epoch| {
             self.supports_v4() && metadata.epochs[epoch].state == EpochState::Closed
@@ -185,7 +200,7 @@ impl Metadata {
             && self.count_started_storage_nodes() < self.get_required_node_count()
     }
 
-    fn has_hash_key(&self, epoch: Epoch) -> bool {
+    pub(super) fn has_hash_key(&self, epoch: Epoch) -> bool {
         self.epochs.contains_key(&epoch) || self.reserved_keys.contains_key(&epoch)
     }
 
@@ -213,6 +228,7 @@ impl Metadata {
     fn plan_lost_epochs(
         &self,
         surveys: &BTreeMap<NodeId, NodeSurvey>,
+        has_snapshot: bool,
         rng: &mut StdRng,
     ) -> Vec<Change> {
         let unix_ms = surveys.values().map(|node| node.unix_ms).min().unwrap_or(0);
@@ -223,7 +239,8 @@ impl Metadata {
         clocks_ms.sort_unstable_by_key(|&clock_ms| Reverse(clock_ms));
         let median_ms = clocks_ms.get(clocks_ms.len() / 2).copied().unwrap_or(0);
         let median_epoch = self.settings.schedule.epoch_at(median_ms);
-        let reserved_epochs = (median_epoch.0..=median_epoch.0.saturating_add(1))
+        let reserved_epochs = (median_epoch.0
+            ..=median_epoch.0.saturating_add((!has_snapshot).into()))
             .map(Epoch)
             .filter(|&epoch| {
                 !self.relays.is_empty() && !self.has_hash_key(epoch) && !is_deleted(surveys, epoch)
@@ -290,6 +307,7 @@ mod tests {
                 NodeId(1),
                 &[3, 4, 5].map(NodeId).into(),
                 &(1..).map(NodeId).zip(surveys).collect(),
+                None,
                 rng,
             );
             assert!(recovered.has_lost_close(Epoch(0)));
@@ -306,6 +324,7 @@ mod tests {
             NodeId(1),
             &[2, 3, 4].map(NodeId).into(),
             &BTreeMap::new(),
+            None,
             &mut StdRng::seed_from_u64(0),
         );
         assert_eq!(metadata.placement.replicas, [NodeId(1)]);

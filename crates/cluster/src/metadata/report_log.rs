@@ -38,6 +38,31 @@ pub(crate) enum LogChange {
 }
 
 impl LogRecord {
+    /// Adds what another history knows of the same epoch.
+    pub(super) fn merge_record(&mut self, other: &Self) {
+        let updates = (other.streams.iter())
+            .map(|(&stream, &record)| LogChange::UpdateStream(stream, record));
+        let gap =
+            (other.permanent_gap).map(|generation| LogChange::RecordPermanentGap { generation });
+        updates
+            .chain(gap)
+            .for_each(|change| self.apply_change(change));
+    }
+
+    fn apply_change(&mut self, change: LogChange) {
+        match change {
+            LogChange::UpdateStream(stream, update) => {
+                let former = self.get_stream(stream);
+                if former.is_none_or(|former| former.revision < update.revision) {
+                    self.streams.insert(stream, update);
+                }
+            }
+            LogChange::RecordPermanentGap { generation } => {
+                self.permanent_gap = Some(generation.min(self.permanent_gap.unwrap_or(generation)));
+            }
+        }
+    }
+
     pub fn get_stream(&self, stream: StreamId) -> Option<StreamRecord> {
         self.streams.get(&stream).copied()
     }
@@ -77,12 +102,7 @@ impl Metadata {
 
     /// Returns whether nothing needs the objects of `epoch` any more.
     pub fn is_log_deleted(&self, epoch: Epoch) -> bool {
-        self.is_closed(epoch)
-    }
-
-    /// The highest `N` of `generations/N` that this history knows. A higher one supersedes it.
-    pub fn logged_generation(&self) -> u32 {
-        self.generation
+        self.is_closed(epoch) && !self.facts.pending_deletions.contains(&epoch)
     }
 
     pub(super) fn apply_log_change(&mut self, epoch: Epoch, change: LogChange) {
@@ -90,17 +110,10 @@ impl Metadata {
         let Some(record) = record.filter(|record| record.state != EpochState::Closed) else {
             return;
         };
-        let log = &mut record.log;
-        match change {
-            LogChange::UpdateStream(stream, update) => {
-                let former = log.get_stream(stream);
-                if former.is_none_or(|former| former.revision < update.revision) {
-                    log.streams.insert(stream, update);
-                }
-            }
-            LogChange::RecordPermanentGap { generation } => {
-                log.permanent_gap = Some(generation.min(log.permanent_gap.unwrap_or(generation)));
-            }
+        let had_gap = record.log.has_gap();
+        record.log.apply_change(change);
+        if record.log.has_gap() && !had_gap {
+            self.record_outage();
         }
     }
 }

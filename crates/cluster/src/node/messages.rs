@@ -6,10 +6,11 @@ use bytes::Bytes;
 use super::{Node, borrow_download_targets, borrow_rollback_scope, borrow_routing_inputs};
 use crate::calls::{Call, Continuation};
 use crate::files::Uploader;
-use crate::ids::RaftGroupId;
+use crate::ids::{RaftGroupId, ReplicaId};
 use crate::job::ReadQuery;
 use crate::message::{Caller, Frame, FrameError, Message, Ping, Request, Response};
 use crate::metadata::Change;
+use crate::node_state::ReplicaRecord;
 use crate::peers::{self, FrameHeader};
 use crate::recovery::{RecoveryRequest, RecoveryResponse};
 use crate::requests;
@@ -263,7 +264,12 @@ impl Node {
                     return Ok(Some(Response::Rejected(reason)));
                 }
                 let replica = self.replicas.wake_replica(RaftGroupId::Metadata)?;
-                replica.propose_changes(Some(caller), &[Change::Admin(command)])?;
+                let metadata = (replica.metadata.as_ref()).filter(|_| self.context.has_report_log);
+                if metadata.is_some_and(|metadata| metadata.is_logged_first(&command)) {
+                    self.facts.queue_command(caller, command)?;
+                } else {
+                    replica.propose_changes(Some(caller), &[Change::Admin(command)])?;
+                }
             }
             Request::Recovery(request) => return self.handle_recovery_request(caller, *request),
             Request::CommitRebuild(change) => replicas
@@ -336,6 +342,15 @@ impl Node {
                 replica.propose_changes(Some(caller), &[Change::Recover(changes)])?;
                 return Ok(None);
             }
+            RecoveryRequest::CreateMetadataReplica => {
+                let record = ReplicaRecord {
+                    id: ReplicaId::new_random(self.context.node_id, &mut self.context.rng),
+                    initial_voters: Vec::new(),
+                };
+                (self.state.current.replicas.entry(RaftGroupId::Metadata)).or_insert(record);
+                self.state.request_save();
+                return Ok(Some(Response::Committed));
+            }
             RecoveryRequest::Promote(group, promotion) => {
                 replicas.wake_replica(group)?.approve_promotion(promotion)?;
                 return Ok(Some(Response::Committed));
@@ -380,6 +395,9 @@ impl Node {
                     .finish_fetch(known_version, metadata_result.is_ok());
             }
             Continuation::LogRecord => self.log_writer.finish_commit(context, &response),
+            Continuation::ResultUpload(id) => {
+                self.facts.handle_node_response(context, id, response)
+            }
             Continuation::Revision => {
                 let is_confirmed = self.revisions.handle_response(&response, &self.sync);
                 for reply in self.revisions.take_view_replies() {

@@ -19,6 +19,7 @@ use crate::control::{ConfirmedClock, Controller, HealthTracker, RandomnessObserv
 use crate::disk_monitor::DiskMonitor;
 use crate::erasing_disk::ErasingDisk;
 use crate::event::{Action, Event};
+use crate::facts::FactLogger;
 use crate::files::{Deleter, Downloader, ReadProber, ResultStore, Scrubber, Uploader};
 use crate::ingest::IntakeRouter;
 use crate::metadata::Metadata;
@@ -60,6 +61,7 @@ pub struct Node {
     clock: ConfirmedClock,
     randomness: RandomnessObserver,
     controller: Controller,
+    facts: FactLogger,
     health: HealthTracker,
     health_monitor: HealthMonitor,
     relay_versions: RelayVersions,
@@ -151,6 +153,7 @@ impl Node {
             recovery: RecoveryCoordinator::default(),
             randomness: RandomnessObserver::default(),
             controller: Controller::default(),
+            facts: FactLogger::default(),
             health: HealthTracker::default(),
             health_monitor: HealthMonitor::default(),
             relay_versions: RelayVersions::read_file(&disk),
@@ -344,9 +347,11 @@ impl Node {
     fn tick_control(&mut self) {
         let now_ms = self.context.now_ms();
         self.observe_metadata_version(0);
+        (self.facts).poll_steps(&mut self.context, &self.peers, &mut self.replicas);
         if let Some(metadata) = self.controller.poll_metadata(&self.replicas, now_ms) {
             let mut rng = StdRng::from_rng(&mut self.context.rng);
             let changes = self.create_inspector().plan_changes(&metadata, &mut rng);
+            let changes = self.facts.filter_changes(&self.context, &metadata, changes);
             Controller::propose_changes(&mut self.replicas, &changes);
         }
         if let Some(metadata) = self.sync.metadata().filter(|metadata| metadata.has_time())
@@ -547,6 +552,7 @@ impl Node {
             clock: &self.clock,
             randomness: &self.randomness,
             controller: &self.controller,
+            facts: &self.facts,
             health: &self.health,
             node_health: self.health_monitor.published(),
         }

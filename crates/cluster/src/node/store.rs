@@ -6,6 +6,24 @@ use crate::store_calls::{StoreContinuation, StoreResult};
 impl Node {
     pub(super) fn handle_store_result(&mut self, call_id: u64, result: StoreResult) {
         match self.context.store_calls.take_call(call_id) {
+            StoreContinuation::Facts(id) => {
+                let (context, replicas) = (&mut self.context, &mut self.replicas);
+                self.facts
+                    .handle_store_response(context, replicas, id, result);
+                self.facts.poll_steps(context, &self.peers, replicas);
+            }
+            StoreContinuation::Recovery { run_id } => {
+                (self.recovery).handle_store_response(&mut self.context, run_id, result);
+            }
+            StoreContinuation::Download { download_id } => {
+                let targets = super::borrow_download_targets!(self);
+                (self.downloader).handle_store_response(
+                    &mut self.context,
+                    targets,
+                    download_id,
+                    result,
+                );
+            }
             StoreContinuation::Log(call) => {
                 (self.log_writer).handle_store_result(&mut self.context, call, result)
             }

@@ -51,6 +51,8 @@ pub(crate) enum RecoveryRequest {
     Audit(RaftGroupId, Vec<ShardId>),
     Commit(RecoveryChanges),
     Promote(RaftGroupId, Promotion),
+    /// Asks for an empty replica, to be promoted with the metadata of the report log.
+    CreateMetadataReplica,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -4,14 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use asterism_cluster_api::{AdminCommand, EpochState, NodeId};
+use asterism_cluster_api::{AdminCommand, EpochState, NodeId, RecoveryKey};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardAudit, ShardId};
 use asterism_storage::FormatVersion;
 
 use super::{Generation, NodeSurvey, Promotion, ReplicaSurvey};
+use crate::facts::{LoggedFacts, objects::Snapshot};
 use crate::ids::RaftGroupId;
-use crate::metadata::{EpochRecord, Metadata, RecoveryChanges, ResultId};
+use crate::metadata::{EpochRecord, MergeError, Metadata, RecoveryChanges, ResultId};
 
 /// What the operator asked for.
 #[derive(Clone, Default)]
@@ -22,6 +23,9 @@ pub(crate) struct Scope {
     pub forced_epoch: Option<Epoch>,
     /// True once an earlier round has changed something.
     pub has_acted: bool,
+    pub recovery_key: Option<RecoveryKey>,
+    /// What the report log had at the start of the command.
+    pub facts: LoggedFacts,
 }
 
 impl Scope {
@@ -29,7 +33,13 @@ impl Scope {
     pub fn from_command(command: &AdminCommand) -> Option<Self> {
         let mut scope = Self::default();
         match command {
-            AdminCommand::Recover { lost_nodes } => scope.lost_nodes.extend(lost_nodes),
+            AdminCommand::Recover {
+                lost_nodes,
+                recovery_key,
+            } => {
+                scope.lost_nodes.extend(lost_nodes);
+                scope.recovery_key.clone_from(recovery_key);
+            }
             AdminCommand::ForceClose(epoch) => scope.forced_epoch = Some(*epoch),
             _ => return None,
         }
@@ -41,6 +51,8 @@ pub(crate) enum Step {
     Finish,
     /// The surveys show a state in transition.
     Wait,
+    /// No node has a replica of the metadata group, so this one gets an empty one.
+    CreateMetadataReplica(NodeId),
     RecoverMetadata(ReplicaSurvey),
     Commit(RecoveryChanges),
     /// Has the survivor of each lost shard.
@@ -74,8 +86,17 @@ pub(crate) enum RecoveryError {
         format_nodes(.0)
     )]
     NodesOutdated(BTreeSet<NodeId>),
-    #[error("no node has a replica of the metadata group, so a new cluster must be created")]
+    #[error(
+        "no node has a replica of the metadata group, and no report log has its snapshot; correct \
+         [report_log], or create a new cluster"
+    )]
     NoMetadata,
+    #[error(
+        "{0}; restore the recovery-key.json that matches cluster.recovery_public_key to the cluster directory"
+    )]
+    KeyMissing(MergeError),
+    #[error("the report log shows that node {0} was removed; stop it, and repeat the command")]
+    SurvivorRemoved(NodeId),
     #[error("the metadata group has lost its majority; run `asterism recover`")]
     MetadataLost,
     #[error("every group has a majority without node {0}; run `asterism node remove {0}`")]
@@ -105,8 +126,16 @@ impl Surveys {
         if let Some(&node) = scope.lost_nodes.iter().find(|id| self.0.contains_key(id)) {
             return Err(RecoveryError::LostNodeIsUp(node));
         }
+        let logged = scope.facts.snapshot.as_deref();
         match self.assess_group(RaftGroupId::Metadata) {
-            GroupCondition::HasMajority => self.check_metadata_voters()?,
+            GroupCondition::HasMajority => {
+                self.check_metadata_voters()?;
+                if let Some(survivor) =
+                    logged.and_then(|logged| self.find_outdated_survivor(logged))
+                {
+                    return Ok(Step::RecoverMetadata(survivor.clone()));
+                }
+            }
             GroupCondition::InTransition => return Ok(Step::Wait),
             GroupCondition::Lost(_) if scope.forced_epoch.is_some() => {
                 return Err(RecoveryError::MetadataLost);
@@ -114,9 +143,12 @@ impl Surveys {
             GroupCondition::Lost(survivor) => {
                 let members = self.0.values().map(|node| &node.stored_members).max();
                 self.check_members(scope, members.into_iter().flat_map(|(_, nodes)| nodes))?;
-                let survivor = survivor.filter(|replica| replica.last_entry > (0, 0));
-                let survivor = survivor.ok_or(RecoveryError::NoMetadata)?;
-                return Ok(Step::RecoverMetadata(survivor.clone()));
+                return match survivor {
+                    Some(survivor) if survivor.last_entry > (0, 0) || logged.is_some() => {
+                        Ok(Step::RecoverMetadata(survivor.clone()))
+                    }
+                    _ => self.plan_empty_replica(scope, logged.ok_or(RecoveryError::NoMetadata)?),
+                };
             }
         }
         // A node creates its replicas and ignores removed nodes only by the metadata that it has.
@@ -128,6 +160,33 @@ impl Surveys {
             Some(epoch) => self.plan_forced_close(metadata, scope, epoch),
             None => self.plan_shard_step(metadata, scope),
         }
+    }
+
+    fn plan_empty_replica(&self, scope: &Scope, logged: &Snapshot) -> Result<Step, RecoveryError> {
+        self.check_members(scope, logged.metadata.members.keys())?;
+        self.check_versions(&logged.metadata)?;
+        let mut nodes = (logged.metadata.iterate_storage_nodes()).map(|record| record.member.id);
+        let node = nodes.find(|node| self.0.contains_key(node));
+        Ok(Step::CreateMetadataReplica(
+            node.ok_or(RecoveryError::NoMetadata)?,
+        ))
+    }
+
+    /// Returns the replica to promote if the metadata group has a majority, but cannot merge `logged`.
+    /// Each round selects the same one.
+    fn find_outdated_survivor(&self, logged: &Snapshot) -> Option<&ReplicaSurvey> {
+        let metadata = self.find_newest_metadata()?;
+        let unix_ms = self.0.values().map(|node| node.unix_ms).max()?;
+        metadata.check_merge(&logged.metadata, unix_ms).err()?;
+        let replicas = (self.0.values())
+            .filter_map(|node| node.replicas.get(&RaftGroupId::Metadata)?.as_ref());
+        let generation = Generation::from_counter(metadata.version);
+        let is_promoted =
+            |replica: &ReplicaSurvey| Generation::from_counter(replica.last_entry.0) > generation;
+        (replicas
+            .clone()
+            .find(|replica| logged.metadata.members.contains_key(&replica.id.node())))
+        .filter(|_| !replicas.clone().any(is_promoted))
     }
 
     fn plan_shard_step(&self, metadata: &Metadata, scope: &Scope) -> Result<Step, RecoveryError> {
@@ -322,12 +381,12 @@ impl Surveys {
         Err(RecoveryError::NodesOutdated(nodes))
     }
 
-    /// Returns the promotion of `survivor`, whose whole log yields `inspected`.
+    /// Returns the promotion of `survivor`, whose whole log yields `inspected` unless it is empty.
     pub fn plan_metadata_promotion(
         &self,
         scope: &Scope,
         survivor: &ReplicaSurvey,
-        inspected: &Metadata,
+        inspected: Option<&Metadata>,
         rng: &mut rand::rngs::StdRng,
     ) -> Result<Promotion, RecoveryError> {
         // A node's copy is committed, and may be ahead of every remaining log.
@@ -337,10 +396,21 @@ impl Surveys {
                 copy.may_store_keys(node) && copy.members.contains_key(&survivor.id.node())
             })
         });
-        let base = (stored_copies.chain(self.find_newest_metadata()))
-            .max_by_key(|copy| copy.version)
-            .filter(|newest| newest.version >= inspected.version)
-            .unwrap_or(inspected);
+        let own = (inspected.into_iter().chain(stored_copies))
+            .chain(self.find_newest_metadata())
+            .max_by_key(|copy| copy.version);
+        let logged = scope.facts.snapshot.as_deref();
+        let combined = logged.map(|logged| {
+            Metadata::combine_histories(own, (logged.sequence, &logged.metadata), &scope.facts.keys)
+        });
+        let base = combined.as_ref().or(own).ok_or(RecoveryError::NoMetadata)?;
+        if let Some(logged) = logged {
+            let unix_ms = self.0.values().map(|node| node.unix_ms).fold(0, u64::max);
+            (base.check_merge(&logged.metadata, unix_ms)).map_err(RecoveryError::KeyMissing)?;
+            if !base.members.contains_key(&survivor.id.node()) {
+                return Err(RecoveryError::SurvivorRemoved(survivor.id.node()));
+            }
+        }
         check_lost_nodes(base, scope)?;
         self.check_members(scope, base.members.keys())?;
         self.check_versions(base)?;
@@ -352,6 +422,7 @@ impl Surveys {
             survivor.id.node(),
             &scope.lost_nodes,
             &self.0,
+            logged.map(|logged| logged.metadata.version),
             rng,
         );
         Ok(Promotion {

@@ -10,6 +10,7 @@ use super::finish_command;
 use crate::calls::Continuation;
 use crate::context::Context;
 use crate::event::Reply;
+use crate::facts::FactLoader;
 use crate::ids::RaftGroupId;
 use crate::message::{Request, Response};
 use crate::metadata::RecoveryChanges;
@@ -19,6 +20,7 @@ use crate::recovery::{
     Promotion, RecoveryRequest, RecoveryResponse, ReplicaSurvey, Scope, Step, Surveys,
 };
 use crate::state_file::StateFile;
+use crate::store_calls::{StoreContinuation, StoreResult};
 
 /// The command fails after this time, which is below the timeout of the operator's client.
 const RECOVERY_TIMEOUT_MS: u64 = 100_000;
@@ -28,6 +30,8 @@ const ROUND_DELAY_MS: u64 = 100;
 pub(crate) struct RecoveryCoordinator {
     /// The runs that wait for responses, by ID.
     calls: BTreeMap<u64, PendingStage>,
+    /// The runs that read the report log, by ID.
+    loads: BTreeMap<u64, (Run, FactLoader)>,
     /// The runs that wait for their next round, each with its time.
     delayed: Vec<(u64, Run)>,
     key_counts: BTreeMap<(Epoch, ShardId), u64>,
@@ -102,15 +106,50 @@ impl RecoveryCoordinator {
         reply: Reply<Result<(), AdminError>>,
     ) {
         let deadline_ms = context.now_ms() + RECOVERY_TIMEOUT_MS;
-        self.start_round(
-            context,
-            inputs,
-            Run {
-                scope,
-                deadline_ms,
-                reply,
+        let run = Run {
+            scope,
+            deadline_ms,
+            reply,
+        };
+        if !context.has_report_log || run.scope.forced_epoch.is_some() {
+            return self.start_round(context, inputs, run);
+        }
+        let run_id = context.calls.allocate_id();
+        let (loader, request) =
+            FactLoader::start(Default::default(), 0, run.scope.recovery_key.clone());
+        self.loads.insert(run_id, (run, loader));
+        context.call_store(request, StoreContinuation::Recovery { run_id });
+    }
+
+    pub fn handle_store_response(
+        &mut self,
+        context: &mut Context,
+        run_id: u64,
+        result: StoreResult,
+    ) {
+        let (mut run, mut loader) =
+            (self.loads.remove(&run_id)).expect("a load is kept until its response");
+        let result = result.map_err(|error| error.to_string());
+        match result.and_then(|response| loader.handle_response(response)) {
+            Ok(Some(request)) => {
+                self.loads.insert(run_id, (run, loader));
+                context.call_store(request, StoreContinuation::Recovery { run_id });
+            }
+            Ok(None) => match &loader.facts.snapshot {
+                Some(logged)
+                    if logged.recovery_public_key != context.config.recovery_public_key =>
+                {
+                    run.reject_command("the report log has another key than cluster.recovery_public_key, so it belongs to another cluster");
+                }
+                _ => {
+                    run.scope.facts = loader.facts;
+                    self.schedule_round(context, run);
+                }
             },
-        );
+            Err(error) => {
+                run.reject_command(format!("a recovery must read the report log: {error}"))
+            }
+        }
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, inputs: &RecoveryInputs) {
@@ -153,15 +192,16 @@ impl RecoveryCoordinator {
                 }
             }
             Stage::InspectingMetadata(surveys, survivor) => {
-                let Some(RecoveryResponse::Metadata(inspected)) =
-                    responses.next().and_then(into_recovery_response)
-                else {
-                    return self.schedule_round(context, run);
+                let inspected = match responses.next().and_then(into_recovery_response) {
+                    Some(RecoveryResponse::Metadata(inspected)) => Some(inspected),
+                    // An empty replica has no state to show. It refuses a promotion until it has withdrawn.
+                    _ if survivor.last_entry == (0, 0) => None,
+                    _ => return self.schedule_round(context, run),
                 };
                 match surveys.plan_metadata_promotion(
                     &run.scope,
                     &survivor,
-                    &inspected,
+                    inspected.as_deref(),
                     &mut context.rng,
                 ) {
                     Ok(promotion) => self.promote_survivors(
@@ -231,6 +271,11 @@ impl RecoveryCoordinator {
             Ok(Step::Finish) => finish_command(context, Response::Committed, run.reply),
             Ok(Step::Wait) => self.schedule_round(context, run),
             Ok(Step::Commit(changes)) => self.commit_changes(context, run, changes, Vec::new()),
+            Ok(Step::CreateMetadataReplica(node)) => {
+                let request = Request::Recovery(Box::new(RecoveryRequest::CreateMetadataReplica));
+                context.call_node(node, request, Continuation::None);
+                self.schedule_round(context, run);
+            }
             Ok(Step::RecoverMetadata(survivor)) => {
                 let request = (
                     survivor.id.node(),

@@ -32,7 +32,9 @@ impl RollbackScope<'_> {
         };
         let is_abandoned = |epoch: Epoch| {
             let record = metadata.epochs.get(&epoch);
-            self.sync.is_removed(node) || record.is_none_or(|new| new.created_version > version)
+            // The next generation has fenced every writer that could reach the store.
+            (self.sync.is_removed(node) || record.is_none_or(|new| new.created_version > version))
+                && (!metadata.is_restored_from_log(epoch) || metadata.has_lost_outage(version))
         };
         let closed_epochs = self.results.iterate_stored().map(|result| result.epoch);
         let epochs = (stored_epochs.iter().copied().chain(closed_epochs))

@@ -30,6 +30,7 @@ impl Inspector<'_> {
             .list_intake_causes()
             .into_iter()
             .chain(self.randomness.list_causes(self.context, self.sync))
+            .chain(self.facts.find_cause())
             .chain(services.values().flatten().cloned())
             .map(|cause| cause.with_nodes([self.node_id()]));
         HealthReport {

@@ -14,6 +14,7 @@ pub(crate) use node_health::HealthMonitor;
 use crate::context::Context;
 use crate::control::{ConfirmedClock, Controller, HealthTracker, RandomnessObserver};
 use crate::disk_monitor::DiskMonitor;
+use crate::facts::FactLogger;
 use crate::files::{Deleter, ResultStore, Scrubber};
 use crate::ids::RaftGroupId;
 use crate::ingest::IntakeRouter;
@@ -41,6 +42,7 @@ pub(crate) struct Inspector<'a> {
     pub clock: &'a ConfirmedClock,
     pub randomness: &'a RandomnessObserver,
     pub controller: &'a Controller,
+    pub facts: &'a FactLogger,
     pub health: &'a HealthTracker,
     /// What `/healthz` answers.
     pub node_health: NodeHealth,

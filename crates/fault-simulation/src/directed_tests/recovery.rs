@@ -11,6 +11,7 @@ use rayon::prelude::*;
 
 use super::create_scenario;
 use crate::faults::recovery::OUTAGE_MS;
+use crate::faults::recovery::create_recover_command;
 use crate::model::assert_at_least;
 use crate::simulation::{Host, Simulation, create_member};
 use crate::{Profile, Scenario, start_simulation};
@@ -183,9 +184,7 @@ fn lose_majority(seed: u64, storage_node_count: u16, survivor: Survivor) -> bool
         });
         simulation.workload.revealed_keys.clear();
         let process = simulation.hosts[&SURVIVOR].process.as_ref().unwrap().id;
-        let command = AdminCommand::Recover {
-            lost_nodes: Vec::new(),
-        };
+        let command = create_recover_command(Vec::new());
         simulation.schedule_input(process, 0, Event::ExecuteCommand(command, Box::new(drop)));
         simulation.run_for(delay_ms + 1000);
     }
@@ -250,7 +249,7 @@ fn nodes_that_are_down_must_be_declared_lost_and_stay_fenced() {
             "node 9 was never a member",
         ),
     ] {
-        simulation.expect_rejection(AdminCommand::Recover { lost_nodes }, expected);
+        simulation.expect_rejection(create_recover_command(lost_nodes), expected);
     }
     simulation.run_recovery(SURVIVOR, &VICTIMS);
     for id in [NodeId(5), NodeId(6)] {
@@ -283,7 +282,7 @@ fn recovery_names_the_copy_that_waits_for_the_lost_node() {
     simulation.run_outage();
     let lost_nodes = vec![VICTIMS[1]];
     simulation.expect_rejection(
-        AdminCommand::Recover { lost_nodes },
+        create_recover_command(lost_nodes),
         "node accept-disk 2 --yes",
     );
 }
@@ -390,7 +389,7 @@ fn node_with_the_last_copy_of_a_result_file_can_be_declared_lost() {
     simulation.hosts.remove(&VICTIMS[1]);
     let lost_nodes = vec![VICTIMS[1]];
     simulation.run_for(3000);
-    simulation.expect_rejection(AdminCommand::Recover { lost_nodes }, "node remove 3");
+    simulation.expect_rejection(create_recover_command(lost_nodes), "node remove 3");
     for id in [SURVIVOR, VICTIMS[0]] {
         simulation.inject_crash(id, 100);
         let disk = &simulation.hosts[&id].disk;

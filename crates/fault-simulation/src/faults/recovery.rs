@@ -1,7 +1,7 @@
 //! The loss of a majority of the nodes, and the operator's `recover`.
 
 use asterism_cluster::Event;
-use asterism_cluster_api::{AdminCommand, AdminError, CauseCode, NodeId};
+use asterism_cluster_api::{AdminCommand, AdminError, CauseCode, NodeId, RecoveryKey};
 use rand::RngExt;
 
 use crate::simulation::Simulation;
@@ -10,6 +10,15 @@ use crate::simulation::Simulation;
 pub(crate) const OUTAGE_MS: u64 = 12_000;
 /// Without faults, every replica has applied a report and its reveal this soon after the commit.
 const PIPELINE_DELAY_MS: u64 = 3000;
+
+pub(crate) const RECOVERY_KEY: RecoveryKey = RecoveryKey([7; 32]);
+
+pub(crate) fn create_recover_command(lost_nodes: Vec<NodeId>) -> AdminCommand {
+    AdminCommand::Recover {
+        lost_nodes,
+        recovery_key: Some(RECOVERY_KEY),
+    }
+}
 
 impl Simulation {
     /// Runs the scenario's load with one recovery at a random time.
@@ -79,7 +88,7 @@ impl Simulation {
         self.model.node_loss_ms.get_or_insert(0..0).end = u64::MAX;
         self.run_until("the recovery succeeds", 60_000, |simulation| {
             let lost_nodes = lost_nodes.clone();
-            match simulation.send_command(id, AdminCommand::Recover { lost_nodes }) {
+            match simulation.send_command(id, create_recover_command(lost_nodes)) {
                 Some(Err(AdminError::Rejected(reason))) => {
                     let node = reason
                         .strip_prefix("the collector of node ")

@@ -67,7 +67,7 @@ impl Host {
             clock_offset_ms: 0,
             memory_budget_mib: None,
             expects_relays: false,
-            has_report_log: true,
+            has_report_log: false,
             paused_until_ms: 0,
             job_duration_ms: Self::JOB_DURATION_MS,
             get_job_delay_ms: |_| 0,
@@ -138,6 +138,9 @@ impl Simulation {
                 disk_reserve_mib: 8,
                 rebuild_delay_s: 8,
                 expect_relays: host.expects_relays,
+                recovery_public_key: Some(
+                    crate::faults::recovery::RECOVERY_KEY.derive_public_key(),
+                ),
                 ..ClusterConfig::default()
             },
             tuning: self.scenario.tuning.clone(),

@@ -2,7 +2,7 @@
 
 mod host;
 mod network;
-mod store;
+pub(crate) mod store;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

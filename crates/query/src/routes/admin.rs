@@ -226,13 +226,18 @@ pub async fn acknowledge_incidents(
 pub struct RecoverRequest {
     #[serde(default)]
     lost_nodes: Vec<NodeId>,
+    recovery_key: Option<asterism_cluster_api::RecoveryKey>,
 }
 
 pub async fn recover_groups(
     State(services): ServiceState,
-    JsonBody(RecoverRequest { lost_nodes }): JsonBody<RecoverRequest>,
+    JsonBody(request): JsonBody<RecoverRequest>,
 ) -> AdminResponse {
-    execute_command(&services, AdminCommand::Recover { lost_nodes }).await
+    let command = AdminCommand::Recover {
+        lost_nodes: request.lost_nodes,
+        recovery_key: request.recovery_key,
+    };
+    execute_command(&services, command).await
 }
 
 pub async fn expire_results(

@@ -266,6 +266,7 @@ async fn admin_routes_execute_their_command_only_with_an_admin_token() {
             "/v1/recover",
             json!({"lost_nodes": [2]}),
             Recover {
+                recovery_key: None,
                 lost_nodes: vec![NodeId(2)],
             },
         ),

@@ -342,9 +342,17 @@ impl Metadata {
     /// delivered the open epochs to the lost one, and the later ones that this history has skipped.
     pub(super) fn skip_versions(&mut self, lost_version: u64) {
         const REASON: &str = "A relay has seen commits that the cluster has lost";
+        let is_log_complete = !super::facts::has_outage_between(self.version, lost_version);
         self.version = self.version.max(lost_version + 1);
-        let (current_epoch, open_epochs) =
-            (self.find_current_epoch(), self.mark_open_epochs(REASON));
+        let (current_epoch, open_epochs) = (self.find_current_epoch(), self.list_started_epochs());
+        for &epoch in &open_epochs {
+            match self.epochs.get(&epoch) {
+                Some(record) if is_log_complete && record.is_logged() => {
+                    self.record_epoch_loss(epoch)
+                }
+                _ => self.record_relay_loss(epoch, REASON),
+            }
+        }
         let first_epoch = open_epochs.first().unwrap_or(&current_epoch);
         let later_epochs = (first_epoch.0..current_epoch.0).rev().map(Epoch);
         let skipped_epochs = Vec::from_iter(
@@ -356,15 +364,17 @@ impl Metadata {
         }
     }
 
-    /// Marks and returns the open epochs that have started.
-    pub(super) fn mark_open_epochs(&mut self, reason: &str) -> BTreeSet<Epoch> {
-        let current_epoch = self.find_current_epoch();
-        let epochs = self.iterate_open_keys().map(|(epoch, _)| epoch);
-        let open_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| epoch <= current_epoch));
-        for &epoch in &open_epochs {
+    /// Marks the open epochs that have started.
+    pub(super) fn mark_open_epochs(&mut self, reason: &str) {
+        for epoch in self.list_started_epochs() {
             self.record_relay_loss(epoch, reason);
         }
-        open_epochs
+    }
+
+    fn list_started_epochs(&self) -> BTreeSet<Epoch> {
+        let current_epoch = self.find_current_epoch();
+        let epochs = self.iterate_open_keys().map(|(epoch, _)| epoch);
+        epochs.filter(|&epoch| epoch <= current_epoch).collect()
     }
 
     /// A recovery may have lost a removal or its reversal, so each relay's next report decides its role.

@@ -127,6 +127,7 @@ impl Fixture {
             NodeId(1),
             &BTreeSet::new(),
             &BTreeMap::from_iter(survey.map(|survey| (NodeId(1), survey))),
+            None,
             &mut rand::SeedableRng::seed_from_u64(0),
         );
     }

@@ -26,6 +26,8 @@ pub(crate) struct RelayTracker {
     longest_revision: u32,
     /// The highest metadata version that a relay has reported.
     directive_version: u64,
+    /// The highest one from before the last recovery.
+    former_directive_version: u64,
 }
 
 struct Entry {
@@ -56,6 +58,8 @@ pub(crate) struct RelayObservations {
     /// The relays' [`RelaySync::checked_disk_version`] by disk ID.
     #[serde(default, with = "asterism_storage::since_v4")]
     checked_disk_versions: BTreeMap<u64, u64>,
+    #[serde(default, with = "asterism_storage::since_v5")]
+    former_directive_version: u64,
     /// Each relay with each of its [`RelaySync::unused_peers`], for this node's metadata version.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub(super) unused_pairs: Vec<(String, String)>,
@@ -68,7 +72,13 @@ impl RelayTracker {
 
     pub fn record_sync(&mut self, mut sync: RelaySync, now_ms: u64) {
         self.record_collector_start(now_ms);
+        let lower_version = self.directive_version.min(sync.directive_version);
         self.directive_version = self.directive_version.max(sync.directive_version);
+        if Generation::from_counter(lower_version)
+            < Generation::from_counter(self.directive_version)
+        {
+            self.former_directive_version = self.former_directive_version.max(lower_version);
+        }
         let is_valid = |name: &String| (1..=RelaySync::MAX_NAME_SIZE_BYTES).contains(&name.len());
         sync.directive_peers.retain(is_valid);
         sync.directive_peers.truncate(MAX_RELAY_COUNT);
@@ -138,6 +148,7 @@ impl RelayTracker {
             expects_relays,
             longest_revision: self.longest_revision,
             directive_version: self.directive_version,
+            former_directive_version: self.former_directive_version,
             peer_names: peer_names.take(2 * MAX_RELAY_COUNT).cloned().collect(),
             checked_disk_versions: (self.entries.iter())
                 .map(|(&(_, disk_id), entry)| (disk_id, entry.sync.checked_disk_version))
@@ -233,6 +244,12 @@ impl Observations<'_> {
     pub fn iterate_relays(&self) -> impl Iterator<Item = &RelayStatus> {
         let reports = self.nodes.values().filter_map(|node| node.report);
         reports.flat_map(|report| &report.health.relays.relays)
+    }
+
+    /// Iterates over the highest versions that relays have reported from before the last recovery.
+    pub fn iterate_former_directive_versions(&self) -> impl Iterator<Item = u64> {
+        let reports = self.nodes.values().filter_map(|node| node.report);
+        reports.map(|report| report.health.relays.former_directive_version)
     }
 
     /// Returns the highest [`RelaySync::checked_disk_version`] of `disk_id` in any report, or 0.

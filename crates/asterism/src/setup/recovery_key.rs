@@ -1,0 +1,50 @@
+//! The key to which the nodes wrap each epoch's key in the report log.
+
+use std::path::Path;
+
+use anyhow::Result;
+use asterism_cluster_api::RecoveryKey;
+use serde::{Deserialize, Serialize};
+
+use super::config_file::set_config_value;
+use super::layout;
+use crate::files::{read_json_file, write_json_file};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RecoveryKeyFile {
+    secret_key: RecoveryKey,
+}
+
+/// Returns `None` for a cluster directory without the file, as from release 0.3.1.
+pub fn read_recovery_key(directory: &Path) -> Result<Option<RecoveryKey>> {
+    let path = directory.join(layout::RECOVERY_KEY_FILE);
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    let file: RecoveryKeyFile = read_json_file(&path, layout::RECOVERY_KEY_FILE)?;
+    Ok(Some(file.secret_key))
+}
+
+/// Creates the key unless it exists, and gives each node its public key. Returns whether the
+/// configuration of any node has changed.
+pub fn install_recovery_key(directory: &Path) -> Result<bool> {
+    let node_directories = layout::find_node_directories(directory)?;
+    let secret_key = match read_recovery_key(directory)? {
+        Some(key) => key,
+        None => {
+            let file = RecoveryKeyFile {
+                secret_key: RecoveryKey(rand::random()),
+            };
+            write_json_file(&directory.join(layout::RECOVERY_KEY_FILE), &file)?;
+            file.secret_key
+        }
+    };
+    let public_key = hex::encode(secret_key.derive_public_key().0);
+    let mut has_changed = false;
+    for node_directory in node_directories {
+        let value = public_key.as_str().into();
+        has_changed |= set_config_value(&node_directory, "cluster.recovery_public_key", value)?;
+    }
+    Ok(has_changed)
+}

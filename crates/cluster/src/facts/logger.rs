@@ -1,0 +1,531 @@
+//! The metadata leader's work on the report log: it merges the last snapshot, and logs what is new.
+//!
+//! Each step is derived from the metadata and the last snapshot, so a new leader continues where its
+//! predecessor has stopped. A snapshot is created under the next free number. So its writer has
+//! merged all earlier ones, even if the history of the nodes has forked.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use asterism_cluster_api::{AdminCommand, Cause, CauseCode, EpochState, NodeId, Unavailable};
+use asterism_protocol::Epoch;
+use asterism_report_log::{
+    StoreRequest, StoreResponse, format_close_marker_key, format_generation_key,
+};
+use bytes::Bytes;
+use rand::seq::IteratorRandom;
+
+use super::cleaner::{Cleaner, Deletion};
+use super::lane::Lane;
+use super::loader::{FactLoader, LoggedFacts};
+use super::objects::{self, Snapshot};
+use super::result_uploader::ResultUploader;
+use crate::context::Context;
+use crate::ids::RaftGroupId;
+use crate::message::{Caller, Response};
+use crate::metadata::{Change, Digest, FactChange, Metadata, ResultId, compute_fingerprint};
+use crate::peers::PeerTable;
+use crate::replica::{Replica, ReplicaSet};
+use crate::store_calls::{StoreContinuation, StoreResult};
+
+/// After this time without a response, the leader continues without the store.
+const OUTAGE_TIMEOUT_MS: u64 = 3000;
+/// How often the leader looks for a snapshot of another history.
+const LOAD_INTERVAL_MS: u64 = 5000;
+/// A writer that has loaded within [`LOAD_INTERVAL_MS`] must not find its next number free again.
+const RETAINED_SNAPSHOT_COUNT: u64 = 256;
+const MAX_QUEUED_COMMAND_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct FactLogger {
+    /// The term in which this node leads the metadata group. The other fields belong to it.
+    term: Option<u64>,
+    lane: Lane,
+    operation: Option<Operation>,
+    /// `None` until the first load.
+    logged: Option<LoggedFacts>,
+    next_load_ms: u64,
+    /// Why this history must neither merge nor write.
+    halt: Option<Cause>,
+    is_outage_recorded: bool,
+    /// The objects of the wrapped keys that no snapshot names yet.
+    new_keys: BTreeSet<String>,
+    commands: VecDeque<(Caller, AdminCommand)>,
+    /// The epochs whose result files a majority has, with their digests.
+    due_closes: Vec<(Epoch, Vec<Option<Digest>>)>,
+    logged_results: BTreeSet<ResultId>,
+    uploader: ResultUploader,
+    cleaner: Cleaner,
+}
+
+enum Operation {
+    Load(FactLoader),
+    CreateKey(String),
+    /// Has the command whose effect the snapshot contains.
+    CreateSnapshot(Snapshot, Option<(Caller, AdminCommand)>),
+    /// Has the change to propose afterwards.
+    CreateMarker(FactChange),
+    DeleteSnapshot,
+}
+
+impl FactLogger {
+    /// Takes the next steps, if this node leads the metadata group. Call it in each tick.
+    pub fn poll_steps(
+        &mut self,
+        context: &mut Context,
+        peers: &PeerTable,
+        replicas: &mut ReplicaSet,
+    ) {
+        let replica = replicas.get_mut(&RaftGroupId::Metadata);
+        let replica = replica.filter(|replica| context.has_report_log && replica.is_leader());
+        let term = replica.as_ref().map(|replica| replica.term());
+        if self.term != term {
+            // Their callers repeat the queued commands after a timeout.
+            *self = Self {
+                term,
+                ..Self::default()
+            };
+        }
+        let Some(replica) = replica.filter(|replica| replica.is_fully_applied()) else {
+            return;
+        };
+        let Some(metadata) = replica.metadata.clone().filter(|own| own.is_upgraded()) else {
+            return;
+        };
+        let now_ms = context.now_ms();
+        self.halt = self.find_halt_cause(context, &metadata);
+        if let Some(change) = self.plan_change(&metadata, now_ms) {
+            return propose_change(replica, change);
+        }
+        if self.halt.is_some() || self.lane.get_error().is_some() {
+            self.reject_commands(context);
+        }
+        if self.lane.is_ready(now_ms) {
+            self.start_operation(context, &metadata);
+        }
+        if self.halt.is_none() && self.logged.is_some() {
+            self.start_upload(context, peers, &metadata);
+            self.start_deletion(context, &metadata);
+        }
+    }
+
+    /// Takes the leader's plan for `metadata`, and returns the changes that it may propose now.
+    pub fn filter_changes(
+        &mut self,
+        context: &Context,
+        metadata: &Metadata,
+        mut changes: Vec<Change>,
+    ) -> Vec<Change> {
+        let is_store_up = !self.lane.is_failing(context.now_ms(), OUTAGE_TIMEOUT_MS);
+        let is_merged =
+            (self.logged.as_ref()).is_some_and(|logged| logged.sequence <= metadata.facts.sequence);
+        if !context.has_report_log || !metadata.is_upgraded() {
+            return changes;
+        }
+        if self.halt.is_some() || !metadata.facts.is_enabled || is_store_up && !is_merged {
+            return Vec::new();
+        }
+        // A close commits as the merge of a snapshot that has it.
+        self.due_closes.clear();
+        changes.retain(|change| match change {
+            Change::CloseEpoch(epoch, digests) => {
+                self.due_closes.push((*epoch, digests.clone()));
+                false
+            }
+            _ => true,
+        });
+        // An epoch is created once its key is logged, unless that would delay the rollover.
+        let unlogged_key = changes.iter().find_map(|change| match change {
+            Change::CreateEpoch(epoch, record)
+                if is_store_up && record.state != EpochState::Closed =>
+            {
+                let logged_key = self
+                    .get_snapshot()
+                    .and_then(|own| own.metadata.get_key(*epoch));
+                (logged_key != Some(&compute_fingerprint(&record.hash_key)))
+                    .then_some((*epoch, record.hash_key))
+            }
+            _ => None,
+        });
+        match unlogged_key {
+            None => changes,
+            Some((epoch, _)) if metadata.reserved_keys.contains_key(&epoch) => Vec::new(),
+            Some((epoch, key)) => vec![Change::ReserveKey(epoch, key)],
+        }
+    }
+
+    /// Answers `caller` once `command` is logged and committed.
+    pub fn queue_command(
+        &mut self,
+        caller: Caller,
+        command: AdminCommand,
+    ) -> Result<(), Unavailable> {
+        if self.term.is_none() {
+            return Err(Unavailable::NoQuorum);
+        }
+        if self.commands.len() >= MAX_QUEUED_COMMAND_COUNT {
+            return Err(Unavailable::Overloaded);
+        }
+        self.commands.push_back((caller, command));
+        Ok(())
+    }
+
+    pub fn find_cause(&self) -> Option<Cause> {
+        let error = self.lane.get_error().or(self.cleaner.lane.get_error());
+        self.halt.clone().or_else(|| {
+            let message = format!(
+                "The metadata is not logged, and no epoch closes: {}",
+                error?
+            );
+            Some(Cause::new(CauseCode::FactsNotLogged, message))
+        })
+    }
+
+    pub fn handle_node_response(&mut self, context: &mut Context, id: u64, response: Response) {
+        self.uploader.handle_node_response(context, id, response);
+    }
+
+    /// Call [`Self::poll_steps`] afterwards.
+    pub fn handle_store_response(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut ReplicaSet,
+        id: u64,
+        response: StoreResult,
+    ) {
+        let replica = replicas.get_mut(&RaftGroupId::Metadata);
+        let Some(replica) = replica.filter(|replica| Some(replica.term()) == self.term) else {
+            return;
+        };
+        if self.uploader.lane.is_running(id) {
+            (self.logged_results)
+                .extend(self.uploader.handle_store_response(context, id, response));
+        } else if self.cleaner.lane.is_running(id) {
+            match self.cleaner.handle_response(context, id, response) {
+                Some(Deletion::Reports(epoch)) => {
+                    propose_change(replica, FactChange::ConfirmDeletion(epoch))
+                }
+                Some(Deletion::Results(epoch)) => {
+                    self.logged_results.retain(|result| result.epoch != epoch)
+                }
+                Some(Deletion::Keys(_)) | None => {}
+            }
+        } else if self.lane.is_running(id) {
+            let operation = self
+                .operation
+                .take()
+                .expect("a running lane has an operation");
+            let result = (response.map_err(|error| error.to_string())).and_then(|response| {
+                self.continue_operation(context, replica, operation, response)
+            });
+            match result {
+                Ok(Some(request)) => context.call_store(request, StoreContinuation::Facts(id)),
+                result => self
+                    .lane
+                    .finish_operation(result.map(drop), context.now_ms()),
+            }
+        }
+    }
+
+    fn get_snapshot(&self) -> Option<&Snapshot> {
+        self.logged.as_ref()?.snapshot.as_deref()
+    }
+
+    fn find_halt_cause(&self, context: &Context, metadata: &Metadata) -> Option<Cause> {
+        let snapshot = self.get_snapshot()?;
+        if metadata.facts.sequence == 0
+            && snapshot.recovery_public_key != context.config.recovery_public_key
+        {
+            let message =
+                "The report log has another recovery key, so it belongs to another cluster";
+            return Some(Cause::new(CauseCode::ReportLogForeign, message));
+        }
+        let error = metadata
+            .check_merge(&snapshot.metadata, context.now.unix_ms)
+            .err()?;
+        let message = format!("The nodes' metadata is old, and stays unchanged: {error}");
+        Some(Cause::new(CauseCode::RecoveryNeeded, message))
+    }
+
+    fn plan_change(&mut self, metadata: &Metadata, now_ms: u64) -> Option<FactChange> {
+        let is_failing = self.lane.is_failing(now_ms, OUTAGE_TIMEOUT_MS);
+        if self.halt.is_some() {
+            return None;
+        }
+        if !metadata.facts.is_enabled {
+            return Some(FactChange::Enable);
+        }
+        if let Some(snapshot) = self
+            .get_snapshot()
+            .filter(|own| own.sequence > metadata.facts.sequence)
+        {
+            return Some(FactChange::Merge(
+                snapshot.sequence,
+                snapshot.metadata.clone(),
+            ));
+        }
+        // An old copy that has yet to read the log must not pass the versions of its lost history.
+        let has_unlogged_facts = (self.get_snapshot())
+            .is_some_and(|own| is_failing && !metadata.is_covered_by(&own.metadata));
+        let was_recorded = std::mem::replace(&mut self.is_outage_recorded, has_unlogged_facts);
+        (has_unlogged_facts && !was_recorded).then_some(FactChange::RecordOutage)
+    }
+
+    fn reject_commands(&mut self, context: &mut Context) {
+        let Some(cause) = self.find_cause() else {
+            return;
+        };
+        for (caller, _) in self.commands.drain(..) {
+            let reason = format!("a new metric needs the report log. {}", cause.message);
+            context.send_response(caller, Response::Rejected(reason));
+        }
+    }
+
+    fn start_operation(&mut self, context: &mut Context, metadata: &Metadata) {
+        let is_load_due = context.now_ms() >= self.next_load_ms || self.lane.get_error().is_some();
+        let step = if is_load_due {
+            let known = self.logged.clone().unwrap_or_default();
+            let (loader, request) = FactLoader::start(known, metadata.facts.sequence, None);
+            Some((Operation::Load(loader), request))
+        } else if self.halt.is_none() {
+            (self.plan_key(context, metadata))
+                .or_else(|| self.plan_snapshot(context, metadata))
+                .or_else(|| plan_marker(metadata))
+        } else {
+            None
+        };
+        if let Some((operation, request)) = step {
+            let id = self.lane.start_operation(context);
+            self.operation = Some(operation);
+            context.call_store(request, StoreContinuation::Facts(id));
+        }
+    }
+
+    /// A key precedes the first snapshot that names it.
+    fn plan_key(
+        &self,
+        context: &mut Context,
+        metadata: &Metadata,
+    ) -> Option<(Operation, StoreRequest)> {
+        let recipient = context.config.recovery_public_key?;
+        let snapshot =
+            (self.get_snapshot()).filter(|own| own.recovery_public_key == Some(recipient));
+        metadata.iterate_keys().find_map(|(epoch, epoch_key)| {
+            let fingerprint = compute_fingerprint(epoch_key);
+            if snapshot.and_then(|own| own.metadata.get_key(epoch)) == Some(&fingerprint) {
+                return None;
+            }
+            let key = Some(objects::format_wrapped_key(epoch, &fingerprint, &recipient))
+                .filter(|key| !self.new_keys.contains(key))?;
+            let content = objects::wrap_key(&recipient, epoch, epoch_key, &mut context.rng)?;
+            Some((
+                Operation::CreateKey(key.clone()),
+                StoreRequest::Create { key, content },
+            ))
+        })
+    }
+
+    fn plan_snapshot(
+        &mut self,
+        context: &mut Context,
+        metadata: &Metadata,
+    ) -> Option<(Operation, StoreRequest)> {
+        let command = self.commands.pop_front();
+        let closes = self.due_closes.iter().filter(|&&(epoch, ref digests)| {
+            let record = metadata.epochs.get(&epoch);
+            metadata.is_close_marked(epoch)
+                && record.is_some_and(|record| !record.is_replaying())
+                && iterate_results(epoch, digests)
+                    .all(|result| self.logged_results.contains(&result))
+        });
+        let changes = Vec::from_iter(
+            (closes.map(|(epoch, digests)| Change::CloseEpoch(*epoch, digests.clone()))).chain(
+                command
+                    .iter()
+                    .map(|(_, command)| Change::Admin(command.clone())),
+            ),
+        );
+        let recovery_public_key = context.config.recovery_public_key;
+        let is_current = self.get_snapshot().is_some_and(|own| {
+            let mut results = self.logged_results.symmetric_difference(&own.results);
+            (own.sequence, own.recovery_public_key)
+                == (metadata.facts.sequence, recovery_public_key)
+                && results
+                    .all(|result| metadata.is_live(RaftGroupId::Shard(result.epoch, result.shard)))
+                && metadata.is_covered_by(&own.metadata)
+        });
+        if is_current && changes.is_empty() {
+            return None;
+        }
+        let mut next = match metadata.apply_changes(changes) {
+            Ok(next) => next,
+            Err(reason) => {
+                context.send_response(command?.0, Response::Rejected(reason));
+                return self.plan_snapshot(context, metadata);
+            }
+        };
+        // A higher version than the committed one would look like a lost history.
+        next.version = metadata.version;
+        let snapshot = Snapshot {
+            sequence: metadata.facts.sequence + 1,
+            recovery_public_key,
+            metadata: Arc::new(next.create_snapshot()),
+            results: self.logged_results.clone(),
+        };
+        let (key, content) = (
+            objects::format_snapshot_key(snapshot.sequence),
+            snapshot.encode(),
+        );
+        Some((
+            Operation::CreateSnapshot(snapshot, command),
+            StoreRequest::Create { key, content },
+        ))
+    }
+
+    /// Returns the next request of the lane's operation, if it has one.
+    fn continue_operation(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        operation: Operation,
+        response: StoreResponse,
+    ) -> Result<Option<StoreRequest>, String> {
+        match operation {
+            Operation::Load(mut loader) => {
+                if let Some(request) = loader.handle_response(response)? {
+                    self.operation = Some(Operation::Load(loader));
+                    return Ok(Some(request));
+                }
+                if self.logged.as_ref().map(|known| known.sequence) != Some(loader.facts.sequence) {
+                    let snapshot = loader.facts.snapshot.as_ref();
+                    self.logged_results =
+                        snapshot.map(|own| own.results.clone()).unwrap_or_default();
+                    self.new_keys.clear();
+                }
+                self.logged = Some(loader.facts);
+                self.next_load_ms = context.now_ms() + LOAD_INTERVAL_MS;
+            }
+            Operation::CreateKey(key) => _ = self.new_keys.insert(key),
+            Operation::CreateSnapshot(_, command) if response == StoreResponse::AlreadyExists => {
+                self.next_load_ms = 0;
+                self.commands.extend(command);
+            }
+            Operation::CreateSnapshot(snapshot, command) => {
+                let sequence = snapshot.sequence;
+                let (caller, command) = command.unzip();
+                let merge = Change::Fact(FactChange::Merge(sequence, snapshot.metadata.clone()));
+                let changes = Vec::from_iter([merge].into_iter().chain(command.map(Change::Admin)));
+                // After a refusal, this leader or the next one proposes the merge again.
+                _ = replica.propose_changes(caller, &changes);
+                self.new_keys.clear();
+                self.logged = Some(LoggedFacts {
+                    sequence,
+                    snapshot: Some(Arc::new(snapshot)),
+                    ..LoggedFacts::default()
+                });
+                if sequence > RETAINED_SNAPSHOT_COUNT {
+                    self.operation = Some(Operation::DeleteSnapshot);
+                    let keys = vec![objects::format_snapshot_key(
+                        sequence - RETAINED_SNAPSHOT_COUNT,
+                    )];
+                    return Ok(Some(StoreRequest::Delete { keys }));
+                }
+            }
+            Operation::CreateMarker(change) => propose_change(replica, change),
+            Operation::DeleteSnapshot => {}
+        }
+        Ok(None)
+    }
+
+    /// The files of a due close come first. The others are from before the cluster had this log.
+    fn start_upload(&mut self, context: &mut Context, peers: &PeerTable, metadata: &Metadata) {
+        let now_ms = context.now_ms();
+        if !self.uploader.lane.is_ready(now_ms) {
+            return;
+        }
+        let mut select_upload =
+            |results: &mut dyn Iterator<Item = ResultId>| -> Option<(ResultId, NodeId)> {
+                let results = results.filter(|result| !self.logged_results.contains(result));
+                let uploads = results.flat_map(|result| {
+                    let shard = metadata.get_shard(result.epoch, result.shard).into_iter();
+                    let holders = shard.flat_map(|own| {
+                        own.placement.replicas.iter().chain(&own.placement.retiring)
+                    });
+                    holders.map(move |&node| (result, node))
+                });
+                // A random choice keeps a holder that lacks its file from blocking the others.
+                uploads
+                    .filter(|&(_, node)| peers.is_up(node, now_ms))
+                    .choose(&mut context.rng)
+            };
+        let mut due_results =
+            (self.due_closes.iter()).flat_map(|(epoch, digests)| iterate_results(*epoch, digests));
+        let mut closed_results =
+            (metadata.iterate_placements()).filter_map(|(group, _)| metadata.get_result(group));
+        if let Some((result, source)) =
+            select_upload(&mut due_results).or_else(|| select_upload(&mut closed_results))
+        {
+            self.uploader.start_upload(context, result, source);
+        }
+    }
+
+    /// An object is deleted only once the last snapshot shows that no recovery needs it.
+    fn start_deletion(&mut self, context: &mut Context, metadata: &Metadata) {
+        let Some(logged) = self.get_snapshot().map(|own| &own.metadata) else {
+            return;
+        };
+        let mut closed_epochs = metadata.facts.pending_deletions.iter().copied();
+        let mut result_epochs = self.logged_results.iter().map(|result| result.epoch);
+        let is_expired = |epoch: &Epoch| {
+            Some(*epoch) <= logged.expired_through && !logged.epochs.contains_key(epoch)
+        };
+        let deletion = (closed_epochs
+            .find(|&epoch| logged.get_key(epoch).is_none())
+            .map(Deletion::Keys))
+        .or_else(|| result_epochs.find(is_expired).map(Deletion::Results));
+        if let Some(deletion) = deletion.filter(|_| self.cleaner.lane.is_ready(context.now_ms())) {
+            self.cleaner.start_deletion(context, deletion);
+        }
+    }
+}
+
+/// A marker follows the snapshot with its generation or its closing epoch. So a history that the
+/// marker fences learns the reason from the snapshot.
+fn plan_marker(metadata: &Metadata) -> Option<(Operation, StoreRequest)> {
+    let (change, key) = if metadata.is_generation_logged() {
+        let (epoch, _) = metadata.iterate_live_epochs().find(|&(epoch, record)| {
+            record.state == EpochState::Closing && !metadata.is_close_marked(epoch)
+        })?;
+        (
+            FactChange::ConfirmCloseMarker(epoch),
+            format_close_marker_key(epoch),
+        )
+    } else {
+        let generation = metadata.logged_generation() + 1;
+        (
+            FactChange::ConfirmGeneration(generation),
+            format_generation_key(generation),
+        )
+    };
+    let content = Bytes::new();
+    Some((
+        Operation::CreateMarker(change),
+        StoreRequest::Create { key, content },
+    ))
+}
+
+fn propose_change(replica: &mut Replica, change: FactChange) {
+    // A refused proposal is planned again.
+    _ = replica.propose_changes(None, &[Change::Fact(change)]);
+}
+
+fn iterate_results(epoch: Epoch, digests: &[Option<Digest>]) -> impl Iterator<Item = ResultId> {
+    let shards = (0..).map(asterism_shard::ShardId).zip(digests);
+    shards.filter_map(move |(shard, &digest)| {
+        Some(ResultId {
+            epoch,
+            shard,
+            digest: digest?,
+        })
+    })
+}

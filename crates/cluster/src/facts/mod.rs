@@ -1,0 +1,14 @@
+//! Keeps the metadata and the result files in the report log, so that they outlive all nodes.
+//!
+//! Only the leader of the metadata group writes (`logger`). A recovery reads the same objects
+//! (`loader`), and [`crate::metadata`] has the rules of the union. See `journal/logged-facts.md`.
+
+mod cleaner;
+mod lane;
+mod loader;
+mod logger;
+pub(crate) mod objects;
+mod result_uploader;
+
+pub(crate) use loader::{FactLoader, LoggedFacts};
+pub(crate) use logger::FactLogger;

@@ -1,0 +1,58 @@
+# The metadata in the report log
+
+## Problem
+
+The reports in the log are useless without their epoch's key, the list of metrics and the relays that still hold others. In 0.3.1 only the nodes had those.
+After the loss of all nodes, the documented step was a new cluster, whose signing key no shipped client accepts. After the loss of a majority, `recover`
+guessed what the lost history had done from clocks, tombstones and the relays' versions, and marked every epoch that it could not exclude. Five known issues were wrong guesses.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One object per fact, merged by union | The first design. Members, settings, annotations and the relays' ring are overwritten, not added, so each needs its own order. Two forks can give one index to two metrics, and result files use that index. A start reads every object: about five per epoch, and one per metric. |
+| Mirror the metadata's Raft log | It contains the keys, and every leader would wait for the store. |
+| **A chain of create-only snapshots** | Chosen. `facts/N` is the whole metadata with a fingerprint in place of each key. A writer can only create the next number, so it has merged all earlier ones: the store orders the forks. A start needs one listing and one read. A new field of the metadata is logged without new code. |
+
+A snapshot is written when a fact changes, not at every version. The last 256 are kept.
+
+## What waits for the store
+
+| Change | Order | Reason |
+|---|---|---|
+| A new metric | Logged, then committed. Refused during an outage. | All histories then have one list, so its length identifies the set of metrics, and the revision keeps its format. |
+| A close | Marker, result files, snapshot, commit. It waits. | No history can close an epoch a second time, with other files. |
+| An epoch's key | Reserved an epoch ahead and logged. The creation waits for that only while the store answers. | An outage must not block the rollover. |
+| All else: marks, the randomness key, relays, members, settings, annotations, retirements, expiries | Committed, and logged by the leader's next step | They must not wait during an outage. |
+
+The last row departs from "logged before anybody learns of it". A change that commits within one write of the store before the loss of all nodes is lost. The nodes find the same randomness key again, and a relay
+reports its name and its losses again. An operator's command of that instant must be repeated. Writing these ahead only while the store is up would have closed no case of an outage, at the price of a second path for each kind of change.
+
+A key is a separate object, sealed with HPKE to the recovery key, so that the close can erase it without rewriting the chain. The close marker is `closes/E`, outside `epochs/E/`, and stays.
+The first design deleted it with the epoch, after which a writer that had missed the close would have found none.
+
+## Old copies
+
+The leader reads the last snapshot before it plans anything. One with a later version than its own proves a lost history: the leader merges it, and rebuilds the open epochs.
+Two cases need `recover`, and until then the leader changes nothing and raises `recovery_needed`:
+
+- The snapshot is from a later recovery. These nodes may be the lost majority, and must not fight the recovered cluster.
+- It has the key of a started epoch that the nodes lack. A new key would give up that epoch's reports. The key of a future epoch is simply replaced.
+
+Wrapping each key to its predecessor would have made the second case automatic. It was rejected, because one old copy of a disk would then open every later epoch.
+
+## An outage that the log does not know
+
+If all nodes are lost during an outage of the store, the log looks complete, and only the relays have seen later metadata. In 0.3.1 any later version marked the epoch. Now it usually means nothing, because
+most versions change no fact. So the version rises by 65,536 when the cluster goes on without the store, and a snapshot is written at least every 4,096 versions. A relay or a returning node with a version that far above the last snapshot
+proves the outage, and the old marks apply. Without relays, nothing outside the lost nodes has seen the outage, and the run equals one in which the nodes were lost at its start.
+
+## The recovery key
+
+It is a file in the cluster directory, and the nodes have its public key in their configuration. Deriving it from the CA's key would have needed no upgrade step, but the CA is rotated, and one key would both sign and decrypt.
+A command that commits the public key would have needed a running cluster. The upgrade edits each `config.toml` for `[report_log]` anyway, so `asterism recovery-key` adds one line to the same files.
+The public key also identifies the cluster: a first start refuses a log with another one.
+
+## What remains of the guesses
+
+`metadata/lost_history.rs` no longer marks an epoch that the log covers. It stays for an upgraded cluster without a log, for the epochs from before it had one, and for the outage above. Deleting it would make each of those a silent loss.
