@@ -28,6 +28,8 @@ pub struct BearerToken(Digest);
 struct Tokens<Scope> {
     /// Digests have one length, so a comparison takes the same time for every token.
     entries: Vec<(Digest, Scope)>,
+    /// The name of each entry.
+    names: Vec<String>,
     newest_authorization: Option<HeaderValue>,
 }
 
@@ -96,6 +98,14 @@ impl<Scope: Clone + Default + Send + Sync + 'static> TokenFile<Scope> {
         Some(scope.clone())
     }
 
+    /// Returns the comment after `token`, or without one the first 8 hexadecimal digits of its SHA-256.
+    pub fn find_name(&self, token: &BearerToken) -> Option<String> {
+        let tokens = self.0.borrow();
+        let index =
+            (tokens.entries.iter()).position(|(digest, _)| BearerToken(*digest) == *token)?;
+        Some(tokens.names[index].clone())
+    }
+
     /// Returns the `Authorization` header that presents the newest token.
     pub fn get_authorization(&self) -> Option<HeaderValue> {
         self.0.borrow().newest_authorization.clone()
@@ -153,9 +163,8 @@ fn read_tokens<Scope: Default>(
         if line.is_empty() || line.starts_with('#') {
             continue;
         }
-        let content = line
-            .split_once(" #")
-            .map_or(line, |(content, _comment)| content.trim_end());
+        let (content, comment) = line.split_once(" #").unwrap_or((line, ""));
+        let content = content.trim_end();
         let (token, scope) = match parse_scope {
             None => (content, Ok(Scope::default())),
             Some(parse_scope) => {
@@ -174,9 +183,16 @@ fn read_tokens<Scope: Default>(
             .expect("printable ASCII is valid in a header");
         authorization.set_sensitive(true);
         tokens.newest_authorization = Some(authorization);
-        tokens
-            .entries
-            .push((digest(&SHA256, token.as_bytes()), scope));
+        let digest = digest(&SHA256, token.as_bytes());
+        tokens.names.push(match comment.trim() {
+            "" => String::from_iter(
+                digest.as_ref()[..4]
+                    .iter()
+                    .map(|byte| format!("{byte:02x}")),
+            ),
+            name => name.to_owned(),
+        });
+        tokens.entries.push((digest, scope));
     }
     Ok(tokens)
 }

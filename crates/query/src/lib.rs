@@ -27,5 +27,6 @@ mod tokens;
 pub use asterism_s3::S3Config;
 pub use config::{ArchiveConfig, LIMITED_TOKENS_FILE, OperatorConfig};
 pub use export::ExportFormat;
+pub use routes::AUDIT_TARGET;
 pub use scope::{ScopeError, TokenScope};
 pub use server::OperatorServer;

@@ -10,7 +10,7 @@ use asterism_protocol::Epoch;
 use crate::documents::EpochSummary;
 
 /// The limits of a token. Its text form is `metrics=NAME,NAME epochs=closed`, or one of the two.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, schemars::JsonSchema)]
 pub struct TokenScope {
     /// The names of the metrics that it may read. `None` permits all.
     pub metric_names: Option<BTreeSet<String>>,

@@ -46,6 +46,7 @@ impl OperatorServer {
         let services = Arc::new(Services {
             tokens: TokenStore::load(&config)?,
             rankings: Arc::new(RankingCache::new(config.cache_mib << 20)),
+            refusal_limiter: Default::default(),
             export_pool: ScanPool::default(),
             epoch_metrics: EpochMetrics::new(registry),
             retention: Retention::new(&config, cluster.clone(), registry).await?,

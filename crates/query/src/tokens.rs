@@ -12,6 +12,24 @@ pub enum Role {
     Admin,
 }
 
+impl Role {
+    pub fn as_str(&self) -> &'static str {
+        match self {
+            Self::Limited(_) => "limited",
+            Self::ReadOnly => "read",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+/// A valid token.
+#[derive(Clone)]
+pub struct Identity {
+    pub role: Role,
+    /// See [`TokenFile::find_name`].
+    pub name: String,
+}
+
 pub struct TokenStore {
     admin: TokenFile,
     read: Option<TokenFile>,
@@ -35,13 +53,17 @@ impl TokenStore {
     }
 
     /// A token in several files has the widest of its roles.
-    pub fn find_role(&self, token: &BearerToken) -> Option<Role> {
-        if self.admin.contains(token) {
-            Some(Role::Admin)
-        } else if self.read.as_ref().is_some_and(|file| file.contains(token)) {
-            Some(Role::ReadOnly)
+    pub fn find_identity(&self, token: &BearerToken) -> Option<Identity> {
+        let (role, name) = if let Some(name) = self.admin.find_name(token) {
+            (Role::Admin, name)
+        } else if let Some(name) = self.read.as_ref().and_then(|file| file.find_name(token)) {
+            (Role::ReadOnly, name)
         } else {
-            self.limited.find_scope(token).map(Role::Limited)
-        }
+            (
+                Role::Limited(self.limited.find_scope(token)?),
+                self.limited.find_name(token)?,
+            )
+        };
+        Some(Identity { role, name })
     }
 }

@@ -25,7 +25,9 @@ pub fn initialize_logging(config: LogConfig) {
         LogLevel::Debug => Level::DEBUG,
     };
     // Events of libraries are excluded, because they can contain client addresses and payloads.
-    let filter = Targets::new().with_target("asterism", level);
+    let filter = Targets::new()
+        .with_target("asterism", level)
+        .with_target(asterism_query::AUDIT_TARGET, Level::INFO);
     let is_terminal = stderr().is_terminal();
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(MAX_QUEUED_LINE_COUNT)

@@ -2,6 +2,7 @@
 
 mod analysis_guide;
 mod archives;
+mod audit;
 mod bootstrap;
 mod capacity;
 mod certificate_expiry;

@@ -1,11 +1,12 @@
 //! The response to `compare`.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{EpochSummary, Interval, Matching};
 
 /// Two groups of the reports of one epoch, such as the branches of an experiment.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Comparison {
     /// The epoch.
     #[serde(flatten)]
@@ -26,7 +27,7 @@ pub struct Comparison {
 }
 
 /// The reports with one value of [`Comparison::by`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ComparedGroup {
     /// The value.
     pub value: String,
@@ -36,7 +37,7 @@ pub struct ComparedGroup {
 }
 
 /// One quantity in both groups.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Outcome {
     /// The value whose share is compared, or `None` for the mean.
     pub value: Option<String>,

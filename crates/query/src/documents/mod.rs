@@ -2,6 +2,7 @@
 
 mod comparison;
 mod results;
+pub(crate) mod schemas;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,15 +11,17 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use asterism_cluster_api::{EpochState, MetricAnnotations};
 use asterism_protocol::{Epoch, Metric};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub use self::comparison::*;
 pub use self::results::*;
 
 /// The response to `GET /v1/epochs`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct EpochList {
     /// The current epoch by the clocks of a majority.
+    #[schemars(with = "u32")]
     pub current_epoch: Epoch,
     /// The epochs that have started and have not expired, ascending.
     pub epochs: Vec<EpochSummary>,
@@ -70,11 +73,13 @@ impl FromStr for EpochSelector {
 }
 
 /// The state and schedule of an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct EpochSummary {
     /// The epoch.
+    #[schemars(with = "u32")]
     pub epoch: Epoch,
     /// Its lifecycle state. Counts are final once it is `closed`.
+    #[schemars(with = "schemas::EpochState")]
     pub state: EpochState,
     /// True if acknowledged reports may be missing.
     pub is_incomplete: bool,
@@ -134,7 +139,7 @@ impl fmt::Display for Finality {
 }
 
 /// The response to `GET /v1/epochs/{epoch}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct EpochDocument {
     /// The state and schedule.
     #[serde(flatten)]
@@ -146,7 +151,7 @@ pub struct EpochDocument {
 }
 
 /// The reports of an epoch, by the outcome of their first layer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ReportCounts {
     /// Distinct reports. Once the epoch is closed, `counted + sealed + invalid`.
     pub accepted: u64,
@@ -161,7 +166,7 @@ pub struct ReportCounts {
 }
 
 /// The response to `GET /v1/epochs/{epoch}/metrics/{name}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MetricDocument {
     /// The state and schedule of the epoch.
     #[serde(flatten)]
@@ -173,7 +178,7 @@ pub struct MetricDocument {
 }
 
 /// The reports of one metric in one epoch, by the outcome of their first layer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MetricReports {
     /// Distinct reports: `counted + sealed + invalid`.
     pub accepted: u64,
@@ -186,16 +191,19 @@ pub struct MetricReports {
 }
 
 /// The response to `GET /v1/metrics`, and the body of `POST /v1/metrics`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MetricList {
     /// The definitions.
     #[serde(flatten, with = "metric_lists")]
+    #[schemars(with = "schemas::MetricLists")]
     pub metrics: Vec<Metric>,
     /// By name, the last epoch that accepts the reports of each retired metric. A request's is ignored.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(with = "BTreeMap<String, u32>")]
     pub retired: BTreeMap<String, Epoch>,
     /// By name. A request replaces the entries that it has, and a response omits empty ones.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(with = "BTreeMap<String, schemas::MetricAnnotations>")]
     pub annotations: BTreeMap<String, MetricAnnotations>,
 }
 
@@ -246,7 +254,7 @@ mod metric_lists {
 }
 
 /// The body of `PUT /v1/settings/replication-factor`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicationFactorRequest {
     /// 3, 5, 7 or 9.
@@ -254,7 +262,7 @@ pub struct ReplicationFactorRequest {
 }
 
 /// The body of `PUT /v1/settings/shard-count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ShardCountRequest {
     /// `None` selects the default.
@@ -262,10 +270,11 @@ pub struct ShardCountRequest {
 }
 
 /// The body of `POST /v1/results/expire`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ExpireRequest {
     /// The last epoch whose results are deleted.
+    #[schemars(with = "u32")]
     pub through_epoch: Epoch,
     /// Lets a node without an archive delete results that may be in no archive.
     #[serde(default)]
@@ -273,7 +282,7 @@ pub struct ExpireRequest {
 }
 
 /// The body of `POST` and `DELETE /v1/metrics/{name}/hidden-rows`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct HiddenRow {
     /// The row's values, outermost first.
@@ -281,14 +290,14 @@ pub struct HiddenRow {
 }
 
 /// The response to `GET /v1/metrics/{name}/hidden-rows`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct HiddenRowList {
     /// The rows, ascending.
     pub rows: Vec<HiddenRow>,
 }
 
 /// The body of `POST /v1/time/confirm`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ConfirmTimeRequest {
     /// A time that has really passed.

@@ -4,12 +4,13 @@ use std::ops::AddAssign;
 
 use asterism_cluster_api::EpochState;
 use asterism_protocol::Estimate;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{EpochSummary, MetricReports};
+use super::{EpochSummary, MetricReports, schemas};
 
 /// The counts of a row, or their sum over several rows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Counts {
     /// Distinct clients per row. In a sum, a client counts once for each row that it reported.
     pub clients: u64,
@@ -25,13 +26,14 @@ impl AddAssign for Counts {
 }
 
 /// The counts of a value, and what follows from them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Figures {
     /// The published counts.
     #[serde(flatten)]
     pub counts: Counts,
     /// Only for a differentially private metric, whose counts are those of a sample.
     #[serde(flatten)]
+    #[schemars(with = "Option<schemas::Estimate>")]
     pub estimate: Option<Estimate>,
     /// Only if `counts` is a sum over rows in which one client can count several times.
     /// `counts.clients` is then neither the number of clients nor a bound of it.
@@ -56,7 +58,7 @@ impl Figures {
 }
 
 /// Inclusive bounds of a number of distinct clients, whatever the sealed reports contain.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ClientBounds {
     /// The lower bound.
     pub min: u64,
@@ -65,7 +67,8 @@ pub struct ClientBounds {
 }
 
 /// Inclusive bounds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "Interval_{T}")]
 pub struct Interval<T = f64> {
     /// The lower bound.
     pub min: T,
@@ -74,7 +77,7 @@ pub struct Interval<T = f64> {
 }
 
 /// What is known about a value that is not published.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Absence {
     /// It can have any number of clients.
@@ -88,9 +91,10 @@ pub enum Absence {
 }
 
 /// The response to `values` and `breakdown`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ValuesPage {
     /// The state of the epoch when the counts were read.
+    #[schemars(with = "schemas::EpochState")]
     pub state: EpochState,
     /// True if acknowledged reports may be missing.
     pub is_incomplete: bool,
@@ -160,7 +164,7 @@ pub struct ValuesPage {
 }
 
 /// The bounds of what a prefix and its filters select, whatever the sealed reports contain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Matching {
     /// Distinct clients.
     pub clients: ClientBounds,
@@ -169,7 +173,7 @@ pub struct Matching {
 }
 
 /// The declaration that lets rows add up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Constancy {
     /// The constant attributes that the rows are summed over.
     pub attributes: Vec<String>,
@@ -178,7 +182,7 @@ pub struct Constancy {
 }
 
 /// The distribution of a numeric attribute over the reports with a prefix.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Histogram {
     /// Every bucket, ascending.
     pub buckets: Vec<Bucket>,
@@ -188,7 +192,7 @@ pub struct Histogram {
 }
 
 /// The summary of a numeric attribute, whatever the sealed reports contain.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Statistics {
     /// Empty if the number of selected reports is 0 or unknown.
     pub quantiles: Vec<Quantile>,
@@ -198,7 +202,7 @@ pub struct Statistics {
 }
 
 /// One bucket of a [`Histogram`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Bucket {
     /// Its label.
     pub value: String,
@@ -207,7 +211,7 @@ pub struct Bucket {
 }
 
 /// The bounds of a nearest-rank quantile, whatever the sealed reports contain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Quantile {
     /// 50 for the median.
     pub percent: u8,
@@ -218,7 +222,7 @@ pub struct Quantile {
 }
 
 /// One value of an attribute.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ValueCount {
     /// The value.
     pub value: String,
@@ -228,7 +232,7 @@ pub struct ValueCount {
 }
 
 /// The response to `trend`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Trend {
     /// The requested values.
     pub values: Vec<String>,
@@ -240,7 +244,7 @@ pub struct Trend {
 }
 
 /// The counts of the requested values in one epoch.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct TrendPoint {
     /// The epoch.
     #[serde(flatten)]
@@ -265,7 +269,7 @@ pub struct TrendPoint {
 }
 
 /// One value in one epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct TrendFigures {
     /// Its figures.
     #[serde(flatten)]

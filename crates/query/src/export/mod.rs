@@ -34,7 +34,7 @@ const CHUNK_SIZE_BYTES: usize = 256 << 10;
 const QUEUED_CHUNK_COUNT: usize = 4;
 
 /// The file format of an export.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum ExportFormat {
     /// One JSON object per line.

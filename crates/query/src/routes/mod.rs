@@ -1,10 +1,13 @@
-//! The route table, and what applies to every request: authorization and security headers.
+//! The router, and what applies to every request: authorization and security headers.
 
 mod admin;
+mod audit;
 mod compare;
 mod dashboard;
 mod export;
 mod hidden_rows;
+mod openapi;
+mod operations;
 mod parameters;
 mod selection;
 mod series;
@@ -21,11 +24,14 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
-use axum::routing::{any, delete, get, post, put};
-use axum::{Extension, Json, Router};
+use axum::routing::any;
+use axum::{Extension, Router};
 use prometheus_client::registry::Registry;
 
-use self::parameters::Parameters;
+pub use self::audit::AUDIT_TARGET;
+use self::audit::{AuditDetails, RefusalLimiter};
+use self::openapi::Operation;
+use self::operations::{list_scoped_operations, list_unscoped_operations};
 use crate::TokenScope;
 use crate::metrics::EpochMetrics;
 use crate::ranking::RankingCache;
@@ -42,6 +48,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 pub struct Services {
     pub cluster: Arc<dyn Cluster>,
     pub tokens: TokenStore,
+    pub refusal_limiter: RefusalLimiter,
     pub rankings: Arc<RankingCache>,
     /// Separate from the rankings' pool, so that slow downloads never block `values`.
     pub export_pool: ScanPool,
@@ -56,76 +63,22 @@ pub struct Services {
 type ServiceState = State<Arc<Services>>;
 
 pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router {
-    // Only the routes that are added after this layer take parameters, and refuse unknown ones.
-    let without_parameters = middleware::from_fn(refuse_parameters);
-    let metric_routes = Router::new()
-        .route("/", get(status::get_metric_reports))
-        .route_layer(without_parameters.clone())
-        .route("/values", get(values::get_values))
-        .route("/breakdown", get(values::get_breakdown))
-        .route("/trend", get(trend::get_trend))
-        .route("/compare", get(compare::get_comparison))
-        .route("/series", get(series::get_series))
-        .route("/export", get(export::get_export));
-    // These routes apply the token's scope. A limited token is refused on every other one.
-    let scoped_routes = Router::new()
-        .route(
-            "/v1/metrics",
-            get(status::get_metrics)
-                .post(admin::apply_metrics)
-                .patch(admin::apply_metrics),
-        )
-        .route("/v1/token", get(async |scope: TokenScope| Json(scope)))
-        .route("/v1/epochs", get(status::get_epochs))
-        .route("/v1/epochs/{epoch}", get(status::get_epoch))
-        .route_layer(without_parameters.clone())
-        .nest("/v1/epochs/{epoch}/metrics/{name}", metric_routes);
-    let authorized_routes = Router::new()
-        .route(
-            "/metrics",
-            get(status::get_prometheus_metrics).layer(Extension(registry)),
-        )
-        .route("/v1/status", get(status::get_cluster_status))
-        .route("/v1/epochs/{epoch}/force-close", post(admin::force_close))
-        .route("/v1/metrics/{name}/retire", post(admin::retire_metric))
-        .route(
-            "/v1/metrics/{name}/hidden-rows",
-            get(hidden_rows::get_hidden_rows)
-                .post(hidden_rows::set_row_hidden)
-                .delete(hidden_rows::set_row_hidden),
-        )
-        .route("/v1/recover", post(admin::recover_groups))
-        .route("/v1/time/confirm", post(admin::confirm_time))
-        .route(
-            "/v1/incidents/acknowledge",
-            post(admin::acknowledge_incidents),
-        )
-        .route("/v1/nodes", post(admin::add_node))
-        .route("/v1/nodes/{id}", delete(admin::remove_node))
-        .route(
-            "/v1/nodes/{id}/stops/{stop_id}",
-            put(admin::announce_stop).delete(admin::withdraw_stop),
-        )
-        .route(
-            "/v1/nodes/{id}/scrubs/{scrub_id}",
-            put(admin::request_scrub),
-        )
-        .route("/v1/nodes/{id}/accept-disk", post(admin::accept_disk))
-        .route(
-            "/v1/settings/replication-factor",
-            put(admin::set_replication_factor),
-        )
-        .route("/v1/settings/shard-count", put(admin::set_shard_count))
-        .route("/v1/settings/drain-timeout", put(admin::set_drain_timeout))
-        .route("/v1/relays/{name}", put(admin::add_relay))
-        .route("/v1/results/expire", post(admin::expire_results))
-        .route_layer(without_parameters)
-        .route("/v1/relays/{name}", delete(admin::remove_relay))
+    let build_routes = |operations: Vec<Operation>| {
+        (operations.iter()).fold(Router::new(), |router, operation| {
+            router.route(&operation.path, operation.build_handler())
+        })
+    };
+    let authorized_routes = build_routes(list_unscoped_operations())
+        .route_layer(Extension(registry))
         .route_layer(middleware::from_fn(refuse_limited_token))
-        .merge(scoped_routes)
+        .merge(build_routes(list_scoped_operations()))
         .route_layer(middleware::from_fn_with_state(
             services.clone(),
             authorize_request,
+        ))
+        .route_layer(middleware::from_fn_with_state(
+            services.clone(),
+            audit::audit_request,
         ));
     dashboard::build_routes()
         .route("/healthz", any(status::get_health))
@@ -145,6 +98,7 @@ pub fn build_router(services: Arc<Services>, registry: Arc<Registry>) -> Router 
 /// token's [`TokenScope`] to the request.
 async fn authorize_request(
     State(services): ServiceState,
+    Extension(audit): Extension<Arc<AuditDetails>>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
@@ -157,8 +111,9 @@ async fn authorize_request(
         .get(header::AUTHORIZATION)
         .and_then(|value| BearerToken::parse(value.as_bytes()))
         .ok_or_else(|| refuse_request("expected the header Authorization: Bearer <token>"))?;
-    let role = (services.tokens.find_role(&token))
+    let identity = (services.tokens.find_identity(&token))
         .ok_or_else(|| refuse_request("the bearer token is not valid"))?;
+    let role = audit.identity.get_or_init(|| identity).role.clone();
     request.extensions_mut().insert(role.clone());
     let scope = match role {
         Role::ReadOnly | Role::Limited(_) if !request.method().is_safe() => {
@@ -183,15 +138,6 @@ async fn refuse_limited_token(
             unlimited read token";
         return Err(Problem::new(StatusCode::FORBIDDEN, detail));
     }
-    Ok(next.run(request).await)
-}
-
-async fn refuse_parameters(
-    parameters: Parameters,
-    request: Request,
-    next: Next,
-) -> Result<Response, Problem> {
-    parameters.refuse_remaining()?;
     Ok(next.run(request).await)
 }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 
 use asterism_http::{Problem, Response, build_metrics_response, register_metric};
 use axum::extract::State;
+use futures::{StreamExt, stream};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -28,6 +29,7 @@ const MAX_VALUE_COUNT: usize = 100;
 const DEFAULT_GROUP_COUNT: usize = 5;
 /// Each group is a scan.
 const MAX_GROUP_COUNT: usize = 20;
+const CONCURRENT_SCAN_COUNT: usize = 4;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -97,8 +99,13 @@ pub async fn get_series(
     let mut series = Series::default();
     let summary = source.epoch.summary;
     series.set_gauge(EPOCH, labels, summary.epoch.0.into());
-    for (labels, selection) in groups {
-        let snapshot = read_snapshot(selection).await?;
+    let (group_labels, selections): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
+    let reads = Vec::from_iter(selections.into_iter().map(&read_snapshot));
+    let mut snapshots = stream::iter(reads)
+        .buffered(CONCURRENT_SCAN_COUNT)
+        .zip(stream::iter(group_labels));
+    while let Some((snapshot, labels)) = snapshots.next().await {
+        let snapshot = snapshot?;
         let values = match values.is_empty() {
             true => list_top_values(snapshot.clone(), limit).await?,
             false => values.clone(),

@@ -9,6 +9,7 @@ mod filters;
 mod fixture;
 mod hidden_rows;
 mod memory_cluster;
+mod openapi;
 mod plaintext;
 mod s3;
 mod scopes;
