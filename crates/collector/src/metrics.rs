@@ -1,6 +1,6 @@
 //! Prometheus metrics. None of them has a metric, tag or address as a label.
 
-use asterism_http::register_metric;
+use asterism_http::{initialize_counters, register_metric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -8,6 +8,37 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 type CounterByReason = Family<[(&'static str, &'static str); 1], Counter>;
+
+/// The reasons of `docs/collector-api.md`, on which an operator may alert.
+const REJECTION_REASONS: [&str; 27] = [
+    "version",
+    "length",
+    "batch_framing",
+    "unauthenticated",
+    "epoch_closed",
+    "body_too_large",
+    "unknown_metric",
+    "retired_metric",
+    "epoch_not_started",
+    "memory_exhausted",
+    "compute_queue_full",
+    "paused",
+    "share_exceeded",
+    "body_incomplete",
+    "no_signing_key",
+    "not_ready",
+    "no_quorum",
+    "cluster_overloaded",
+    "disk_full",
+    "commit_timeout",
+    "epoch_not_created",
+    "close_pending",
+    "epoch_stopped",
+    "stale_metrics",
+    "unknown_key",
+    "no_randomness_key",
+    "partial_commit",
+];
 
 pub(crate) struct CollectorMetrics {
     pub acknowledged_reports: Counter,
@@ -37,7 +68,7 @@ impl CollectorMetrics {
             "Time from an intake's first report to its outcome",
             intake_duration_seconds.clone(),
         );
-        Self {
+        let metrics = Self {
             acknowledged_reports: register_metric(
                 registry,
                 "acknowledged_reports",
@@ -111,7 +142,11 @@ impl CollectorMetrics {
                 "randomness_unreachable_replicas",
                 "Randomness replicas that failed the last poll",
             ),
+        };
+        for family in [&metrics.rejected_reports, &metrics.rejected_requests] {
+            initialize_counters(family, "reason", REJECTION_REASONS);
         }
+        metrics
     }
 
     pub fn count_rejected_reports(&self, reason: &'static str, report_count: usize) {

@@ -44,8 +44,9 @@ pub(crate) struct Activity {
     /// Saturates.
     request_count: AtomicU8,
     was_last_request_get: AtomicBool,
-    /// Whether a [`HalfCloseGuard`] exists.
+    /// From the creation of a [`HalfCloseGuard`] until the first flush after its drop.
     allows_half_close: AtomicBool,
+    has_half_close_guard: AtomicBool,
     end_of_input_waker: AtomicWaker,
     /// The input that was read together with the head of the current request.
     head_bytes: AtomicUsize,
@@ -68,6 +69,7 @@ impl Activity {
             request_count: request_count.into(),
             was_last_request_get: false.into(),
             allows_half_close: false.into(),
+            has_half_close_guard: false.into(),
             end_of_input_waker: AtomicWaker::new(),
             head_bytes: 0.into(),
             is_write_blocked: false.into(),
@@ -189,20 +191,20 @@ impl Activity {
     }
 }
 
-/// Withholds the end of the input until a response is complete. hyper would cancel the response.
+/// Withholds the end of the input until a response is written. hyper would cancel the response.
 pub(crate) struct HalfCloseGuard(Arc<Activity>);
 
 impl HalfCloseGuard {
     pub fn new(activity: Arc<Activity>) -> Self {
         activity.allows_half_close.store(true, Relaxed);
+        activity.has_half_close_guard.store(true, Relaxed);
         Self(activity)
     }
 }
 
 impl Drop for HalfCloseGuard {
     fn drop(&mut self) {
-        self.0.allows_half_close.store(false, Relaxed);
-        self.0.end_of_input_waker.wake();
+        self.0.has_half_close_guard.store(false, Relaxed);
     }
 }
 
@@ -276,7 +278,15 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<'_, T> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let result = Pin::new(&mut *self.stream).poll_flush(context);
-        self.activity.record_write(result)
+        let activity = self.activity;
+        if result.is_ready()
+            && activity.allows_half_close.load(Relaxed)
+            && !activity.has_half_close_guard.load(Relaxed)
+        {
+            activity.allows_half_close.store(false, Relaxed);
+            activity.end_of_input_waker.wake();
+        }
+        activity.record_write(result)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -54,7 +54,7 @@ pub use hyper::service::service_fn;
 pub use hyper::{Method, StatusCode};
 pub use hyper_util::service::TowerToHyperService;
 pub use listener::{Listener, ListenerError};
-pub use metrics::{build_metrics_response, register_metric};
+pub use metrics::{build_metrics_response, initialize_counters, register_metric};
 pub use rate_limit::RateLimiter;
 pub use response::{
     OCTET_STREAM, Problem, Response, build_empty_response, build_json_response, build_response,

@@ -14,13 +14,19 @@ pub(crate) struct RequestMetrics {
 
 impl RequestMetrics {
     pub fn new(registry: &mut Registry) -> Self {
+        let responses = register_metric(
+            registry,
+            "responses",
+            "Responses to clients, by HTTP status",
+        );
+        asterism_http::initialize_counters(
+            &responses,
+            "status",
+            [200, 400, 401, 404, 410, 425, 429, 503],
+        );
         Self {
             evaluations: register_metric(registry, "evaluations", "Evaluated elements"),
-            responses: register_metric(
-                registry,
-                "responses",
-                "Responses to clients, by HTTP status",
-            ),
+            responses,
         }
     }
 

@@ -47,6 +47,12 @@ impl Relay {
         limit: &RateLimitConfig,
         registry: &mut Registry,
     ) -> Result<Self, RelayError> {
+        let responses = register_metric(registry, "responses", "Responses to clients, by status");
+        asterism_http::initialize_counters(
+            &responses,
+            "status",
+            [200, 400, 404, 410, 413, 425, 429, 503],
+        );
         Ok(Self {
             gateways,
             mixing,
@@ -54,7 +60,7 @@ impl Relay {
             quota: Quota::new(limit),
             address_resolver: limit.to_address_resolver()?,
             start_time: Instant::now(),
-            responses: register_metric(registry, "responses", "Responses to clients, by status"),
+            responses,
         })
     }
 

@@ -312,3 +312,19 @@ async fn collect_drops(cluster: &TestCluster, mut config: ClientConfig) -> Vec<D
     }
     reasons.lock().unwrap().clone()
 }
+
+#[tokio::test]
+async fn one_file_registers_nearly_as_many_metrics_as_a_cluster_takes() {
+    let cluster = TestCluster::start("").await;
+    let attributes = "attributes = [{ name = 'platform' }, { name = 'locale' }]";
+    let tables = (0..16_000).map(|index| format!("[[metric]]\nname = 'm{index}'\n{attributes}\n"));
+    let directory = &cluster.directory;
+    directory.write_file("many.toml", &String::from_iter(tables));
+    directory.run_command("metrics apply many.toml").await;
+    assert!(
+        directory
+            .run_command("metrics list")
+            .await
+            .contains("m15999")
+    );
+}

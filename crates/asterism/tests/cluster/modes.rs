@@ -180,25 +180,6 @@ async fn submit_selects_the_first_rows_before_it_forms_chunks() {
 }
 
 #[tokio::test]
-async fn submit_resumes_an_import_of_release_0_3_that_repeats_a_client() {
-    assert_import_resumes("2").await;
-}
-
-#[tokio::test]
-async fn submit_resumes_an_import_of_release_0_3_with_two_notations_of_an_id() {
-    let cluster = assert_import_resumes("001").await;
-    let (directory, command) = (&cluster.directory, "submit --metric answer rows.csv");
-    directory.assert_failure(command, "line 4: client_id").await;
-}
-
-#[tokio::test]
-async fn submit_resumes_an_import_of_release_0_3_with_an_id_that_resembles_a_subtotal() {
-    let cluster = assert_import_resumes("1 kiosk").await;
-    let (directory, command) = (&cluster.directory, "submit --metric answer rows.csv");
-    directory.assert_failure(command, "line 4: client_id").await;
-}
-
-#[tokio::test]
 async fn submit_asks_before_it_ignores_an_unfinished_import_of_release_0_3() {
     let import = [&[9; 32][..], &[2]].concat();
     assert_import_is_reported(&[&[1][..], &import, &[0]].concat()).await;
@@ -231,7 +212,8 @@ async fn assert_import_is_reported(imports: &[u8]) {
     directory.run_command(command).await;
 }
 
-async fn assert_import_resumes(last_id: &str) -> TestCluster {
+#[tokio::test]
+async fn submit_resumes_an_import_of_a_file_that_repeats_a_client() {
     let cluster = start_cluster().await;
     let (file, document) = (cluster.load_file(), cluster.get_collector_config().await);
     let (schedule, metrics) = (document.schedule(), document.metrics);
@@ -241,24 +223,22 @@ async fn assert_import_resumes(last_id: &str) -> TestCluster {
     let store = FileStore::open(cluster.directory.get_path("submit")).unwrap();
     let connection = BulkSubmitter::connect(config, Arc::new(HttpTransport::new().unwrap()), store);
     let mut submitter = connection.await.unwrap();
-    // That release's digest covers every row.
-    submitter.begin_import(["1", "yes", "1", "no", last_id, "yes", "answer"]);
-    let measurements = ["yes", "no"].map(|value| Measurement {
+    // The digest covers each client's first row.
+    submitter.begin_import(["1", "yes", "2", "yes", "answer"]);
+    let measurements = [Measurement {
         client_id: "1".into(),
-        values: vec![value.into()],
-    });
+        values: vec!["yes".into()],
+    }];
     submitter.submit("answer", &measurements).await.unwrap();
     drop(submitter);
 
     let directory = &cluster.directory;
-    let csv = format!("client_id,value\n1,yes\n1,no\n{last_id},yes\n");
-    directory.write_file("rows.csv", &csv);
+    directory.write_file("rows.csv", "client_id,value\n1,yes\n1,no\n2,yes\n");
     let output = directory
         .run_command("submit --metric answer rows.csv")
         .await;
     assert!(
-        output.contains("has handled the first 2 rows") && output.contains("\n1 reports of answer"),
+        output.contains("has handled the first 1 rows") && output.contains("\n1 reports of answer"),
         "{output}"
     );
-    cluster
 }

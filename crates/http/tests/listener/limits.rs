@@ -199,6 +199,25 @@ async fn half_closed_request_gets_its_response_which_forbids_caching() {
 }
 
 #[tokio::test]
+async fn half_closed_request_gets_all_of_a_response_that_blocks() {
+    let server = Server::start(None, ServerLimits::default());
+    let mut stream = server
+        .send_text("GET /download HTTP/1.1\r\nhost: a\r\n\r\n")
+        .await;
+    stream.shutdown().await.unwrap();
+    let mut response = Vec::new();
+    timeout(TEST_TIMEOUT, stream.read_to_end(&mut response))
+        .await
+        .unwrap()
+        .unwrap();
+    assert!(
+        response.len() > crate::DOWNLOAD_BYTES,
+        "{} bytes",
+        response.len()
+    );
+}
+
+#[tokio::test]
 async fn proxy_header_names_the_client_and_is_required() {
     let address = start_proxied_server(false);
     let _silent_stream = TcpStream::connect(address).await.unwrap();

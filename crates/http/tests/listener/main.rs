@@ -116,6 +116,9 @@ impl Server {
                 sleep(Duration::from_millis(10)).await;
                 text.clear();
                 prometheus_client::encoding::text::encode(&mut text, &self.registry).unwrap();
+                // Each reason has a counter from the start, which must not count as a match.
+                let lines = text.lines().filter(|line| !line.ends_with("} 0"));
+                text = Vec::from_iter(lines).join("\n") + "\n";
             }
         };
         assert!(
