@@ -37,6 +37,8 @@ pub struct Scenario {
     pub tuning: Tuning,
     /// Adds relays, and production clients that upload to them.
     pub relays: Option<RelayScenario>,
+    /// False for an upgraded cluster whose operator has configured no report log.
+    pub has_report_log: bool,
 }
 
 /// The relays of a run.
@@ -103,6 +105,7 @@ impl Scenario {
                 scrub_interval_ms: 5000,
             },
             relays: None,
+            has_report_log: true,
         }
     }
 

@@ -45,6 +45,9 @@ pub(crate) struct FactLogger {
     /// `None` until the first load.
     logged: Option<LoggedFacts>,
     next_load_ms: u64,
+    /// The last snapshot that this leader has created of a committed state. The next planned
+    /// change confirms it, because every version of the metadata is sent to all nodes.
+    own_sequence: u64,
     /// Why this history must neither merge nor write.
     halt: Option<Cause>,
     is_outage_recorded: bool,
@@ -61,8 +64,8 @@ pub(crate) struct FactLogger {
 enum Operation {
     Load(FactLoader),
     CreateKey(String),
-    /// Has the command whose effect the snapshot contains.
-    CreateSnapshot(Snapshot, Option<(Caller, AdminCommand)>),
+    /// Has the changes that the snapshot contains ahead of the metadata, and the caller of a command.
+    CreateSnapshot(Snapshot, Vec<Change>, Option<Caller>),
     /// Has the change to propose afterwards.
     CreateMarker(FactChange),
     DeleteSnapshot,
@@ -117,15 +120,15 @@ impl FactLogger {
         mut changes: Vec<Change>,
     ) -> Vec<Change> {
         let is_store_up = !self.lane.is_failing(context.now_ms(), OUTAGE_TIMEOUT_MS);
-        let is_merged =
-            (self.logged.as_ref()).is_some_and(|logged| logged.sequence <= metadata.facts.sequence);
+        let is_merged = (self.logged.as_ref())
+            .is_some_and(|logged| logged.sequence <= self.get_merged_sequence(metadata));
         if !context.has_report_log || !metadata.is_upgraded() {
             return changes;
         }
         if self.halt.is_some() || !metadata.facts.is_enabled || is_store_up && !is_merged {
             return Vec::new();
         }
-        // A close commits as the merge of a snapshot that has it.
+        // A close commits after a snapshot that has it.
         self.due_closes.clear();
         changes.retain(|change| match change {
             Change::CloseEpoch(epoch, digests) => {
@@ -148,10 +151,14 @@ impl FactLogger {
             _ => None,
         });
         match unlogged_key {
-            None => changes,
-            Some((epoch, _)) if metadata.reserved_keys.contains_key(&epoch) => Vec::new(),
-            Some((epoch, key)) => vec![Change::ReserveKey(epoch, key)],
+            None => {}
+            Some((epoch, _)) if metadata.reserved_keys.contains_key(&epoch) => changes.clear(),
+            Some((epoch, key)) => changes = vec![Change::ReserveKey(epoch, key)],
         }
+        if !changes.is_empty() && self.own_sequence > metadata.facts.sequence {
+            changes.push(Change::Fact(FactChange::ConfirmSnapshot(self.own_sequence)));
+        }
+        changes
     }
 
     /// Answers `caller` once `command` is logged and committed.
@@ -227,13 +234,17 @@ impl FactLogger {
         }
     }
 
+    fn get_merged_sequence(&self, metadata: &Metadata) -> u64 {
+        metadata.facts.sequence.max(self.own_sequence)
+    }
+
     fn get_snapshot(&self) -> Option<&Snapshot> {
         self.logged.as_ref()?.snapshot.as_deref()
     }
 
     fn find_halt_cause(&self, context: &Context, metadata: &Metadata) -> Option<Cause> {
         let snapshot = self.get_snapshot()?;
-        if metadata.facts.sequence == 0
+        if self.get_merged_sequence(metadata) == 0
             && snapshot.recovery_public_key != context.config.recovery_public_key
         {
             let message =
@@ -257,7 +268,7 @@ impl FactLogger {
         }
         if let Some(snapshot) = self
             .get_snapshot()
-            .filter(|own| own.sequence > metadata.facts.sequence)
+            .filter(|own| own.sequence > self.get_merged_sequence(metadata))
         {
             return Some(FactChange::Merge(
                 snapshot.sequence,
@@ -285,7 +296,8 @@ impl FactLogger {
         let is_load_due = context.now_ms() >= self.next_load_ms || self.lane.get_error().is_some();
         let step = if is_load_due {
             let known = self.logged.clone().unwrap_or_default();
-            let (loader, request) = FactLoader::start(known, metadata.facts.sequence, None);
+            let (loader, request) =
+                FactLoader::start(known, self.get_merged_sequence(metadata), None);
             Some((Operation::Load(loader), request))
         } else if self.halt.is_none() {
             (self.plan_key(context, metadata))
@@ -338,18 +350,23 @@ impl FactLogger {
                 && iterate_results(epoch, digests)
                     .all(|result| self.logged_results.contains(&result))
         });
-        let changes = Vec::from_iter(
-            (closes.map(|(epoch, digests)| Change::CloseEpoch(*epoch, digests.clone()))).chain(
-                command
-                    .iter()
-                    .map(|(_, command)| Change::Admin(command.clone())),
-            ),
-        );
+        let list_changes = || {
+            let closes = (closes.clone())
+                .map(|(epoch, digests)| Change::CloseEpoch(*epoch, digests.clone()));
+            Vec::from_iter(
+                closes.chain(
+                    command
+                        .iter()
+                        .map(|(_, command)| Change::Admin(command.clone())),
+                ),
+            )
+        };
+        let changes = list_changes();
         let recovery_public_key = context.config.recovery_public_key;
         let is_current = self.get_snapshot().is_some_and(|own| {
             let mut results = self.logged_results.symmetric_difference(&own.results);
             (own.sequence, own.recovery_public_key)
-                == (metadata.facts.sequence, recovery_public_key)
+                == (self.get_merged_sequence(metadata), recovery_public_key)
                 && results
                     .all(|result| metadata.is_live(RaftGroupId::Shard(result.epoch, result.shard)))
                 && metadata.is_covered_by(&own.metadata)
@@ -357,7 +374,7 @@ impl FactLogger {
         if is_current && changes.is_empty() {
             return None;
         }
-        let mut next = match metadata.apply_changes(changes) {
+        let mut next = match metadata.apply_changes(list_changes()) {
             Ok(next) => next,
             Err(reason) => {
                 context.send_response(command?.0, Response::Rejected(reason));
@@ -367,7 +384,7 @@ impl FactLogger {
         // A higher version than the committed one would look like a lost history.
         next.version = metadata.version;
         let snapshot = Snapshot {
-            sequence: metadata.facts.sequence + 1,
+            sequence: self.get_merged_sequence(metadata) + 1,
             recovery_public_key,
             metadata: Arc::new(next.create_snapshot()),
             results: self.logged_results.clone(),
@@ -377,7 +394,7 @@ impl FactLogger {
             snapshot.encode(),
         );
         Some((
-            Operation::CreateSnapshot(snapshot, command),
+            Operation::CreateSnapshot(snapshot, changes, command.map(|(caller, _)| caller)),
             StoreRequest::Create { key, content },
         ))
     }
@@ -406,17 +423,22 @@ impl FactLogger {
                 self.next_load_ms = context.now_ms() + LOAD_INTERVAL_MS;
             }
             Operation::CreateKey(key) => _ = self.new_keys.insert(key),
-            Operation::CreateSnapshot(_, command) if response == StoreResponse::AlreadyExists => {
+            Operation::CreateSnapshot(_, _, caller) if response == StoreResponse::AlreadyExists => {
                 self.next_load_ms = 0;
-                self.commands.extend(command);
+                // The caller repeats its command, which then follows the merge.
+                if let Some(caller) = caller {
+                    context.send_response(caller, Response::Failed(Unavailable::NotReady));
+                }
             }
-            Operation::CreateSnapshot(snapshot, command) => {
+            Operation::CreateSnapshot(snapshot, mut changes, caller) => {
                 let sequence = snapshot.sequence;
-                let (caller, command) = command.unzip();
-                let merge = Change::Fact(FactChange::Merge(sequence, snapshot.metadata.clone()));
-                let changes = Vec::from_iter([merge].into_iter().chain(command.map(Change::Admin)));
-                // After a refusal, this leader or the next one proposes the merge again.
-                _ = replica.propose_changes(caller, &changes);
+                if changes.is_empty() {
+                    self.own_sequence = sequence;
+                } else {
+                    changes.push(Change::Fact(FactChange::ConfirmSnapshot(sequence)));
+                    // After a refusal, this leader or the next one merges the snapshot.
+                    _ = replica.propose_changes(caller, &changes);
+                }
                 self.new_keys.clear();
                 self.logged = Some(LoggedFacts {
                     sequence,

@@ -42,6 +42,8 @@ pub(crate) enum FactChange {
     Enable,
     /// Has a snapshot with its number. It applies to any state.
     Merge(u64, Arc<Metadata>),
+    /// Stands for the merge of a snapshot that this leader has created.
+    ConfirmSnapshot(u64),
     ConfirmGeneration(u32),
     ConfirmCloseMarker(Epoch),
     ConfirmDeletion(Epoch),
@@ -212,6 +214,7 @@ impl Metadata {
                 self.facts.sequence = sequence;
             }
             FactChange::Merge(..) => {}
+            FactChange::ConfirmSnapshot(sequence) => self.facts.sequence = sequence,
             FactChange::ConfirmGeneration(generation) => self.facts.generation = generation,
             FactChange::ConfirmCloseMarker(epoch) => _ = self.facts.marked_closes.insert(epoch),
             FactChange::ConfirmDeletion(epoch) => _ = self.facts.pending_deletions.remove(&epoch),
@@ -237,7 +240,7 @@ impl Metadata {
     /// `logged` proves that this state has lost a commit.
     fn merge_snapshot(&mut self, logged: &Self) -> bool {
         let is_later = logged.version >= self.version;
-        // A leader writes a snapshot only after its predecessor is merged.
+        // A leader writes a snapshot only after it has merged or written its predecessor.
         let is_foreign = is_later || logged.facts.sequence > self.facts.sequence;
         self.version = self.version.max(logged.version + 1);
         self.facts.is_enabled |= logged.facts.is_enabled;

@@ -1,4 +1,5 @@
-//! A recovery from a survivor that has missed the start or the close of epochs.
+//! A recovery from a survivor that has missed the start or the close of epochs, in a cluster without
+//! a report log. `logged_facts` has the same faults with one.
 
 use std::path::{Path, PathBuf};
 
@@ -6,8 +7,8 @@ use asterism_cluster_api::{AdminCommand, CauseCode, EpochState, NodeId, Refusal}
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::Disk;
 
-use super::create_scenario;
-use super::recovery::{SURVIVOR, VICTIMS, start_cluster};
+use super::create_scenario_without_log;
+use super::recovery::{SURVIVOR, VICTIMS, start_without_log};
 use crate::model::Rows;
 use crate::simulation::Simulation;
 
@@ -76,7 +77,7 @@ impl Simulation {
 /// The survivor has shards of epoch 0, gets empty ones of epoch 10, and none of epoch 2.
 #[test]
 fn missed_epochs_are_marked_and_get_their_results_from_a_backup() {
-    let mut simulation = start_cluster(1, 3, 12);
+    let mut simulation = start_without_log(1, 3, 12);
     let (schedule, epochs) = (simulation.scenario.schedule, [0, 2, 10].map(Epoch));
     for id in [SURVIVOR, COLLECTOR] {
         simulation.inject_crash(id, schedule.start_ms(Epoch(13)) + 100 - simulation.now_ms);
@@ -108,7 +109,7 @@ fn missed_epochs_are_marked_and_get_their_results_from_a_backup() {
 
 #[test]
 fn holder_with_older_metadata_serves_no_replaced_result_file() {
-    let mut simulation = start_cluster(1, 3, 12);
+    let mut simulation = start_without_log(1, 3, 12);
     for id in [SURVIVOR, COLLECTOR] {
         simulation.inject_crash(id, 15_100);
     }
@@ -147,7 +148,7 @@ fn holder_with_older_metadata_serves_no_replaced_result_file() {
 
 #[test]
 fn truncated_backup_replaces_no_result_file() {
-    let mut simulation = start_cluster(1, 3, 12);
+    let mut simulation = start_without_log(1, 3, 12);
     simulation.stop_survivors_until(simulation.now_ms + 14_000);
     let mut backup = simulation.back_up_results(VICTIMS[0]);
     assert!(!backup.is_empty());
@@ -168,7 +169,7 @@ fn truncated_backup_replaces_no_result_file() {
 
 #[test]
 fn restored_result_files_take_effect_after_a_transient_read_error() {
-    let mut simulation = start_cluster(1, 3, 100);
+    let mut simulation = start_without_log(1, 3, 100);
     simulation.run_for(90_000);
     simulation.stop_survivors_until(simulation.now_ms + 14_000);
     let backup = simulation.back_up_results(VICTIMS[0]);
@@ -190,7 +191,7 @@ fn restored_result_files_take_effect_after_a_transient_read_error() {
 
 #[test]
 fn epoch_whose_close_is_lost_takes_no_late_report() {
-    let mut simulation = start_cluster(1, 3, 600);
+    let mut simulation = start_without_log(1, 3, 600);
     simulation.stop_faults();
     // The survivor confirms this downtime only after 36 s, so the epoch returns to its grace period.
     simulation.stop_survivors_until(simulation.now_ms + 3_900_000);
@@ -205,7 +206,7 @@ fn epoch_whose_close_is_lost_takes_no_late_report() {
 
 #[test]
 fn epoch_that_the_slow_clock_of_the_survivor_hides_is_marked() {
-    let mut simulation = start_cluster(2, 3, 100);
+    let mut simulation = start_without_log(2, 3, 100);
     let schedule = simulation.scenario.schedule;
     simulation.stop_survivors_until(schedule.start_ms(Epoch(1)) + 3000);
     for id in [SURVIVOR, COLLECTOR] {
@@ -222,7 +223,7 @@ fn epoch_that_the_slow_clock_of_the_survivor_hides_is_marked() {
 
 #[test]
 fn fast_clock_during_a_recovery_does_not_cost_the_grace_period() {
-    let mut simulation = start_cluster(2, 3, 100);
+    let mut simulation = start_without_log(2, 3, 100);
     let schedule = simulation.scenario.schedule;
     simulation.stop_faults();
     simulation.stop_survivors_until(simulation.now_ms + 3000);
@@ -236,7 +237,7 @@ fn fast_clock_during_a_recovery_does_not_cost_the_grace_period() {
 
 #[test]
 fn fast_clock_during_a_recovery_in_the_grace_period_does_not_cost_its_rest() {
-    let mut simulation = Simulation::new(create_scenario(400, 100));
+    let mut simulation = Simulation::new(create_scenario_without_log(400, 100));
     let schedule = simulation.scenario.schedule;
     simulation.run_to(schedule.start_ms(Epoch(1)) + 3000);
     simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
@@ -250,7 +251,7 @@ fn fast_clock_during_a_recovery_in_the_grace_period_does_not_cost_its_rest() {
 /// Starts the lost nodes again, and returns 10 s into epoch 1. That ends any partition.
 fn start_lost_majority(is_partitioned: bool) -> Simulation {
     // It has no readers, which would compare the counts of the two histories.
-    let mut simulation = Simulation::new(create_scenario(60, 30));
+    let mut simulation = Simulation::new(create_scenario_without_log(60, 30));
     simulation.run_for(8000);
     let lost_hosts = VICTIMS.map(|id| {
         simulation.inject_crash(id, 1000);
@@ -313,7 +314,7 @@ fn lose_metadata_logs(simulation: &mut Simulation, loss_ms: u64) -> Metric {
 
 #[test]
 fn epoch_and_metric_that_only_a_node_without_metadata_knows_are_kept() {
-    let mut simulation = start_cluster(4, 3, 30);
+    let mut simulation = start_without_log(4, 3, 30);
     let loss_ms = simulation.scenario.schedule.close_ms(Epoch(1)) + 5000;
     let metric = lose_metadata_logs(&mut simulation, loss_ms);
     simulation.run_for(15_000);
@@ -324,7 +325,7 @@ fn epoch_and_metric_that_only_a_node_without_metadata_knows_are_kept() {
 
 #[test]
 fn intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
-    let mut simulation = start_cluster(4, 3, 60);
+    let mut simulation = start_without_log(4, 3, 60);
     let start_ms = simulation.scenario.schedule.start_ms(Epoch(1));
     simulation.schedule_event(start_ms + 3000 - simulation.now_ms, |simulation| {
         simulation.stop_faults()
@@ -354,7 +355,7 @@ fn intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
 #[test]
 fn retirement_that_the_survivor_missed_is_kept() {
     for has_storage_copy in [true, false] {
-        let mut simulation = start_cluster(4, 3, 600);
+        let mut simulation = start_without_log(4, 3, 600);
         simulation.inject_crash(SURVIVOR, 8000);
         simulation.run_for(5000);
         let metric = simulation.workload.metrics[0].clone();

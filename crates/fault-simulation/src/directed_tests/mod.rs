@@ -49,6 +49,14 @@ fn create_scenario(length_s: u64, grace_period_s: u64) -> Scenario {
     scenario
 }
 
+/// Like [`create_scenario`], for the guarantees that remain without a report log.
+fn create_scenario_without_log(length_s: u64, grace_period_s: u64) -> Scenario {
+    Scenario {
+        has_report_log: false,
+        ..create_scenario(length_s, grace_period_s)
+    }
+}
+
 impl Simulation {
     fn wait_for_status(
         &mut self,

@@ -202,7 +202,7 @@ fn stop_check_refuses_a_node_that_is_down_and_may_have_the_last_copies() {
             storage_node_count: 5,
             replication_factor: Some(3),
             shard_count: 1,
-            ..create_scenario(60, 1)
+            ..super::create_scenario_without_log(60, 1)
         },
     );
     simulation.run_for(3000);
@@ -269,7 +269,7 @@ fn node_is_unhealthy_only_while_it_has_no_majority() {
 
 #[test]
 fn lost_result_file_is_named_and_leaves_the_collectors_healthy() {
-    let mut simulation = start_cluster(2, create_scenario(10, 1));
+    let mut simulation = start_cluster(2, super::create_scenario_without_log(10, 1));
     let [first, second, third] = STORAGE_NODES;
     let epoch = Epoch(0);
     simulation.inject_crash(third, 40_000);
@@ -312,7 +312,7 @@ fn lost_result_file_is_named_and_leaves_the_collectors_healthy() {
 
 #[test]
 fn result_files_return_after_a_transient_read_error_on_every_holder() {
-    let mut simulation = start_cluster(1, create_scenario(30, 1));
+    let mut simulation = start_cluster(1, super::create_scenario_without_log(30, 1));
     simulation.faults.damaged_nodes.extend(STORAGE_NODES);
     simulation.run_for(3000);
     for (is_failing, expected_count) in [(true, -1), (false, 2)] {

@@ -5,7 +5,7 @@ use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::{Disk, MemoryDisk};
 
-use super::{create_scenario, disk_space};
+use super::{create_scenario, create_scenario_without_log, disk_space};
 use crate::relays::{Address, RelayId};
 use crate::simulation::Simulation;
 use crate::{DataLoss, Profile, RelayScenario, Scenario};
@@ -27,9 +27,24 @@ pub(super) const FLEET: RelayScenario = RelayScenario {
 };
 
 pub(super) fn start_fleet(length_s: u64, grace_period_s: u64, relays: RelayScenario) -> Simulation {
+    start_fleet_in(create_scenario(length_s, grace_period_s), relays)
+}
+
+fn start_fleet_without_log(
+    length_s: u64,
+    grace_period_s: u64,
+    relays: RelayScenario,
+) -> Simulation {
+    start_fleet_in(
+        create_scenario_without_log(length_s, grace_period_s),
+        relays,
+    )
+}
+
+fn start_fleet_in(scenario: Scenario, relays: RelayScenario) -> Simulation {
     let mut simulation = Simulation::new(Scenario {
         relays: Some(relays),
-        ..create_scenario(length_s, grace_period_s)
+        ..scenario
     });
     simulation.start_relays();
     simulation
@@ -816,7 +831,7 @@ fn node_and_relay_that_are_three_weeks_ahead_lose_nothing() {
 #[test]
 fn uploads_after_a_recovery_has_replaced_the_key_count_or_are_refused() {
     let data_loss = Some(DataLoss::NodeMajority);
-    let mut simulation = start_fleet(50, 5, RelayScenario { data_loss, ..FLEET });
+    let mut simulation = start_fleet_without_log(50, 5, RelayScenario { data_loss, ..FLEET });
     simulation.start_browsers();
     simulation.recover_from_survivor(105_000);
     simulation.run_for(5000);
@@ -838,7 +853,7 @@ fn recovery_marks_the_next_epoch_only_if_its_reserved_key_is_lost() {
     // The key of epoch 2 is reserved when epoch 1 starts, and the recovery runs in epoch 1.
     for (lag_ms, is_key_lost) in [(55_000, true), (0, false)] {
         let data_loss = Some(DataLoss::NodeMajority);
-        let mut simulation = start_fleet(50, 20, RelayScenario { data_loss, ..FLEET });
+        let mut simulation = start_fleet_without_log(50, 20, RelayScenario { data_loss, ..FLEET });
         // This relay keeps serving the reserved key, and its peers deliver its uploads.
         simulation.schedule_event(56_000, |simulation| {
             simulation.block_relay_links(RELAYS[0], 130_000, |other| {
@@ -866,7 +881,7 @@ fn recovery_from_metadata_older_than_the_first_relay_marks_the_next_epoch() {
     let data_loss = Some(DataLoss::NodeMajority);
     let mut simulation = Simulation::new(Scenario {
         relays: Some(RelayScenario { data_loss, ..FLEET }),
-        ..create_scenario(100, 20)
+        ..create_scenario_without_log(100, 20)
     });
     simulation.run_for(8000);
     for id in [NodeId(1), NodeId(4)] {
@@ -980,14 +995,15 @@ fn deletion_waits_for_a_relay_that_a_recovery_has_lost() {
     }
 }
 
-/// Closes an epoch while all relays are down, after a recovery from metadata that is older than they are.
-fn close_without_known_relays(expects_relays: bool) -> Simulation {
+/// Recovers from metadata that is older than the relays, while they are all down.
+fn recover_without_known_relays(has_report_log: bool) -> Simulation {
     let data_loss = Some(DataLoss::NodeMajority);
     let mut simulation = Simulation::new(Scenario {
         relays: Some(RelayScenario { data_loss, ..FLEET }),
+        has_report_log,
         ..create_scenario(100, 20)
     });
-    (simulation.hosts.values_mut()).for_each(|host| host.expects_relays = expects_relays);
+    (simulation.hosts.values_mut()).for_each(|host| host.expects_relays = !has_report_log);
     simulation.run_for(8000);
     for id in [NodeId(1), NodeId(4)] {
         simulation.inject_crash(id, 25_000);
@@ -998,14 +1014,14 @@ fn close_without_known_relays(expects_relays: bool) -> Simulation {
         simulation.get_relay_host(id).process = None;
     }
     simulation.recover_from_survivor(0);
-    simulation.wait_for_first_close();
-    simulation.run_for(15_000);
     simulation
 }
 
 #[test]
 fn deletion_waits_for_expected_relays_that_no_survivor_knows() {
-    let mut simulation = close_without_known_relays(true);
+    let mut simulation = recover_without_known_relays(false);
+    simulation.wait_for_first_close();
+    simulation.run_for(15_000);
     for id in RELAYS {
         let entry = simulation.fetch_status().unwrap().epochs.remove(0);
         assert_eq!(entry.deletion, Deletion::Pending);
@@ -1016,9 +1032,14 @@ fn deletion_waits_for_expected_relays_that_no_survivor_knows() {
 }
 
 #[test]
-#[should_panic(expected = "whose deletion is confirmed")]
-fn known_issue_deletion_is_confirmed_without_a_relay_that_no_survivor_knows() {
-    close_without_known_relays(false);
+fn close_waits_for_relays_that_only_the_report_log_knows() {
+    let mut simulation = recover_without_known_relays(true);
+    simulation.run_for(simulation.scenario.schedule.close_ms(EPOCH) + 15_000 - simulation.now_ms);
+    let entry = simulation.fetch_status().unwrap().epochs.remove(0);
+    assert!(entry.is_draining);
+    assert_eq!(entry.pending_relays, RELAYS.map(|id| id.to_string()));
+    RELAYS.into_iter().for_each(|id| simulation.start_relay(id));
+    simulation.finish_relay_run();
 }
 
 /// Returns a fleet with confirmed uploads of [`EPOCH`], one of whose shards has lost every replica.
@@ -1075,7 +1096,7 @@ fn known_issue_stopped_epoch_counts_the_reports_that_relays_have_confirmed() {
 #[test]
 fn epoch_that_no_survivor_knows_is_marked_even_after_its_grace_period() {
     let data_loss = Some(DataLoss::NodeMajority);
-    let mut simulation = start_fleet(20, 5, RelayScenario { data_loss, ..FLEET });
+    let mut simulation = start_fleet_without_log(20, 5, RelayScenario { data_loss, ..FLEET });
     simulation.start_browsers();
     simulation.recover_from_survivor(75_000);
     let marked_epochs = simulation.finish_relay_run();
@@ -1100,7 +1121,7 @@ fn envelopes_of_a_lost_key_keep_no_restored_disk_from_synchronizing() {
 #[test]
 fn recovery_that_loses_a_metric_stops_no_other_metric() {
     let data_loss = Some(DataLoss::NodeMajority);
-    let mut simulation = start_fleet(
+    let mut simulation = start_fleet_without_log(
         WEEK_S,
         3600,
         RelayScenario {

@@ -32,7 +32,19 @@ enum Survivor {
     CatchingUp,
 }
 
-pub(super) fn start_cluster(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
+fn start_cluster(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
+    start_loaded_cluster(seed, storage_node_count, create_scenario(length_s, 1))
+}
+
+pub(super) fn start_without_log(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
+    start_loaded_cluster(
+        seed,
+        storage_node_count,
+        super::create_scenario_without_log(length_s, 1),
+    )
+}
+
+fn start_loaded_cluster(seed: u64, storage_node_count: u16, base: Scenario) -> Simulation {
     let Scenario {
         tuning,
         shard_count,
@@ -45,7 +57,7 @@ pub(super) fn start_cluster(seed: u64, storage_node_count: u16, length_s: u64) -
         replication_factor: (storage_node_count > 3).then_some(3),
         tuning,
         shard_count,
-        ..create_scenario(length_s, 1)
+        ..base
     };
     scenario.schedule.origin_s = Simulation::new(scenario.clone()).now_ms / 1000;
     let mut simulation = start_simulation(scenario);
@@ -357,7 +369,7 @@ fn epoch_closes_although_a_shard_has_no_survivor() {
 
 #[test]
 fn result_file_without_a_copy_is_given_up_only_by_a_forced_close() {
-    let mut simulation = start_cluster(5, 3, 15);
+    let mut simulation = start_without_log(5, 3, 15);
     simulation.run_for(20_000);
     assert_eq!(
         simulation.send_command(SURVIVOR, AdminCommand::ForceClose(EPOCH)),
@@ -383,7 +395,7 @@ fn result_file_without_a_copy_is_given_up_only_by_a_forced_close() {
 
 #[test]
 fn node_with_the_last_copy_of_a_result_file_can_be_declared_lost() {
-    let mut simulation = start_cluster(5, 3, 15);
+    let mut simulation = start_without_log(5, 3, 15);
     simulation.run_for(20_000);
     simulation.inject_crash(VICTIMS[1], 100);
     simulation.hosts.remove(&VICTIMS[1]);

@@ -67,7 +67,7 @@ impl Host {
             clock_offset_ms: 0,
             memory_budget_mib: None,
             expects_relays: false,
-            has_report_log: false,
+            has_report_log: true,
             paused_until_ms: 0,
             job_duration_ms: Self::JOB_DURATION_MS,
             get_job_delay_ms: |_| 0,
@@ -145,7 +145,7 @@ impl Simulation {
             },
             tuning: self.scenario.tuning.clone(),
             disk: disk.clone(),
-            has_report_log: host.has_report_log,
+            has_report_log: self.scenario.has_report_log && host.has_report_log,
             seed: self.rng.random(),
             sleep: drop,
         };
