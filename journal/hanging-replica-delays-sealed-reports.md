@@ -32,6 +32,8 @@ The requests that prepare measurements and those that deliver reports now have a
 | A failure selects the server after the one that failed, not after the selected one | Two failures that lead back to the hanging collector |
 | No upload starts while the relay owes the answer to an evaluation, or without a sealed report | Duplicates at two relays, and a second upload in an ordinary session |
 
+Without mixing relays, a report is sealed when it leaves. None overtakes while a measurement is assigned to an epoch that has closed by the local clock, because the awaited announcement would move it to the current one.
+
 Concurrency needed one more check in Rust. An announcement can drop a report that is in flight, and its late answer then removed the metric's next measurement. An answer now applies only to the report that was sent.
 
 **Tests.** `hanging_replicas.rs` and `hanging-replicas.test.ts`. In 24 profiles each, the report follows the hanging request by a delay that varies by over a second. The tests of the two attempts' regressions still pass;

@@ -178,6 +178,14 @@ export class State {
     );
   }
 
+  /** Whether an unsealed measurement is assigned to an epoch that has closed by the local clock. */
+  hasOutdatedAssignment(nowMs: number): boolean {
+    return this.listPendingEntries().some(
+      (entry) =>
+        !isSealed(entry) && (this.findEpoch(entry.epoch)?.localCloseMs ?? Infinity) <= nowMs,
+    );
+  }
+
   /** Pins the current epoch, and retires the epochs that have closed. */
   pinEpoch(
     { epoch, publicKey, isClockWrong, serviceMs, signed }: Announcement,

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { ClientOptions } from "../src/index.js";
-import { METRICS, Mock } from "./harness/mock.js";
+import { DAY_MS, METRICS, Mock } from "./harness/mock.js";
 import { MockRelays } from "./harness/mock-relays.js";
 
 const SLOW_RESPONSE_MS = 12_000;
@@ -72,6 +72,19 @@ void describe("slow replicas", { concurrency: true }, () => {
     const delaysMs = await Promise.all(Array.from({ length: 24 }, measureDelayMs));
     const [shortestMs, longestMs] = [Math.min(...delaysMs), Math.max(...delaysMs)];
     assert.ok(shortestMs >= 1000 && longestMs - shortestMs > 1000, delaysMs.join());
+  });
+
+  test("a slow replica gets no measurement sealed in a closed epoch", async () => {
+    const mock = new Mock();
+    mock.trueMs += 5 * DAY_MS;
+    const client = await mock.openClient({ maxSendDelayMs: 600_000 });
+    await client.record("m0", ["es"]);
+    await client.processPending();
+    mock.trueMs += 3 * DAY_MS;
+    const sendRequest = async (request: Request) =>
+      setTimeout(request.url.endsWith("/keys") ? 6000 : 0, await mock.sendRequest(request));
+    await mock.drainClient(await mock.openClient({ transport: { sendRequest } }));
+    assert.deepEqual(mock.listEpochs(), [101]);
   });
 
   test("two concurrent failures of a collector do not lead back to it", async () => {

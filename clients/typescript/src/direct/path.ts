@@ -36,7 +36,10 @@ export class DirectPath implements DeliveryPath {
     return this.services.randomness.sendExchange(buildExchange());
   }
 
-  sendDuringPreparation(pass: Pass, endSignal: AbortSignal): Promise<number> {
+  async sendDuringPreparation(pass: Pass, endSignal: AbortSignal): Promise<number> {
+    // Sealing a measurement for an epoch that has closed would lose it. The announcement moves it.
+    if ((await this.stored.readState()).hasOutdatedAssignment(this.config.readUnixMs()))
+      return Infinity;
     return this.sendDueReports(pass, endSignal);
   }
 

@@ -27,7 +27,10 @@ pub(super) struct ReportStep {
 
 impl ClientCore {
     pub(super) fn plan_separate_request(&mut self, now_ms: u64) -> Option<PlannedRequest> {
-        if (self.queues.get_overtaking_ms()).is_some_and(|start_ms| start_ms <= now_ms) {
+        if self
+            .get_overtaking_ms(now_ms)
+            .is_some_and(|start_ms| start_ms <= now_ms)
+        {
             self.keep_waiting_report(now_ms);
             self.schedule_reports(now_ms);
             return self.plan_report(now_ms);
@@ -49,7 +52,7 @@ impl ClientCore {
 
     pub(super) fn get_separate_due_ms(&mut self, now_ms: u64) -> Option<u64> {
         let report_ms = self.find_next_report().map(|(due_ms, _)| due_ms);
-        if let Some(start_ms) = self.queues.get_overtaking_ms() {
+        if let Some(start_ms) = self.get_overtaking_ms(now_ms) {
             return report_ms.map(|due_ms| due_ms.max(start_ms));
         }
         if !self.queues.can_start_evaluation() {
@@ -60,6 +63,12 @@ impl ClientCore {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    /// Sealing a measurement for an epoch that has closed would lose it. The announcement moves it.
+    fn get_overtaking_ms(&self, now_ms: u64) -> Option<u64> {
+        let start_ms = self.queues.get_overtaking_ms()?;
+        (!self.state.active.has_outdated_assignment(now_ms)).then_some(start_ms)
     }
 
     /// The report that has waited longest for the evaluation queue leaves now, which is a random

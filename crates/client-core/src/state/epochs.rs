@@ -59,6 +59,17 @@ impl Partition {
         config.metrics.iter().any(is_pending) || self.epochs.iter().any(is_outdated)
     }
 
+    /// Whether an unsealed measurement is assigned to an epoch that has closed by the local clock.
+    pub fn has_outdated_assignment(&self, now_ms: u64) -> bool {
+        let entries = self
+            .queues
+            .values()
+            .flatten()
+            .filter(|entry| !entry.is_sealed());
+        (entries.filter_map(|entry| self.epochs.get(&entry.epoch?)))
+            .any(|state| state.local_close_ms <= now_ms)
+    }
+
     /// Pins the current epoch.
     pub fn pin_epoch(
         &mut self,

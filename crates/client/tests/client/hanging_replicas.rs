@@ -219,3 +219,19 @@ async fn late_answer_for_a_dropped_report_removes_no_other_measurement() {
     timeout(DAY, client.flush()).await.unwrap();
     assert_eq!(profile.relays.mock.list_epochs(), [102]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_replica_does_not_get_a_measurement_sealed_in_a_closed_epoch() {
+    let (relays, store, mut config) = (MockRelays::new(), MemoryStore::default(), create_config());
+    config.max_send_delay = 600 * SECOND;
+    sleep(5 * DAY).await;
+    let client = relays.open_client(config.clone(), &store);
+    client.record("m0", &VALUES).unwrap();
+    client.process_pending().await;
+    sleep(3 * DAY).await;
+    relays.lock().replica_delays = [6 * SECOND; 2];
+    timeout(DAY, relays.open_client(config, &store).flush())
+        .await
+        .unwrap();
+    assert_eq!(relays.mock.list_epochs(), [101]);
+}
