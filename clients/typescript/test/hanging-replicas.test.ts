@@ -28,16 +28,21 @@ async function sealReport(mock: Mock, options: Partial<ClientOptions> = {}): Pro
  */
 async function runSlowPass(mock: Mock, options: Partial<ClientOptions> = {}): Promise<string[]> {
   const names: string[] = [];
+  let firstEvaluation: Promise<string> | undefined;
   const sendRequest = async (request: Request) => {
     const name = new URL(request.url).pathname.split("/").at(-1) ?? "";
-    if (name === "evaluate")
-      await setTimeout(SLOW_RESPONSE_MS, undefined, { signal: request.signal });
+    if (name === "evaluate") {
+      const evaluation = setTimeout(SLOW_RESPONSE_MS, "answered", { signal: request.signal });
+      firstEvaluation ??= evaluation.catch(() => "aborted");
+      await evaluation;
+    }
     if (request.method === "POST" && names.at(-1) !== name) names.push(name);
     return mock.sendRequest(request);
   };
   const client = await mock.openClient({ transport: { sendRequest }, ...options });
   await client.record("m1", ["de"]);
   await client.processPending();
+  assert.equal(await firstEvaluation, "answered");
   return names;
 }
 
