@@ -12,3 +12,5 @@ Another such test found that it also marked after `recover`, when the relays lis
 **Test.** `registration_while_a_metric_is_lost_marks_the_open_epoch` in `crates/cluster/src/metadata/relays/tests.rs`.
 
 **Cost.** The cluster cannot tell the right metric from another. If the operator registers it only after a rollover, the new epoch is marked although it is complete.
+
+**With the report log,** a metric is [logged before it commits](logged-facts.md), so none is lost. Without one the cost stays: the relays report the same count whichever metric was lost.

@@ -1,4 +1,5 @@
-//! `recover`: continues the groups that have lost their majority from their surviving replicas.
+//! `recover`: continues the groups that have lost their majority from the report log and their
+//! surviving replicas.
 
 use std::time::{Duration, Instant};
 
@@ -34,7 +35,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     ensure!(
         arguments.yes,
-        "a recovery permanently gives up every report that only the erased, damaged and lost disks held; if none of them can be restored, add --yes"
+        "a recovery permanently gives up every report that only the erased, damaged and lost disks held and the report log lacks; if none of them can be restored, add --yes"
     );
     let client = OperatorClient::load(&arguments.cluster.directory)?;
     // A node of an earlier release would recover by its own rules, although others are upgraded.
