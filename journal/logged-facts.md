@@ -50,7 +50,7 @@ proves the outage, and the old marks apply. Without relays, nothing outside the 
 ## The recovery key
 
 It is a file in the cluster directory, and the nodes have its public key in their configuration. Deriving it from the CA's key would have needed no upgrade step, but the CA is rotated, and one key would both sign and decrypt.
-A command that commits the public key would have needed a running cluster. The upgrade edits each `config.toml` for `[report_log]` anyway, so `asterism recovery-key` adds one line to the same files.
+A command that commits the public key would have needed a running cluster. The upgrade edits each `config.toml` for `[report_log]` anyway, so `asterism report-log set` adds one line to the same files.
 The public key also identifies the cluster: a first start refuses a log with another one.
 
 ## What remains of the guesses

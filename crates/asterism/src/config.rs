@@ -113,7 +113,7 @@ impl Config {
                 && config.node.is_none()
                 && config.randomness.is_none()
                 && config.relay.is_none(),
-            "expected a key of [log], [cluster], [collector] or [operator]"
+            "expected a key of [log], [cluster], [report_log], [collector] or [operator]"
         );
         Ok(config)
     }
@@ -163,6 +163,11 @@ impl Config {
         if let Some(node) = &self.node {
             ensure!(node.id.0 > 0, "node.id is 0, expected at least 1");
         }
+        let recovery_key = (self.cluster.as_ref()).and_then(|cluster| cluster.recovery_public_key);
+        ensure!(
+            self.report_log.is_none() || recovery_key.is_some(),
+            "the section [report_log] requires cluster.recovery_public_key; `asterism report-log set` writes both"
+        );
         if let Some(cluster) = &self.cluster {
             ensure!(
                 cluster.memory_budget_mib > 0,

@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::Args;
 
 use super::DirectoryArgument;
-use crate::setup::{ClusterOptions, create_cluster};
+use crate::setup::{ClusterOptions, LogLocation, create_cluster};
 use crate::terminal::print_line;
 
 #[derive(Args)]
@@ -15,15 +15,25 @@ pub struct Arguments {
     options: ClusterOptions,
 }
 
-pub fn run_command(Arguments { cluster, options }: Arguments) -> Result<()> {
+pub async fn run_command(Arguments { cluster, options }: Arguments) -> Result<()> {
+    if options.report_log_url.is_some() {
+        options.parse_log_location()?.check_store(true).await?;
+    }
     let file = create_cluster(&cluster.directory, &options)?;
     let directory = cluster.directory.display();
     let start_step = if options.hosts.is_empty() {
         format!("Start it with: asterism up --directory {directory}")
     } else {
-        "Move each process's data/ to its host with a copy of the other files in its directory,\n\
+        let log_step = match options.parse_log_location()? {
+            LogLocation::Directory(path) => format!(
+                "Mount one shared directory at {} on every node.\n",
+                path.display()
+            ),
+            _ => String::new(),
+        };
+        log_step
+            + "Move each process's data/ to its host with a copy of the other files in its directory,\n\
          and run there: asterism serve --config config.toml"
-            .to_owned()
     };
     let client_step = if file.relay_urls.is_empty() {
         format!(

@@ -19,8 +19,8 @@ mod plan;
 mod query;
 mod randomness;
 mod recover;
-mod recovery_key;
 mod relay;
+mod report_log;
 mod rows;
 mod selection;
 mod settings;
@@ -91,8 +91,9 @@ pub enum Command {
     Epoch(epoch::Arguments),
     /// Continue from the report log and the surviving replicas after most or all disks are lost.
     Recover(recover::Arguments),
-    /// Create the key that `recover` needs, if the directory has none, and configure the nodes for it.
-    RecoveryKey(DirectoryArgument),
+    /// Configure the store of the report log.
+    #[command(subcommand)]
+    ReportLog(report_log::Arguments),
     /// Change the replication factor, the shard count or the drain timeout.
     Settings(settings::Arguments),
     /// Show and rotate the tokens of operators, senders and relays.
@@ -135,7 +136,7 @@ pub struct DirectoryArgument {
 pub fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Demo(arguments) => block_on(demo::run_command(arguments)),
-        Command::Init(arguments) => init::run_command(arguments),
+        Command::Init(arguments) => block_on(init::run_command(arguments)),
         Command::Bootstrap(arguments) => bootstrap::run_command(arguments),
         Command::Serve {
             config,
@@ -154,7 +155,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Node(arguments) => block_on(node::run_command(arguments)),
         Command::Epoch(arguments) => block_on(epoch::run_command(arguments)),
         Command::Recover(arguments) => block_on(recover::run_command(arguments)),
-        Command::RecoveryKey(arguments) => recovery_key::run_command(&arguments.directory),
+        Command::ReportLog(arguments) => block_on(report_log::run_command(arguments)),
         Command::Settings(arguments) => block_on(settings::run_command(arguments)),
         Command::Tokens(arguments) => block_on(tokens::run_command(arguments)),
         Command::Certificates(arguments) => certificates::run_command(arguments),

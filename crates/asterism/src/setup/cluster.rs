@@ -35,6 +35,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     }
     let mut ports = PortAllocator::new(options.base_port, options.tls)?;
     let plans = plan_nodes(options, &mut ports)?;
+    let log_location = options.parse_log_location()?;
     populate_directory(directory, |directory| {
         let service = match &options.randomness_service_path {
             Some(path) => RandomnessService::load(path)?,
@@ -84,7 +85,16 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
         let expects_relays = !is_loopback && !options.relay_hosts.is_empty();
         let mut assignments = vec![format!("cluster.expect_relays={expects_relays}")];
         assignments.extend_from_slice(&options.assignments);
-        let template = NodeTemplate::generate(&cluster, authority, is_loopback, &assignments)?;
+        let template = NodeTemplate::generate(
+            &cluster,
+            authority,
+            is_loopback,
+            &log_location,
+            &assignments,
+        )?;
+        if options.hosts.is_empty() {
+            log_location.create_directory(directory)?;
+        }
         for plan in &plans {
             let data_directory = template.write_node(directory, plan, &genesis.members)?;
             initialize_data_directory(&data_directory, plan.id, &genesis)?;

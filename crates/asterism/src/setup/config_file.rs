@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use serde::Serialize;
 use toml_edit::{DocumentMut, Item, Value};
 
 use super::layout;
@@ -10,6 +11,24 @@ use crate::files::{read_file, write_private_file};
 
 /// Sets the dotted `key` in the configuration of one process, and returns whether that changed it.
 pub fn set_config_value(process_directory: &Path, key: &str, value: Value) -> Result<bool> {
+    set_config_item(process_directory, key, Item::Value(value))
+}
+
+/// Like [`set_config_value`], for a whole `[name]`.
+pub fn set_config_section(
+    process_directory: &Path,
+    name: &str,
+    section: &impl Serialize,
+) -> Result<bool> {
+    let document: DocumentMut = toml::to_string(section)?.parse()?;
+    let mut table = document.into_table();
+    table.set_position(None);
+    (table.iter_mut().filter_map(|(_, item)| item.as_table_mut()))
+        .for_each(|table| table.set_position(None));
+    set_config_item(process_directory, name, Item::Table(table))
+}
+
+fn set_config_item(process_directory: &Path, key: &str, new_item: Item) -> Result<bool> {
     let path = process_directory.join(layout::CONFIG_FILE);
     let text = read_file(&path)?;
     let describe_failure = || format!("cannot set {key} in {}", path.display());
@@ -19,7 +38,7 @@ pub fn set_config_value(process_directory: &Path, key: &str, value: Value) -> Re
         ensure!(item.is_none() || item.is_table_like(), describe_failure());
         item = &mut item[name];
     }
-    *item = Item::Value(value);
+    *item = new_item;
     let new_text = document.to_string();
     let is_changed = new_text.parse::<toml::Table>()? != text.parse()?;
     if is_changed {

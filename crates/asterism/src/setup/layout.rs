@@ -5,6 +5,7 @@
 //! authority.pem             the cluster's CA with its private key
 //! recovery-key.json         opens the epochs' keys in the report log
 //! node-N/                   everything that node N needs on its machine
+//! report-log/               the report log of a cluster on one machine
 //! gateways.json             what relays need from the cluster, with the relay token
 //! randomness.json           the public description of the randomness service
 //! randomness-authority.pem  the randomness operator's CA with its private key
@@ -28,6 +29,7 @@ pub const RANDOMNESS_SERVICE_FILE: &str = "randomness.json";
 pub const RELAY_AUTHORITY_FILE: &str = "relay-authority.pem";
 pub const RELAY_SERVICE_FILE: &str = "relays.json";
 pub const GATEWAYS_FILE: &str = "gateways.json";
+pub const REPORT_LOG_DIRECTORY: &str = "report-log";
 pub const SUBMIT_DIRECTORY: &str = "submit";
 pub const SUBMIT_MARKER_FILE: &str = "submit.marker";
 
@@ -44,6 +46,7 @@ pub const FORWARDING_FILE: &str = "forwarding.json";
 pub const REPLICA_SECRET_FILE: &str = "replica.key";
 pub const SIGNING_KEY_FILE: &str = "signing-key.toml";
 pub const PEER_TOKENS_FILE: &str = "peer.tokens";
+pub const REPORT_LOG_CREDENTIALS_FILE: &str = "report-log-credentials.toml";
 pub const OHTTP_KEY_FILE: &str = "ohttp-key.toml";
 pub const ADMIN_TOKENS_FILE: &str = "admin.tokens";
 pub const READ_TOKENS_FILE: &str = "read.tokens";

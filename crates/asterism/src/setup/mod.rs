@@ -17,11 +17,13 @@ pub mod recovery_key;
 mod relay;
 mod relay_zones;
 mod replicas;
+mod report_log;
 pub mod signing_keys;
 mod submit_store;
 pub mod tokens;
 
 pub use cluster::{create_cluster, save_cluster_file};
+pub use config_file::set_config_section;
 pub use endpoint::{Endpoint, Host, PORT_COUNT, PortAllocator, allocate_added_endpoint};
 pub use forwarding::{
     disable_forwarding, enable_forwarding, initialize_forwarding, update_forwarding,
@@ -34,4 +36,5 @@ pub use party::{Party, print_copy_instruction};
 pub use randomness::{RandomnessService, create_randomness_service};
 pub use relay::RelayService;
 pub use replicas::{add_replica, remove_replica};
+pub use report_log::{BucketOptions, LogLocation};
 pub use submit_store::{create_submit_store, has_store_or_marker, open_submit_store};

@@ -13,7 +13,7 @@ use clap::ValueEnum;
 
 use super::authority::{Authority, DEFAULT_VALIDITY};
 use super::tokens::generate_token;
-use super::{Endpoint, layout};
+use super::{Endpoint, LogLocation, layout};
 use crate::config::{Config, NodeConfig};
 use crate::files::{create_private_directory, read_file, write_private_file};
 use crate::input::read_toml;
@@ -109,7 +109,9 @@ fn list_shared_files(config: &Config) -> impl Iterator<Item = &Path> {
             .chain([&*operator.limited_tokens_path])
     });
     // A path with a directory is the operator's to provide.
-    let operator_names = operator_paths.filter(|path| path.parent() == Some(Path::new("")));
+    let log_buckets = config.report_log.iter().flat_map(|log| &log.s3);
+    let operator_names = (operator_paths.chain(log_buckets.map(|s3| &*s3.credentials_path)))
+        .filter(|path| path.parent() == Some(Path::new("")));
     SHARED_FILES
         .into_iter()
         .map(Path::new)
@@ -122,11 +124,13 @@ impl NodeTemplate {
         cluster: &ClusterFile,
         authority: Authority,
         is_loopback: bool,
+        log_location: &LogLocation,
         assignments: &[String],
     ) -> Result<Self> {
         let randomness_ca = cluster.randomness_ca_certificate.as_ref();
         let defaults = Config {
             cluster: Some(ClusterConfig::default()),
+            report_log: Some(log_location.to_config()),
             collector: Some(CollectorConfig {
                 randomness_urls: cluster.randomness_urls.clone(),
                 randomness_ca_certificate_path: randomness_ca
@@ -166,6 +170,8 @@ impl NodeTemplate {
         ];
         let submitter_token = cluster.submitter_token.clone();
         files.extend(submitter_token.map(|token| (layout::SUBMITTER_TOKENS_FILE, token + "\n")));
+        let credentials = log_location.read_credentials()?;
+        files.extend(credentials.map(|text| (layout::REPORT_LOG_CREDENTIALS_FILE, text)));
         files.extend(randomness_ca.map(|pem| (layout::RANDOMNESS_CA_FILE, pem.clone())));
         Ok(Self {
             config,

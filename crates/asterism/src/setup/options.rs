@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use asterism_protocol::{DEFAULT_THRESHOLD, EpochSchedule, MAX_THRESHOLD, MIN_THRESHOLD};
 use clap::{Args, Parser, value_parser};
 
-use super::Host;
+use super::{BucketOptions, Host, LogLocation};
 
 const MAX_PROCESS_COUNT: i64 = 1000;
 /// Each epoch keeps its Raft groups and files until its grace period ends.
@@ -111,6 +111,20 @@ pub struct ClusterOptions {
     )]
     #[arg(conflicts_with_all = ["replica_count", "randomness_hosts", "ScheduleOptions"])]
     pub randomness_service_path: Option<PathBuf>,
+
+    /// The store of the report log: s3://BUCKET/PREFIX, or a directory that every node mounts.
+    /// Required with --hosts [default: D/report-log]
+    #[arg(long = "report-log", value_name = "URL", help_heading = "Report log")]
+    pub report_log_url: Option<String>,
+    #[command(flatten)]
+    pub bucket: BucketOptions,
+}
+
+impl ClusterOptions {
+    pub fn parse_log_location(&self) -> Result<LogLocation> {
+        let url = self.report_log_url.as_deref();
+        LogLocation::parse_url(url, &self.bucket, self.hosts.is_empty(), "--report-log")
+    }
 }
 
 impl Default for ClusterOptions {

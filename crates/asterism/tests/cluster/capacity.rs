@@ -123,7 +123,7 @@ async fn changed_replicas_of_another_party_reach_their_peers_and_the_collectors(
     let directory = TestDirectory::new();
     for line in [
         "randomness init -d partner --hosts a.invalid,b.invalid",
-        "init --hosts n.invalid --randomness-service partner/randomness.json",
+        "init --hosts n.invalid --report-log /mnt/log --randomness-service partner/randomness.json",
     ] {
         directory.run_command(line).await;
     }

@@ -126,7 +126,7 @@ async fn directory_without_sender_tokens_stays_open_and_can_get_a_token() {
 
 #[tokio::test]
 async fn first_sender_token_keeps_a_public_collector_open() {
-    let remote = "--hosts a.invalid --randomness-hosts r.invalid";
+    let remote = "--hosts a.invalid --report-log /mnt/log --randomness-hosts r.invalid";
     for (options, is_set) in [(remote, true), ("--nodes 1 --relays 0", false)] {
         let directory = TestDirectory::new();
         directory.initialize_cluster(options).await;
@@ -145,7 +145,7 @@ async fn first_sender_token_keeps_a_public_collector_open() {
 
 #[tokio::test]
 async fn new_collector_requires_a_token_unless_it_is_on_loopback_or_opened() {
-    let remote = "--hosts a.invalid --randomness-hosts r.invalid";
+    let remote = "--hosts a.invalid --report-log /mnt/log --randomness-hosts r.invalid";
     let opened = format!("{remote} --set collector.require_sender_token=false");
     for (options, expected) in [("", false), (remote, true), (&opened, false)] {
         let directory = TestDirectory::new();

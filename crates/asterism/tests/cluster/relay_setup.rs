@@ -234,7 +234,7 @@ async fn clusters_operator_removes_a_lost_relay_and_readmits_its_name() {
 async fn init_on_separate_machines_explains_how_to_add_relays() {
     let directory = TestDirectory::new();
     let output = directory
-        .run_command("init --hosts a.invalid --randomness-hosts r.invalid")
+        .run_command("init --hosts a.invalid --report-log /mnt/log --randomness-hosts r.invalid")
         .await;
     assert!(output.contains("asterism relay export"), "{output}");
     assert!(
@@ -329,8 +329,7 @@ async fn relays_of_0_2_without_a_usable_name_keep_a_generated_one() {
 #[tokio::test]
 async fn added_server_keeps_the_listener_settings_and_the_volume_of_the_others() {
     let directory = TestDirectory::new();
-    let options =
-        "--hosts a.invalid --randomness-hosts r.invalid --relay-hosts m.invalid,n.invalid";
+    let options = "--hosts a.invalid --report-log /mnt/log --randomness-hosts r.invalid --relay-hosts m.invalid,n.invalid";
     directory.initialize_cluster(options).await;
     for (role, number) in [("randomness", 2), ("relay", 3)] {
         let path = format!("{role}-1/config.toml");

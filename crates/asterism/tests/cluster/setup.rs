@@ -9,7 +9,7 @@ use crate::harness::{TestDirectory, list_files};
 #[tokio::test]
 async fn separate_machines_get_tls_and_private_files() {
     let directory = TestDirectory::new();
-    directory.run_command("init --directory out --hosts a.invalid,b.invalid,c.invalid --randomness-hosts r.invalid,s.invalid").await;
+    directory.run_command("init --directory out --hosts a.invalid,b.invalid,c.invalid --report-log /mnt/log --randomness-hosts r.invalid,s.invalid").await;
     let file = ClusterFile::load(&directory.get_path("out")).unwrap();
     assert_eq!(file.collector_urls[1], "https://b.invalid:7400");
     assert_eq!(file.operator_urls[2], "https://c.invalid:7401");
@@ -38,7 +38,7 @@ async fn separate_machines_get_tls_and_private_files() {
 #[tokio::test]
 async fn directories_for_other_machines_contain_no_randomness_seed() {
     for line in [
-        "init --hosts a.invalid --randomness-hosts r.invalid,s.invalid",
+        "init --hosts a.invalid --report-log /mnt/log --randomness-hosts r.invalid,s.invalid",
         "randomness init --hosts r.invalid,s.invalid",
     ] {
         let directory = TestDirectory::new();
@@ -67,6 +67,21 @@ async fn failed_init_names_the_cause_and_changes_nothing() {
         ("--metrics absent.toml", "cannot read absent.toml"),
         ("--hosts a.invalid", "--randomness-hosts"),
         ("--hosts a.invalid,localhost", "mixes loopback"),
+        (
+            "--hosts a.invalid --randomness-hosts r.invalid",
+            "need --report-log",
+        ),
+        (
+            "--hosts a.invalid --randomness-hosts r.invalid --report-log log",
+            "an absolute path",
+        ),
+        ("--report-log gs://bucket", "expected s3://BUCKET/PREFIX"),
+        ("--report-log s3://bucket", "needs --s3-credentials"),
+        (
+            "--report-log s3://bucket --s3-endpoint http://127.0.0.1:1 --s3-credentials absent",
+            "cannot read",
+        ),
+        ("--s3-region eu-west-1", "need a report log at an s3:// URL"),
         ("--set cluster.memory=1", "unknown field `memory`"),
     ] {
         directory

@@ -34,12 +34,13 @@ const FULL_OBJECT_BYTES: usize = 1 << 20;
 /// An object takes no further intake once it has this size.
 const MAX_OBJECT_BYTES: usize = 4 << 20;
 /// The interval between objects that have only batches of relays.
-const DEFERRED_INTERVAL_MS: u64 = 100;
+const DEFERRED_INTERVAL_MS: u64 = 250;
 /// The interval between the objects of the backlog. The upload is faster, so it catches up.
 const BACKLOG_INTERVAL_MS: u64 = 250;
 /// Direct reports are written at once, until the stream is this far ahead of one object per
-/// [`DEFERRED_INTERVAL_MS`]. That bounds an epoch's files, or the requests that a bucket charges for.
+/// [`SUSTAINED_INTERVAL_MS`]. That bounds an epoch's files, or the requests that a bucket charges for.
 const MAX_BURST_MS: u64 = 3_600_000;
+const SUSTAINED_INTERVAL_MS: u64 = 100;
 const STALL_RETRY_DELAY_MS: u64 = 1000;
 /// With more ranges and positions in its summary, a stream is replaced by a new one.
 const MAX_SUMMARY_ENTRY_COUNT: usize = 1024;
@@ -54,7 +55,7 @@ pub(super) struct Stream {
     blockage: Option<Unavailable>,
     write: Option<Write>,
     last_write_ms: Option<u64>,
-    /// When the objects so far would have been written at [`DEFERRED_INTERVAL_MS`].
+    /// When the objects so far would have been written at [`SUSTAINED_INTERVAL_MS`].
     paced_time_ms: u64,
     next_sequence: u64,
     /// The store has the objects below this sequence. The later ones are in the backlog or `write`.
@@ -258,18 +259,18 @@ impl Stream {
         });
         self.next_sequence += 1;
         self.last_write_ms = Some(now_ms);
-        self.paced_time_ms =
-            (self.paced_time_ms.max(now_ms) + DEFERRED_INTERVAL_MS).min(now_ms + 2 * MAX_BURST_MS);
+        self.paced_time_ms = (self.paced_time_ms.max(now_ms) + SUSTAINED_INTERVAL_MS)
+            .min(now_ms + MAX_BURST_MS + SUSTAINED_INTERVAL_MS);
         true
     }
 
     fn is_write_due(&self, now_ms: u64) -> bool {
         let interval_ms = if self.logged_count < self.next_sequence {
             BACKLOG_INTERVAL_MS
-        } else if self.paced_time_ms > now_ms + MAX_BURST_MS
-            || self.queue.iter().all(PendingIntake::is_deferrable)
-        {
+        } else if self.queue.iter().all(PendingIntake::is_deferrable) {
             DEFERRED_INTERVAL_MS
+        } else if self.paced_time_ms > now_ms + MAX_BURST_MS {
+            SUSTAINED_INTERVAL_MS
         } else {
             0
         };

@@ -3,6 +3,7 @@
 mod arguments;
 mod cluster;
 mod events;
+mod log_usage;
 mod measurements;
 mod platform;
 mod results;
@@ -113,6 +114,7 @@ async fn run_benchmark<'a>(
         simulation: run.summary.clone(),
         verification,
         usage,
+        report_log: log_usage::measure_report_log(directory),
         fault_time_s,
         close,
         idle_core_percentages: None,

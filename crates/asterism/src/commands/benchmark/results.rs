@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::arguments::{Arguments, FaultKind};
 use super::events::CloseTimes;
+use super::log_usage::LogUsage;
 use super::servers::{ClusterUsage, ServerKind, sum_cpu_s};
 use crate::terminal::{format_list, format_table};
 
@@ -16,6 +17,8 @@ pub struct Results<'a> {
     pub simulation: Summary,
     pub verification: Verification,
     pub usage: ClusterUsage,
+    /// `None` if the servers' release has no report log.
+    pub report_log: Option<LogUsage>,
     pub fault_time_s: Option<f64>,
     pub close: Option<CloseTimes>,
     pub idle_core_percentages: Option<Vec<f64>>,
@@ -78,6 +81,18 @@ impl fmt::Display for Results<'_> {
             self.verification,
             self.format_usage()
         )?;
+        if let Some(LogUsage {
+            size_bytes,
+            object_count,
+        }) = self.report_log
+        {
+            let report_count = self.simulation.options.report_count as f64;
+            writeln!(
+                formatter,
+                "{:.1} B per report in the report log, in {object_count} objects",
+                size_bytes as f64 / report_count
+            )?;
+        }
         if self.is_direct() {
             let randomness_cpu_s = sum_cpu_s(&self.usage.randomness_replicas);
             writeln!(

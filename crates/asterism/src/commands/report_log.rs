@@ -1,0 +1,84 @@
+//! `report-log set`: gives the nodes of an upgraded cluster a report log.
+
+use std::net::SocketAddr;
+
+use anyhow::{Result, ensure};
+use asterism_report_log::ReportLogConfig;
+use clap::Subcommand;
+
+use super::DirectoryArgument;
+use crate::config::Config;
+use crate::files::write_private_file;
+use crate::input::read_toml;
+use crate::setup::recovery_key::install_recovery_key;
+use crate::setup::{BucketOptions, LogLocation, layout, set_config_section};
+use crate::terminal::print_line;
+
+#[derive(Subcommand)]
+pub enum Arguments {
+    /// Write [report_log] to every node's config.toml, and create the recovery key if there is none.
+    Set {
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+        /// s3://BUCKET/PREFIX, or a directory that every node mounts [default on one machine: D/report-log]
+        url: Option<String>,
+        #[command(flatten)]
+        bucket: BucketOptions,
+    },
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let Arguments::Set {
+        cluster,
+        url,
+        bucket,
+    } = arguments;
+    let directory = &cluster.directory;
+    let node_directories = layout::find_node_directories(directory)?;
+    let configs = (node_directories.iter())
+        .map(|node_directory| read_toml(&node_directory.join(layout::CONFIG_FILE)))
+        .collect::<Result<Vec<Config>>>()?;
+    let is_local = configs.iter().flat_map(|config| &config.node).all(|node| {
+        (node.listen_address.parse::<SocketAddr>()).is_ok_and(|address| address.ip().is_loopback())
+    });
+    let location = LogLocation::parse_url(url.as_deref(), &bucket, is_local, "a URL")?;
+    let (section, credentials) = (location.to_config(), location.read_credentials()?);
+    let mut former_sections = configs
+        .iter()
+        .flat_map(|config| &config.report_log)
+        .peekable();
+    location
+        .check_store(former_sections.peek().is_none())
+        .await?;
+    ensure!(
+        former_sections.all(|former| is_same_store(former, &section)),
+        "the nodes have another report log, and a new one would lack their epochs; to move it, stop \
+         the nodes, copy the objects, and edit [report_log] in each config.toml"
+    );
+    if is_local {
+        location.create_directory(directory)?;
+    }
+    install_recovery_key(directory)?;
+    for node_directory in &node_directories {
+        if let Some(credentials) = &credentials {
+            let path = node_directory.join(layout::REPORT_LOG_CREDENTIALS_FILE);
+            write_private_file(&path, credentials)?;
+        }
+        set_config_section(node_directory, "report_log", &section)?;
+    }
+    let copied_files = match credentials {
+        Some(_) => format!("config.toml and {}", layout::REPORT_LOG_CREDENTIALS_FILE),
+        None => layout::CONFIG_FILE.into(),
+    };
+    print_line(format_args!(
+        "Back up {}. Copy each node's {copied_files} to its machine, and restart the nodes one at a time.",
+        directory.join(layout::RECOVERY_KEY_FILE).display()
+    ))
+}
+
+/// Another endpoint, region or file of credentials may still reach the same objects.
+fn is_same_store(former: &ReportLogConfig, new: &ReportLogConfig) -> bool {
+    let [former_path, new_path] = [former, new]
+        .map(|config| (config.s3.as_ref()).map(|s3| (&s3.bucket, s3.prefix.trim_matches('/'))));
+    former.directory == new.directory && former_path == new_path
+}
