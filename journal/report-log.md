@@ -1,0 +1,67 @@
+# The write path of the report log
+
+## Problem
+
+The nodes alone cannot tell an intact old disk from a current one, and the loss of a majority ended the epoch. A record outside the nodes answers both, but only if it has
+every counted report, and if its own outage neither stops the cluster nor passes for a complete log.
+
+## The order: admit, log, commit, acknowledge
+
+| Option | Assessment |
+|---|---|
+| Log after the commit, or beside it | It saves a write's latency. But a published count can then include a report that the log lacks, so a rebuild lowers it. |
+| Log every request, then admit | Without a quorum, each retry of a relay adds another copy of its backlog. And a refused report would be counted by the next replay. |
+| Admit, log, commit | Chosen. A logged report whose commit fails gets "unknown outcome", whatever the router's reason was. |
+
+The writer is a deterministic component of the node, in front of the router, so the simulation runs it unchanged. It hands the driver a closure that encrypts the object, which keeps that work off the consensus thread.
+
+The log has the reports as received. A form with opened layers would be about a sixth of the size, but its size would depend on whether a value is revealed, and with it the time of a
+[response](response-timing.md). It would also name rows by numbers that a rebuild assigns anew.
+
+## One write at a time
+
+Concurrent writes would leave holes after a failure, and a reader could not tell a hole from a loss. With one write in flight, the intakes that arrive meanwhile form the next object, which is also the group commit.
+An object takes up to 4 MiB, so a store with 100 ms per write still takes 40 MB/s from each collector (computed).
+
+The first design listed only new positions in each object. A check would then read the whole log, 2.5 TB. The summary is therefore cumulative: the highest index per shard and timeline, and the ranges of
+objects without a position. A scan finds each stream's last object by bisection; its test needs under 60 requests for 7 streams of up to 20,000 objects.
+
+### The number of objects
+
+The collector submits an intake every 8 ms, so a fast directory would get 125 files per second, or 75 million per collector and week.
+
+| Option | Assessment |
+|---|---|
+| A fixed interval of 20 ms | Still 30 million. The node's timers have a resolution of 50 ms, so a client that sends one report after another would wait that long for each. |
+| Appending to a file | S3 has no append, and two layouts would need two readers. |
+| No delay for the first 36,000 objects, then 10 per second; 4 per second for relays; none for a full MiB | Chosen: at most 6 million per week at a low rate. **A benchmark of under 5 minutes on the direct path measures only the burst.** |
+
+The last 3 hexadecimal digits of a sequence are the file name, so a page of a directory's listing sorts at most 4,096 names.
+
+## An outage
+
+An intake leaves the store's path after half of its timeout, which covers a store that hangs as well as one that fails. The gap is a flag in the stream's record, with a revision. Without the revision,
+a delayed "gap closed" could commit after the writer had seen an earlier "gap open", and had acknowledged on the strength of it.
+
+**Catching up.** The local disk takes objects faster than a bucket does, so an upload in order would never reach the end. Moving the live traffic to a new stream fixes that, but a slow store then creates a stream
+and a record every few seconds. Instead the backlog gets one object per 250 ms, and the upload gains on it whenever a write takes less.
+
+**A restart leaves the gap open.** The new process uploads what it finds. It must not close the gap: a rolled-back disk has a prefix of the backlog and looks the same, and the log would pass for complete.
+
+| Option | Assessment |
+|---|---|
+| Close the gap if the disk seems current | A rollback without a trace turns a marked loss into a silent one. |
+| Commit each backlog object's sequence to the metadata | Exact. But that is 4 versions per second and collector, each of which every node saves, and no report is acknowledged without the metadata's majority. |
+| Carry the sequence in the shard's entry | Exact, and it would also remove the 30 s lag of the recorded length. It changes the shards' state, and was not built. |
+| Leave the gap open | Chosen. It costs a mark only if the same epoch is also rebuilt. |
+
+## What the libraries and stores did
+
+From the source of `object_store` 0.14.3:
+
+- A create-only write to a directory is an fsync of `KEY#N`, a hard link, and an fsync of the directory. If the link exists, it returns without that last fsync, so a retry after a timeout could confirm a file that is not durable. The store syncs again.
+- Its deletion has no fsync, and its listing is unordered and hides `KEY#N`. A crashed writer's file would have outlived the close, so the store lists and deletes with `std::fs`.
+- It creates missing parents, which would turn a missing mount into an empty log. Each request resolves the root first.
+- On S3 it reports a 409 as "already exists", although nothing was written. The store confirms with a `HEAD`.
+
+SeaweedFS 4.18 held its second write after a start for 19 s, also with `curl`, so the tests write to it before they start. It lists the directory `a` before the file `a.1`, unlike S3; the log has no such pair of keys.
