@@ -6,7 +6,7 @@ use crate::harness::{TestCluster, wait_until_equal};
 
 #[tokio::test]
 async fn changes_exports_and_refusals_are_logged_with_the_token_name() {
-    let cluster = TestCluster::start("--nodes 1 --set log.level=error").await;
+    let cluster = TestCluster::start("--nodes 1 --set log.level='error'").await;
     let (directory, file) = (&cluster.directory, cluster.load_file());
     let admin_token = directory.read_file("node-1/admin.tokens");
     let admin_token = admin_token.lines().last().unwrap();

@@ -103,17 +103,6 @@ pub struct Acknowledgement {
     node: Option<u16>,
 }
 
-#[derive(JsonSchema)]
-pub struct RecoverRequest {
-    #[serde(default)]
-    lost_nodes: Vec<u16>,
-}
-
-#[derive(JsonSchema)]
-pub struct DrainTimeoutRequest {
-    drain_timeout_s: u64,
-}
-
 /// The verdict, and in further members the nodes, relays and shards. See `docs/operator-api.md`.
 #[derive(JsonSchema)]
 #[schemars(extend("additionalProperties" = true))]

@@ -1,6 +1,7 @@
 //! One route per [`AdminCommand`]. Each answers 204 once the command is committed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use asterism_cluster_api::{
@@ -8,8 +9,10 @@ use asterism_cluster_api::{
 };
 use asterism_http::{Problem, StatusCode};
 use asterism_protocol::{Epoch, Metric};
+use axum::Extension;
 use axum::extract::State;
 
+use super::audit::AuditDetails;
 use super::parameters::{JsonBody, Parameters, Segments};
 use super::{ServiceState, Services};
 use crate::documents::{
@@ -29,8 +32,17 @@ type AdminResponse = Result<StatusCode, Problem>;
 
 pub async fn apply_metrics(
     State(services): ServiceState,
+    Extension(audit): Extension<Arc<AuditDetails>>,
     JsonBody(body): JsonBody<MetricList>,
 ) -> AdminResponse {
+    let names = body
+        .metrics
+        .iter()
+        .map(Metric::name)
+        .chain(body.annotations.keys().map(String::as_str));
+    audit
+        .subject
+        .get_or_init(|| Vec::from_iter(BTreeSet::from_iter(names)).join(","));
     let _guard = services.registration_lock.lock().await;
     let view = get_ready_view(services.cluster.as_ref())?;
     let mut ids = BTreeSet::from_iter(view.metrics.iter().map(Metric::id));
@@ -165,7 +177,7 @@ async fn remove_checked_relay(services: &Services, name: &str) -> AdminResponse 
     }
 }
 
-#[derive(serde::Deserialize)]
+#[derive(serde::Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DrainTimeoutRequest {
     drain_timeout_s: u64,
@@ -221,11 +233,13 @@ pub async fn acknowledge_incidents(
     execute_command(&services, AdminCommand::Acknowledge(selection)).await
 }
 
-#[derive(serde::Deserialize)]
+#[derive(serde::Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RecoverRequest {
     #[serde(default)]
+    #[schemars(with = "Vec<u16>")]
     lost_nodes: Vec<NodeId>,
+    #[schemars(with = "Option<String>")]
     recovery_key: Option<asterism_cluster_api::RecoveryKey>,
 }
 

@@ -257,7 +257,7 @@ pub fn list_unscoped_operations() -> Vec<Operation> {
             admin::recover_groups,
             "Recover the groups without a majority",
         )
-        .with_body::<schemas::RecoverRequest>(),
+        .with_body::<admin::RecoverRequest>(),
         Operation::new(
             Method::POST,
             "/v1/time/confirm",
@@ -292,7 +292,7 @@ pub fn list_unscoped_operations() -> Vec<Operation> {
             admin::set_drain_timeout,
             "Set the drain timeout",
         )
-        .with_body::<schemas::DrainTimeoutRequest>(),
+        .with_body::<admin::DrainTimeoutRequest>(),
     ];
     operations.extend(list_membership_operations());
     operations
