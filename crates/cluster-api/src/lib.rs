@@ -11,6 +11,7 @@ mod metric_record;
 mod node_health;
 mod recovery_key;
 mod relay_ring;
+mod replay;
 mod status;
 mod stop_risks;
 mod view;
@@ -33,6 +34,7 @@ pub use metric_record::{MetricAnnotations, MetricRecord};
 pub use node_health::{NodeFault, NodeHealth};
 pub use recovery_key::RecoveryKey;
 pub use relay_ring::{MIN_RELAY_ZONE_COUNT, RelayRing};
+pub use replay::{ReplayBatch, ReplayOutput};
 pub use status::{
     Availability, ClusterStatus, Deletion, EpochStatus, GroupStatus, NodeStatus, RelayStatus,
     ScrubStatus,
@@ -71,6 +73,15 @@ pub trait Cluster: Send + Sync + 'static {
     /// Writes the reports to the report log, and then commits them to any shard of their epoch. It
     /// returns within a tick after the timeout.
     async fn submit_intake(&self, submission: Submission) -> IntakeOutcome;
+
+    /// Waits for reports that this node replays from the report log. Returns `None` if there will be
+    /// none. A node takes part in replays only while its collector calls this.
+    async fn take_replay_batch(&self) -> Option<ReplayBatch> {
+        None
+    }
+
+    /// Commits `output` for the batch `id`. With `None`, the batch is read again later.
+    fn finish_replay_batch(&self, _id: u64, _output: Option<ReplayOutput>) {}
 
     /// Executes `query` on one shard, or on its result file once `epoch` is closed. Counters and
     /// rows are linearizable. The key feed comes from the nearest replica and may lag.
@@ -175,6 +186,9 @@ pub enum Unavailable {
     /// A download names a transfer that has expired, or a range outside of it.
     #[error("the transfer has expired, or has no such chunk")]
     UnknownTransfer,
+    /// The counts may be too low until the replay, which has this progress in percent, has ended.
+    #[error("the epoch is being replayed from the report log, and {0}% is done")]
+    Replaying(u8),
 }
 
 /// A resource that must be shared fairly, because little of it is left. Later ones are more urgent.

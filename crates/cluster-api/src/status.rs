@@ -200,6 +200,9 @@ pub struct EpochStatus {
     /// The relays that have yet to deliver a draining epoch, or to delete a closed one.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub pending_relays: Vec<String>,
+    /// The progress of a rebuild from the report log. The epoch cannot be read until it ends.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub rebuild_percent: Option<u8>,
 }
 
 /// The state of an epoch's worst shard.

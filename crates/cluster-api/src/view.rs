@@ -63,6 +63,10 @@ pub struct EpochView {
     pub state: EpochState,
     /// The number of shards.
     pub shard_count: u16,
+    /// Grows with each rebuild, which gives the epoch other row numbers.
+    pub generation: u32,
+    /// True while the shards take reports from the report log, which they do until the close.
+    pub is_replaying: bool,
     /// The key of report IDs. All zero once the epoch is closed.
     pub hash_key: [u8; 32],
     /// True if acknowledged reports may be missing. A lost shard reads as empty.

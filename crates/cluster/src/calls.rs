@@ -10,6 +10,7 @@ use crate::event::Reply;
 use crate::history::CheckStep;
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::message::{Request, Response};
+use crate::rebuild::RebuildCall;
 
 const CALL_TIMEOUT_MS: u64 = 5000;
 /// Retries end after this time, which covers an election.
@@ -32,6 +33,7 @@ pub(crate) enum Continuation {
         known_version: u64,
     },
     Revision,
+    Rebuild(RebuildCall),
     /// A read of a result file for the report log, with the ID of the upload.
     ResultUpload(u64),
     /// The commit of changes to the records of the report log, or the read that follows it.

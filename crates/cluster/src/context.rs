@@ -14,6 +14,7 @@ use crate::event::Action;
 use crate::ids::RaftGroupId;
 use crate::job::{Job, JobQueue, Task};
 use crate::message::{Caller, Message, Request, Response};
+use crate::metadata::{Loss, RebuildChange};
 use crate::store_calls::{StoreCall, StoreCallTable, StoreContinuation};
 use crate::time::Timestamp;
 use crate::tuning::{HEARTBEAT_TICKS, TICK_INTERVAL_MS, Tuning};
@@ -114,6 +115,16 @@ impl Context {
     /// Sends an idempotent `request` to the node that can serve it, until it succeeds or times out.
     pub fn call_with_retries(&mut self, request: Request, continuation: Continuation) {
         self.calls.queue_call(request, continuation, self.now_ms());
+    }
+
+    /// Sends `change` to the metadata leader. Repeat it until the metadata shows its effect.
+    pub fn commit_rebuild_change(&mut self, change: RebuildChange) {
+        self.call_with_retries(Request::CommitRebuild(change), Continuation::None);
+    }
+
+    /// Rebuilds a logged epoch, and marks or stops any other. Repeat it while the evidence remains.
+    pub fn report_loss(&mut self, loss: Loss) {
+        self.call_with_retries(loss.into(), Continuation::None);
     }
 
     pub fn start_attempt(&mut self, target: NodeId, request: Request, call: Call) {

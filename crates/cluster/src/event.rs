@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, ClusterStatus, ClusterView, Health, IntakeOutcome, NodeId,
-    ReadError, Submission, TimeReading,
+    ReadError, ReplayBatch, ReplayOutput, Submission, TimeReading,
 };
 use asterism_envelope::{RelayDirective, RelaySync, VerificationKey};
 use asterism_protocol::{Epoch, KeysDocument};
@@ -63,6 +63,10 @@ pub enum Event {
     SyncRelay(Box<RelaySync>, Reply<Option<RelayDirective>>),
     /// See [`asterism_cluster_api::Cluster::report_randomness`].
     ReportRandomness(Vec<Option<KeysDocument>>),
+    /// See [`asterism_cluster_api::Cluster::take_replay_batch`].
+    TakeReplayBatch(Reply<ReplayBatch>),
+    /// See [`asterism_cluster_api::Cluster::finish_replay_batch`].
+    FinishReplayBatch(u64, Option<ReplayOutput>),
     /// Starts a graceful shutdown: the node transfers its leaderships to other nodes.
     Shutdown,
 }

@@ -14,6 +14,7 @@
 //! | `status` | Derives the view, the pings and the health status from the components |
 //! | `report_log` | Writes each intake to the report log before `ingest` gets it |
 //! | `requests`, `ingest` | Select the node for a read, a command or an intake |
+//! | `rebuild` | Replays the report log into an epoch's shards |
 //! | `control`, `rollback` | Decide which time may close an epoch, and whether this disk may vote |
 //! | `files` | Serves, downloads, verifies and deletes snapshots and results |
 //! | `facts` | Keeps the metadata and the result files in the report log |
@@ -57,6 +58,7 @@ mod metadata_sync;
 mod node;
 mod node_state;
 mod peers;
+mod rebuild;
 mod recovery;
 mod relay_versions;
 mod replica;

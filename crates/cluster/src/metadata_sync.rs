@@ -117,6 +117,7 @@ impl MetadataSync {
             tracing::info!(version = %metadata.cluster_version, "the cluster version changed");
             state.current.cluster_version = metadata.cluster_version;
         }
+        state.current.record_gaps(metadata);
         let copy = metadata.create_stored_copy(state.current.node_id);
         state.metadata_copy.set_metadata(Some(copy));
         if self.metadata.replace(metadata.clone()).is_none() {

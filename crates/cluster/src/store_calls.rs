@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use asterism_report_log::{StoreError, StoreRequest, StoreResponse};
 
+use crate::rebuild::RebuildCall;
 use crate::report_log::LogCall;
 
 /// What the driver answers to a [`StoreCall`].
@@ -29,6 +30,7 @@ pub(crate) enum StoreContinuation {
         download_id: u64,
     },
     Log(LogCall),
+    Rebuild(RebuildCall),
 }
 
 #[derive(Default)]

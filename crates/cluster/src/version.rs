@@ -61,6 +61,8 @@ impl Versioned for Request {
             | Self::ReadShard(_, _, ShardQuery::MetricCounters { .. })
             | Self::Recovery(_) => OLDEST_PEER_VERSION,
             Self::CommitRebuild(_)
+            | Self::Replay(_)
+            | Self::ReplayInput(_)
             | Self::CommitLog(_)
             | Self::ReadShard(_, _, ShardQuery::Secrets { .. } | ShardQuery::BarrierProgress) => {
                 FormatVersion::V5
@@ -72,7 +74,11 @@ impl Versioned for Request {
 impl Versioned for Response {
     fn get_required_version(&self) -> FormatVersion {
         match self {
-            Self::IntakeCommitted(..) | Self::KeyPage(..) | Self::History(_) => FormatVersion::V5,
+            Self::Replayed(_)
+            | Self::Failed(Unavailable::Replaying(_))
+            | Self::IntakeCommitted(..)
+            | Self::KeyPage(..)
+            | Self::History(_) => FormatVersion::V5,
             Self::Failed(
                 Unavailable::NotReady
                 | Unavailable::NoQuorum

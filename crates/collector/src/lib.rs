@@ -12,6 +12,8 @@
 //!    `revealed_keys`, and a large batch first waits for the pending keys that it needs.
 //! 5. `intake_queue` joins it with other requests' reports and commits them to the cluster.
 //!
+//! After a loss, `replay` takes reports from the report log through step 4.
+//!
 //! Step 1 is in `server`, and the others are in `ingest`. The collector keeps no durable state, and
 //! acknowledges a report only after the cluster has.
 
@@ -41,6 +43,7 @@ pub use crate::config::CollectorConfig;
 use crate::ingest::admission::Admission;
 use crate::ingest::catalog::SharedCatalog;
 use crate::ingest::fair_share::{FlowAccounts, maintain_accounts};
+use crate::ingest::replay::open_replay_batches;
 pub use crate::key_file::{KeyEntry, KeyFile, generate_ohttp_key_file, generate_signing_key_file};
 use crate::metrics::CollectorMetrics;
 use crate::public_keys::RandomnessPoller;
@@ -97,6 +100,13 @@ pub fn start_collector(
         tokio::spawn(maintain_accounts(context.clone())),
     ]
     .map(AbortOnDropHandle::new);
+    // A replay leaves half of the threads' cores to the live traffic.
+    let replay_tasks = (0..context.config.get_thread_count().div_ceil(2))
+        .map(|_| tokio::spawn(open_replay_batches(context.clone(), catalog.clone())));
+    let background_tasks = (
+        background_tasks,
+        Vec::from_iter(replay_tasks.map(AbortOnDropHandle::new)),
+    );
     let collector = Arc::new(Collector {
         context,
         catalog,

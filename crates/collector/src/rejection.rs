@@ -142,7 +142,10 @@ impl Rejection {
             Self::Cluster(Unavailable::Timeout) => (Status::Unavailable, "commit_timeout"),
             // Only reads and downloads have these causes.
             Self::Cluster(
-                Unavailable::ResultMissing | Unavailable::DiskError | Unavailable::UnknownTransfer,
+                Unavailable::ResultMissing
+                | Unavailable::DiskError
+                | Unavailable::UnknownTransfer
+                | Unavailable::Replaying(_),
             ) => (Status::Unavailable, "cluster_error"),
         }
     }

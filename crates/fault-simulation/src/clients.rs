@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use asterism_cluster::Event;
-use asterism_cluster_api::{IntakeOutcome, REQUEST_TIMEOUT, Submission, Unavailable};
-use asterism_protocol::{Epoch, append_to_batch, has_share, read_tag, split_report};
+use asterism_cluster_api::{EpochView, IntakeOutcome, REQUEST_TIMEOUT, Submission, Unavailable};
+use asterism_protocol::{
+    Epoch, Header, append_to_batch, has_share, parse_batch, read_tag, split_report,
+};
 use asterism_shard::{IntakeBuilder, ReportIdHasher};
 use bytes::Bytes;
 use rand::RngExt;
@@ -162,49 +164,48 @@ impl Simulation {
         &mut self,
         process: ProcessId,
         epoch: Epoch,
-        indexes: impl IntoIterator<Item = usize> + Clone,
+        indexes: impl IntoIterator<Item = usize>,
     ) -> Submission {
         let process = self.get_process_mut(process).expect("the process runs");
         let view = process.view.epochs[&epoch].clone();
         let mut reports = Vec::new();
-        for index in indexes.clone() {
+        for index in indexes {
             append_to_batch(&mut reports, &self.model.reports[index].report.bytes);
         }
         Submission {
             epoch,
-            generation: 0,
+            generation: view.generation,
             metric_count: self.workload.metrics.len() as u32,
-            intake: self.build_intake(indexes, &view.hash_key),
+            intake: self.build_intake(&reports, &view),
             reports: reports.into(),
             timeout: REQUEST_TIMEOUT,
         }
     }
 
     /// Encodes reports like a collector whose key cache misses at random.
-    fn build_intake(
-        &mut self,
-        indexes: impl IntoIterator<Item = usize>,
-        hash_key: &[u8; 32],
-    ) -> Bytes {
-        let hasher = ReportIdHasher::new(hash_key);
+    pub fn build_intake(&mut self, batch: &[u8], view: &EpochView) -> Bytes {
+        let hasher = ReportIdHasher::new(&view.hash_key);
         let mut builder = IntakeBuilder::new();
-        'reports: for index in indexes {
-            let report = &self.model.reports[index].report;
-            let mut bytes = report.bytes.clone();
-            let mut encoder = builder.begin_report(hasher.hash_report(&bytes), report.slot);
+        'reports: for report in parse_batch(batch).expect("the reports are framed") {
+            let (mut bytes, header) = (
+                report.to_vec(),
+                Header::parse(report).expect("the report is valid"),
+            );
+            let mut metrics = self.workload.metrics.iter();
+            let metric_index = (metrics.position(|metric| metric.id() == header.metric_id))
+                .expect("the workload has the metric");
+            let mut encoder = builder.begin_report(hasher.hash_report(&bytes), header.slot);
             let (mut context, mut layer) =
                 split_report(&mut bytes).expect("the workload seals whole reports");
-            let mut attributes = self.workload.metrics[report.metric_index]
-                .attributes()
-                .iter();
+            let mut attributes = self.workload.metrics[metric_index].attributes().iter();
             while let Some((tag, attribute)) = read_tag(layer).zip(attributes.next()) {
                 let Some(key) = self
                     .workload
                     .revealed_keys
-                    .get(&tag)
+                    .get(&(view.generation, tag))
                     .filter(|_| self.rng.random_ratio(3, 4))
                 else {
-                    encoder.finish_sealed(report.metric_index as u32, &context, layer);
+                    encoder.finish_sealed(metric_index as u32, &context, layer);
                     continue 'reports;
                 };
                 encoder.push_opened_layer(key.row, has_share(layer), &key.value);

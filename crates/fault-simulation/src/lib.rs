@@ -12,6 +12,7 @@ mod model;
 mod randomness;
 mod readers;
 mod relays;
+mod replay;
 mod scenario;
 mod simulation;
 mod verification;

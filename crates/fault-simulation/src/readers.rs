@@ -88,6 +88,11 @@ impl Simulation {
         if self.rng.random_ratio(7, 8) {
             return self.read_rows(process, target, |_, _| {});
         }
+        let get_generation = move |simulation: &mut Self| {
+            let view = &simulation.get_process_mut(process)?.view;
+            Some(view.epochs.get(&target.0)?.generation)
+        };
+        let first_generation = get_generation(self);
         self.read_shard(
             process,
             target,
@@ -95,8 +100,12 @@ impl Simulation {
                 cursor: 0,
                 max_bytes: u32::MAX,
             },
-            |simulation, result| {
-                let Ok(ShardResponse::KeyFeed(page)) = result else {
+            move |simulation, result| {
+                // A collector drops its cache and its reads when the generation changes.
+                let generation =
+                    get_generation(simulation).filter(|&own| Some(own) == first_generation);
+                let (Ok(ShardResponse::KeyFeed(page)), Some(generation)) = (result, generation)
+                else {
                     return;
                 };
                 for key in page.iter() {
@@ -108,7 +117,7 @@ impl Simulation {
                     simulation
                         .workload
                         .revealed_keys
-                        .entry(key.tag)
+                        .entry((generation, key.tag))
                         .or_insert_with(create_key);
                 }
             },

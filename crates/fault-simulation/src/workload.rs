@@ -21,8 +21,8 @@ pub(crate) struct Workload {
     pub metrics: Vec<Metric>,
     secrets: BTreeMap<(Epoch, RowKey), Rc<LayerSecrets>>,
     shared_tags: BTreeSet<(u32, Tag)>,
-    /// The collectors' key cache.
-    pub revealed_keys: BTreeMap<Tag, CachedKey>,
+    /// The collectors' key cache, by the generation of the epoch and the tag.
+    pub revealed_keys: BTreeMap<(u32, Tag), CachedKey>,
 }
 
 pub(crate) struct CachedKey {
@@ -37,6 +37,7 @@ pub(crate) struct Report {
     pub values: Vec<String>,
     /// For each layer, whether this is the client's first report with that prefix.
     pub has_shares: Vec<bool>,
+    #[cfg(test)]
     pub slot: Slot,
     pub bytes: Vec<u8>,
 }
@@ -128,6 +129,7 @@ impl Workload {
             metric_index,
             values,
             has_shares,
+            #[cfg(test)]
             slot: header.slot,
             bytes,
         }

@@ -28,9 +28,7 @@ pub async fn wait_for_ancestors(source: &MetricSource, depth: usize) -> bool {
 async fn wait_for_deltas(epoch: &EpochSource) -> Option<()> {
     let initial = read_progress(epoch).await?;
     let mut current = initial.clone();
-    let is_unflushed = |(old, new): (&DeltaProgress, &DeltaProgress)| {
-        old.unflushed_since_ms.is_some() && old.unflushed_since_ms == new.unflushed_since_ms
-    };
+    let is_unflushed = |(old, new): (_, &DeltaProgress)| new.is_unflushed_since(old);
     while initial.iter().zip(&current).any(is_unflushed) {
         sleep(POLL_INTERVAL).await;
         current = read_progress(epoch).await?;
@@ -44,11 +42,7 @@ async fn wait_for_deltas(epoch: &EpochSource) -> Option<()> {
 }
 
 fn is_delivered(senders: &[DeltaProgress], receivers: &[DeltaProgress]) -> bool {
-    senders.iter().enumerate().all(|(sender_index, sender)| {
-        (sender.sent_sequences.iter().zip(receivers)).all(|(sent, receiver)| {
-            (receiver.received_sequences.get(sender_index)).is_none_or(|received| received >= sent)
-        })
-    })
+    (receivers.iter().enumerate()).all(|(index, receiver)| receiver.has_received(index, senders))
 }
 
 async fn read_progress(epoch: &EpochSource) -> Option<Vec<DeltaProgress>> {

@@ -15,7 +15,7 @@ pub enum QueryError {
     #[error("metric {0:?} is not registered")]
     UnknownMetric(String),
     #[error(
-        "epoch {0} became incomplete, or its results were discarded or restored, during the read"
+        "epoch {0} became incomplete or was rebuilt, or its results were discarded or restored, during the read"
     )]
     ForceClosed(Epoch),
     #[error("this node is running its limit of {0} concurrent scans")]

@@ -26,6 +26,7 @@ pub struct EpochSource {
     pub view: Arc<ClusterView>,
     pub summary: EpochSummary,
     pub shard_count: u16,
+    pub generation: u32,
     pub restored_shard_count: Option<u16>,
     pub lost_shard_count: u16,
 }
@@ -55,6 +56,7 @@ impl EpochSource {
             cluster: cluster.clone(),
             summary: summarize_epoch(&view, epoch, epoch_view),
             shard_count: epoch_view.shard_count,
+            generation: epoch_view.generation,
             restored_shard_count: epoch_view.restored_shard_count,
             lost_shard_count: epoch_view.lost_shard_count,
             view,
@@ -170,6 +172,7 @@ impl EpochSource {
     fn check_completeness(&self) -> Result<(), QueryError> {
         let current = Self::open(&self.cluster, self.summary.epoch)?;
         if current.summary.is_incomplete != self.summary.is_incomplete
+            || current.generation != self.generation
             || current.restored_shard_count != self.restored_shard_count
             || (self.summary.state == EpochState::Closed
                 && current.lost_shard_count != self.lost_shard_count)

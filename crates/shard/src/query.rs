@@ -82,6 +82,16 @@ pub struct DeltaProgress {
     pub received_sequences: Vec<u64>,
 }
 
+impl ShardQuery {
+    /// Returns whether users see the answer, so that it must never be lower than an earlier one.
+    pub fn is_published(&self) -> bool {
+        matches!(
+            self,
+            Self::Counters | Self::Rows { .. } | Self::MetricCounters(_)
+        )
+    }
+}
+
 impl DeltaProgress {
     /// Returns whether the messages that were in no batch at the time of `earlier` still are in none.
     pub fn is_unflushed_since(&self, earlier: &Self) -> bool {

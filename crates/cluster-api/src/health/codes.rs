@@ -50,6 +50,9 @@ define_codes! {
          with `asterism epoch force-close`.";
     EpochStopped = "epoch_stopped", Critical Condition,
         "Treat its counts as lower bounds. The next epoch takes reports again.";
+    EpochRebuilding = "epoch_rebuilding", Critical Condition,
+        "Wait. If the progress stops, check that the nodes reach the report log's store, and that \
+         one has a collector.";
     NoCollector = "no_collector", Critical Condition,
         "Start a node with a collector, and wait until it has caught up.";
     NoRelay = "no_relay", Critical Condition,

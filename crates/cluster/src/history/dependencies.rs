@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::Response;
 
 /// The highest index of each timeline, by shard and generation.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Dependencies(BTreeMap<ShardId, BTreeMap<(u32, TimelineId), u64>>);
 
 impl Dependencies {

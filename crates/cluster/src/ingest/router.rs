@@ -74,6 +74,8 @@ impl RoutingInputs<'_> {
 
 pub(crate) struct Intake {
     pub epoch: Epoch,
+    /// The row numbers in `payload` are valid only in this generation of the epoch.
+    pub generation: u32,
     pub metric_count: u32,
     pub payload: Bytes,
     pub deadline_ms: u64,
@@ -195,7 +197,16 @@ impl IntakeRouter {
         for (task_id, task) in std::mem::take(&mut self.tasks) {
             self.advance_intake(context, inputs, task_id, task);
         }
-        (self.key_positions).retain_epochs(|epoch| !inputs.is_intake_closed(epoch));
+        // A replay uses the collector's keys until the shards close.
+        let is_replaying = |epoch| {
+            let record = inputs
+                .sync
+                .metadata()
+                .and_then(|own| own.epochs.get(&epoch));
+            record.is_some_and(|record| record.is_replaying())
+        };
+        (self.key_positions)
+            .retain_epochs(|epoch| !inputs.is_intake_closed(epoch) || is_replaying(epoch));
         let mut waiting = self.tasks.values().filter(|task| task.targets.is_empty());
         let mut leaders = inputs
             .replicas
@@ -222,7 +233,9 @@ impl IntakeRouter {
         if inputs.disk.is_cluster_full() {
             task.last_failure = Unavailable::DiskFull;
         }
-        let is_over = task.is_epoch_closed || inputs.disk.is_cluster_full();
+        let record = (inputs.sync.metadata()).and_then(|own| own.epochs.get(&task.intake.epoch));
+        let is_rebuilt = record.is_some_and(|record| record.generation != task.intake.generation);
+        let is_over = task.is_epoch_closed || inputs.disk.is_cluster_full() || is_rebuilt;
         if is_over && task.targets.is_empty() || now_ms >= task.intake.deadline_ms {
             let is_outcome_unknown = task.is_outcome_unknown || !task.targets.is_empty();
             let outcome = match (is_outcome_unknown, task.is_epoch_closed) {

@@ -24,6 +24,7 @@ use crate::checkpoint::Checkpoint;
 use crate::history::{CheckRequest, CheckResult, Dependencies};
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::metadata::{LogChange, Loss, Metadata, NodeReport, RebuildChange, ResultId, Tombstone};
+use crate::rebuild::{Assignment, ReplayInput, ReplayReport};
 use crate::recovery::{Generation, RecoveryRequest, RecoveryResponse};
 use crate::stored::encode_value;
 
@@ -121,6 +122,7 @@ impl Frame {
                         intake: payload, ..
                     },
                 )
+                | Message::Request(_, Request::ReplayInput(ReplayInput { payload, .. }))
                 | Message::Response(_, Response::Chunk(payload)) => visit(payload),
                 _ => {}
             }
@@ -180,7 +182,10 @@ impl Message {
     pub fn select_traffic_class(&self) -> TrafficClass {
         match self {
             Self::Raft(_, message) if message.is_append() => TrafficClass::Bulk,
-            Self::Batch { .. } | Self::Request(_, Request::Intake { .. }) => TrafficClass::Bulk,
+            Self::Batch { .. }
+            | Self::Request(_, Request::Intake { .. } | Request::ReplayInput(_)) => {
+                TrafficClass::Bulk
+            }
             // The same exchange cuts a batch for the opposite channel, and they share its frame.
             Self::BatchAcknowledgement { .. } => TrafficClass::Bulk,
             Self::LinkProbe { .. } => TrafficClass::Bulk,
@@ -203,6 +208,7 @@ impl Message {
         match self {
             Self::Raft(group, _)
             | Self::Join(group, _)
+            | Self::Request(_, Request::ReplayInput(ReplayInput { group, .. }))
             | Self::Request(_, Request::Intake { group, .. }) => Some(group.log_id()),
             Self::Batch { epoch, .. }
             | Self::BatchAcknowledgement { epoch, .. }
@@ -306,6 +312,8 @@ pub(crate) enum Request {
     /// Asks the leader of the metadata group to commit a change.
     CommitRebuild(RebuildChange),
     CheckHistory(CheckRequest),
+    Replay(Assignment),
+    ReplayInput(ReplayInput),
     /// Asks the leader of the metadata group to commit changes.
     CommitLog(Vec<(Epoch, LogChange)>),
 }
@@ -341,6 +349,7 @@ pub(crate) enum Response {
     /// Replaces `Shard` for revealed keys that have a timeline.
     KeyPage(KeyFeedPage, Position),
     History(CheckResult),
+    Replayed(ReplayReport),
 }
 
 impl Response {

@@ -274,6 +274,15 @@ fn list_epoch_causes(
              wrong counts; it refuses all reports",
         ),
         (
+            entry.rebuild_percent.is_some(),
+            CauseCode::EpochRebuilding,
+            &format!(
+                "An epoch is being rebuilt from the report log, and {}% is done; it takes reports, \
+                 but cannot be read",
+                entry.rebuild_percent.unwrap_or(0)
+            ),
+        ),
+        (
             is_closed && entry.is_incomplete,
             CauseCode::ResultsIncomplete,
             "The results may lack reports that were acknowledged",

@@ -122,6 +122,7 @@ impl Metadata {
                 record.hash_key = [0; 32];
                 record.initial_disks.clear();
                 record.log = Default::default();
+                record.close_rebuild_record();
                 for (shard, digest) in record.shards.iter_mut().zip(digests) {
                     shard.initial_voters.clear();
                     shard.digest = digest;

@@ -228,7 +228,7 @@ pub(super) fn create_epoch(
         has_v4_rules: true,
         lost_close: None,
         has_v5_rules: metadata.is_upgraded(),
-        has_log: false,
+        has_log: metadata.facts.is_enabled,
         generation: 0,
         rebuild: Default::default(),
         log: Default::default(),

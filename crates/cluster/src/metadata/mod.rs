@@ -38,7 +38,7 @@ pub(crate) use observation::{
     ClusterTime, GroupReport, HealthReport, NodeObservation, NodeReport, Observations,
 };
 pub(crate) use public_keys::RandomnessReport;
-pub(crate) use rebuild::{Loss, RebuildChange};
+pub(crate) use rebuild::{Loss, RebuildChange, ReplayId, ReplayProgress};
 pub(crate) use recovery::RecoveryChanges;
 pub(crate) use relays::{RelayChange, RelayObservations, RelayTracker};
 pub(crate) use report_log::{LogChange, LogRecord, StreamRecord};

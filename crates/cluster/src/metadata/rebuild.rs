@@ -1,15 +1,20 @@
-//! What the metadata does when an epoch's shards provably lack something.
+//! The durable state of an epoch's rebuilds and replays, which `crate::rebuild` carries out.
 //!
-//! A logged epoch starts a new generation, whose empty shards replay the report log. Any other
-//! epoch is marked or stopped. See `journal/rebuild.md`.
+//! When the shards of a logged epoch provably lack something, it starts a new generation, whose
+//! empty shards replay the report log. Any other epoch is marked or stopped.
 
-use asterism_cluster_api::EpochState;
+use std::collections::BTreeMap;
+
+use asterism_cluster_api::{EpochState, Unavailable};
 use asterism_protocol::Epoch;
+use asterism_report_log::StreamId;
+use asterism_shard::{Position, ShardId, ShardQuery};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::controller::create_epoch;
 use super::{Change, EpochRecord, Metadata, Observations};
+use crate::history::Dependencies;
 use crate::ids::GenerationId;
 use crate::message::GenerationIds;
 
@@ -23,13 +28,57 @@ pub(crate) struct Loss {
     pub is_inconsistent: bool,
 }
 
-/// The state of an epoch's rebuilds and replays.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RebuildRecord {
     /// The ID of the current generation and the metadata version that started it, unless it is the first.
     restart: Option<(GenerationId, u64)>,
-    /// True from a loss until the leader has placed the next generation.
-    is_restart_due: bool,
+    state: ReplayState,
+    /// Grows with each restart and each request of a replay.
+    replay_count: u64,
+    percent: u8,
+    /// By stream, the number of leading objects that this generation has committed.
+    replayed_counts: BTreeMap<StreamId, u64>,
+    /// The commits of those objects.
+    positions: Dependencies,
+    /// By shard, the number of this generation's secrets that the log has.
+    secret_counts: BTreeMap<ShardId, u64>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum ReplayState {
+    #[default]
+    Idle,
+    /// The leader has yet to place the next generation.
+    RestartDue,
+    /// The shards have restarted empty.
+    Rebuilding,
+    /// The shards may lack the last objects.
+    Checking,
+    /// The same, but reads go on, because the log cannot be replayed now.
+    Stalled,
+    /// A replay has begun after the last object, and has ended. The shards may close.
+    Complete,
+}
+
+/// Identifies one scan of the log. Another is needed whenever a field changes.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReplayId {
+    pub epoch: Epoch,
+    pub generation: u32,
+    replay_count: u64,
+    /// True if the close marker precedes the scan.
+    is_final: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReplayProgress {
+    pub id: ReplayId,
+    pub replayed_counts: BTreeMap<StreamId, u64>,
+    pub positions: Dependencies,
+    pub percent: u8,
+    pub has_damage: bool,
+    pub is_stalled: bool,
+    pub is_finished: bool,
 }
 
 /// Any node may propose these from an earlier version, so each applies to any state.
@@ -38,12 +87,27 @@ pub(crate) enum RebuildChange {
     RecordLoss(Loss),
     /// Starts a generation with the shards and the initial disks of the record.
     Restart(Epoch, GenerationId, Box<EpochRecord>),
+    /// Submits every object without a position again. Reads and the close wait for that.
+    RequestReplay(Epoch),
+    RecordProgress(Box<ReplayProgress>),
+    /// A shard has refused replayed reports. That is a loss unless the replay has ended since.
+    RecordClosedIntake(Loss),
+    RecordSecrets {
+        epoch: Epoch,
+        generation: u32,
+        counts: BTreeMap<ShardId, u64>,
+    },
 }
 
 impl EpochRecord {
     /// Returns whether the report log has the epoch's key and reports, so that it can be rebuilt.
     pub fn is_logged(&self) -> bool {
         self.has_log
+    }
+
+    /// Returns whether a loss leads to a rebuild.
+    pub fn is_rebuildable(&self) -> bool {
+        self.is_logged() && !self.is_incomplete && self.state != EpochState::Closed
     }
 
     pub fn get_generation_id(&self) -> Option<GenerationId> {
@@ -55,9 +119,118 @@ impl EpochRecord {
         (self.rebuild.restart).map_or(self.created_version, |(_, version)| version)
     }
 
-    /// Returns whether the shards may lack reports that the report log has.
+    /// Grows with each committed [`RebuildChange::RequestReplay`].
+    pub fn replay_count(&self) -> u64 {
+        self.rebuild.replay_count
+    }
+
+    /// Returns whether the shards may lack reports that the report log has, so that the close waits.
     pub fn is_replaying(&self) -> bool {
-        self.rebuild.is_restart_due
+        match self.get_replay_state() {
+            ReplayState::Idle => self.state == EpochState::Closing,
+            state => state != ReplayState::Complete,
+        }
+    }
+
+    pub fn is_restart_due(&self) -> bool {
+        self.get_replay_state() == ReplayState::RestartDue
+    }
+
+    pub fn is_rebuilding(&self) -> bool {
+        self.is_restart_due() || self.get_replay_state() == ReplayState::Rebuilding
+    }
+
+    /// Returns the progress of a rebuild.
+    pub fn get_rebuild_percent(&self) -> Option<u8> {
+        self.is_rebuilding().then_some(self.rebuild.percent)
+    }
+
+    pub fn blocks_reads(&self) -> bool {
+        self.is_rebuilding() || self.get_replay_state() == ReplayState::Checking
+    }
+
+    /// Fails if `query` must wait for a replay.
+    pub fn check_read(&self, query: &ShardQuery) -> Result<(), Unavailable> {
+        match query.is_published() && self.blocks_reads() {
+            true => Err(Unavailable::Replaying(self.rebuild.percent)),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the scan that is due, if any. `is_final` says that the close marker is in the store.
+    pub fn get_replay_id(&self, epoch: Epoch, is_final: bool) -> Option<ReplayId> {
+        let is_due = match self.get_replay_state() {
+            ReplayState::Idle => is_final,
+            ReplayState::RestartDue | ReplayState::Complete => false,
+            ReplayState::Rebuilding | ReplayState::Checking | ReplayState::Stalled => true,
+        };
+        is_due.then_some(ReplayId {
+            epoch,
+            generation: self.generation,
+            replay_count: self.replay_count(),
+            is_final,
+        })
+    }
+
+    pub fn get_replayed_count(&self, stream: StreamId) -> u64 {
+        let count = self.rebuild.replayed_counts.get(&stream);
+        count.copied().unwrap_or(0)
+    }
+
+    pub fn get_secret_count(&self, shard: ShardId) -> u64 {
+        self.rebuild.secret_counts.get(&shard).copied().unwrap_or(0)
+    }
+
+    /// Iterates over the commits of `shard` that the replays have found in the log or made.
+    pub fn iterate_logged_positions(&self, shard: ShardId) -> impl Iterator<Item = Position> {
+        self.rebuild.positions.iterate_positions(shard)
+    }
+
+    /// Drops what only an open epoch needs.
+    pub(super) fn close_rebuild_record(&mut self) {
+        self.rebuild = RebuildRecord {
+            restart: self.rebuild.restart,
+            ..RebuildRecord::default()
+        };
+    }
+
+    fn get_replay_state(&self) -> ReplayState {
+        match self.is_rebuildable() {
+            true => self.rebuild.state,
+            false => ReplayState::Complete,
+        }
+    }
+
+    fn record_progress(&mut self, progress: &ReplayProgress) {
+        let id = progress.id;
+        if id.generation != self.generation || self.get_replay_id(id.epoch, true).is_none() {
+            return;
+        }
+        let rebuild = &mut self.rebuild;
+        merge_counts(&mut rebuild.replayed_counts, &progress.replayed_counts);
+        rebuild.positions.merge(&progress.positions);
+        self.has_lost_reports |= progress.has_damage;
+        if id.replay_count != rebuild.replay_count {
+            return;
+        }
+        rebuild.percent = rebuild.percent.max(progress.percent);
+        if progress.is_finished && id.is_final {
+            rebuild.state = ReplayState::Complete;
+            // Until now, the writer could have uploaded what it has on its disk.
+            self.has_lost_reports |= self.log.has_gap_before(self.generation);
+        } else if progress.is_finished {
+            rebuild.state = ReplayState::Idle;
+            self.has_lost_reports |= self.log.has_permanent_gap_before(self.generation);
+        } else if progress.is_stalled && rebuild.state == ReplayState::Checking {
+            rebuild.state = ReplayState::Stalled;
+        }
+    }
+}
+
+fn merge_counts<K: Ord + Copy>(counts: &mut BTreeMap<K, u64>, others: &BTreeMap<K, u64>) {
+    for (&key, &other) in others {
+        let count = counts.entry(key).or_default();
+        *count = other.max(*count);
     }
 }
 
@@ -66,6 +239,14 @@ impl Metadata {
         self.iterate_live_epochs()
             .filter_map(|(epoch, record)| Some((epoch, record.get_generation_id()?)))
             .collect()
+    }
+
+    pub fn is_changed_by(&self, progress: &ReplayProgress) -> bool {
+        self.epochs.get(&progress.id.epoch).is_some_and(|record| {
+            let mut changed = record.clone();
+            changed.record_progress(progress);
+            changed != *record
+        })
     }
 
     pub(super) fn apply_rebuild_change(&mut self, change: RebuildChange) -> Result<(), String> {
@@ -79,11 +260,41 @@ impl Metadata {
                 (record.shards, record.initial_disks) = (planned.shards, planned.initial_disks);
                 record.rebuild = RebuildRecord {
                     restart: Some((id, version)),
-                    is_restart_due: false,
+                    state: ReplayState::Rebuilding,
+                    replay_count: record.replay_count() + 1,
+                    ..RebuildRecord::default()
                 };
+            }
+            RebuildChange::RequestReplay(epoch) => self.request_replay(epoch),
+            RebuildChange::RecordProgress(progress) => {
+                (self.get_epoch_mut(progress.id.epoch)?).record_progress(&progress);
+            }
+            RebuildChange::RecordClosedIntake(loss) => {
+                if self.get_epoch_mut(loss.epoch)?.is_replaying() {
+                    self.record_loss(loss);
+                }
+            }
+            RebuildChange::RecordSecrets {
+                epoch,
+                generation,
+                counts,
+            } => {
+                let record = self.get_epoch_mut(epoch)?;
+                if record.generation == generation && record.is_rebuildable() {
+                    merge_counts(&mut record.rebuild.secret_counts, &counts);
+                }
             }
         }
         Ok(())
+    }
+
+    pub(super) fn request_replay(&mut self, epoch: Epoch) {
+        if let Some(EpochRecord { rebuild, .. }) = self.epochs.get_mut(&epoch) {
+            rebuild.replay_count += 1;
+            if matches!(rebuild.state, ReplayState::Idle | ReplayState::Stalled) {
+                (rebuild.state, rebuild.percent) = (ReplayState::Checking, 0);
+            }
+        }
     }
 
     pub(super) fn record_loss(&mut self, loss: Loss) {
@@ -91,12 +302,11 @@ impl Metadata {
         let Some(record) = record.filter(|record| record.generation == loss.generation) else {
             return;
         };
-        let is_live = record.state != EpochState::Closed;
-        record.has_lost_reports = true;
-        if is_live && record.is_logged() {
-            record.rebuild.is_restart_due = true;
+        if record.is_rebuildable() {
+            (record.rebuild.state, record.rebuild.percent) = (ReplayState::RestartDue, 0);
         } else {
-            record.is_incomplete |= is_live && loss.is_inconsistent;
+            record.has_lost_reports = true;
+            record.is_incomplete |= record.state != EpochState::Closed && loss.is_inconsistent;
         }
     }
 }
@@ -107,16 +317,20 @@ pub(super) fn plan_restarts(
     observations: &Observations,
     rng: &mut StdRng,
 ) -> Vec<Change> {
+    // Only a disk that the metadata names creates initial voters.
+    let mut nodes =
+        (observations.nodes.iter()).filter(|(node, _)| metadata.members.contains_key(node));
+    let are_disks_known = nodes.all(|(&node, own)| metadata.is_current_disk(node, own.disk_id));
     let epochs = metadata.iterate_live_epochs();
-    let changes =
-        (epochs.filter(|(_, record)| record.rebuild.is_restart_due)).map(|(epoch, record)| {
-            // Every group keeps its shard, so a reader's cursor stays valid.
-            let mut metadata = metadata.clone();
-            metadata.settings.shard_count = Some(record.shards.len() as u16);
-            let mut planned = create_epoch(&metadata, observations, epoch, rng);
-            planned.hash_key = [0; 32];
-            let id = GenerationId::new_random(rng);
-            Change::Rebuild(RebuildChange::Restart(epoch, id, Box::new(planned)))
-        });
+    let epochs = epochs.filter(|(_, record)| record.is_restart_due() && are_disks_known);
+    let changes = epochs.map(|(epoch, record)| {
+        // Every group keeps its shard, so a reader's cursor stays valid.
+        let mut metadata = metadata.clone();
+        metadata.settings.shard_count = Some(record.shards.len() as u16);
+        let mut planned = create_epoch(&metadata, observations, epoch, rng);
+        planned.hash_key = [0; 32];
+        let id = GenerationId::new_random(rng);
+        Change::Rebuild(RebuildChange::Restart(epoch, id, Box::new(planned)))
+    });
     changes.collect()
 }

@@ -77,6 +77,20 @@ impl LogRecord {
         self.permanent_gap.is_some()
     }
 
+    pub fn has_permanent_gap_before(&self, generation: u32) -> bool {
+        self.permanent_gap.is_some_and(|other| other < generation)
+    }
+
+    /// Returns whether each gap of `earlier` is in this record too, or has been closed since.
+    pub fn has_gaps_of(&self, earlier: &Self) -> bool {
+        let mut gaps = earlier.streams.iter().filter(|(_, record)| record.has_gap);
+        (self.has_permanent_gap() || !earlier.has_permanent_gap())
+            && gaps.all(|(&stream, gap)| {
+                self.get_stream(stream)
+                    .is_some_and(|own| own.revision >= gap.revision)
+            })
+    }
+
     /// Returns whether the log may lack an acknowledged report.
     pub fn has_gap(&self) -> bool {
         self.has_gap_before(u32::MAX)
@@ -111,9 +125,16 @@ impl Metadata {
             return;
         };
         let had_gap = record.log.has_gap();
+        // The objects of such a gap arrive after the rebuild has scanned the log.
+        let closes_earlier_gap = matches!(change, LogChange::UpdateStream(stream, update)
+            if !update.has_gap && update.generation < record.generation
+                && record.log.get_stream(stream).is_some_and(|former| former.has_gap));
         record.log.apply_change(change);
         if record.log.has_gap() && !had_gap {
             self.record_outage();
+        }
+        if closes_earlier_gap {
+            self.request_replay(epoch);
         }
     }
 }

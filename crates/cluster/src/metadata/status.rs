@@ -157,6 +157,7 @@ fn describe_epoch(
         pending_deletions: pending_deletions.into_iter().collect(),
         is_draining: metadata.is_draining(epoch),
         pending_relays,
+        rebuild_percent: record.get_rebuild_percent(),
     }
 }
 

@@ -1,9 +1,12 @@
 //! Routes each message to the component that handles it, and each response to its caller.
 
-use asterism_cluster_api::{AdminCommand, NodeCommand, NodeId, Unavailable};
+use asterism_cluster_api::{AdminCommand, EpochState, NodeCommand, NodeId, Unavailable};
 use bytes::Bytes;
 
-use super::{Node, borrow_download_targets, borrow_rollback_scope, borrow_routing_inputs};
+use super::{
+    Node, borrow_download_targets, borrow_rebuild_inputs, borrow_rollback_scope,
+    borrow_routing_inputs,
+};
 use crate::calls::{Call, Continuation};
 use crate::files::Uploader;
 use crate::ids::{RaftGroupId, ReplicaId};
@@ -233,9 +236,13 @@ impl Node {
                         let query = metadata.restrict_query(&result, query);
                         self.results.start_query(context, caller, result, query)?
                     }
-                    None => replicas
-                        .wake_replica(group)?
-                        .start_read(caller, ReadQuery::Shard(query))?,
+                    None => {
+                        let replica = replicas.wake_replica(group)?;
+                        if let Some(record) = metadata.and_then(|own| own.epochs.get(&epoch)) {
+                            replica.check_read(record, &query)?;
+                        }
+                        replica.start_read(caller, ReadQuery::Shard(query))?
+                    }
                 }
             }
             Request::ReadMetadata => replicas
@@ -272,6 +279,23 @@ impl Node {
                 }
             }
             Request::Recovery(request) => return self.handle_recovery_request(caller, *request),
+            Request::Replay(assignment) => {
+                let inputs = borrow_rebuild_inputs!(self);
+                (self.replayer).start_assignment(context, inputs, caller, assignment)?
+            }
+            Request::ReplayInput(input) => {
+                let metadata = self.sync.metadata().ok_or(Unavailable::NotReady)?;
+                let record = (input.group.epoch()).and_then(|epoch| metadata.epochs.get(&epoch));
+                // Only the close frees space, and it waits for the last few objects.
+                if !record
+                    .is_some_and(|own| own.state == EpochState::Closing && !own.is_rebuilding())
+                {
+                    replicas.check_intake_space(&self.disk, input.group)?;
+                }
+                let metrics = &metadata.metrics;
+                (replicas.wake_replica(input.group)?)
+                    .propose_replay_input(context, caller, metrics, input)?
+            }
             Request::CommitRebuild(change) => replicas
                 .wake_replica(RaftGroupId::Metadata)?
                 .propose_changes(Some(caller), &[Change::Rebuild(change)])?,
@@ -397,6 +421,14 @@ impl Node {
             Continuation::LogRecord => self.log_writer.finish_commit(context, &response),
             Continuation::ResultUpload(id) => {
                 self.facts.handle_node_response(context, id, response)
+            }
+            Continuation::Rebuild(call) => {
+                (self.replayer).handle_response(
+                    context,
+                    borrow_rebuild_inputs!(self),
+                    call,
+                    response,
+                );
             }
             Continuation::Revision => {
                 let is_confirmed = self.revisions.handle_response(&response, &self.sync);

@@ -25,6 +25,7 @@ use crate::ingest::IntakeRouter;
 use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
+use crate::rebuild::Replayer;
 use crate::recovery::Scope;
 use crate::relay_versions::RelayVersions;
 use crate::replica::{Replica, ReplicaSet};
@@ -56,6 +57,7 @@ pub struct Node {
     rollback: RollbackDetector,
     log_writer: LogWriter,
     intakes: IntakeRouter,
+    replayer: Replayer,
     revisions: RevisionReader,
     recovery: RecoveryCoordinator,
     clock: ConfirmedClock,
@@ -78,6 +80,17 @@ macro_rules! borrow_routing_inputs {
             peers: &$node.peers,
             replicas: &$node.replicas,
             disk: &$node.disk,
+        }
+    };
+}
+
+macro_rules! borrow_rebuild_inputs {
+    ($node:ident) => {
+        &crate::rebuild::RebuildInputs {
+            sync: &$node.sync,
+            peers: &$node.peers,
+            replicas: &$node.replicas,
+            key_positions: &$node.intakes.key_positions,
         }
     };
 }
@@ -115,7 +128,9 @@ macro_rules! borrow_rollback_scope {
     };
 }
 
-use {borrow_download_targets, borrow_rollback_scope, borrow_routing_inputs};
+use {
+    borrow_download_targets, borrow_rebuild_inputs, borrow_rollback_scope, borrow_routing_inputs,
+};
 
 impl Node {
     /// Reads the data directory, which blocks. The node does not keep `options.disk`.
@@ -149,6 +164,7 @@ impl Node {
             read_prober: ReadProber::default(),
             log_writer: LogWriter::new(stored.backlog),
             intakes: IntakeRouter::default(),
+            replayer: Replayer::default(),
             revisions: RevisionReader::default(),
             recovery: RecoveryCoordinator::default(),
             randomness: RandomnessObserver::default(),
@@ -237,6 +253,10 @@ impl Node {
                 {
                     self.publish_view();
                 }
+            }
+            Event::TakeReplayBatch(reply) => self.replayer.queue_reply(reply, now.monotonic_ms),
+            Event::FinishReplayBatch(id, output) => {
+                (self.replayer).finish_batch(context, borrow_rebuild_inputs!(self), id, output);
             }
             Event::Shutdown => context.is_stopping = true,
         }
@@ -341,6 +361,7 @@ impl Node {
         if let Some(metadata) = self.sync.metadata() {
             self.log_writer.handle_tick(context, metadata);
         }
+        (self.replayer).handle_tick(&mut self.context, borrow_rebuild_inputs!(self));
         self.tick_files();
     }
 
@@ -427,6 +448,7 @@ impl Node {
             self.revisions.poll_read(&mut self.context, &self.sync);
             let inputs = borrow_routing_inputs!(self);
             (self.log_writer).poll_writer(&mut self.context, inputs, &mut self.intakes);
+            (self.replayer).poll_worker(&mut self.context, borrow_rebuild_inputs!(self));
             self.route_calls();
             if self
                 .replicas

@@ -1,6 +1,7 @@
 //! Routes each result of the report log's store to the component that has requested it.
 
 use super::Node;
+use crate::rebuild::RebuildCall;
 use crate::store_calls::{StoreContinuation, StoreResult};
 
 impl Node {
@@ -23,6 +24,13 @@ impl Node {
                     download_id,
                     result,
                 );
+            }
+            StoreContinuation::Rebuild(call) => {
+                if let RebuildCall::Secrets(id) = call {
+                    self.log_writer.record_stream(id);
+                }
+                let inputs = super::borrow_rebuild_inputs!(self);
+                (self.replayer).handle_store_result(&mut self.context, inputs, call, result)
             }
             StoreContinuation::Log(call) => {
                 (self.log_writer).handle_store_result(&mut self.context, call, result)

@@ -15,7 +15,7 @@ use self::origin::Origin;
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::layout::NODE_STATE_FILE;
 use crate::message::{GenerationIds, RollbackRisk, UnwitnessedStart};
-use crate::metadata::{ResultId, Tombstone};
+use crate::metadata::{LogRecord, Metadata, ResultId, Tombstone};
 use crate::stored::{read_value, write_value};
 
 /// Also the version of the directory layout.
@@ -51,6 +51,9 @@ pub(crate) struct NodeState {
     /// The generations to which `replicas` belong.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub generation_ids: GenerationIds,
+    /// The last record of each report log with a gap, until one follows that has closed the gap.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub known_gaps: BTreeMap<Epoch, LogRecord>,
     /// The recent result files that replicas wrote from logs that are not known to be lost. It follows
     /// the other fields from file version 5.
     #[serde(skip)]
@@ -126,6 +129,7 @@ impl NodeState {
             cluster_version: FormatVersion::V1,
             rollback: RollbackRecord::default(),
             generation_ids: GenerationIds::new(),
+            known_gaps: BTreeMap::new(),
             computed_results: BTreeSet::new(),
         }
     }
@@ -153,6 +157,23 @@ impl NodeState {
             *seen = position.max(*seen);
         }
         true
+    }
+
+    /// A gap that `metadata` has forgotten stays, because the metadata may be from a fork.
+    pub fn record_gaps(&mut self, metadata: &Metadata) {
+        self.known_gaps
+            .retain(|epoch, known| match metadata.epochs.get(epoch) {
+                Some(record) => !record.log.has_gaps_of(known),
+                None => Some(*epoch) > metadata.expired_through,
+            });
+        for (epoch, record) in metadata
+            .iterate_live_epochs()
+            .filter(|(_, own)| own.log.has_gap())
+        {
+            self.known_gaps
+                .entry(epoch)
+                .or_insert_with(|| record.log.clone());
+        }
     }
 
     pub fn record_own_positions(&mut self, log_positions: LogPositions) {

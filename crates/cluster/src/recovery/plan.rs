@@ -12,7 +12,7 @@ use asterism_storage::FormatVersion;
 use super::{Generation, NodeSurvey, Promotion, ReplicaSurvey};
 use crate::facts::{LoggedFacts, objects::Snapshot};
 use crate::ids::RaftGroupId;
-use crate::metadata::{EpochRecord, MergeError, Metadata, RecoveryChanges, ResultId};
+use crate::metadata::{EpochRecord, Loss, MergeError, Metadata, RecoveryChanges, ResultId};
 
 /// What the operator asked for.
 #[derive(Clone, Default)]
@@ -55,6 +55,8 @@ pub(crate) enum Step {
     CreateMetadataReplica(NodeId),
     RecoverMetadata(ReplicaSurvey),
     Commit(RecoveryChanges),
+    /// A logged epoch has lost a shard's majority.
+    Rebuild(Loss),
     /// Has the survivor of each lost shard.
     RecoverEpoch(Epoch, BTreeMap<ShardId, ReplicaSurvey>),
 }
@@ -271,10 +273,20 @@ impl Surveys {
 
     /// Returns `None` if every shard has its majority.
     fn plan_epoch_step(&self, epoch: Epoch, record: &EpochRecord) -> Option<Step> {
+        if record.is_restart_due() {
+            return Some(Step::Wait);
+        }
         let mut survivors = BTreeMap::new();
         for (shard, _) in record.iterate_shards() {
             match self.assess_group(RaftGroupId::Shard(epoch, shard)) {
                 GroupCondition::HasMajority => {}
+                GroupCondition::Lost(_) if record.is_rebuildable() => {
+                    return Some(Step::Rebuild(Loss {
+                        epoch,
+                        generation: record.generation,
+                        is_inconsistent: true,
+                    }));
+                }
                 GroupCondition::Lost(Some(survivor)) => {
                     drop(survivors.insert(shard, survivor.clone()))
                 }

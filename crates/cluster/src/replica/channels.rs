@@ -335,7 +335,10 @@ impl Replica {
     /// Proposes the close and the periodic exchange of a shard that this replica leads.
     pub fn tick_shard(&mut self, context: &mut Context, epoch: &EpochRecord) {
         self.channels.has_pending_messages = true;
-        let is_closing = epoch.state == EpochState::Closing || epoch.is_incomplete;
+        let is_closing = epoch.is_incomplete
+            || epoch.state == EpochState::Closing
+                && !epoch.is_replaying()
+                && self.has_logged_positions(epoch);
         let deadline_ms = &mut self.channels.proposed.freeze_deadline_ms;
         let is_freeze_due = epoch.is_incomplete
             && context.now_ms() >= *deadline_ms.get_or_insert(context.now_ms() + DRAIN_DURATION_MS);

@@ -4,6 +4,7 @@
 
 use asterism_cluster_api::Unavailable;
 use asterism_protocol::Metric;
+use asterism_shard::Command;
 use bytes::Bytes;
 
 use super::Replica;
@@ -51,7 +52,13 @@ impl Replica {
             || !self.has_intake_credit(&context.tuning)
             || !self.consensus.can_propose()
         {
-            return self.propose_intake(context, caller, metrics, metric_count, intake);
+            return self.propose_intake(
+                context,
+                caller,
+                metrics,
+                metric_count,
+                Command::Intake(intake),
+            );
         }
         (self
             .channels
@@ -65,7 +72,9 @@ impl Replica {
     pub(super) fn propose_deferred_intakes(&mut self, context: &mut Context) {
         for (caller, intake) in std::mem::take(&mut self.deferred_intakes).intakes {
             // `handle_intake` has defined its metrics in this term.
-            if let Err(cause) = self.propose_intake(context, caller, &[], 0, intake) {
+            if let Err(cause) =
+                self.propose_intake(context, caller, &[], 0, Command::Intake(intake))
+            {
                 context.send_response(caller, Response::Failed(cause));
             }
         }

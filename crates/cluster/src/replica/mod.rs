@@ -18,6 +18,7 @@ mod idle;
 mod membership;
 mod raft_group;
 mod recovery;
+mod replay;
 mod requests;
 mod set;
 mod stall;

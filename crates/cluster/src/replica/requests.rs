@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use asterism_cluster_api::Unavailable;
 use asterism_protocol::Metric;
 use asterism_shard::{Command, Position, ShardQuery};
-use bytes::Bytes;
 
 use super::Replica;
 use crate::checkpoint::Phase;
@@ -36,14 +35,14 @@ pub(super) struct PendingRequests {
 }
 
 impl Replica {
-    /// Proposes reports that use the first `metric_count` of `metrics`.
+    /// Proposes reports or secrets that use the first `metric_count` of `metrics`.
     pub fn propose_intake(
         &mut self,
         context: &mut Context,
         caller: Caller,
         metrics: &[Metric],
         metric_count: u32,
-        intake: Bytes,
+        command: Command,
     ) -> Result<(), Unavailable> {
         if self.consensus.state.phase != Phase::Open {
             context.send_response(caller, Response::IntakeClosed);
@@ -55,7 +54,7 @@ impl Replica {
         self.channels
             .define_metrics(&mut self.consensus, &self.progress, metrics, metric_count)
             .ok_or(Unavailable::NoQuorum)?;
-        let entry = Command::Intake(intake).encode();
+        let entry = command.encode();
         let index = self
             .consensus
             .propose_entry(EntryKind::Intake, entry)

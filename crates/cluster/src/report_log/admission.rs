@@ -36,6 +36,7 @@ impl PendingIntake {
         let intake = Intake {
             deadline_ms: self.get_deadline_ms(),
             epoch: self.submission.epoch,
+            generation: self.submission.generation,
             metric_count: self.submission.metric_count,
             payload: self.submission.intake,
         };

@@ -61,6 +61,13 @@ impl StoreClient {
         context.call_store_with(create_request, StoreContinuation::Log(call));
     }
 
+    /// Has the close delete the stream of `id` too, which another component has tried to write.
+    pub fn record_stream(&mut self, id: ObjectId) {
+        self.running_counts
+            .entry((id.epoch, id.stream))
+            .or_default();
+    }
+
     pub fn read_marker(&mut self, context: &mut Context, id: ObjectId, marker: Marker) {
         let continuation = StoreContinuation::Log(LogCall::Check(id, marker));
         context.call_store(marker.create_request(), continuation);

@@ -187,6 +187,11 @@ impl LogWriter {
         }
     }
 
+    /// See [`StoreClient::record_stream`].
+    pub fn record_stream(&mut self, id: ObjectId) {
+        self.store.record_stream(id);
+    }
+
     pub fn handle_backlog_outcome(&mut self, context: &mut Context, outcome: BacklogOutcome) {
         let now_ms = context.now_ms();
         match self

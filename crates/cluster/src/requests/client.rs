@@ -50,6 +50,17 @@ pub(crate) fn start_read(
     if !metadata.is_live(group) && metadata.get_result(group).is_none() {
         return reply(Ok(create_empty_response(&query)));
     }
+    // Retries cannot outlast a rebuild either.
+    let record = &metadata.epochs[&epoch];
+    if record.is_rebuilding()
+        && let Err(cause) = record.check_read(&query)
+    {
+        return reply(Err(ReadError::Unavailable {
+            epoch,
+            shard,
+            cause,
+        }));
+    }
     context.call_with_retries(request, Continuation::ReadShard(epoch, shard, reply));
 }
 

@@ -276,6 +276,10 @@ impl RecoveryCoordinator {
                 context.call_node(node, request, Continuation::None);
                 self.schedule_round(context, run);
             }
+            Ok(Step::Rebuild(loss)) => {
+                let run_id = self.insert_stage(context, run, Stage::Committing(Vec::new()), 1);
+                context.call_with_retries(loss.into(), Continuation::Recovery { run_id, index: 0 });
+            }
             Ok(Step::RecoverMetadata(survivor)) => {
                 let request = (
                     survivor.id.node(),

@@ -1,6 +1,7 @@
 //! A majority that was declared lost, and has continued without hearing of the recovery.
 //!
-//! Its nodes cannot tell that from a return after a power loss, so they acknowledge reports. Each
+//! Without the report log's store, its nodes cannot tell that from a return after a power loss, so
+//! they acknowledge reports. Each
 //! names the affected epochs when it first reads the recovered metadata, which makes it delete them.
 
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use asterism_cluster_api::NodeId;
 use asterism_protocol::Epoch;
 
 use super::RollbackScope;
+use super::logged_epochs::select_marked_epochs;
 use crate::ids::LogId;
 use crate::message::Ping;
 use crate::metadata::Metadata;
@@ -43,8 +45,11 @@ impl RollbackScope<'_> {
     }
 
     pub(super) fn list_abandoned_epochs(&self) -> BTreeSet<Epoch> {
-        let found_forks = &self.state.current.rollback.found_forks;
-        (found_forks.get(&self.context.node_id).cloned()).unwrap_or_default()
+        let state = &self.state.current;
+        let epochs = state.rollback.found_forks.get(&state.node_id);
+        (self.sync.metadata().zip(epochs))
+            .map(|(metadata, epochs)| select_marked_epochs(state, metadata, state.node_id, epochs))
+            .unwrap_or_default()
     }
 
     /// Takes the abandoned epochs in `ping`. The leader reads no report of a removed node.

@@ -12,6 +12,7 @@ use asterism_cluster_api::{Cause, CauseCode, NodeId};
 use asterism_protocol::Epoch;
 
 use super::check::list_shorter_logs;
+use super::logged_epochs::select_marked_epochs;
 use super::{RollbackDetector, RollbackScope};
 use crate::ids::{DiskId, LogId, RaftGroupId};
 use crate::log::LogTail;
@@ -121,15 +122,21 @@ impl RollbackDetector {
                 .retain(|group, tail| tail.is_some() || group.epoch().is_none_or(is_live));
             start.witnesses.iter().any(is_missing)
         });
-        if let Some(metadata) = scope.sync.metadata() {
+        if let Some(metadata) = &scope.sync.metadata().cloned() {
+            let waiting_nodes = self.request_fork_replays(scope, metadata);
+            let state = &mut scope.state.current;
             let is_unmarked = |epoch: &Epoch| match metadata.epochs.get(epoch) {
                 Some(record) => !record.has_lost_reports,
                 None => *epoch >= metadata.next_epoch,
             };
-            state.rollback.found_forks.retain(|&node, epochs| {
-                epochs.iter().any(is_unmarked)
-                    || !metadata.has_incident(&create_fork_cause(node, epochs))
+            let mut forks = std::mem::take(&mut state.rollback.found_forks);
+            forks.retain(|&node, epochs| {
+                let epochs = select_marked_epochs(state, metadata, node, epochs);
+                waiting_nodes.contains(&node)
+                    || epochs.iter().any(is_unmarked)
+                    || !metadata.has_incident(&create_fork_cause(node, &epochs))
             });
+            state.rollback.found_forks = forks;
         }
     }
 

@@ -12,6 +12,7 @@ mod abandoned;
 mod check;
 mod comparison;
 mod fork;
+mod logged_epochs;
 mod quarantine;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -69,6 +70,8 @@ pub(crate) struct RollbackDetector {
     /// The starts of each peer that this node has admitted, the latest first.
     admitted_boot_ids: BTreeMap<NodeId, VecDeque<u64>>,
     has_resolved_fork: bool,
+    /// For each found fork and logged epoch, its first `replay_count` and when the next request is due.
+    fork_replays: BTreeMap<(NodeId, asterism_protocol::Epoch), (u64, u64)>,
 }
 
 impl RollbackDetector {
@@ -144,9 +147,20 @@ impl RollbackDetector {
             .reconcile_replicas(context, scope.state, scope.sync);
     }
 
-    pub fn list_causes(&self, state: &NodeState) -> impl Iterator<Item = Cause> {
-        let forks = state.rollback.found_forks.iter();
-        let forks = forks.map(|(&node, epochs)| fork::create_fork_cause(node, epochs));
+    pub fn list_causes(
+        &self,
+        state: &NodeState,
+        sync: &MetadataSync,
+    ) -> impl Iterator<Item = Cause> {
+        let forks = state
+            .rollback
+            .found_forks
+            .iter()
+            .filter_map(|(&node, epochs)| {
+                let epochs =
+                    logged_epochs::select_marked_epochs(state, sync.metadata()?, node, epochs);
+                Some(fork::create_fork_cause(node, &epochs))
+            });
         forks.chain(self.describe_witness_wait(state))
     }
 

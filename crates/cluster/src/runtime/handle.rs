@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, Health,
-    IntakeOutcome, ReadError, RelayDirective, RelaySync, ScarceResource, Submission, TimeReading,
-    Unavailable, VerificationKey,
+    IntakeOutcome, ReadError, RelayDirective, RelaySync, ReplayBatch, ReplayOutput, ScarceResource,
+    Submission, TimeReading, Unavailable, VerificationKey,
 };
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -89,6 +89,16 @@ impl Cluster for ClusterHandle {
         outcome
             .await
             .unwrap_or(IntakeOutcome::Unavailable(Unavailable::Timeout))
+    }
+
+    async fn take_replay_batch(&self) -> Option<ReplayBatch> {
+        self.call_node(Event::TakeReplayBatch).await
+    }
+
+    fn finish_replay_batch(&self, id: u64, output: Option<ReplayOutput>) {
+        let input = move || Event::FinishReplayBatch(id, output);
+        // Another node continues the replay of one that has stopped.
+        let _ = self.inputs.send(Box::new(input));
     }
 
     async fn read_shard(

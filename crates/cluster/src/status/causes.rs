@@ -43,7 +43,7 @@ impl Inspector<'_> {
                         .flat_map(|metadata| self.log_writer.list_causes(self.context, metadata)),
                 )
                 .chain(self.results.list_divergence_causes(self.node_id()))
-                .chain(self.rollback.list_causes(&self.state.current))
+                .chain(self.rollback.list_causes(&self.state.current, self.sync))
                 .chain(self.health.relays().list_causes())
                 .collect(),
             has_collector: services.contains_key(COLLECTOR_SERVICE),

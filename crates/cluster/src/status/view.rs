@@ -22,6 +22,8 @@ impl Inspector<'_> {
                 let view = EpochView {
                     state: record.state,
                     shard_count: record.shards.len() as u16,
+                    generation: record.generation,
+                    is_replaying: record.is_replaying(),
                     hash_key: record.hash_key,
                     is_incomplete: record.is_incomplete || record.has_lost_reports,
                     has_metric_counters: record.has_metric_counters,
@@ -43,6 +45,8 @@ impl Inspector<'_> {
             let view = EpochView {
                 state: EpochState::Open,
                 shard_count: 0,
+                generation: 0,
+                is_replaying: false,
                 hash_key,
                 is_incomplete: false,
                 has_metric_counters: true,

@@ -120,12 +120,17 @@ impl Catalog {
         let open_epochs = view
             .epochs
             .iter()
-            .filter(|&(&epoch, _)| view.check_epoch(epoch).is_ok())
+            .filter(|&(&epoch, own)| {
+                view.check_epoch(epoch).is_ok() || view.is_ready && own.is_replaying
+            })
             .map(|(&epoch, epoch_view)| {
                 let start_epoch = || Arc::new(OpenEpoch::start(context, epoch, epoch_view));
-                // A recovery may create an epoch anew, with another secret.
+                // A recovery may create an epoch anew, with another secret. A rebuild renumbers its rows.
                 let previous = previous_epochs.get(&epoch);
-                let previous = previous.filter(|previous| previous.hash_key == epoch_view.hash_key);
+                let previous = previous.filter(|previous| {
+                    (previous.hash_key, previous.generation)
+                        == (epoch_view.hash_key, epoch_view.generation)
+                });
                 (epoch, previous.cloned().unwrap_or_else(start_epoch))
             })
             .collect();
@@ -194,6 +199,30 @@ impl Catalog {
         })
     }
 
+    pub fn get_open_epoch(&self, epoch: Epoch) -> Option<&OpenEpoch> {
+        self.open_epochs.get(&epoch).map(Arc::as_ref)
+    }
+
+    /// Checks only the format of a report from the log of `epoch`, because it was admitted before.
+    pub fn validate_logged_report<'a>(
+        &'a self,
+        bytes: &'a [u8],
+        epoch: &'a OpenEpoch,
+    ) -> Option<ValidReport<'a>> {
+        let header = Header::parse(bytes).ok()?;
+        let (metric_index, _) = *self.metric_indexes.get(&header.metric_id)?;
+        let metric = &self.view.metrics[metric_index as usize];
+        (header.epoch == epoch.number && bytes.len() == metric.report_size_bytes()).then_some(
+            ValidReport {
+                bytes,
+                slot: header.slot,
+                metric_index,
+                metric,
+                epoch,
+            },
+        )
+    }
+
     /// Returns the key that opens a relay's batch.
     pub fn get_envelope_opener(
         &self,
@@ -232,6 +261,7 @@ impl Catalog {
 /// The state of an epoch that accepts reports. Dropping it stops its feed and erases its keys.
 pub(crate) struct OpenEpoch {
     pub number: Epoch,
+    pub generation: u32,
     pub id_hasher: ReportIdHasher,
     hash_key: [u8; 32],
     envelope_opener: Arc<EnvelopeOpener>,
@@ -270,12 +300,14 @@ impl OpenEpoch {
             Arc::new(IntakeQueue::new(
                 context.clone(),
                 epoch,
+                view.generation,
                 flush_interval,
                 miss_count.clone(),
             ))
         };
         Self {
             number: epoch,
+            generation: view.generation,
             hash_key: view.hash_key,
             id_hasher: ReportIdHasher::new(&view.hash_key),
             envelope_opener: Arc::new(EnvelopeOpener::derive(

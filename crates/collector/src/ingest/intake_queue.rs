@@ -31,6 +31,7 @@ pub(crate) fn is_intake_full(payload: &[u8], received_reports: &[u8]) -> bool {
 pub(crate) struct IntakeQueue {
     context: Arc<Context>,
     epoch: Epoch,
+    generation: u32,
     flush_interval: Duration,
     miss_count: watch::Sender<u64>,
     state: Mutex<QueueState>,
@@ -76,6 +77,7 @@ impl IntakeQueue {
     pub fn new(
         context: Arc<Context>,
         epoch: Epoch,
+        generation: u32,
         flush_interval: Duration,
         miss_count: watch::Sender<u64>,
     ) -> Self {
@@ -88,6 +90,7 @@ impl IntakeQueue {
         Self {
             context,
             epoch,
+            generation,
             flush_interval,
             miss_count,
             state: Mutex::new(state),
@@ -185,7 +188,7 @@ impl IntakeQueue {
             }
             let commit = cluster.submit_intake(Submission {
                 epoch: self.epoch,
-                generation: 0,
+                generation: self.generation,
                 metric_count: intake.metric_count,
                 intake: intake.payload.into(),
                 reports: intake.received_reports.into(),

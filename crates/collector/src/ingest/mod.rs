@@ -6,6 +6,7 @@ pub(crate) mod fair_share;
 pub(crate) mod intake_queue;
 pub(crate) mod opening;
 pub(crate) mod pause_detector;
+pub(crate) mod replay;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

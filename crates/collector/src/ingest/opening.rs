@@ -7,6 +7,7 @@ use asterism_protocol::{
     InvalidLayer, LayerContext, Tag, append_to_batch, has_share, read_tag, split_report,
 };
 use asterism_shard::IntakeBuilder;
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -82,11 +83,28 @@ impl ReportOpener {
         epoch: &OpenEpoch,
         opening: Opening,
     ) {
+        for report in reports {
+            append_to_batch(&mut self.received_reports, report.bytes);
+        }
+        self.encode_logged_reports(reports, epoch, opening);
+    }
+
+    /// Returns the output of [`Self::encode_logged_reports`].
+    pub fn take_intake(mut self) -> Bytes {
+        self.builder.take_payload()
+    }
+
+    /// Like [`Self::encode_reports`], for reports that the report log has already.
+    pub fn encode_logged_reports(
+        &mut self,
+        reports: &[ValidReport<'_>],
+        epoch: &OpenEpoch,
+        opening: Opening,
+    ) {
         let keys = (opening == Opening::AtCollector).then(|| epoch.keys.read());
         self.plaintext.clear();
         for report in reports {
             self.plaintext.extend_from_slice(report.bytes);
-            append_to_batch(&mut self.received_reports, report.bytes);
         }
         let mut remainder = &mut self.plaintext[..];
         let mut states = SmallVec::<[OpeningState<'_>; 1]>::with_capacity(reports.len());

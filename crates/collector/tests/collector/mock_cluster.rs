@@ -50,6 +50,8 @@ impl<S> MockCluster<S> {
         let views = [Closed, Closing, Grace, Open, Open].map(|state| EpochView {
             state,
             shard_count,
+            generation: 0,
+            is_replaying: false,
             hash_key: HASH_KEY,
             is_incomplete: false,
             is_draining: false,

@@ -8,6 +8,7 @@ mod disk_space;
 mod failing_files;
 mod health;
 mod idle_epochs;
+mod log_replay;
 mod lost_history;
 mod node_health;
 mod open_files;

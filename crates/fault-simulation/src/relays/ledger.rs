@@ -228,6 +228,7 @@ impl Simulation {
             metric_index,
             values: values.into_iter().map(String::from).collect(),
             has_shares,
+            #[cfg(test)]
             slot: header.slot,
             bytes: bytes.to_vec(),
         }

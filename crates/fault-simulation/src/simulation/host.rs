@@ -168,6 +168,7 @@ impl Simulation {
             peers: BTreeSet::new(),
         });
         self.tick_process(id);
+        self.take_replay_batch(id);
     }
 
     fn tick_process(&mut self, id: ProcessId) {

@@ -35,6 +35,7 @@ pub struct RankingCache {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct CacheKey {
     epoch: Epoch,
+    generation: u32,
     /// It can become true after the close.
     is_incomplete: bool,
     /// Both counts can grow after the close.
@@ -80,6 +81,7 @@ impl RankingCache {
         } = source.epoch.summary;
         let key = CacheKey {
             epoch,
+            generation: source.epoch.generation,
             is_incomplete,
             restored_shard_count: source.epoch.restored_shard_count,
             lost_shard_count: source.epoch.lost_shard_count,

@@ -103,6 +103,8 @@ impl MemoryCluster {
         let epoch_view = EpochView {
             state,
             shard_count: self.shard_count,
+            generation: 0,
+            is_replaying: false,
             hash_key: [0; 32],
             is_incomplete: false,
             is_draining: false,

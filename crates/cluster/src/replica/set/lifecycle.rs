@@ -99,7 +99,12 @@ impl ReplicaSet {
         self.logs.retain(
             |log, _| !matches!(log, LogId::Epoch(epoch) if state.tombstone.contains(*epoch)),
         );
-        (self.removed_logs).retain(|&group, _| metadata.is_live(group));
+        self.removed_logs.retain(|&group, _| {
+            metadata.is_live(group)
+                && group
+                    .epoch()
+                    .is_none_or(|epoch| !rebuilt_epochs.contains(&epoch))
+        });
         file.request_save();
     }
 

@@ -1,0 +1,312 @@
+//! The metadata leader's side of a replay: it scans the log, assigns the objects to the nodes,
+//! commits the progress, and runs the barrier. A new leader continues from that progress.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use asterism_cluster_api::{EpochState, NodeId, Unavailable};
+use asterism_protocol::Epoch;
+use asterism_report_log::LogScanner;
+use asterism_shard::{DeltaProgress, ShardId, ShardQuery, ShardResponse};
+
+use super::barrier::Barrier;
+use super::plan::{ObjectRange, ReplayPlan};
+use super::{Assignment, RebuildCall, RebuildInputs};
+use crate::calls::Continuation;
+use crate::context::Context;
+use crate::message::{Request, Response};
+use crate::metadata::{EpochRecord, Metadata, RebuildChange, ReplayId, ReplayProgress};
+use crate::store_calls::{StoreContinuation, StoreResult};
+
+/// A node reads the objects of one assignment while it commits those of the other.
+const ASSIGNMENTS_PER_NODE: usize = 2;
+const RETRY_DELAY_MS: u64 = 500;
+/// Each change makes every node save the metadata.
+const PROGRESS_INTERVAL_MS: u64 = 2000;
+/// After failures for this long, reads stop waiting for a replay that is no rebuild.
+const STALL_TIMEOUT_MS: u64 = 10_000;
+
+#[derive(Default)]
+pub(super) struct Coordinator {
+    /// By the ID in their calls.
+    runs: BTreeMap<u64, Run>,
+    /// The time until which each node gets no assignment.
+    backoffs_ms: BTreeMap<NodeId, u64>,
+}
+
+struct Run {
+    id: ReplayId,
+    /// The state before the scan.
+    metadata: Arc<Metadata>,
+    scanner: LogScanner,
+    plan: Option<ReplayPlan>,
+    assigned_nodes: Vec<NodeId>,
+    barrier: Option<Barrier>,
+    /// The answers to the barrier's current reads.
+    shards: BTreeMap<ShardId, Option<(DeltaProgress, bool)>>,
+    /// When the next request of the scan or the barrier is due. `None` while one is in progress.
+    next_request_ms: Option<u64>,
+    next_progress_ms: u64,
+    last_success_ms: u64,
+    last_failure_ms: u64,
+}
+
+/// A request of one run.
+pub(crate) enum RunCall {
+    Assignment(NodeId, ObjectRange),
+    Barrier(ShardId),
+}
+
+impl Coordinator {
+    pub fn handle_tick(&mut self, context: &mut Context, inputs: &RebuildInputs) {
+        let Some(metadata) = inputs
+            .sync
+            .metadata()
+            .filter(|_| inputs.is_metadata_leader())
+        else {
+            return self.runs.clear();
+        };
+        let due_ids = metadata.iterate_live_epochs();
+        let due_ids = Vec::from_iter(
+            due_ids.filter_map(|(epoch, record)| select_replay(metadata, epoch, record)),
+        );
+        self.runs.retain(|_, run| due_ids.contains(&run.id));
+        for id in due_ids {
+            if self.runs.values().all(|run| run.id != id) {
+                let run = Run::new(id, metadata.clone(), context.now_ms());
+                self.runs.insert(context.calls.allocate_id(), run);
+            }
+        }
+        self.backoffs_ms
+            .retain(|_, end_ms| context.now_ms() < *end_ms);
+        for run_id in Vec::from_iter(self.runs.keys().copied()) {
+            self.advance_run(context, inputs, run_id);
+        }
+    }
+
+    pub fn handle_scan_result(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        run_id: u64,
+        result: StoreResult,
+    ) {
+        let (Some(run), now_ms) = (self.runs.get_mut(&run_id), context.now_ms()) else {
+            return;
+        };
+        match result {
+            Ok(response) => {
+                run.scanner.handle_response(response);
+                (run.last_success_ms, run.next_request_ms) = (now_ms, Some(now_ms));
+            }
+            Err(error) => {
+                tracing::debug!(epoch = %run.id.epoch, %error, "the replay waits for the store");
+                (run.last_failure_ms, run.next_request_ms) =
+                    (now_ms, Some(now_ms + RETRY_DELAY_MS));
+            }
+        }
+        self.advance_run(context, inputs, run_id);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        run_id: u64,
+        call: RunCall,
+        response: Response,
+    ) {
+        let now_ms = context.now_ms();
+        let Some(run) = self.runs.get_mut(&run_id) else {
+            return;
+        };
+        let (node, range) = match call {
+            RunCall::Barrier(shard) => return run.record_barrier_read(shard, response, now_ms),
+            RunCall::Assignment(node, range) => (node, range),
+        };
+        let plan = run.plan.as_mut().expect("an assignment follows the scan");
+        match response {
+            Response::Replayed(report) => {
+                plan.positions.merge(&report.positions);
+                plan.has_damage |= report.has_damage;
+                plan.finish_range(&range);
+                run.last_success_ms = now_ms;
+            }
+            // The node continues the assignment that it has.
+            Response::Failed(Unavailable::Timeout) if inputs.peers.is_up(node, now_ms) => {
+                return run.send_assignment(context, run_id, node, range);
+            }
+            _ => {
+                plan.return_range(range);
+                run.last_failure_ms = now_ms;
+                self.backoffs_ms.insert(node, now_ms + RETRY_DELAY_MS);
+            }
+        }
+        if let Some(index) = run.assigned_nodes.iter().position(|&other| other == node) {
+            run.assigned_nodes.swap_remove(index);
+        }
+        self.advance_run(context, inputs, run_id);
+    }
+
+    fn advance_run(&mut self, context: &mut Context, inputs: &RebuildInputs, run_id: u64) {
+        let (run, now_ms) = (self.runs.get_mut(&run_id), context.now_ms());
+        let (Some(run), Some(metadata)) = (run, inputs.sync.metadata()) else {
+            return;
+        };
+        run.advance_scan(context, run_id);
+        let nodes = metadata.members.keys().copied();
+        let nodes = nodes.filter(|node| {
+            inputs.peers.is_up(*node, now_ms) && !self.backoffs_ms.contains_key(node)
+        });
+        let nodes = Vec::from_iter(nodes);
+        for max_count in 0..ASSIGNMENTS_PER_NODE {
+            for &node in &nodes {
+                if run
+                    .assigned_nodes
+                    .iter()
+                    .filter(|&&other| other == node)
+                    .count()
+                    <= max_count
+                    && let Some(range) = run.plan.as_mut().and_then(ReplayPlan::assign_range)
+                {
+                    run.assigned_nodes.push(node);
+                    run.send_assignment(context, run_id, node, range);
+                }
+            }
+        }
+        run.advance_barrier(context, run_id);
+        run.commit_progress(context, metadata);
+    }
+}
+
+/// Returns the replay that `record` needs, once no writer can add an object that its scan misses.
+fn select_replay(metadata: &Metadata, epoch: Epoch, record: &EpochRecord) -> Option<ReplayId> {
+    let is_final = record.state == EpochState::Closing && metadata.is_close_marked(epoch);
+    let is_fenced = !record.is_rebuilding() || metadata.is_generation_logged();
+    record.get_replay_id(epoch, is_final).filter(|_| is_fenced)
+}
+
+impl Run {
+    fn new(id: ReplayId, metadata: Arc<Metadata>, now_ms: u64) -> Self {
+        let record = &metadata.epochs[&id.epoch];
+        let depths = metadata
+            .metrics
+            .iter()
+            .map(|metric| metric.attributes().len());
+        Self {
+            id,
+            scanner: LogScanner::new(id.epoch),
+            plan: None,
+            assigned_nodes: Vec::new(),
+            // The close has a barrier of its own.
+            barrier: (record.blocks_reads())
+                .then(|| Barrier::new(record.shards.len(), depths.max().unwrap_or(0))),
+            shards: BTreeMap::new(),
+            next_request_ms: Some(now_ms),
+            next_progress_ms: now_ms + PROGRESS_INTERVAL_MS,
+            last_success_ms: now_ms,
+            last_failure_ms: now_ms,
+            metadata,
+        }
+    }
+
+    fn get_record(&self) -> &EpochRecord {
+        &self.metadata.epochs[&self.id.epoch]
+    }
+
+    fn take_due_request(&mut self, now_ms: u64) -> bool {
+        (self.next_request_ms.take_if(|due_ms| now_ms >= *due_ms)).is_some()
+    }
+
+    fn advance_scan(&mut self, context: &mut Context, run_id: u64) {
+        if self.plan.is_some() || !self.take_due_request(context.now_ms()) {
+            return;
+        }
+        if let Some(request) = self.scanner.create_request() {
+            let call = RebuildCall::Scan { run_id };
+            return context.call_store(request, StoreContinuation::Rebuild(call));
+        }
+        let scanner = std::mem::replace(&mut self.scanner, LogScanner::new(self.id.epoch));
+        self.plan = Some(ReplayPlan::new(self.get_record(), &scanner.into_streams()));
+        self.next_request_ms = Some(context.now_ms());
+    }
+
+    fn send_assignment(
+        &self,
+        context: &mut Context,
+        run_id: u64,
+        node: NodeId,
+        range: ObjectRange,
+    ) {
+        let assignment = Assignment {
+            epoch: self.id.epoch,
+            generation: self.id.generation,
+            stream: range.0,
+            sequences: range.1.clone(),
+        };
+        let call = RebuildCall::Run(run_id, RunCall::Assignment(node, range));
+        context.call_node(
+            node,
+            Request::Replay(assignment),
+            Continuation::Rebuild(call),
+        );
+    }
+
+    fn advance_barrier(&mut self, context: &mut Context, run_id: u64) {
+        if self.plan.as_ref().is_some_and(ReplayPlan::is_finished)
+            && self.barrier.is_some()
+            && self.take_due_request(context.now_ms())
+        {
+            for (shard, _) in self.get_record().iterate_shards() {
+                let request = Request::ReadShard(self.id.epoch, shard, ShardQuery::BarrierProgress);
+                let call = RebuildCall::Run(run_id, RunCall::Barrier(shard));
+                context.call_with_retries(request, Continuation::Rebuild(call));
+            }
+        }
+    }
+
+    fn record_barrier_read(&mut self, shard: ShardId, response: Response, now_ms: u64) {
+        let progress = match response {
+            Response::Shard(ShardResponse::BarrierProgress {
+                channels,
+                has_reveals,
+            }) => Some((channels, has_reveals)),
+            _ => None,
+        };
+        self.shards.insert(shard, progress);
+        if self.shards.len() == self.get_record().shards.len() {
+            self.next_request_ms = Some(now_ms);
+            let shards = std::mem::take(&mut self.shards).into_values();
+            if let Some(shards) = shards.collect::<Option<Vec<_>>>() {
+                self.barrier
+                    .take_if(|barrier| barrier.record_progress(&shards));
+            }
+        }
+    }
+
+    /// Repeats the last change until the metadata ends the run.
+    fn commit_progress(&mut self, context: &mut Context, metadata: &Metadata) {
+        let (plan, now_ms) = (self.plan.as_ref(), context.now_ms());
+        let is_finished = plan.is_some_and(ReplayPlan::is_finished) && self.barrier.is_none();
+        // The first change at the end is due at once.
+        if !(is_finished && self.next_request_ms.take().is_some()) && now_ms < self.next_progress_ms
+        {
+            return;
+        }
+        self.next_progress_ms = now_ms + PROGRESS_INTERVAL_MS;
+        let progress = ReplayProgress {
+            id: self.id,
+            replayed_counts: plan
+                .map(ReplayPlan::list_replayed_counts)
+                .unwrap_or_default(),
+            positions: plan.map(|plan| plan.positions.clone()).unwrap_or_default(),
+            percent: plan.map_or(0, ReplayPlan::compute_percent),
+            has_damage: plan.is_some_and(|plan| plan.has_damage),
+            is_stalled: self.last_failure_ms >= self.last_success_ms + STALL_TIMEOUT_MS,
+            is_finished,
+        };
+        if metadata.is_changed_by(&progress) {
+            context.commit_rebuild_change(RebuildChange::RecordProgress(Box::new(progress)));
+        }
+    }
+}

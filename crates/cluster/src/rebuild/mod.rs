@@ -1,0 +1,225 @@
+//! Replays the report log into an epoch's shards.
+//!
+//! A replay submits every object that has no position in the current generation. After a rebuild
+//! those are all objects, and otherwise the last few of each stream. The metadata says when one is
+//! due, and keeps its progress (`metadata::rebuild`). See `journal/rebuild.md`.
+//!
+//! | Module | Runs on | Job |
+//! |---|---|---|
+//! | `coordinator`, `plan`, `barrier` | The metadata leader | Assigns the objects, and ends the replay |
+//! | `worker` | Each node with a collector | Reads objects and commits their reports |
+//! | `secrets` | Each shard's leader | Logs the revealed secrets |
+//! | This one | Each shard's leader | Checks the positions that a replay has recorded |
+
+mod barrier;
+mod coordinator;
+mod plan;
+mod secrets;
+mod worker;
+
+use std::ops::Range;
+
+use asterism_cluster_api::{ReplayBatch, ReplayOutput, Unavailable};
+use asterism_protocol::Epoch;
+use asterism_report_log::{ObjectId, StreamId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::calls::Continuation;
+use crate::context::Context;
+use crate::event::Reply;
+use crate::history::{CheckRequest, Dependencies, KeyPositions};
+use crate::ids::RaftGroupId;
+use crate::message::{Caller, Request, Response};
+use crate::metadata::Loss;
+use crate::metadata_sync::MetadataSync;
+use crate::peers::PeerTable;
+use crate::replica::ReplicaSet;
+use crate::store_calls::StoreResult;
+use crate::time::Interval;
+
+const CHECK_INTERVAL_MS: u64 = 500;
+
+/// Asks a node to commit the reports of consecutive objects.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Assignment {
+    epoch: Epoch,
+    generation: u32,
+    stream: StreamId,
+    sequences: Range<u64>,
+}
+
+/// The answer to an [`Assignment`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ReplayReport {
+    positions: Dependencies,
+    /// True if an object is missing or damaged.
+    has_damage: bool,
+}
+
+/// Asks the leader of a shard to commit an intake or secrets from the log.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReplayInput {
+    pub group: RaftGroupId,
+    pub metric_count: u32,
+    pub has_secrets: bool,
+    /// Whether it may use the half of the shard's credit that is kept for live traffic.
+    pub is_urgent: bool,
+    /// As in [`Request::Intake`].
+    pub key_positions: Dependencies,
+    pub payload: Bytes,
+}
+
+/// What a request to a node or to the store is for.
+pub(crate) enum RebuildCall {
+    Scan {
+        run_id: u64,
+    },
+    Run(u64, coordinator::RunCall),
+    Read {
+        task_id: u64,
+        id: ObjectId,
+    },
+    Input {
+        task_id: u64,
+        input_id: u64,
+    },
+    /// Reads or writes the content of this object.
+    Secrets(ObjectId),
+    /// A failed check proves this loss.
+    Check(Loss),
+}
+
+pub(crate) struct RebuildInputs<'a> {
+    pub sync: &'a MetadataSync,
+    pub peers: &'a PeerTable,
+    pub replicas: &'a ReplicaSet,
+    pub key_positions: &'a KeyPositions,
+}
+
+impl RebuildInputs<'_> {
+    fn is_metadata_leader(&self) -> bool {
+        (self.replicas.get(&RaftGroupId::Metadata)).is_some_and(|replica| replica.is_leader())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Replayer {
+    coordinator: coordinator::Coordinator,
+    worker: worker::Worker,
+    secrets: secrets::SecretWriter,
+    check_interval: Interval,
+}
+
+impl Replayer {
+    pub fn handle_tick(&mut self, context: &mut Context, inputs: &RebuildInputs) {
+        self.coordinator.handle_tick(context, inputs);
+        self.secrets.handle_tick(context, inputs);
+        if (self.check_interval).poll_due(context.now_ms(), CHECK_INTERVAL_MS) {
+            check_positions(context, inputs);
+        }
+    }
+
+    /// Must follow each round of events.
+    pub fn poll_worker(&mut self, context: &mut Context, inputs: &RebuildInputs) {
+        self.worker.poll_tasks(context, inputs);
+    }
+
+    pub fn start_assignment(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        caller: Caller,
+        assignment: Assignment,
+    ) -> Result<(), Unavailable> {
+        (self.worker).start_assignment(context, inputs, caller, assignment)
+    }
+
+    /// See [`asterism_cluster_api::Cluster::take_replay_batch`].
+    pub fn queue_reply(&mut self, reply: Reply<ReplayBatch>, now_ms: u64) {
+        self.worker.queue_reply(reply, now_ms);
+    }
+
+    /// See [`asterism_cluster_api::Cluster::finish_replay_batch`].
+    pub fn finish_batch(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        batch_id: u64,
+        output: Option<ReplayOutput>,
+    ) {
+        self.worker.finish_batch(context, inputs, batch_id, output);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        call: RebuildCall,
+        response: Response,
+    ) {
+        match call {
+            RebuildCall::Run(run_id, call) => {
+                (self.coordinator).handle_response(context, inputs, run_id, call, response);
+            }
+            RebuildCall::Input { task_id, input_id } => {
+                (self.worker).finish_input(context, task_id, input_id, response);
+            }
+            RebuildCall::Secrets(id) => self.secrets.handle_page(context, inputs, id, response),
+            RebuildCall::Check(loss) => {
+                if matches!(response, Response::History(result) if !result.is_contained) {
+                    tracing::error!(epoch = %loss.epoch, "a shard lacks a commit that the report log names");
+                    context.report_loss(loss);
+                }
+            }
+            RebuildCall::Scan { .. } | RebuildCall::Read { .. } => {
+                unreachable!("a call to the store")
+            }
+        }
+    }
+
+    pub fn handle_store_result(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        call: RebuildCall,
+        result: StoreResult,
+    ) {
+        match call {
+            RebuildCall::Scan { run_id } => {
+                (self.coordinator).handle_scan_result(context, inputs, run_id, result);
+            }
+            RebuildCall::Read { task_id, id } => {
+                (self.worker).handle_read_result(context, inputs, (task_id, id), result);
+            }
+            RebuildCall::Secrets(id) => self.secrets.handle_write(context, inputs, id, result),
+            _ => unreachable!("a call to a node"),
+        }
+    }
+}
+
+/// A leader that lacks a recorded position serves no read and does not close. It may only be
+/// deposed, so it asks for a linearizable check.
+fn check_positions(context: &mut Context, inputs: &RebuildInputs) {
+    for (&group, replica) in inputs.replicas.iter().filter(|(_, own)| own.is_leader()) {
+        if let RaftGroupId::Shard(epoch, shard) = group
+            && let Some(record) = (inputs.sync.metadata()).and_then(|own| own.epochs.get(&epoch))
+            && !replica.has_logged_positions(record)
+        {
+            let request = CheckRequest {
+                epoch,
+                shard,
+                positions: record.iterate_logged_positions(shard).collect(),
+                source: None,
+            };
+            let call = RebuildCall::Check(Loss {
+                epoch,
+                generation: record.generation,
+                is_inconsistent: false,
+            });
+            let (request, continuation) =
+                (Request::CheckHistory(request), Continuation::Rebuild(call));
+            context.call_node(context.node_id, request, continuation);
+        }
+    }
+}

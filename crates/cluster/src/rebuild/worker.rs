@@ -1,0 +1,417 @@
+//! A node's side of a replay: it reads the assigned objects, has its collector open their reports,
+//! and commits the result to the shards.
+//!
+//! ```text
+//! store ─► read_objects ─► collector (open_batches) ─► inputs ─► shard
+//!      └────────────── secrets ─────────────────────┘
+//! ```
+
+use std::collections::{BTreeMap, VecDeque};
+
+use asterism_cluster_api::{ReplayBatch, ReplayOutput, Unavailable};
+use asterism_report_log::{ObjectId, StoreRequest, StoreResponse, decode_header, open_object};
+use asterism_shard::{ShardId, split_intake, split_secrets};
+use asterism_storage::MemoryAccount;
+use bytes::Bytes;
+
+use super::secrets::{has_secrets, open_secrets};
+use super::{Assignment, RebuildCall, RebuildInputs, ReplayInput, ReplayReport};
+use crate::calls::Continuation;
+use crate::context::Context;
+use crate::event::Reply;
+use crate::ids::RaftGroupId;
+use crate::message::{Caller, Request, Response};
+use crate::metadata::{EpochRecord, Loss, Metadata, RebuildChange};
+use crate::store_calls::{StoreContinuation, StoreResult};
+
+/// A read reserves the size at which a writer ends an object.
+const READ_RESERVATION_BYTES: usize = 4 << 20;
+/// The replay holds this fraction of `memory_budget_mib`, but at least two reservations.
+const BUDGET_DIVISOR: usize = 8;
+const MAX_READ_COUNT: usize = 32;
+/// The collector gets consecutive objects up to this size as one intake.
+const FULL_BATCH_BYTES: usize = 1 << 20;
+const RETRY_DELAY_MS: u64 = 100;
+/// An input yields to live traffic for this long.
+const YIELD_DURATION_MS: u64 = 2000;
+/// A task ends if its coordinator has not asked for it, or the collector has kept it, for this long.
+const TASK_TIMEOUT_MS: u64 = 20_000;
+
+#[derive(Default)]
+pub(super) struct Worker {
+    /// The oldest has the lowest ID.
+    tasks: BTreeMap<u64, Task>,
+    /// The collector's threads that wait for a batch.
+    replies: VecDeque<Reply<ReplayBatch>>,
+    last_collector_ms: Option<u64>,
+    read_count: usize,
+    account: Option<MemoryAccount>,
+}
+
+struct Task {
+    assignment: Assignment,
+    caller: Caller,
+    request_ms: u64,
+    next_sequence: u64,
+    read_count: usize,
+    read_objects: VecDeque<(ObjectId, Bytes)>,
+    /// The size of each batch that the collector has, by its ID.
+    open_batches: BTreeMap<u64, usize>,
+    inputs: BTreeMap<u64, Input>,
+    report: ReplayReport,
+}
+
+struct Input {
+    shard: ShardId,
+    metric_count: u32,
+    has_secrets: bool,
+    payload: Bytes,
+    start_ms: u64,
+    /// `None` during an attempt.
+    due_ms: Option<u64>,
+}
+
+impl Worker {
+    /// Answers `caller` once all objects are committed. A repeated request replaces the caller.
+    pub fn start_assignment(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        caller: Caller,
+        assignment: Assignment,
+    ) -> Result<(), Unavailable> {
+        let now_ms = context.now_ms();
+        let mut tasks = self.tasks.values_mut();
+        if let Some(task) = tasks.find(|task| task.assignment == assignment) {
+            (task.caller, task.request_ms) = (caller, now_ms);
+            return Ok(());
+        }
+        if !inputs.sync.is_ready() || !self.has_collector(now_ms) {
+            return Err(Unavailable::NotReady);
+        }
+        let task = Task {
+            next_sequence: assignment.sequences.start,
+            assignment,
+            caller,
+            request_ms: now_ms,
+            read_count: 0,
+            read_objects: VecDeque::new(),
+            open_batches: BTreeMap::new(),
+            inputs: BTreeMap::new(),
+            report: ReplayReport::default(),
+        };
+        self.tasks.insert(context.calls.allocate_id(), task);
+        Ok(())
+    }
+
+    pub fn queue_reply(&mut self, reply: Reply<ReplayBatch>, now_ms: u64) {
+        self.last_collector_ms = Some(now_ms);
+        self.replies.push_back(reply);
+    }
+
+    fn has_collector(&self, now_ms: u64) -> bool {
+        !self.replies.is_empty()
+            || (self.last_collector_ms).is_some_and(|time_ms| now_ms < time_ms + TASK_TIMEOUT_MS)
+    }
+
+    pub fn handle_read_result(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        (task_id, id): (u64, ObjectId),
+        result: StoreResult,
+    ) {
+        self.read_count -= 1;
+        let Some(task) = self.tasks.get_mut(&task_id) else {
+            return;
+        };
+        task.read_count -= 1;
+        let (Ok(StoreResponse::Object(object)), Some((metadata, record))) =
+            (result, task.get_record(inputs))
+        else {
+            return self.fail_task(context, task_id);
+        };
+        let header = (object.as_ref()).and_then(|object| decode_header(id, object).ok());
+        let result = header.zip(object).and_then(|(header, object)| {
+            if !has_secrets(&header) {
+                task.read_objects.push_back((id, object));
+                return Some(());
+            }
+            let secrets = open_secrets(id, &record.hash_key, object)?;
+            let identity = metadata.get_shard_identity(id.epoch, ShardId(0))?;
+            for (shard, part) in split_secrets(&secrets, &identity, &metadata.metrics)? {
+                task.add_input(context, shard, metadata.metrics.len() as u32, true, part);
+            }
+            Some(())
+        });
+        if result.is_none() {
+            tracing::error!(
+                key = id.format_key(),
+                "an object of the report log is missing or damaged"
+            );
+            task.report.has_damage = true;
+        }
+    }
+
+    /// Takes what the collector has made of the batch `batch_id`.
+    pub fn finish_batch(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        batch_id: u64,
+        output: Option<ReplayOutput>,
+    ) {
+        let mut tasks = self.tasks.iter_mut();
+        let Some((&task_id, task)) =
+            tasks.find(|(_, task)| task.open_batches.contains_key(&batch_id))
+        else {
+            return;
+        };
+        task.open_batches.remove(&batch_id);
+        let metadata = task.get_record(inputs).map(|(metadata, _)| metadata);
+        let identity =
+            metadata.and_then(|own| own.get_shard_identity(task.assignment.epoch, ShardId(0)));
+        let Some((output, identity)) = output.zip(identity) else {
+            return self.fail_task(context, task_id);
+        };
+        task.report.has_damage |= output.has_damage;
+        let parts = split_intake(
+            &output.intake,
+            &identity,
+            context.tuning.intake_part_bytes as usize,
+        );
+        let any_shard = ShardId((batch_id % u64::from(identity.shard_count)) as u16);
+        for (shard, part) in parts.unwrap_or_else(|| vec![(any_shard, output.intake)]) {
+            if !part.is_empty() {
+                task.add_input(context, shard, output.metric_count, false, part);
+            }
+        }
+    }
+
+    pub fn finish_input(
+        &mut self,
+        context: &mut Context,
+        task_id: u64,
+        input_id: u64,
+        response: Response,
+    ) {
+        let Some(task) = self.tasks.get_mut(&task_id) else {
+            return;
+        };
+        match response {
+            Response::IntakeCommitted(shard, position) => {
+                task.report.positions.insert(shard, position);
+                task.inputs.remove(&input_id);
+            }
+            // A shard closes only after a complete replay, so the metadata has lost that replay.
+            Response::IntakeClosed => {
+                context.commit_rebuild_change(RebuildChange::RecordClosedIntake(Loss {
+                    epoch: task.assignment.epoch,
+                    generation: task.assignment.generation,
+                    is_inconsistent: false,
+                }));
+                self.fail_task(context, task_id);
+            }
+            _ => {
+                if let Some(input) = task.inputs.get_mut(&input_id) {
+                    input.due_ms = Some(context.now_ms() + RETRY_DELAY_MS);
+                }
+            }
+        }
+    }
+
+    /// Takes every step that is possible now.
+    pub fn poll_tasks(&mut self, context: &mut Context, inputs: &RebuildInputs) {
+        if self.tasks.is_empty() {
+            self.account = None;
+            return;
+        }
+        let now_ms = context.now_ms();
+        let has_collector = self.has_collector(now_ms);
+        let mut used_bytes = self.tasks.values().map(Task::get_size_bytes).sum::<usize>()
+            + self.read_count * READ_RESERVATION_BYTES;
+        let budget_bytes = context.config.memory_budget_mib.saturating_mul(1 << 20);
+        let limit_bytes = (budget_bytes / BUDGET_DIVISOR).max(2 * READ_RESERVATION_BYTES);
+        self.tasks.retain(|&task_id, task| {
+            let state = task.get_record(inputs);
+            let state =
+                state.filter(|_| has_collector && now_ms < task.request_ms + TASK_TIMEOUT_MS);
+            let Some((metadata, record)) = state else {
+                context.send_response(task.caller, Response::Failed(Unavailable::NotReady));
+                return false;
+            };
+            while self.read_count < MAX_READ_COUNT
+                && used_bytes + READ_RESERVATION_BYTES <= limit_bytes
+                && task.start_read(context, task_id)
+            {
+                self.read_count += 1;
+                used_bytes += READ_RESERVATION_BYTES;
+            }
+            while task.is_batch_due()
+                && let Some(reply) = self.replies.pop_front()
+            {
+                self.last_collector_ms = Some(now_ms);
+                reply(task.take_batch(context, metadata, record));
+            }
+            task.send_inputs(context, inputs, task_id);
+            let is_finished = task.is_finished();
+            if is_finished {
+                context.send_response(
+                    task.caller,
+                    Response::Replayed(std::mem::take(&mut task.report)),
+                );
+            }
+            !is_finished
+        });
+        (self
+            .account
+            .get_or_insert_with(|| context.budget.register_account()))
+        .set_usage(used_bytes);
+    }
+
+    fn fail_task(&mut self, context: &mut Context, task_id: u64) {
+        if let Some(task) = self.tasks.remove(&task_id) {
+            context.send_response(task.caller, Response::Failed(Unavailable::NotReady));
+        }
+    }
+}
+
+impl Task {
+    /// Returns `None` unless this node's metadata has the replay.
+    fn get_record<'a>(
+        &self,
+        inputs: &RebuildInputs<'a>,
+    ) -> Option<(&'a Metadata, &'a EpochRecord)> {
+        let metadata = inputs.sync.metadata()?;
+        let record = metadata.epochs.get(&self.assignment.epoch)?;
+        (record.generation == self.assignment.generation && record.is_replaying())
+            .then_some((metadata, record))
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        let payloads = self.inputs.values().map(|input| input.payload.len());
+        self.get_read_bytes()
+            + payloads
+                .chain(self.open_batches.values().copied())
+                .sum::<usize>()
+    }
+
+    fn get_read_bytes(&self) -> usize {
+        self.read_objects
+            .iter()
+            .map(|(_, object)| object.len())
+            .sum()
+    }
+
+    fn is_finished(&self) -> bool {
+        self.next_sequence >= self.assignment.sequences.end
+            && self.read_count == 0
+            && self.read_objects.is_empty()
+            && self.open_batches.is_empty()
+            && self.inputs.is_empty()
+    }
+
+    fn start_read(&mut self, context: &mut Context, task_id: u64) -> bool {
+        if self.next_sequence >= self.assignment.sequences.end {
+            return false;
+        }
+        let id = ObjectId {
+            epoch: self.assignment.epoch,
+            stream: self.assignment.stream,
+            sequence: self.next_sequence,
+        };
+        self.next_sequence += 1;
+        self.read_count += 1;
+        let continuation = StoreContinuation::Rebuild(RebuildCall::Read { task_id, id });
+        context.call_store(
+            StoreRequest::Read {
+                key: id.format_key(),
+            },
+            continuation,
+        );
+        true
+    }
+
+    /// Small objects wait for the reads in progress, so that they share a commit.
+    fn is_batch_due(&self) -> bool {
+        !self.read_objects.is_empty()
+            && (self.read_count == 0 || self.get_read_bytes() >= FULL_BATCH_BYTES)
+    }
+
+    fn take_batch(
+        &mut self,
+        context: &mut Context,
+        metadata: &Metadata,
+        record: &EpochRecord,
+    ) -> ReplayBatch {
+        let (mut objects, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < FULL_BATCH_BYTES
+            && let Some((id, object)) = self.read_objects.pop_front()
+        {
+            size_bytes += object.len();
+            objects.push((id, object));
+        }
+        let (id, epoch_key) = (context.calls.allocate_id(), record.hash_key);
+        self.open_batches.insert(id, size_bytes);
+        let open_reports = move |(id, object): (ObjectId, Bytes)| {
+            let log_error = |error| tracing::error!(key = id.format_key(), %error, "cannot replay an object of the report log");
+            Some(
+                open_object(id, &epoch_key, object)
+                    .map_err(log_error)
+                    .ok()?
+                    .1,
+            )
+        };
+        ReplayBatch {
+            id,
+            epoch: self.assignment.epoch,
+            generation: record.generation,
+            metric_count: metadata.metrics.len() as u32,
+            objects: Box::new(objects.into_iter().map(open_reports)),
+        }
+    }
+
+    fn add_input(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        metric_count: u32,
+        has_secrets: bool,
+        payload: Bytes,
+    ) {
+        let input = Input {
+            shard,
+            metric_count,
+            has_secrets,
+            payload,
+            start_ms: context.now_ms(),
+            due_ms: Some(context.now_ms()),
+        };
+        self.inputs.insert(context.calls.allocate_id(), input);
+    }
+
+    fn send_inputs(&mut self, context: &mut Context, inputs: &RebuildInputs, task_id: u64) {
+        let (epoch, now_ms) = (self.assignment.epoch, context.now_ms());
+        for (&input_id, input) in &mut self.inputs {
+            let group = RaftGroupId::Shard(epoch, input.shard);
+            if let Some(leader) = inputs.peers.find_leader(group, now_ms)
+                && input.due_ms.take_if(|due_ms| now_ms >= *due_ms).is_some()
+            {
+                let request = ReplayInput {
+                    group,
+                    metric_count: input.metric_count,
+                    has_secrets: input.has_secrets,
+                    is_urgent: now_ms >= input.start_ms + YIELD_DURATION_MS,
+                    key_positions: inputs.key_positions.get_dependencies(epoch),
+                    payload: input.payload.clone(),
+                };
+                let call = RebuildCall::Input { task_id, input_id };
+                context.call_node(
+                    leader,
+                    Request::ReplayInput(request),
+                    Continuation::Rebuild(call),
+                );
+            }
+        }
+    }
+}

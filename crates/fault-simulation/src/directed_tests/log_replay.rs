@@ -1,0 +1,300 @@
+//! The rebuild of an epoch from the report log, and the replay before each close.
+
+use asterism_cluster_api::{CauseCode, ClusterStatus, EpochState, NodeId, ReadError, Unavailable};
+use asterism_protocol::Epoch;
+use asterism_report_log::{ObjectId, decode_header};
+use asterism_shard::{ShardId, ShardQuery};
+use rayon::prelude::*;
+
+use super::create_scenario;
+use super::recovery::{SURVIVOR, VICTIMS};
+use super::rollbacks::start_without_readers;
+use crate::faults::RestoreMethod;
+use crate::faults::recovery::{OUTAGE_MS, create_recover_command};
+use crate::simulation::{Simulation, StoreOutage};
+use crate::{Profile, Scenario};
+
+const EPOCH: Epoch = Epoch(0);
+
+/// Returns a cluster that has taken reports for 8 s of an epoch of 90 s.
+fn start_loaded_cluster(seed: u64, storage_node_count: u16) -> Simulation {
+    let mut scenario = Scenario {
+        seed,
+        profile: Profile::Overlapping,
+        storage_node_count,
+        replication_factor: (storage_node_count > 3).then_some(3),
+        tuning: Scenario::from_seed(seed).tuning,
+        ..create_scenario(90, 1)
+    };
+    scenario.schedule.origin_s = Simulation::new(scenario.clone()).now_ms / 1000;
+    let mut simulation = start_without_readers(scenario);
+    (0..3).for_each(|_| simulation.send_new_reports());
+    simulation.run_for(8000);
+    simulation
+}
+
+fn get_rebuild_percent(status: &ClusterStatus) -> Option<u8> {
+    status.epochs[0].rebuild_percent
+}
+
+impl Simulation {
+    /// Unlike `run_recovery`, it lets no report be lost and no count fall.
+    fn recover_exactly(&mut self, lost_nodes: &[NodeId]) {
+        self.run_for(OUTAGE_MS);
+        let id = *self.hosts.keys().last().unwrap();
+        self.run_until("the recovery succeeds", 60_000, |simulation| {
+            let lost_nodes = lost_nodes.to_vec();
+            simulation.send_command(id, create_recover_command(lost_nodes)) == Some(Ok(()))
+        });
+    }
+
+    fn lose_shard_majorities(&mut self) {
+        VICTIMS
+            .into_iter()
+            .for_each(|id| self.damage_logs(id, "epochs"));
+    }
+
+    fn get_generation(&mut self) -> u32 {
+        let process = self.select_ready_process().unwrap();
+        self.get_process_mut(process).unwrap().view.epochs[&EPOCH].generation
+    }
+
+    /// Returns the objects of [`EPOCH`] that have reports.
+    fn list_report_objects(&self) -> Vec<ObjectId> {
+        let objects = self.store.memory.objects.iter();
+        let headers = objects
+            .filter_map(|(key, object)| decode_header(ObjectId::parse_key(key)?, object).ok());
+        let headers = headers.filter(|header| header.id.epoch == EPOCH && header.metric_count > 0);
+        headers.map(|header| header.id).collect()
+    }
+
+    fn wait_for_rebuild(&mut self) {
+        self.wait_for_status("the rebuild ends", 60_000, |status| {
+            get_rebuild_percent(status).is_none()
+        });
+    }
+
+    fn wait_for_final_results(&mut self) {
+        self.wait_for_status("the epoch closes", 120_000, |status| {
+            status.epochs[0].state == EpochState::Closed
+        });
+    }
+
+    fn finish_exact_run(mut self) {
+        self.stop_faults();
+        self.verify_final_state();
+        assert!(self.summary.row_count > 0 && !self.is_incomplete(EPOCH));
+    }
+}
+
+#[test]
+fn recovery_of_a_lost_majority_is_exact_and_lowers_no_count() {
+    type Fault = fn(&mut Simulation) -> Vec<NodeId>;
+    let faults: [(u16, Fault); 4] = [
+        (3, |simulation| {
+            simulation.lose_shard_majorities();
+            Vec::new()
+        }),
+        (3, |simulation| {
+            simulation.inject_crash(SURVIVOR, 4100);
+            simulation.run_for(4000);
+            VICTIMS
+                .into_iter()
+                .for_each(|id| simulation.inject_empty_disk(id, 100));
+            Vec::new()
+        }),
+        (5, |simulation| {
+            let mut status = simulation.fetch_status().unwrap();
+            for id in status.epochs.remove(0).shards.remove(0).replicas {
+                simulation.damage_logs(id, "epochs");
+            }
+            Vec::new()
+        }),
+        (5, |simulation| {
+            let lost_nodes =
+                simulation.fetch_status().unwrap().epochs[0].shards[0].replicas[..2].to_vec();
+            for &id in &lost_nodes {
+                simulation.inject_crash(id, 1000);
+                simulation.hosts.remove(&id);
+            }
+            lost_nodes
+        }),
+    ];
+    (0..8).into_par_iter().for_each(|seed| {
+        let (node_count, inject_fault) = faults[seed % faults.len()];
+        let mut simulation = start_loaded_cluster(seed as u64, node_count);
+        simulation.start_readers();
+        simulation.run_for(3000);
+        let lost_nodes = inject_fault(&mut simulation);
+        simulation.recover_exactly(&lost_nodes);
+        simulation.wait_for_rebuild();
+        assert!(simulation.get_generation() > 0, "seed={seed}");
+        let read_count = simulation.summary.read_count;
+        simulation.run_for(3000);
+        assert!(simulation.summary.read_count > read_count, "seed={seed}");
+        simulation.finish_exact_run();
+    });
+}
+
+#[test]
+fn rebuild_takes_reports_shows_its_progress_and_continues_after_a_kill() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.start_readers();
+    simulation.run_for(12_000);
+    simulation.lose_shard_majorities();
+    simulation.store.max_delay_ms = 150;
+    simulation.recover_exactly(&[]);
+    let start_ms = simulation.now_ms;
+    simulation.wait_for_status("a third is replayed", 60_000, |status| {
+        get_rebuild_percent(status).is_some_and(|percent| percent >= 33)
+            && status
+                .health
+                .find_cause(CauseCode::EpochRebuilding)
+                .is_some()
+    });
+    let process = simulation.select_ready_process().unwrap();
+    let result = simulation.wait_for_reply(|simulation, reply| {
+        let query = ShardQuery::Counters;
+        simulation.read_shard(process, (EPOCH, ShardId(0)), query, |_, result| {
+            reply(result)
+        })
+    });
+    assert!(
+        matches!(
+            result,
+            Some(Err(ReadError::Unavailable {
+                cause: Unavailable::Replaying(33..),
+                ..
+            }))
+        ),
+        "{result:?}"
+    );
+    let mut reports = simulation.model.reports.iter();
+    assert!(reports.any(|tracked| tracked.acknowledged_ms > Some(start_ms)));
+
+    // A replay that began again would miss the first objects, and mark the epoch.
+    let (generation, object_ids) = (
+        simulation.get_generation(),
+        simulation.list_report_objects(),
+    );
+    let first_stream = (object_ids.iter().filter(|id| id.sequence == 0)).find(|&&id| {
+        let object = &simulation.store.memory.objects[&id.format_key()];
+        decode_header(id, object).unwrap().summary.generation < generation
+    });
+    simulation
+        .store
+        .memory
+        .objects
+        .remove(&first_stream.unwrap().format_key());
+    simulation.restart_nodes();
+    simulation.wait_for_rebuild();
+    assert_eq!(simulation.get_generation(), generation);
+    simulation.store.max_delay_ms = 2;
+    simulation.finish_exact_run();
+}
+
+#[test]
+fn rebuild_marks_the_epoch_if_the_log_lacks_an_acknowledged_report() {
+    let faults: [fn(&mut Simulation); 5] = [
+        |simulation| {
+            let key = simulation.list_report_objects()[3].format_key();
+            simulation.store.memory.objects.remove(&key);
+        },
+        |simulation| {
+            let key = simulation.list_report_objects()[3].format_key();
+            let object = simulation.store.memory.objects.get_mut(&key).unwrap();
+            object.truncate(object.len() - 1);
+        },
+        |simulation| {
+            let key = simulation.list_report_objects()[3].format_key();
+            simulation
+                .store
+                .memory
+                .objects
+                .get_mut(&key)
+                .unwrap()
+                .truncate(5);
+        },
+        |simulation| {
+            for id in simulation.list_report_objects() {
+                simulation.store.memory.objects.remove(&id.format_key());
+            }
+        },
+        |simulation| {
+            simulation.store.outage = Some(StoreOutage::Refused);
+            simulation.run_for(5000);
+            simulation.inject_empty_disk(NodeId(4), 100);
+            simulation.store.outage = None;
+        },
+    ];
+    faults
+        .into_par_iter()
+        .enumerate()
+        .for_each(|(index, inject_fault)| {
+            let mut simulation = start_loaded_cluster(0, 3);
+            inject_fault(&mut simulation);
+            simulation.stop_faults();
+            simulation.lose_shard_majorities();
+            simulation.recover_exactly(&[]);
+            simulation.wait_for_final_results();
+            assert!(simulation.is_incomplete(EPOCH), "index={index}");
+        });
+}
+
+#[test]
+fn rebuilt_shards_have_the_revealed_secrets_without_their_shares() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.stop_faults();
+    simulation.run_for(20_000);
+    let process = simulation.select_ready_process().unwrap();
+    let expected_count = simulation.read_results(process, EPOCH).0.row_count;
+    for id in simulation.list_report_objects() {
+        simulation.store.memory.objects.remove(&id.format_key());
+    }
+    simulation.lose_shard_majorities();
+    simulation.recover_exactly(&[]);
+    simulation.wait_for_rebuild();
+    simulation.run_for(2000);
+    let process = simulation.select_ready_process().unwrap();
+    let (counters, rows) = simulation.read_results(process, EPOCH);
+    assert!(expected_count > 0 && rows.is_empty());
+    assert_eq!((counters.row_count, counters.accepted), (expected_count, 0));
+}
+
+/// No node has evidence of the loss, and the shards agree with each other.
+#[test]
+fn close_finds_commits_that_every_node_has_lost() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.stop_faults();
+    simulation.run_for(20_000);
+    let ids = Vec::from_iter(simulation.hosts.keys().copied());
+    let disks = ids
+        .iter()
+        .map(|&id| simulation.copy_disk(id, RestoreMethod::MountedSnapshot));
+    let disks = Vec::from_iter(disks);
+    simulation.faults.has_stopped = false;
+    simulation.send_new_reports();
+    simulation.run_for(5000);
+    for (id, disk) in ids.into_iter().zip(disks) {
+        simulation.replace_disk(id, disk, 100);
+    }
+    simulation.wait_for_final_results();
+    assert!(simulation.get_generation() > 0);
+    simulation.finish_exact_run();
+}
+
+#[test]
+fn close_waits_for_the_store() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.stop_faults();
+    let close_ms = simulation.scenario.schedule.close_ms(EPOCH);
+    simulation.run_for(close_ms - 1000 - simulation.now_ms);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(20_000);
+    assert_eq!(
+        simulation.fetch_status().unwrap().epochs[0].state,
+        EpochState::Closing
+    );
+    simulation.store.outage = None;
+    simulation.finish_exact_run();
+}
