@@ -4,7 +4,7 @@
 #![no_main]
 
 // The binary has no library target, so its module is compiled here with the two functions below.
-#[expect(dead_code, unused_imports)]
+#[expect(dead_code)]
 #[path = "../../crates/asterism/src/input/csv_file/mod.rs"]
 mod csv_file;
 
