@@ -430,3 +430,27 @@ async fn added_relay_does_not_get_the_name_of_a_removed_one() {
     let output = directory.run_command("relay add").await;
     assert!(output.contains("Added relay-4."), "{output}");
 }
+
+#[tokio::test]
+async fn commands_write_each_relays_zone_to_its_configuration() {
+    let directory = TestDirectory::new();
+    let read_zones = |relay_count| {
+        String::from_iter((1..=relay_count).map(|number| {
+            let path = directory.get_path(&format!("relay-{number}/config.toml"));
+            let config: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
+            config["relay"]["mixing"]["zone"]
+                .as_str()
+                .unwrap()
+                .to_owned()
+        }))
+    };
+    directory.initialize_cluster("--relays 0").await;
+    let line = "relay init --relays 4 --zones a,b";
+    directory.assert_failure(line, "at least 3 different").await;
+    directory.run_command(&format!("{line},c")).await;
+    (directory.assert_failure("relay add", "--zone is required")).await;
+    directory.run_command("relay add --zone b").await;
+    assert_eq!(read_zones(5), "abcab");
+    directory.run_command("relay set-zones x,y,z,z").await;
+    assert_eq!(read_zones(5), "xyzzx");
+}
