@@ -56,3 +56,17 @@ power: small experiments with small effects are inconclusive. Clients with very 
 
 Hiding is one check in the scan that every route and export uses, so a hidden row is indistinguishable from a sealed one in all figures. Only `absence` changes, because the value is not below the threshold.
 Series are a route and not a part of `/metrics`: the scrape's parameters need no configuration on the nodes, and limited tokens, which `/metrics` refuses, apply unchanged.
+
+## Cost
+
+The example `large_results` with `--page-count 200000` published 1,001,001 rows on one node, in the dev profile, on a busy shared machine. The epoch was open, so no answer came from the cache, but no reports were arriving.
+
+| Query | Time |
+|---|---|
+| Breakdown by the sixth attribute, median of 5 | 50 ms |
+| With one filter, and with three | 87 ms, 170 ms |
+| `compare`, three runs | 106 to 117 ms |
+| `series` with 5 groups, and with 11, three runs | 390 to 423 ms, 758 to 1,720 ms |
+
+The groups of `series` were scanned one after the other in that run. Four at a time, in a later run on the same busy cores, they took 570 to 611 ms and 1,094 to 1,234 ms, and `compare` 177 to 301 ms.
+So concurrency showed no gain there, and many groups exceed 1 s. One scan that fills every group would remove that, and is not built.
