@@ -35,6 +35,7 @@ mod relay_health;
 mod relay_latency;
 mod relay_lifecycle;
 mod relay_setup;
+mod report_log;
 mod setup;
 mod simulation;
 mod stale_responses;
