@@ -146,7 +146,7 @@ impl Simulation {
         self.schedule_input(process, 0, Event::SubmitIntake(submission, Box::new(reply)));
     }
 
-    fn record_outcome(&mut self, indexes: Range<usize>, outcome: IntakeOutcome) {
+    pub fn record_outcome(&mut self, indexes: Range<usize>, outcome: IntakeOutcome) {
         for tracked in &mut self.model.reports[indexes] {
             match outcome {
                 IntakeOutcome::Accepted => {

@@ -50,11 +50,12 @@ async fn backpressure_refuses_before_anything_is_submitted() {
 #[tokio::test]
 async fn uncommitted_intakes_of_disconnected_clients_hold_memory_until_their_outcome() {
     let fixture = start_with_minimum_memory();
-    let batch = encode_batch(&vec![create_report(EPOCH, 0); 10_000]);
+    // Each report is held twice, in the intake and as received.
+    let batch = encode_batch(&vec![create_report(EPOCH, 0); 5000]);
     fixture.cluster.shards.is_paused.send_replace(true);
     let request = tokio::spawn(fixture.post_body("/v1/reports/batch", batch.clone()));
     fixture
-        .wait_for_metric("key_cache_misses_total", 10_000)
+        .wait_for_metric("key_cache_misses_total", 5000)
         .await;
     request.abort();
     assert_problem(
@@ -66,12 +67,12 @@ async fn uncommitted_intakes_of_disconnected_clients_hold_memory_until_their_out
 
     let single_report = tokio::spawn(fixture.post_report(create_report(EPOCH, 1)));
     fixture
-        .wait_for_metric("key_cache_misses_total", 10_001)
+        .wait_for_metric("key_cache_misses_total", 5001)
         .await;
     fixture.cluster.shards.is_paused.send_replace(false);
     assert_eq!(single_report.await.unwrap(), 204);
     fixture
-        .wait_for_metric("acknowledged_reports_total", 10_001)
+        .wait_for_metric("acknowledged_reports_total", 5001)
         .await;
     assert_eq!(
         fixture.post_body("/v1/reports/batch", batch).await.status(),

@@ -18,6 +18,7 @@ mod rebuilds;
 mod receipts;
 mod recovery;
 mod relay_zones;
+mod report_log;
 mod restarts;
 mod restored_clusters;
 mod reveal_retry;

@@ -1,7 +1,7 @@
 //! The report log's store, with its delays and outages.
 
 use asterism_cluster::{Event, StoreCall};
-use asterism_report_log::{MemoryStore, StoreError};
+use asterism_report_log::{MemoryStore, ObjectId, StoreError, StoreRequest};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{ProcessId, Simulation};
@@ -14,12 +14,17 @@ pub(crate) struct LogStore {
     pub outage: Option<StoreOutage>,
     /// The upper bound on the delay of a request, and on that of its response.
     pub max_delay_ms: u64,
+    /// Replaces the delay of the next write to a stream.
+    pub next_object_delay_ms: Option<u64>,
     /// Separate, so that the number of requests does not change the faults of a seed.
     rng: StdRng,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(dead_code, reason = "no fault uses it yet")]
+#[cfg_attr(
+    not(test),
+    allow(dead_code, reason = "only directed tests inject an outage")
+)]
 pub(crate) enum StoreOutage {
     /// Each request fails at once.
     Refused,
@@ -35,6 +40,7 @@ impl LogStore {
             memory: MemoryStore::default(),
             outage: None,
             max_delay_ms: 2,
+            next_object_delay_ms: None,
             rng: StdRng::seed_from_u64(seed),
         }
     }
@@ -47,11 +53,14 @@ impl LogStore {
 impl Simulation {
     /// The request takes effect even if its process has ended meanwhile.
     pub(super) fn start_store_call(&mut self, id: ProcessId, call: StoreCall) {
-        let delay_ms = self.store.draw_delay_ms();
+        let request = (call.create_request)();
+        let is_object = matches!(&request, StoreRequest::Create { key, .. } if ObjectId::parse_key(key).is_some());
+        let delay_ms = (self.store.next_object_delay_ms.take_if(|_| is_object))
+            .unwrap_or_else(|| self.store.draw_delay_ms());
         self.schedule_event(delay_ms, move |simulation| {
             let store = &mut simulation.store;
             let response = matches!(store.outage, None | Some(StoreOutage::ResponsesLost))
-                .then(|| store.memory.execute_request((call.create_request)()));
+                .then(|| store.memory.execute_request(request));
             let delay_ms = match store.outage {
                 None | Some(StoreOutage::Refused) => store.draw_delay_ms(),
                 Some(_) => REQUEST_TIMEOUT_MS,
