@@ -28,3 +28,8 @@ That remainder is a limit. Until a replica answers, a client whose clock is ahea
 
 - **The back/forward cache.** A cached page kept its `BroadcastChannel` open, and Chromium evicted it at another page's first message. The client now closes the channel at `pagehide`. At `pageshow` it opens it again and reads the store, because it has missed messages.
 - **An exhausted quota** gave an error without a cause: the exception's message is empty, and the request that opens a database only says that its transaction was aborted. Errors now have the exception's name and `cause`, and the open reports the transaction's error.
+
+## A flush after a replaced key
+
+`randomness_key_is_replaceable_until_an_evaluation_has_passed` failed in 6 of 900 runs. After a failed verification, the Rust client fetched the configuration at once, and then waited for the replicas' backoff.
+A key that was replaced during that wait went unnoticed, and the backoff could outlast the next flush. A flush now fetches the configuration again, once per failed verification.

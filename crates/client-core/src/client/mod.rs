@@ -261,6 +261,10 @@ impl ClientCore {
         /// Without it, an application that flushes before each poll would never get [`Action::Wait`].
         const SAVE_RETRY_DELAY_MS: u64 = 1000;
         self.timers.limit_save_delay(SAVE_RETRY_DELAY_MS);
+        if std::mem::take(&mut self.preparation.is_key_suspect) {
+            // A replaced key ends the replicas' backoff, which could otherwise outlast the flush.
+            self.timers.invalidate_epoch();
+        }
         self.mixing.request_flush();
     }
 

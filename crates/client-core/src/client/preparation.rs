@@ -26,6 +26,8 @@ pub(super) struct Preparation {
     pub keys: Option<KeysDocument>,
     /// The local time at which `keys` arrived.
     keys_ms: u64,
+    /// An evaluation has failed under the pinned key since the latest flush.
+    pub is_key_suspect: bool,
     /// The metrics that the collector lists. No other is assigned to an epoch.
     registered_ids: BTreeSet<MetricId>,
     /// They are not stored, so that one wrong announcement cannot end a metric for good.
@@ -152,6 +154,7 @@ impl ClientCore {
                 self.timers.invalidate_epoch();
                 self.mixing.end_session();
             } else if matches!(error, ClientError::Oprf(_)) {
+                self.preparation.is_key_suspect = true;
                 self.timers.invalidate_epoch();
             }
         }
@@ -283,6 +286,7 @@ impl ClientCore {
             .active
             .insert_outputs(key.epoch, inputs, &outputs);
         self.timers.reset_preparation();
+        self.preparation.is_key_suspect = false;
         self.queues.clear_evaluation();
         Ok(())
     }

@@ -440,6 +440,17 @@ async fn randomness_key_is_replaceable_until_an_evaluation_has_passed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn flush_uses_a_replaced_key_without_waiting_for_the_backoff() {
+    let (relays, client) = create_client();
+    relays.mock.lock().key_seeds = [1, 0, 0];
+    client.record("m0", &VALUES).unwrap();
+    timeout(300 * SECOND, client.flush()).await.unwrap_err();
+    relays.mock.lock().key_seeds = [1; 3];
+    timeout(SECOND / 10, client.flush()).await.unwrap();
+    assert_eq!(relays.mock.list_epochs(), [100]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn upload_with_an_unknown_outcome_moves_to_the_next_relay_in_the_list() {
     for _ in 0..30 {
         let (relays, _) = deliver_with_faults(&[(UPLOAD_PATH, Fault::LostResponse); 2]).await;
