@@ -73,7 +73,7 @@ def test_recovery_from_one_intact_replica(create_scenario, damage):
     assert scenario.client.deliver_reports(reports) == len(reports)
     deliver_cohort(scenario, 0, rare, 30)
     wait_for_counts(scenario, 0, {common: 60, rare: 60})
-    assert is_incomplete(cluster, 0) == (damage != "metadata_logs")
+    assert not is_incomplete(cluster, 0)
     cluster.wait_until_replicated()
     scenario.wait_for_deletion(0)
     wait_for_counts(scenario, 0, {common: 60, rare: 60})
@@ -122,8 +122,8 @@ def test_lost_nodes_need_a_statement_and_stay_fenced(create_scenario):
     with pytest.raises(AssertionError, match="recover --lost-node 2 --lost-node 3 --yes"):
         cluster.run_command("recover", "--lost-node=2", "--yes")
     output = cluster.run_command("recover", "--lost-node=2", "--lost-node=3", "--yes")
-    assert "Epoch 0 is incomplete" in output
-    wait_for_counts(scenario, 0, {values: 60}, 1)
+    assert "incomplete" not in output
+    wait_for_counts(scenario, 0, {values: 100}, 1)
 
     cluster.start_nodes(2, 3)
     wait_until(
@@ -134,7 +134,8 @@ def test_lost_nodes_need_a_statement_and_stay_fenced(create_scenario):
         assert scenario.client.post_reports(url, [scenario.client.seal_singleton(0)]) != [204]
     urls = cluster.list_urls("collector", 1)
     assert scenario.client.deliver_reports(lost_reports[:10], urls) == 10
-    wait_for_counts(scenario, 0, {values: 70}, 1)
+    deliver_cohort(scenario, 0, values, 10, 1)
+    wait_for_counts(scenario, 0, {values: 110}, 1)
 
 
 @pytest.mark.short
@@ -181,7 +182,7 @@ def test_forced_close_counts_the_reports_of_the_intact_replica(create_scenario):
     cluster.run_command("epoch", "force-close", "0", "--yes")
     scenario.wait_for_deletion(0)
     wait_for_counts(scenario, 0, {values: 60})
-    assert is_incomplete(cluster, 0)
+    assert not is_incomplete(cluster, 0)
 
 
 def test_log_of_a_later_release_is_refused_and_kept(create_scenario):

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use asterism_cluster_api::{AdminError, ClusterStatus, Health, NodeId, ReadError, Unavailable};
+use asterism_cluster_api::{
+    AdminError, ClusterStatus, Health, NodeId, RELAY_COMMIT_TIMEOUT, ReadError, Unavailable,
+};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardResponse};
 
@@ -126,6 +128,9 @@ impl CallTable {
     pub fn insert_attempt(&mut self, target: NodeId, call: Call, now_ms: u64) -> u64 {
         let deadline_ms = match &call.continuation {
             Continuation::Intake(attempt) => attempt.deadline_ms,
+            Continuation::Rebuild(RebuildCall::Input { .. }) => {
+                now_ms + RELAY_COMMIT_TIMEOUT.as_millis() as u64
+            }
             _ => now_ms + CALL_TIMEOUT_MS,
         };
         let attempt = Attempt {

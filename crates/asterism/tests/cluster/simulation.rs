@@ -114,10 +114,11 @@ async fn clients_that_run_all_day_deliver_an_epoch_in_8_sessions() {
 #[tokio::test]
 async fn benchmark_prints_the_cpu_rate_last() {
     let line = format!(
-        "{BENCHMARK} --workload deep --reports 20000 --seed 1 --randomness keyed-hash --measure-restart"
+        "{BENCHMARK} --workload deep --reports 20000 --seed 1 --randomness keyed-hash --measure-restart --measure-rebuild"
     );
     let output = TestDirectory::new().run_command(&line).await;
     assert!(!output.contains("passed, 0 rows"), "{output}");
+    assert!(output.contains("\nRebuild: "), "{output}");
     let rate = output
         .lines()
         .last()

@@ -13,6 +13,7 @@ use asterism_report_log::{ObjectId, StoreRequest, StoreResponse, decode_header, 
 use asterism_shard::{ShardId, split_intake, split_secrets};
 use asterism_storage::MemoryAccount;
 use bytes::Bytes;
+use rand::RngExt;
 
 use super::secrets::{has_secrets, open_secrets};
 use super::{Assignment, RebuildCall, RebuildInputs, ReplayInput, ReplayReport};
@@ -62,7 +63,8 @@ struct Task {
 }
 
 struct Input {
-    shard: ShardId,
+    /// The shard that owns the payload. Any other takes reports too, but no secrets.
+    shard: Option<ShardId>,
     metric_count: u32,
     has_secrets: bool,
     payload: Bytes,
@@ -140,7 +142,13 @@ impl Worker {
             let secrets = open_secrets(id, &record.hash_key, object)?;
             let identity = metadata.get_shard_identity(id.epoch, ShardId(0))?;
             for (shard, part) in split_secrets(&secrets, &identity, &metadata.metrics)? {
-                task.add_input(context, shard, metadata.metrics.len() as u32, true, part);
+                task.add_input(
+                    context,
+                    Some(shard),
+                    metadata.metrics.len() as u32,
+                    true,
+                    part,
+                );
             }
             Some(())
         });
@@ -180,8 +188,10 @@ impl Worker {
             &identity,
             context.tuning.intake_part_bytes as usize,
         );
-        let any_shard = ShardId((batch_id % u64::from(identity.shard_count)) as u16);
-        for (shard, part) in parts.unwrap_or_else(|| vec![(any_shard, output.intake)]) {
+        let parts = parts.map_or(vec![(None, output.intake)], |parts| {
+            Vec::from_iter(parts.into_iter().map(|(shard, part)| (Some(shard), part)))
+        });
+        for (shard, part) in parts {
             if !part.is_empty() {
                 task.add_input(context, shard, output.metric_count, false, part);
             }
@@ -253,7 +263,7 @@ impl Worker {
                 self.last_collector_ms = Some(now_ms);
                 reply(task.take_batch(context, metadata, record));
             }
-            task.send_inputs(context, inputs, task_id);
+            task.send_inputs(context, inputs, task_id, record);
             let is_finished = task.is_finished();
             if is_finished {
                 context.send_response(
@@ -374,7 +384,7 @@ impl Task {
     fn add_input(
         &mut self,
         context: &mut Context,
-        shard: ShardId,
+        shard: Option<ShardId>,
         metric_count: u32,
         has_secrets: bool,
         payload: Bytes,
@@ -390,18 +400,37 @@ impl Task {
         self.inputs.insert(context.calls.allocate_id(), input);
     }
 
-    fn send_inputs(&mut self, context: &mut Context, inputs: &RebuildInputs, task_id: u64) {
+    fn send_inputs(
+        &mut self,
+        context: &mut Context,
+        inputs: &RebuildInputs,
+        task_id: u64,
+        record: &EpochRecord,
+    ) {
         let (epoch, now_ms) = (self.assignment.epoch, context.now_ms());
         for (&input_id, input) in &mut self.inputs {
-            let group = RaftGroupId::Shard(epoch, input.shard);
-            if let Some(leader) = inputs.peers.find_leader(group, now_ms)
-                && input.due_ms.take_if(|due_ms| now_ms >= *due_ms).is_some()
-            {
+            if input.due_ms.is_none_or(|due_ms| now_ms < due_ms) {
+                continue;
+            }
+            let is_urgent = now_ms >= input.start_ms + YIELD_DURATION_MS;
+            let owner = input.shard.filter(|_| input.has_secrets || !is_urgent);
+            let shards = record.iterate_shards().map(|(shard, _)| shard);
+            let targets = shards.filter(|&shard| owner.is_none_or(|owner| owner == shard));
+            let targets = targets.filter_map(|shard| {
+                let group = RaftGroupId::Shard(epoch, shard);
+                Some((group, inputs.peers.find_leader(group, now_ms)?))
+            });
+            // A shard that this node leads needs no link, which may be slow.
+            let target = targets.min_by_key(|&(_, leader)| {
+                (leader != context.node_id, context.rng.random::<u32>())
+            });
+            if let Some((group, leader)) = target {
+                input.due_ms = None;
                 let request = ReplayInput {
                     group,
                     metric_count: input.metric_count,
                     has_secrets: input.has_secrets,
-                    is_urgent: now_ms >= input.start_ms + YIELD_DURATION_MS,
+                    is_urgent,
                     key_positions: inputs.key_positions.get_dependencies(epoch),
                     payload: input.payload.clone(),
                 };

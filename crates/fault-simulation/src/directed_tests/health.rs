@@ -307,6 +307,8 @@ fn diverged_replica_first_disputes_the_close_and_then_is_an_incident() {
 fn restart_diverged_replica(has_lost_reports: bool) {
     let mut simulation = start_cluster(Scenario {
         shard_count: 1,
+        // With a report log, the move below marks nothing.
+        has_report_log: !has_lost_reports,
         ..create_scenario(60, 1)
     });
     if has_lost_reports {

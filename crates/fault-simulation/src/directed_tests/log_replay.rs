@@ -298,3 +298,44 @@ fn close_waits_for_the_store() {
     simulation.store.outage = None;
     simulation.finish_exact_run();
 }
+
+/// Returns whether the lost nodes have acknowledged a report, and whether the epoch is marked.
+fn return_lost_majority(is_store_reachable: bool) -> (bool, bool) {
+    let mut simulation = start_loaded_cluster(0, 3);
+    let lost_hosts = VICTIMS.map(|id| {
+        simulation.inject_crash(id, 1000);
+        (id, simulation.hosts.remove(&id).unwrap())
+    });
+    simulation.recover_exactly(&VICTIMS);
+    simulation.wait_for_rebuild();
+    for id in [SURVIVOR, NodeId(4)] {
+        simulation.inject_crash(id, 20_000);
+    }
+    simulation.store.outage = (!is_store_reachable).then_some(StoreOutage::Refused);
+    simulation.hosts.extend(lost_hosts);
+    VICTIMS.into_iter().for_each(|id| simulation.start_node(id));
+    let start_ms = simulation.now_ms;
+    simulation.run_for(19_000);
+    assert!(VICTIMS.iter().all(|id| simulation.hosts[id].is_ready()));
+    let mut reports = simulation.model.reports.iter();
+    let has_acknowledged = reports.any(|tracked| tracked.acknowledged_ms > Some(start_ms));
+    simulation.stop_faults();
+    simulation.run_for(15_000);
+    simulation.hosts.retain(|id, _| !VICTIMS.contains(id));
+    simulation.store.outage = None;
+    // The check of a close expects the result files on two of three nodes.
+    simulation.model.closed_epochs.insert(EPOCH);
+    simulation.wait_for_final_results();
+    (has_acknowledged, simulation.is_incomplete(EPOCH))
+}
+
+#[test]
+fn lost_majority_that_hears_no_recovered_node_acknowledges_nothing() {
+    assert_eq!(return_lost_majority(true), (false, false));
+}
+
+/// That looks like an outage of the store beside a node that is down.
+#[test]
+fn lost_majority_that_reaches_no_store_either_marks_the_epoch() {
+    assert_eq!(return_lost_majority(false), (true, true));
+}

@@ -126,6 +126,9 @@ pub struct Arguments {
     /// After the run, kill all nodes, time their restart, and verify again.
     #[arg(long, help_heading = "Measurements")]
     pub measure_restart: bool,
+    /// After the run, delete every shard, time the rebuild from the report log, and verify again.
+    #[arg(long, help_heading = "Measurements")]
+    pub measure_rebuild: bool,
     /// After the run, measure randomness evaluations per CPU-second, at 75 per request.
     #[arg(long, help_heading = "Measurements")]
     pub measure_randomness: bool,

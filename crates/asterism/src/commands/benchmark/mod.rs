@@ -119,18 +119,20 @@ async fn run_benchmark<'a>(
         close,
         idle_core_percentages: None,
         restart_s: None,
+        rebuild: None,
         evaluations_per_cpu_s: None,
         cost: None,
         reports_per_cpu_s: None,
     };
     if results.verification.is_exact() {
-        add_measurements(cluster, servers, &run, &mut results).await?;
+        add_measurements(directory, cluster, servers, &run, &mut results).await?;
     }
     results.compute_cost();
     Ok(results)
 }
 
 async fn add_measurements(
+    directory: &Path,
     cluster: &ClusterFile,
     servers: &Servers,
     run: &SimulationRun,
@@ -148,6 +150,13 @@ async fn add_measurements(
     }
     if arguments.measure_restart {
         results.restart_s = Some(measurements::measure_restart(cluster, servers).await?);
+    }
+    if arguments.measure_rebuild {
+        let report_count = run.summary.options.report_count;
+        results.rebuild =
+            Some(measurements::measure_rebuild(directory, cluster, servers, report_count).await?);
+    }
+    if arguments.measure_restart || arguments.measure_rebuild {
         drop(spinner);
         results.verification = verify_workload(cluster, run).await?;
     }

@@ -8,6 +8,7 @@ use serde::Serialize;
 use super::arguments::{Arguments, FaultKind};
 use super::events::CloseTimes;
 use super::log_usage::LogUsage;
+use super::measurements::RebuildCost;
 use super::servers::{ClusterUsage, ServerKind, sum_cpu_s};
 use crate::terminal::{format_list, format_table};
 
@@ -23,6 +24,7 @@ pub struct Results<'a> {
     pub close: Option<CloseTimes>,
     pub idle_core_percentages: Option<Vec<f64>>,
     pub restart_s: Option<f64>,
+    pub rebuild: Option<RebuildCost>,
     pub evaluations_per_cpu_s: Option<f64>,
     /// `None` if the verification failed.
     pub cost: Option<Cost>,
@@ -69,6 +71,16 @@ impl fmt::Display for Results<'_> {
             writeln!(
                 formatter,
                 "Restart:       all nodes healthy after {restart_s:.1} s"
+            )?;
+        }
+        if let Some(RebuildCost {
+            duration_s,
+            reports_per_cpu_s,
+        }) = self.rebuild
+        {
+            writeln!(
+                formatter,
+                "Rebuild:       {duration_s:.1} s, {reports_per_cpu_s:.0} reports per CPU-second of the nodes"
             )?;
         }
         if let Some(percentages) = &self.idle_core_percentages {
