@@ -1043,13 +1043,14 @@ fn close_waits_for_relays_that_only_the_report_log_knows() {
 }
 
 /// Returns a fleet with confirmed uploads of [`EPOCH`], one of whose shards has lost every replica.
-fn stop_loaded_epoch() -> Simulation {
+fn lose_loaded_shard(has_report_log: bool) -> Simulation {
     let data_loss = Some(DataLoss::NodeMajority);
     let mut simulation = Simulation::new(Scenario {
         relays: Some(RelayScenario { data_loss, ..FLEET }),
         profile: Profile::Overlapping,
         storage_node_count: 7,
         replication_factor: Some(3),
+        has_report_log,
         ..create_scenario(90, 1)
     });
     simulation.start_relays();
@@ -1070,7 +1071,7 @@ fn stop_loaded_epoch() -> Simulation {
 
 #[test]
 fn stopped_epoch_is_closed_neither_to_clients_nor_to_relays() {
-    let mut simulation = stop_loaded_epoch();
+    let mut simulation = lose_loaded_shard(false);
     let process = simulation.select_ready_process().unwrap();
     let view = &simulation.get_process_mut(process).unwrap().view;
     assert_eq!(
@@ -1082,15 +1083,11 @@ fn stopped_epoch_is_closed_neither_to_clients_nor_to_relays() {
 }
 
 #[test]
-#[should_panic(expected = "the stopped epoch lacks reports that the relays hold")]
-fn known_issue_stopped_epoch_counts_the_reports_that_relays_have_confirmed() {
-    let mut simulation = stop_loaded_epoch();
+fn rebuilt_epoch_counts_the_reports_that_relays_have_confirmed() {
+    let mut simulation = lose_loaded_shard(true);
     simulation.wait_for_first_close();
-    assert_eq!(
-        simulation.count_waiting_reports(),
-        0,
-        "the stopped epoch lacks reports that the relays hold"
-    );
+    assert_eq!(simulation.count_waiting_reports(), 0);
+    assert!(!simulation.is_incomplete(EPOCH));
 }
 
 #[test]
