@@ -1,5 +1,6 @@
 """Old copies of a disk whose later state only a stopped node has seen."""
 
+import os
 import shutil
 import signal
 import time
@@ -86,7 +87,9 @@ def restore_without_witness(scenario, restore, values, delay_s=0):
 @pytest.mark.parametrize(
     ("restore", "save_delay_s", "witness_delay_s"),
     [
-        pytest.param(replace_directory, 0, 10, marks=pytest.mark.short),
+        pytest.param(roll_back_invisibly, 0, 10, marks=pytest.mark.short),
+        (roll_back_invisibly, 2, 10),
+        (replace_directory, 0, 10),
         (replace_directory, 0, 0),
         (replace_directory, 2, 3),
         (replace_directory, 2, 30),
@@ -106,32 +109,29 @@ def test_restore_waits_for_its_witness(create_scenario, restore, save_delay_s, w
     scenario.check_promises()
     for url in scenario.cluster.list_urls("operator"):
         assert scenario.client.read_export(url, 0).get_counts()[values][0] == 100
+    assert not scenario.cluster.wait_for_status()["epochs"][0]["is_incomplete"]
 
 
-def test_rollback_that_is_found_late_marks_its_epoch(create_scenario):
-    scenario = create_scenario("--epoch-length 45s --grace-period 2s")
-    cluster = scenario.cluster
-    restore_without_witness(scenario, roll_back_invisibly, generate_values(), 2)
-    scenario.wait_for_reveal(2, 3)
-    cluster.start_nodes(1)
-    cluster.wait_until_replicated()
-    scenario.wait_for_close(0)
-    status = cluster.wait_for_status()
-    assert status["epochs"][0]["is_incomplete"]
-    causes = [cause for cause in status["health"]["causes"] if cause["code"] == "old_disk_voted"]
-    assert [(cause["nodes"], 0 in cause["epochs"]) for cause in causes] == [([2], True)]
-    cluster.kill_nodes(3)
-    scenario.wait_for_reveal(1, 2)
+def change_file_status(node):
+    """Renews the change time of every file, as a recursive `chown` does."""
+    for path in node.list_files():
+        status = path.stat()
+        os.chown(path, status.st_uid, status.st_gid)
 
 
-def test_ordinary_restart_does_not_wait_for_a_stopped_node(create_scenario):
+@pytest.mark.parametrize("has_chown", [False, pytest.param(True, marks=pytest.mark.short)])
+def test_ordinary_restart_does_not_wait_for_a_stopped_node(create_scenario, has_chown):
     scenario = create_scenario()
     cluster = scenario.start_with_load()
     cluster.kill_nodes(1, 2, 3)
+    if has_chown:
+        change_file_status(cluster.nodes[2])
+        change_file_status(cluster.nodes[3])
     cluster.start_nodes(2, 3)
     deliver_cohort(scenario, generate_values(), 50, 2, 3)
     cluster.start_nodes(1)
     scenario.check_promises()
+    assert not cluster.wait_for_status()["epochs"][0]["is_incomplete"]
 
 
 def test_copies_of_all_stopped_nodes_open_whole(create_scenario):

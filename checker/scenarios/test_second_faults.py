@@ -8,7 +8,7 @@ import time
 import pytest
 from test_health_checks import check_stop, read_health
 from test_recovery import DAMAGE, is_incomplete, wait_for_counts
-from test_rollbacks import deliver_cohort, replace_directory, restore_without_witness
+from test_rollbacks import deliver_cohort, replace_directory, restore_without_witness, roll_back_invisibly
 
 from asterism_check.harness.scripted_client import build_options
 from asterism_check.harness.server import FAKETIME_LIBRARIES
@@ -89,26 +89,21 @@ def test_epoch_is_due_to_close_during_the_wait_for_a_witness(create_scenario):
 
 
 @pytest.mark.short
-def test_witness_returns_after_the_operator_has_ended_the_wait(create_scenario):
+def test_witness_of_a_rollback_returns_with_an_empty_disk(create_scenario):
     scenario, values = create_scenario(), generate_values()
     cluster = scenario.cluster
-    restore_without_witness(scenario, replace_directory, values)
+    restore_without_witness(scenario, roll_back_invisibly, values)
     command = [cluster.binary, "status", f"--directory={cluster.directory}"]
     wait_until(
-        lambda: b"accept-disk" in subprocess.run(command, capture_output=True).stderr,
+        lambda: b"does not vote" in subprocess.run(command, capture_output=True).stderr,
         "the status says that node 2 waits for its witness",
     )
-    cluster.run_command("node", "accept-disk", "2", "--yes")
-    deliver_cohort(scenario, values, 5)
-    wait_until(
-        lambda: cluster.wait_for_status()["epochs"][0]["is_incomplete"],
-        "the epoch is marked without the witness",
-    )
+    cluster.nodes[1].erase_disk()
     cluster.start_nodes(1)
-    wait_until(lambda: "old_disk_voted" in list_cause_codes(cluster), "the rollback is an incident")
+    deliver_cohort(scenario, values, 5)
+    wait_for_counts(scenario, 0, {values: 105})
     cluster.wait_until_replicated()
-    assert is_incomplete(cluster, 0)
-    wait_for_counts(scenario, 0, {values: 65})
+    assert not is_incomplete(cluster, 0)
 
 
 @pytest.mark.parametrize("delay_s", [0.1, 0.5, 1.5])

@@ -85,8 +85,7 @@ pub enum NodeCommand {
     AnnounceStop(u64),
     /// Ends the announcement with this ID.
     WithdrawStop(u64),
-    /// Lets a node vote although the witnesses of its disk are down, and marks its open epochs as
-    /// incomplete.
+    /// Only release 0.3.1 sends it, and it is rejected. It keeps the encoding of the next variant.
     AcceptDisk,
     /// Verifies all of the node's files at full speed, and then lists this ID in
     /// [`crate::ScrubStatus::completed_ids`]. A repeat only extends the request, which ends after

@@ -20,8 +20,7 @@ use crate::inventory::{Inventory, list_children};
 use crate::job::{BacklogFiles, write_initial_metadata};
 use crate::layout;
 use crate::log::{
-    LogSummary, LogTail, RecoveredLogs, SYNC_MARKER_FILE, SharedLog, recover_log,
-    replace_damaged_log,
+    LogSummary, RecoveredLogs, SYNC_MARKER_FILE, SharedLog, recover_log, replace_damaged_log,
 };
 use crate::message::RollbackRisk;
 use crate::metadata::{Metadata, ResultId};
@@ -177,7 +176,7 @@ impl StoredNode {
             reserve_file_bytes: reserve_file.and_then(|file| file.get_size()).unwrap_or(0),
         };
         stored.recover_logs(disk, context, &is_damage)?;
-        stored.inspect_disk(disk);
+        stored.inspect_disk(disk, context.has_report_log);
         Ok(stored)
     }
 
@@ -282,7 +281,7 @@ impl StoredNode {
 
     /// Compares the data directory with its recorded origin. The logs must be recovered, and not
     /// written yet.
-    fn inspect_disk(&mut self, disk: &dyn Disk) {
+    fn inspect_disk(&mut self, disk: &dyn Disk, has_report_log: bool) {
         let state = &mut self.state;
         let changing_files = list_changing_files(state);
         for (&group, record) in &state.replicas {
@@ -290,24 +289,34 @@ impl StoredNode {
             let mut summary = log.map(|log| log.summarize()).unwrap_or_default();
             // The start of the replica reports an unreadable manifest.
             let directory = layout::get_replica_directory(group, state.disk_id, record.id);
-            if let Ok(Some(Checkpoint { term, index, .. })) =
-                Checkpoint::read_manifest(disk, &directory)
-            {
-                summary.tail = summary.tail.max(LogTail { term, index });
-                summary.commit_index = summary.commit_index.max(index);
+            let mut checkpoint = Checkpoint::new_initial(&record.initial_voters);
+            if let Ok(Some(manifest)) = Checkpoint::read_manifest(disk, &directory) {
+                checkpoint = manifest;
+                summary.tail = summary.tail.max(checkpoint.get_tail());
+                summary.commit_index = summary.commit_index.max(checkpoint.index);
             }
+            if let Some(log) = log {
+                let tail = checkpoint.get_tail();
+                log.extend_history(&mut checkpoint.history, tail);
+            }
+            summary.timelines = checkpoint.history.timelines;
             self.log_summaries.insert(group, summary);
         }
 
         let record = &mut state.rollback;
         let is_new_disk = record.origin.is_none() && state.disk_id != DiskId::INITIAL;
         let mut risk = update_origin(disk, &mut record.origin, &changing_files);
+        // A rollback need not leave a trace. Without a report log, a first start that took that
+        // into account would need every node.
+        if state.clock.is_some() || has_report_log {
+            risk = risk.max(RollbackRisk::Restarted);
+        }
         if state.clock.is_none() {
             // No node has run on these files. A new disk has promised nothing. The files of `init`
             // may have replaced a later state, but a first start must not need every node.
             risk = match is_new_disk {
                 true => RollbackRisk::None,
-                false => risk.min(RollbackRisk::Remounted),
+                false => risk.min(RollbackRisk::Restarted),
             };
         }
         record.risk = record.risk.max(risk);

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::History;
 use crate::ids::ReplicaId;
 use crate::layout;
+use crate::log::LogTail;
 use crate::stored::{read_value, write_value};
 
 const MANIFEST_VERSION: u32 = 2;
@@ -67,6 +68,13 @@ impl Checkpoint {
                 ..GroupState::default()
             },
             ..Self::default()
+        }
+    }
+
+    pub fn get_tail(&self) -> LogTail {
+        LogTail {
+            term: self.term,
+            index: self.index,
         }
     }
 

@@ -21,6 +21,10 @@ pub struct StoreCall {
 
 /// The component that gets a [`StoreResult`], and what it needs to continue.
 pub(crate) enum StoreContinuation {
+    /// The scan of the start with this ID, which shows whether the node's disk is old.
+    DiskCheck {
+        boot_id: u64,
+    },
     /// Has the ID of an operation of the metadata leader.
     Facts(u64),
     Recovery {

@@ -41,7 +41,7 @@ impl Simulation {
             if record.state == EpochState::Closed && self.model.closed_epochs.insert(epoch) {
                 let mut hosts = self.hosts.values();
                 let was_stored = hosts.any(|host| host.observed_epochs.contains(&epoch));
-                if record.is_stopped && self.is_unverified(epoch) && !was_stored {
+                if record.is_stopped && !self.scenario.has_report_log && !was_stored {
                     // It has no result files, so `verify_results` fails if it had a report.
                     self.model.skipped_epochs.insert(epoch);
                 } else {
@@ -166,16 +166,10 @@ impl Simulation {
     /// `zone_dependency` remains if and only if replacements have left too few nodes in other zones.
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
-        let is_expected = |simulation: &Self, cause: &Cause| {
+        let is_expected = |cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
                 || cause.has_code(CauseCode::ZoneDependency)
-                || cause.has_code(CauseCode::OldDiskVoted)
-                    && simulation.has_unverified_epochs()
-                    && cause
-                        .epochs
-                        .iter()
-                        .all(|&epoch| simulation.is_unverified(epoch))
                 || has_loss && cause.has_code(CauseCode::RelayEnvelopesLost)
         };
         self.run_until("no cause remains", RECOVERY_TIMEOUT_MS, |simulation| {
@@ -186,11 +180,7 @@ impl Simulation {
                 let zones = Vec::from_iter(nodes.map(|node| node.member.zone.as_str()));
                 let depends_on_zone = zones.iter().any(|&zone| zone != zones[0])
                     && find_zone_tolerant_count(zones, replica_count) != Some(replica_count);
-                status
-                    .health
-                    .causes
-                    .iter()
-                    .all(|cause| is_expected(simulation, cause))
+                status.health.causes.iter().all(is_expected)
                     && status
                         .health
                         .find_cause(CauseCode::ZoneDependency)

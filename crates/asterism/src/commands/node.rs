@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use asterism_cluster_api::{ClusterStatus, Member, NodeId};
-use asterism_deployment::{ClusterFile, StatusError, get_response_status};
+use asterism_deployment::{ClusterFile, StatusError};
 use clap::{Args, Subcommand};
-use reqwest::{Method, StatusCode};
+use reqwest::Method;
 
 use super::DirectoryArgument;
 use super::check_stop::check_stop;
@@ -50,17 +50,6 @@ pub enum Arguments {
         #[arg(long = "wait", value_name = "DURATION", default_value = "0s", value_parser = crate::input::parse_duration)]
         timeout: Duration,
     },
-    /// Let a node vote although its data directory may be an old copy. Its open epochs become incomplete.
-    AcceptDisk {
-        #[command(flatten)]
-        cluster: DirectoryArgument,
-        /// The node that `witness_missing` says does not vote, such as 3 or node-3.
-        #[arg(value_parser = parse_node_id)]
-        node: NodeId,
-        /// Confirm that the nodes that it waits for cannot return with their disks.
-        #[arg(long)]
-        yes: bool,
-    },
 }
 
 #[derive(Args)]
@@ -94,37 +83,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             node,
             timeout,
         } => check_stop(&cluster.directory, node, timeout).await,
-        Arguments::AcceptDisk { cluster, node, yes } => {
-            accept_disk(&cluster.directory, node, yes).await
-        }
     }
-}
-
-async fn accept_disk(directory: &Path, id: NodeId, is_confirmed: bool) -> Result<()> {
-    ensure!(
-        is_confirmed,
-        "this permanently gives up any report that only the nodes that are down hold, and marks the open epochs as incomplete; if those nodes cannot return, add --yes"
-    );
-    let path = format!("/v1/nodes/{id}/accept-disk");
-    let client = OperatorClient::load(directory)?;
-    for attempt_count in 1.. {
-        let Err(error) = client
-            .send_request(Method::POST, &path, |request| request)
-            .await
-        else {
-            break;
-        };
-        // A node of an earlier release lacks the route.
-        if get_response_status(&error) != Some(StatusCode::NOT_FOUND)
-            || attempt_count >= client.node_count()
-        {
-            return Err(error);
-        }
-        client.prefer_next_node();
-    }
-    print_line(format_args!(
-        "Node {id} votes without its witnesses. Its open epochs are marked incomplete."
-    ))
 }
 
 async fn add_node(arguments: AddArguments) -> Result<()> {

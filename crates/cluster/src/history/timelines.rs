@@ -19,16 +19,20 @@ struct Timeline {
 /// Oldest first. The empty entry with which raft-rs starts a term belongs to none of them, and
 /// neither do the entries from before the upgrade to format version 5.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Timelines(Vec<Timeline>);
+pub(crate) struct Timelines {
+    list: Vec<Timeline>,
+    /// The timelines of the entries below this index are forgotten.
+    first_known_index: u64,
+}
 
 impl Timelines {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.list.is_empty()
     }
 
     /// Returns the position of the last entry through `index` that has a timeline.
     pub fn find_position(&self, index: u64) -> Option<Position> {
-        let timeline = (self.0.iter()).rfind(|timeline| timeline.first_index <= index)?;
+        let timeline = (self.list.iter()).rfind(|timeline| timeline.first_index <= index)?;
         Some(Position {
             generation: timeline.generation,
             timeline_id: timeline.id,
@@ -38,17 +42,15 @@ impl Timelines {
 
     /// Returns the ID of the last timeline, if the leader of `term` has started it.
     pub fn get_term_timeline(&self, term: u64) -> Option<TimelineId> {
-        let timeline = self.0.last().filter(|timeline| timeline.term == term)?;
+        let timeline = self.list.last().filter(|timeline| timeline.term == term)?;
         Some(timeline.id)
     }
 
     /// Returns whether the log has the entry at `position`. An entry that is older than all
     /// remembered timelines counts as present.
     pub fn contains(&self, position: &Position) -> bool {
-        let is_forgotten =
-            self.0.len() == MAX_TIMELINE_COUNT && position.index < self.0[0].first_index;
-        is_forgotten
-            || self.0.iter().rev().any(|timeline| {
+        position.index < self.first_known_index
+            || self.list.iter().rev().any(|timeline| {
                 timeline.id == position.timeline_id && position.index <= timeline.last_index
             })
     }
@@ -63,10 +65,21 @@ impl Timelines {
             Some(position.timeline_id) != growing_id && !other.contains(&position)
         });
         let shares_term = |own: &Timeline| {
-            (other.0.iter()).any(|timeline| timeline.term == own.term && timeline.id != own.id)
+            (other.list.iter()).any(|timeline| timeline.term == own.term && timeline.id != own.id)
         };
-        let mut uncommitted = self.0.iter().filter(|own| own.first_index > commit_index);
+        let mut uncommitted = self
+            .list
+            .iter()
+            .filter(|own| own.first_index > commit_index);
         lacks_commit || uncommitted.any(shares_term)
+    }
+
+    /// Forgets all but the last `count` timelines, which must be at least 1.
+    pub fn keep_latest(&mut self, count: usize) {
+        if self.list.len() > count {
+            self.list.drain(..self.list.len() - count);
+            self.first_known_index = self.list[0].first_index;
+        }
     }
 
     pub(super) fn start_timeline(
@@ -76,10 +89,8 @@ impl Timelines {
         term: u64,
         index: u64,
     ) {
-        if self.0.len() == MAX_TIMELINE_COUNT {
-            self.0.remove(0);
-        }
-        self.0.push(Timeline {
+        self.keep_latest(MAX_TIMELINE_COUNT - 1);
+        self.list.push(Timeline {
             generation,
             id,
             term,
@@ -89,15 +100,19 @@ impl Timelines {
     }
 
     pub(super) fn extend_timeline(&mut self, term: u64, index: u64) {
-        if let Some(timeline) = self.0.last_mut().filter(|timeline| timeline.term == term) {
+        if let Some(timeline) = self
+            .list
+            .last_mut()
+            .filter(|timeline| timeline.term == term)
+        {
             timeline.last_index = index;
         }
     }
 
     /// Removes the entries after `index`.
     pub(super) fn truncate(&mut self, index: u64) {
-        self.0.retain(|timeline| timeline.first_index <= index);
-        if let Some(timeline) = self.0.last_mut() {
+        self.list.retain(|timeline| timeline.first_index <= index);
+        if let Some(timeline) = self.list.last_mut() {
             timeline.last_index = timeline.last_index.min(index);
         }
     }

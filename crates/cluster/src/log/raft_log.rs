@@ -12,6 +12,7 @@ use raft::{GetEntriesContext, RaftState};
 
 use super::record::{EntryHeader, EntryKind, LogEntry, RecordHeader, Segment, VoteState};
 use super::{LogSummary, LogTail, SharedLog};
+use crate::history::History;
 use crate::ids::{RaftGroupId, ReplicaId};
 
 /// What an entry counts for beyond its payload, so that tiny entries also lead to a checkpoint.
@@ -225,6 +226,20 @@ impl RaftLog {
             tail: find_last(|_| true),
             last_intake: find_last(|entry| entry.kind() == EntryKind::Intake),
             commit_index: self.state.commit_index,
+            timelines: Default::default(),
+        }
+    }
+
+    /// Adds the entries that continue the checkpoint at `tail` to its `history`.
+    pub fn extend_history(&self, history: &mut History, tail: LogTail) {
+        // The entries of a log that conflicts with a snapshot are discarded.
+        if (self.get_entry(tail.index)).is_some_and(|entry| entry.header.term != tail.term) {
+            return;
+        }
+        let (first_index, context) = (tail.index + 1, GetEntriesContext::empty(false));
+        let entries = raft::Storage::entries(self, first_index, self.next_index(), None, context);
+        for entry in entries.iter().flatten() {
+            history.record_entry(entry);
         }
     }
 

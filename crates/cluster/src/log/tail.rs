@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::history::Timelines;
+
 /// The position of an entry. The order is Raft's comparison of two logs by their last entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogTail {
@@ -16,4 +18,5 @@ pub(crate) struct LogSummary {
     /// The last entry that holds reports.
     pub last_intake: LogTail,
     pub commit_index: u64,
+    pub timelines: Timelines,
 }

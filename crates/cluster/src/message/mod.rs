@@ -17,7 +17,7 @@ use asterism_transport::TrafficClass;
 use bytes::Bytes;
 pub(crate) use generations::GenerationIds;
 pub(crate) use raft_message::RaftMessage;
-pub(crate) use rollback::{Evidence, RollbackPing, RollbackRisk, UnwitnessedStart};
+pub(crate) use rollback::{Evidence, RollbackPing, RollbackRisk, UnverifiedVote, UnwitnessedStart};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;

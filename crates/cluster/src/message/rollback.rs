@@ -6,6 +6,7 @@ use asterism_cluster_api::NodeId;
 use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::history::Timelines;
 use crate::ids::{DiskId, LogPositions, RaftGroupId, ReplicaId};
 use crate::log::LogTail;
 use crate::metadata::Tombstone;
@@ -49,6 +50,9 @@ pub(crate) struct Evidence {
     /// the sender's process has removed them.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub non_voter_logs: BTreeMap<RaftGroupId, (ReplicaId, LogTail)>,
+    /// The latest timelines of the logs in `log_tails`.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub timelines: BTreeMap<RaftGroupId, Timelines>,
 }
 
 /// A start after which a node voted although some witnesses had not answered.
@@ -68,6 +72,19 @@ pub(crate) struct UnwitnessedStart {
     pub groups: BTreeMap<RaftGroupId, Option<LogTail>>,
     /// True once the node has learned of the rollback and discarded its other replicas.
     pub is_resolved: bool,
+    /// The groups in which it voted after a timed-out wait, until their epochs are verified or marked.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub unverified_votes: BTreeMap<RaftGroupId, UnverifiedVote>,
+}
+
+/// A vote that may have lost reports of `epochs`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct UnverifiedVote {
+    pub epochs: BTreeSet<Epoch>,
+    /// The witnesses that have yet to verify the start, each with the only disk that can.
+    pub witnesses: BTreeMap<NodeId, Option<DiskId>>,
+    /// A lost entry would be on this many of them.
+    pub required_count: usize,
 }
 
 impl UnwitnessedStart {
@@ -81,11 +98,11 @@ impl UnwitnessedStart {
 /// The discriminants define the order, and the order of declaration defines the encoding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum RollbackRisk {
-    /// Only the process has restarted.
+    /// The disk is new, or its replicas have caught up.
     #[default]
     None = 0,
-    /// The machine has booted, or the volume was mounted again.
-    Remounted = 1,
+    /// The process has restarted, and a rollback need not leave a trace.
+    Restarted = 1,
     /// The files were copied, which a move to another volume also does.
     Copied = 3,
     /// A log has lost its sync marker. Only the node state holds this value.
@@ -93,11 +110,6 @@ pub(crate) enum RollbackRisk {
 }
 
 impl RollbackRisk {
-    /// Returns whether the wait for the witnesses ends without the operator.
-    pub fn has_timeout(self) -> bool {
-        matches!(self, Self::Remounted | Self::LostMarker)
-    }
-
     /// Returns the value for the witnesses, which every release can decode. No crash explains a
     /// lost marker, so they check the disk as strictly as a copy.
     pub fn to_reported_risk(self) -> Self {

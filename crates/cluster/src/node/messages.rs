@@ -236,6 +236,9 @@ impl Node {
                         let query = metadata.restrict_query(&result, query);
                         self.results.start_query(context, caller, result, query)?
                     }
+                    None if !self.rollback.is_admitted(&self.state.current, group) => {
+                        return Err(Unavailable::NotReady);
+                    }
                     None => {
                         let replica = replicas.wake_replica(group)?;
                         if let Some(record) = metadata.and_then(|own| own.epochs.get(&epoch)) {
@@ -333,7 +336,9 @@ impl Node {
                     self.state.request_rewrite();
                 }
             }
-            NodeCommand::AcceptDisk => self.rollback.accept_disk(borrow_rollback_scope!(self))?,
+            NodeCommand::AcceptDisk => {
+                return Err("this node stops waiting for a witness after 8 minutes".into());
+            }
         }
         self.peers.request_pings();
         Ok(())

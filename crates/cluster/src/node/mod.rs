@@ -303,11 +303,6 @@ impl Node {
             || logged_epochs.any(|other| other == epoch)
     }
 
-    /// Returns whether this node runs on copied files that its peers have yet to verify.
-    pub fn has_unverified_copy(&self) -> bool {
-        self.state.current.rollback.risk == crate::message::RollbackRisk::Copied
-    }
-
     /// Returns the time of the randomness service, if a collector has read it recently.
     pub fn read_service_time(&self) -> Option<u64> {
         (self.randomness).read_service_time(&self.peers, self.context.now_ms())

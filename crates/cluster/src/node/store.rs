@@ -7,6 +7,13 @@ use crate::store_calls::{StoreContinuation, StoreResult};
 impl Node {
     pub(super) fn handle_store_result(&mut self, call_id: u64, result: StoreResult) {
         match self.context.store_calls.take_call(call_id) {
+            StoreContinuation::DiskCheck { boot_id } => {
+                (self.rollback).handle_store_result(
+                    super::borrow_rollback_scope!(self),
+                    boot_id,
+                    result,
+                );
+            }
             StoreContinuation::Facts(id) => {
                 let (context, replicas) = (&mut self.context, &mut self.replicas);
                 self.facts

@@ -41,7 +41,7 @@ pub(crate) fn update_origin(
     } else if recorded.as_ref() != Some(&previous)
         && disk.get_legacy_mount_id() != Some(previous.mount_id)
     {
-        RollbackRisk::Remounted
+        RollbackRisk::Restarted
     } else {
         RollbackRisk::None
     }
@@ -152,7 +152,7 @@ mod tests {
         disk.remount();
         assert_eq!(
             update_origin(&disk, &mut origin, &[]),
-            RollbackRisk::Remounted
+            RollbackRisk::Restarted
         );
         assert_eq!(update_origin(&disk, &mut origin, &[]), RollbackRisk::None);
     }

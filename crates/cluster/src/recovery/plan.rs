@@ -79,7 +79,7 @@ pub(crate) enum RecoveryError {
     NodesDown(BTreeSet<NodeId>),
     #[error(
         "node {0} does not vote, because only a node that is down can show whether its disk is an old \
-         copy; start that node, or if it will never return, run `asterism node accept-disk {0} --yes`"
+         copy; start that node, or repeat the command when the wait has ended after 8 minutes"
     )]
     WitnessMissing(NodeId),
     #[error(

@@ -7,16 +7,20 @@ use super::Replica;
 use crate::calls::Continuation;
 use crate::checkpoint::Phase;
 use crate::context::Context;
-use crate::history::{CheckRequest, CheckStep, Dependencies};
+use crate::history::{CheckRequest, CheckStep, Dependencies, Timelines};
 use crate::ids::RaftGroupId;
 use crate::message::{Request, Response};
 use crate::metadata::{EpochRecord, Loss};
 
 impl Replica {
     /// Returns whether the committed entries of this replica include `position`.
-    #[allow(dead_code, reason = "the replay does not use it yet")]
     pub fn contains_position(&self, position: &Position) -> bool {
         self.consensus.history.timelines.contains(position)
+    }
+
+    /// Returns the timelines of the whole log, including the entries that are not committed.
+    pub fn compute_log_timelines(&self) -> Timelines {
+        self.consensus.compute_log_history().timelines
     }
 
     /// Returns the position from which the output of the state machine comes.
@@ -94,6 +98,15 @@ impl Replica {
     pub fn is_history_check_pending(&self) -> bool {
         self.needs_history_check()
             && !(self.progress.is_final && self.history_check.is_complete(&self.consensus.history))
+    }
+
+    /// Returns whether a check that is still due may find that this state comes from a fork, and
+    /// replace it. Only a leader knows the result of the checks.
+    pub fn may_be_rebuilt(&self, record: &EpochRecord) -> bool {
+        record.is_rebuildable()
+            && (record.is_replaying()
+                || !self.has_logged_positions(record)
+                || !self.history_check.permits_reads(&self.consensus.history))
     }
 
     /// Adds the position to revealed keys, and withholds counts until the check has passed.

@@ -16,7 +16,7 @@ use super::logged_epochs::select_marked_epochs;
 use super::{RollbackDetector, RollbackScope};
 use crate::ids::{DiskId, LogId, RaftGroupId};
 use crate::log::LogTail;
-use crate::message::{Ping, RollbackPing, RollbackRisk, UnwitnessedStart};
+use crate::message::{Ping, RollbackPing, RollbackRisk, UnverifiedVote, UnwitnessedStart};
 use crate::node_state::PeerDisk;
 
 const MAX_UNWITNESSED_START_COUNT: usize = 8;
@@ -38,6 +38,7 @@ impl RollbackDetector {
         scope: &mut RollbackScope,
         group: RaftGroupId,
         known_tail: Option<LogTail>,
+        unverified_vote: Option<UnverifiedVote>,
     ) -> bool {
         let start_ms = self.get_start_ms(scope, 0);
         let mut saved_starts = scope.get_saved_starts().iter();
@@ -61,12 +62,14 @@ impl RollbackDetector {
                 witnesses: BTreeSet::new(),
                 groups: BTreeMap::new(),
                 is_resolved: false,
+                unverified_votes: BTreeMap::new(),
             });
             state.rollback.last_unwitnessed_start_ms = start_ms;
         }
         let start = starts.last_mut().expect("a missing record was added");
         start.witnesses.extend(witnesses);
         start.groups.entry(group).or_insert(known_tail);
+        (start.unverified_votes).extend(unverified_vote.map(|vote| (group, vote)));
         scope.state.request_save();
         false
     }
@@ -120,7 +123,7 @@ impl RollbackDetector {
             // A witness needs the tail to mark a closed epoch. Groups after the quarantine have none.
             (start.groups)
                 .retain(|group, tail| tail.is_some() || group.epoch().is_none_or(is_live));
-            start.witnesses.iter().any(is_missing)
+            start.witnesses.iter().any(is_missing) || !start.unverified_votes.is_empty()
         });
         if let Some(metadata) = &scope.sync.metadata().cloned() {
             let waiting_nodes = self.request_fork_replays(scope, metadata);

@@ -1,23 +1,30 @@
 //! Keeps a node with an old copy of its disk from undoing its votes and acknowledgements.
 //!
 //! A *witness* is a peer that may have received one of those. It stores the node's log positions,
-//! and rejects a start with lower ones (`check`). A witness may be down, so a node whose files were
-//! copied or remounted (`node_state::origin`) first waits for the witnesses that matter, and catches
-//! up before it votes (`quarantine`). A node that votes without a witness records that. If the
-//! witness later proves a rollback, the history has forked (`fork`).
+//! and rejects a start with lower ones (`check`). A witness may be down, so each start first waits
+//! for the witnesses that matter, and catches up before it votes (`quarantine`). The report log can
+//! take their place (`store_scan`, `log_proof`).
 //!
-//! See `journal/rollback-detection.md`.
+//! After 8 minutes the node votes without either, and records that. If a witness later proves a
+//! rollback, the history has forked (`fork`, `comparison`). If none returns, the epochs that the log
+//! does not cover are marked (`deferred_marks`).
+//!
+//! See `journal/rollback-detection.md` and `journal/timelines.md`.
 
 mod abandoned;
 mod check;
 mod comparison;
+mod deferred_marks;
 mod fork;
+mod log_proof;
 mod logged_epochs;
 mod quarantine;
+mod store_scan;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use asterism_cluster_api::{Cause, NodeId};
+use asterism_protocol::Epoch;
 use rand::RngExt;
 
 use self::quarantine::{PeerRun, Quarantine};
@@ -62,6 +69,8 @@ pub(crate) struct RollbackDetector {
     boot_logs: BTreeMap<RaftGroupId, LogSummary>,
     boot_tombstone: Tombstone,
     quarantine: Quarantine,
+    scan: store_scan::StoreScan,
+    replay_requests: BTreeMap<Epoch, log_proof::ReplayRequest>,
     /// The groups in which this node may take part without restriction.
     admitted_groups: BTreeSet<RaftGroupId>,
     /// The nodes that have sent a Raft message to a replica before it was admitted.
@@ -111,6 +120,7 @@ impl RollbackDetector {
             || scope.peers.have_all_verified(self.boot_id);
         (scope.state.current).record_own_positions(scope.replicas.get_log_positions());
         self.tick_quarantine(scope);
+        self.tick_deferred_marks(scope);
         self.prune_rollback_record(scope);
     }
 

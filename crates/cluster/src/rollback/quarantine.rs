@@ -5,8 +5,7 @@
 //! that have answered has the entry, and the replica supports only a leader whose log is as recent
 //! as all of theirs. Once its own log is, it is an ordinary voter again.
 //!
-//! After a boot, a new mount or the loss of a sync marker, the wait has a timeout. For a copy, only
-//! the operator ends it.
+//! The wait also ends once the report log shows that nothing is missing, or after a timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +14,8 @@ use asterism_protocol::Epoch;
 use asterism_storage::FormatVersion;
 
 use super::{RollbackDetector, RollbackScope};
-use crate::ids::{DiskId, RaftGroupId, ReplicaId};
+use crate::history::Timelines;
+use crate::ids::{DiskId, LogId, RaftGroupId, ReplicaId};
 use crate::log::LogTail;
 use crate::message::{Evidence, Ping, RaftMessage, RollbackRisk};
 use crate::node_state::NodeState;
@@ -26,6 +26,8 @@ const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
 const SERVICE_TIMEOUT_MS: u64 = 5000;
 /// Bounds the marks for the epochs that a copy has missed.
 const MAX_MARKED_EPOCH_COUNT: u32 = 256;
+/// Bounds the size of a ping. The replay checks the positions of earlier timelines.
+const MAX_EVIDENCE_TIMELINE_COUNT: usize = 8;
 /// Lets a node that was paused read the pings that arrived meanwhile.
 const MAX_DOWN_TICKS: u64 = 10;
 
@@ -39,8 +41,9 @@ pub(super) struct Quarantine {
     /// The time of the last tick, if they were up then.
     majority_tick_ms: Option<u64>,
     has_timed_out: bool,
-    /// True once the operator has ended the wait.
-    is_accepted: bool,
+    /// The metadata version at the last tick, if [`RollbackDetector::is_store_covered`] held then. A
+    /// later version may assign other replicas.
+    covered_version: Option<u64>,
     /// True once a message has come for a replica of this disk. A replica that was replaced gets
     /// none, so it cannot vote, and must not tell its witnesses that it did.
     has_received_message: bool,
@@ -48,6 +51,19 @@ pub(super) struct Quarantine {
     service_wait_start_ms: Option<u64>,
     /// The nodes that a replica waits for.
     awaited_nodes: BTreeSet<NodeId>,
+}
+
+impl Quarantine {
+    /// Iterates over the timelines of the voters of `group` that have answered.
+    pub fn iterate_timelines(&self, group: RaftGroupId) -> impl Iterator<Item = &Timelines> {
+        (self.evidence.values()).filter_map(move |evidence| evidence.timelines.get(&group))
+    }
+
+    /// Returns whether a peer that has answered has a replica of `epoch`.
+    pub fn has_peer_replica(&self, epoch: Epoch) -> bool {
+        let mut evidence = self.evidence.values();
+        evidence.any(|each| each.log_tails.range(LogId::Epoch(epoch).groups()).count() > 0)
+    }
 }
 
 /// What this process has heard of a peer.
@@ -88,6 +104,7 @@ struct Members {
     holders: BTreeSet<NodeId>,
     /// The number of other voters that a majority needs.
     required_count: usize,
+    is_sole_voter: bool,
 }
 
 impl Members {
@@ -129,43 +146,29 @@ impl RollbackDetector {
         }
     }
 
+    /// Returns false while the replica of `group` must not answer. A sole voter leads without any
+    /// message, so its reads need this check.
+    pub fn is_admitted(&self, state: &NodeState, group: RaftGroupId) -> bool {
+        state.rollback.risk == RollbackRisk::None || self.admitted_groups.contains(&group)
+    }
+
     pub fn awaited_nodes(&self) -> &BTreeSet<NodeId> {
         &self.quarantine.awaited_nodes
     }
 
     pub(super) fn describe_witness_wait(&self, state: &NodeState) -> Option<Cause> {
         let (nodes, node_id) = (&self.quarantine.awaited_nodes, state.node_id);
-        let reason = "only nodes that are down can show whether its disk is an old copy";
-        let message = match state.rollback.risk {
-            RollbackRisk::Copied => {
-                format!("Node {node_id} runs on copied files and does not vote, because {reason}")
-            }
-            _ => format!("Node {node_id} does not vote for up to 8 minutes, because {reason}"),
-        };
+        let message = format!(
+            "Node {node_id} does not vote for up to 8 minutes, because only nodes that are down can \
+             show whether its disk is an old copy"
+        );
         (!nodes.is_empty())
             .then(|| Cause::new(CauseCode::WitnessMissing, message).with_nodes(nodes.clone()))
     }
 
-    /// See [`asterism_cluster_api::NodeCommand::AcceptDisk`].
-    pub fn accept_disk(&mut self, scope: &mut RollbackScope) -> Result<(), String> {
-        let (node_id, nodes) = (scope.context.node_id, &self.quarantine.awaited_nodes);
-        if nodes.is_empty() && !self.quarantine.is_accepted {
-            return Err(format!(
-                "node {node_id} is not waiting for a witness of its disk"
-            ));
-        }
-        tracing::warn!(
-            ?nodes,
-            "the operator has accepted this disk without its witnesses"
-        );
-        self.quarantine.is_accepted = true;
-        self.mark_unverified_group(scope, RaftGroupId::Metadata);
-        Ok(())
-    }
-
-    /// Has the metadata record that this disk may lack entries of `group`.
-    fn mark_unverified_group(&self, scope: &mut RollbackScope, group: RaftGroupId) {
-        let mut epochs = Vec::from_iter(group.epoch());
+    /// Returns the epochs that may have lost reports if this disk lacks entries of `group`.
+    fn list_unverified_epochs(&self, scope: &RollbackScope, group: RaftGroupId) -> BTreeSet<Epoch> {
+        let mut epochs = BTreeSet::from_iter(group.epoch());
         let replica = scope.replicas.get(&group);
         // The metadata of an old copy may lack the later epochs, and then creates them again.
         if let Some(metadata) = replica.and_then(|replica| replica.metadata.as_ref()) {
@@ -175,15 +178,18 @@ impl RollbackDetector {
             let last_epoch = metadata.settings.schedule.epoch_at(unix_ms);
             let first_number = last_epoch.0.saturating_sub(MAX_MARKED_EPOCH_COUNT);
             let later_epochs = (first_number.max(metadata.next_epoch.0)..=last_epoch.0).map(Epoch);
+            let content = self.scan.get_content();
+            let later_epochs = later_epochs.filter(|epoch| {
+                content.is_none_or(|content| {
+                    content.streams.contains_key(epoch) || content.closes.contains(epoch)
+                })
+            });
             let live_epochs = metadata.iterate_live_epochs().map(|(epoch, _)| epoch);
             epochs.extend(live_epochs.chain(later_epochs));
             let state = &scope.state.current;
             epochs.retain(|&epoch| epoch <= last_epoch && !state.tombstone.contains(epoch));
         }
-        let state = &mut scope.state.current;
-        let known_epochs = state.rollback.found_forks.entry(state.node_id).or_default();
-        known_epochs.extend(epochs);
-        scope.state.request_save();
+        epochs
     }
 
     pub(super) fn tick_quarantine(&mut self, scope: &mut RollbackScope) {
@@ -194,6 +200,12 @@ impl RollbackDetector {
         if !scope.is_quarantined() {
             return;
         }
+        if scope.context.has_report_log && !self.quarantine.awaited_nodes.is_empty() {
+            self.scan.poll_request(scope.context, self.boot_id);
+        }
+        self.quarantine.covered_version = self
+            .is_store_covered(scope)
+            .then(|| scope.sync.get_version());
         let mut awaited_nodes = BTreeSet::new();
         let mut has_majority = scope.replicas.is_empty();
         for group in scope.replicas.keys().copied().collect::<Vec<_>>() {
@@ -213,10 +225,7 @@ impl RollbackDetector {
         let is_new_wait = quarantine.awaited_nodes.is_empty();
         quarantine.awaited_nodes = awaited_nodes;
         let risk = scope.state.current.rollback.risk;
-        if quarantine.majority_duration_ms >= WITNESS_TIMEOUT_MS
-            && risk.has_timeout()
-            && !quarantine.has_timed_out
-        {
+        if quarantine.majority_duration_ms >= WITNESS_TIMEOUT_MS && !quarantine.has_timed_out {
             quarantine.has_timed_out = true;
             let nodes = &quarantine.awaited_nodes;
             tracing::warn!(
@@ -258,7 +267,8 @@ impl RollbackDetector {
         if !members.has_quorum_without(&missing_nodes) {
             return Participation::None;
         }
-        let has_wait_ended = self.quarantine.has_timed_out || self.quarantine.is_accepted;
+        let has_wait_ended = self.quarantine.has_timed_out;
+        let is_logged = scope.is_fully_logged(group);
         let own_tail = self.get_log_tail(scope, group);
         let highest_tail = self.get_highest_tail(group).max(own_tail);
         // The voters' first answers can be older than the log of a peer that is no voter.
@@ -273,7 +283,9 @@ impl RollbackDetector {
         let mut participation = Participation::Full;
         let mut lost_nodes = BTreeSet::new();
         // A leader shows that the group has a majority that this copy is not needed for.
+        // With a report log, the replay shows what the lost replica of a witness had.
         if scope.state.current.rollback.risk == RollbackRisk::Copied
+            && !is_logged
             && (scope.peers.find_leader(group, scope.context.now_ms())).is_none()
             && !scope.is_future_shard(group)
         {
@@ -296,29 +308,57 @@ impl RollbackDetector {
         if scope.is_quarantined() && !has_wait_ended && !members.holders.is_empty() {
             let mut witnesses = missing_nodes.clone();
             witnesses.retain(|&node| !self.is_witness_excluded(scope, node));
-            if members.is_quorum(&witnesses) {
-                return Participation::Waiting(witnesses);
-            } else if own_tail < required_tail {
+            let required_tail = match members.is_quorum(&witnesses) {
+                false => required_tail,
+                // The log of any voter may be the one that covers the store.
+                true if is_logged
+                    && self.quarantine.covered_version == Some(scope.sync.get_version()) =>
+                {
+                    required_tail.max(highest_tail)
+                }
+                true => return Participation::Waiting(witnesses),
+            };
+            if own_tail < required_tail {
                 participation = Participation::CatchingUp(required_tail);
             }
+        }
+        if let Some(epoch) = group.epoch()
+            && self.may_lack_entries(scope, &members)
+            && !self.poll_replay(scope, epoch)
+        {
+            return Participation::Waiting(BTreeSet::new());
         }
         // After the wait, all that the voters have is known, so a witness can compare its log.
         let known_tail = has_wait_ended.then_some(highest_tail);
         let can_vote = self.quarantine.has_received_message || !scope.is_quarantined();
         // Witnesses that have lost their replicas cannot return, so only the mark remains.
-        let is_unverified = members.is_quorum(&lost_nodes)
-            || self.quarantine.is_accepted && members.is_quorum(&(&missing_nodes | &lost_nodes));
+        let is_lost = members.is_quorum(&lost_nodes);
+        let is_unverified =
+            is_lost || has_wait_ended && members.is_quorum(&(&missing_nodes | &lost_nodes));
+        let mut unverified_vote = None;
         if is_unverified && can_vote {
             let now_ms = scope.context.now_ms();
             let wait_start_ms = *self.quarantine.service_wait_start_ms.get_or_insert(now_ms);
             if scope.read_service_time().is_none() && now_ms < wait_start_ms + SERVICE_TIMEOUT_MS {
                 return Participation::Waiting(BTreeSet::new());
             } else if !scope.is_future_shard(group) {
-                self.mark_unverified_group(scope, group);
+                let epochs = self.list_unverified_epochs(scope, group);
+                // A report log can still close its gap, and so show that nothing is lost.
+                if is_lost && !scope.context.has_report_log {
+                    let state = &mut scope.state.current;
+                    let known_epochs = state.rollback.found_forks.entry(state.node_id);
+                    known_epochs.or_default().extend(epochs);
+                    scope.state.request_save();
+                } else {
+                    let count = members.required_count.saturating_sub(lost_nodes.len());
+                    unverified_vote =
+                        Some(scope.create_unverified_vote(epochs, &missing_nodes, count));
+                }
             }
         }
-        if members.is_quorum(&missing_nodes)
-            && !(can_vote && self.record_unwitnessed_group(scope, group, known_tail))
+        if (members.is_quorum(&missing_nodes) || unverified_vote.is_some())
+            && !(can_vote
+                && self.record_unwitnessed_group(scope, group, known_tail, unverified_vote))
         {
             return Participation::Waiting(BTreeSet::new());
         }
@@ -327,6 +367,18 @@ impl RollbackDetector {
             self.admitted_groups.insert(group);
         }
         participation
+    }
+
+    /// Returns whether this node can have committed an entry without any peer that has checked its
+    /// whole last run. That also holds if all nodes have restarted, whose disks may all be old.
+    fn may_lack_entries(&self, scope: &RollbackScope, members: &Members) -> bool {
+        let mut nodes = members.holders.clone();
+        nodes.retain(|&node| {
+            let evidence = self.quarantine.evidence.get(&node);
+            !evidence.is_some_and(|evidence| evidence.is_check_exact)
+                && !self.is_witness_excluded(scope, node)
+        });
+        scope.is_quarantined() && (members.is_sole_voter || members.is_quorum(&nodes))
     }
 
     /// Returns `None` until the replica of `group` has replayed its changes of membership.
@@ -346,6 +398,7 @@ impl RollbackDetector {
             let voters = BTreeSet::from_iter(placement.replicas.iter().copied().filter(is_other));
             return Some(Members {
                 required_count: raft::majority(placement.replicas.len()) - 1,
+                is_sole_voter: false,
                 holders: voters.clone(),
                 voters,
             });
@@ -368,6 +421,7 @@ impl RollbackDetector {
         let senders = (self.raft_senders).range((group, NodeId(0))..=(group, NodeId(u16::MAX)));
         Some(Members {
             required_count: raft::majority(voters.len()) - 1,
+            is_sole_voter: replica.voters() == [replica.id],
             voters: (voters.chain(senders.map(|&(_, node)| node)))
                 .filter(is_other)
                 .collect(),
@@ -382,7 +436,7 @@ impl RollbackDetector {
     /// A copy is so likely to be old that no third node can speak for its witnesses.
     fn is_witness_excluded(&self, scope: &RollbackScope, node: NodeId) -> bool {
         let mut evidence = self.quarantine.evidence.values();
-        scope.state.current.rollback.risk.has_timeout()
+        scope.state.current.rollback.risk != RollbackRisk::Copied
             && evidence.any(|evidence| evidence.excluded_witnesses.contains(&node))
     }
 
@@ -477,7 +531,12 @@ impl RollbackDetector {
                     let (_, highest_tail) = entry.or_insert((replica.id, tail));
                     *highest_tail = tail.max(*highest_tail);
                 }
-                _ => _ = evidence.log_tails.insert(group, tail),
+                _ => {
+                    let mut timelines = self.get_log_timelines(scope, group);
+                    timelines.keep_latest(MAX_EVIDENCE_TIMELINE_COUNT);
+                    evidence.log_tails.insert(group, tail);
+                    evidence.timelines.insert(group, timelines);
+                }
             }
         }
         let runs = &self.peer_runs;

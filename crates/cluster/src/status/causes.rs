@@ -107,7 +107,12 @@ impl Inspector<'_> {
                     causes.push(cause);
                 }
             };
-            if replica.has_skipped_data() {
+            let record = (self.sync.metadata().zip(group.epoch()))
+                .and_then(|(metadata, epoch)| metadata.epochs.get(&epoch));
+            // Input from a lost branch names unknown rows. The rebuild then repairs that.
+            if replica.has_skipped_data()
+                && !record.is_some_and(|record| replica.may_be_rebuilt(record))
+            {
                 add_cause(
                     CauseCode::UndecodableData,
                     "A shard could not decode committed data and skipped it, so acknowledged \

@@ -8,7 +8,7 @@ use asterism_storage::{Disk, MemoryDisk};
 use rayon::prelude::*;
 
 use super::create_scenario;
-use super::rollbacks::start_without_readers;
+use super::rollbacks::{start_without_log, start_without_readers};
 use crate::simulation::Simulation;
 use crate::{Profile, Scenario, start_simulation};
 
@@ -147,11 +147,12 @@ enum LostEntries {
 /// witnesses are down. `damage_marker` gets the marker's path and its content at that save. Returns
 /// whether epoch 0 counts every acknowledged report, and whether it is marked.
 fn lose_last_writes(
+    start_cluster: fn(Scenario) -> Simulation,
     lost_entries: LostEntries,
     witness_delay_ms: u64,
     damage_marker: impl FnOnce(&MemoryDisk, &Path, &[u8]),
 ) -> (bool, bool) {
-    let mut simulation = start_without_readers(create_single_segment_scenario());
+    let mut simulation = start_cluster(create_single_segment_scenario());
     simulation.run_for(3000);
     let idle_ms = match lost_entries {
         LostEntries::Several => 0,
@@ -180,12 +181,19 @@ fn lose_last_writes(
         }
         LostEntries::Last => {
             let report_index = simulation.model.reports.len();
-            simulation.send_new_reports();
+            let report = (simulation.workload).generate_report(Epoch(0), &mut simulation.rng);
+            simulation.model.add_report(report);
+            simulation.schedule_attempt(0, report_index..report_index + 1);
             simulation.faults.has_stopped = true;
+            let deadline_ms = simulation.now_ms + 10_000;
             while simulation.model.reports[report_index]
                 .acknowledged_ms
                 .is_none()
             {
+                assert!(
+                    simulation.now_ms < deadline_ms,
+                    "the report is not acknowledged"
+                );
                 simulation.run_for(1);
             }
             simulation.faults.has_stopped = false;
@@ -219,9 +227,12 @@ fn log_that_has_lost_its_marker_and_its_last_writes_waits_for_its_witnesses() {
     [remove_marker, flip_marker_bit]
         .into_par_iter()
         .for_each(|damage_marker| {
-            let outcome = lose_last_writes(LostEntries::Several, 20_000, |disk, path, _| {
-                damage_marker(disk, path)
-            });
+            let outcome = lose_last_writes(
+                start_without_log,
+                LostEntries::Several,
+                20_000,
+                |disk, path, _| damage_marker(disk, path),
+            );
             assert_eq!(outcome, (true, false));
         });
 }
@@ -236,6 +247,7 @@ fn restore_marker(disk: &MemoryDisk, path: &Path, old_marker: &[u8]) {
 fn loss_of_the_last_writes_marks_a_closed_epoch_when_a_late_witness_returns() {
     [false, true].into_par_iter().for_each(|is_snapshot| {
         let outcome = lose_last_writes(
+            start_without_log,
             LostEntries::Several,
             9 * 60_000,
             |disk, path, old_marker| {
@@ -253,26 +265,31 @@ fn loss_of_the_last_writes_marks_a_closed_epoch_when_a_late_witness_returns() {
 
 #[test]
 fn loss_of_the_last_entry_and_the_marker_marks_the_epoch_when_a_late_witness_returns() {
-    let outcome = lose_last_writes(LostEntries::Last, 9 * 60_000, |disk, path, _| {
-        remove_marker(disk, path);
-    });
+    let outcome = lose_last_writes(
+        start_without_log,
+        LostEntries::Last,
+        9 * 60_000,
+        |disk, path, _| {
+            remove_marker(disk, path);
+        },
+    );
     assert_eq!(outcome, (false, true));
 }
 
-/// The disk equals one that has lost power before an entry arrived, which must cause no mark.
+/// The disk equals one that has lost power before an entry arrived, so only the report log has it.
 #[test]
-#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
-fn known_issue_block_snapshot_without_the_last_entry_is_not_marked() {
+fn block_snapshot_without_the_last_entry_loses_nothing() {
     let restore_snapshot = |disk: &MemoryDisk, path: &Path, old_marker: &[u8]| {
         restore_marker(disk, path, old_marker);
         disk.remount();
     };
-    let (is_complete, is_marked) =
-        lose_last_writes(LostEntries::Last, 9 * 60_000, restore_snapshot);
-    assert!(
-        is_complete || is_marked,
-        "P1: acknowledged reports are lost without a mark"
+    let outcome = lose_last_writes(
+        start_without_readers,
+        LostEntries::Last,
+        9 * 60_000,
+        restore_snapshot,
     );
+    assert_eq!(outcome, (true, false));
 }
 
 /// A disk that has lost nothing takes the same path, and must cause no mark.
@@ -294,10 +311,8 @@ fn lost_marker_of_a_complete_log_marks_no_epoch_when_a_late_witness_returns() {
     simulation.finish_run();
 }
 
-/// See `journal/last-entry-lost-with-the-marker.md`.
 #[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_lost_marker_beside_unacknowledged_entries_marks_the_epoch() {
+fn lost_marker_beside_unacknowledged_entries_marks_no_epoch() {
     let mut simulation = start_without_readers(create_single_segment_scenario());
     simulation.run_for(3000);
     simulation.inject_crash(LAGGING_NODE, 3600);
@@ -321,10 +336,9 @@ fn known_issue_lost_marker_beside_unacknowledged_entries_marks_the_epoch() {
 
 /// The disk equals one whose process has crashed half a second earlier.
 #[test]
-fn rollback_of_the_last_second_is_no_silent_loss() {
-    let (is_complete, is_marked) = lose_last_writes(LostEntries::Several, 20_000, restore_marker);
-    assert!(
-        is_complete || is_marked,
-        "P1: acknowledged reports are lost without a mark"
-    );
+fn rollback_of_the_last_second_loses_nothing() {
+    for start_cluster in [start_without_readers, start_without_log] {
+        let outcome = lose_last_writes(start_cluster, LostEntries::Several, 20_000, restore_marker);
+        assert_eq!(outcome, (true, false));
+    }
 }

@@ -11,6 +11,7 @@ mod idle_epochs;
 mod log_replay;
 mod lost_history;
 mod node_health;
+mod old_disks;
 mod open_files;
 mod placement;
 mod public_keys;

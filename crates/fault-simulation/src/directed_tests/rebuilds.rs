@@ -112,13 +112,29 @@ fn follower_catches_up_over_a_link_on_which_an_append_takes_seconds() {
 
 /// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production.
 #[test]
-#[should_panic(expected = "expected that the replicas are rebuilt")]
-fn known_issue_follower_below_the_floor_of_the_throttle_never_catches_up_under_load() {
+fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     // Readers would add their deadline of 30 s, which a leader on that link misses.
     let mut simulation = Simulation::new(create_scaled_scenario(Profile::Overlapping));
     simulation.restart_nodes();
     simulation.start_clients();
-    rebuild_over_slow_link(add_load(simulation), 20);
+    let mut simulation = add_load(simulation);
+    (0..8).for_each(|_| simulation.send_new_reports());
+    let expected_count = count_acknowledgements(&mut simulation, 10_000);
+    simulation.network.bytes_per_ms.insert(FAULTY_NODE, 20);
+    simulation.inject_empty_disk(FAULTY_NODE, 100);
+    simulation.run_for(50_000);
+    let actual_count = count_acknowledgements(&mut simulation, 10_000);
+    // A quarter of the attempts go to the slow node's collector.
+    assert!(
+        actual_count > expected_count / 2,
+        "{actual_count} of {expected_count}"
+    );
+    let status = simulation.fetch_status().unwrap();
+    assert_eq!(status.epochs[0].tolerated_failure_count, 0);
+    simulation.stop_faults();
+    simulation.wait_for_status("the replicas are rebuilt", 600_000, |status| {
+        status.epochs[0].tolerated_failure_count == 1
+    });
 }
 
 #[test]

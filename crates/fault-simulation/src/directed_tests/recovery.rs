@@ -288,15 +288,12 @@ fn nodes_that_are_down_must_be_declared_lost_and_stay_fenced() {
 
 #[test]
 fn recovery_names_the_copy_that_waits_for_the_lost_node() {
-    let mut simulation = start_cluster(0, 3, 90);
+    let mut simulation = start_without_log(0, 3, 90);
     simulation.inject_crash(VICTIMS[1], 600_000);
     simulation.inject_moved_directory(VICTIMS[0], 100);
     simulation.run_outage();
     let lost_nodes = vec![VICTIMS[1]];
-    simulation.expect_rejection(
-        create_recover_command(lost_nodes),
-        "node accept-disk 2 --yes",
-    );
+    simulation.expect_rejection(create_recover_command(lost_nodes), "node 2 does not vote");
 }
 
 #[test]

@@ -1,9 +1,9 @@
-//! Restores after which no node has the latest state of the cluster.
+//! A restore without a report log, after which no node has the latest state of the cluster.
 
-use asterism_cluster_api::{EpochState, NodeId};
+use asterism_cluster_api::NodeId;
 use asterism_protocol::Epoch;
 
-use super::rollbacks::{create_outage_scenario, forget_deletions, start_without_readers};
+use super::rollbacks::{create_outage_scenario, forget_deletions, start_without_log};
 use crate::faults::RestoreMethod::FileCopy;
 
 const WITNESS: NodeId = NodeId(1);
@@ -13,7 +13,7 @@ const COLLECTOR: NodeId = NodeId(4);
 
 #[test]
 fn old_copy_marks_the_epochs_that_it_lacks_after_their_grace_period() {
-    let mut simulation = start_without_readers(create_outage_scenario(20));
+    let mut simulation = start_without_log(create_outage_scenario(20));
     simulation.run_for(2000);
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
     let duration_ms = simulation.scenario.schedule.start_ms(Epoch(2)) + 5000 - simulation.now_ms;
@@ -37,30 +37,4 @@ fn old_copy_marks_the_epochs_that_it_lacks_after_their_grace_period() {
             "epoch {epoch} is not marked"
         );
     }
-}
-
-/// The disks equal those of a crash at the time of the copies, followed by a move of all
-/// directories. See `journal/restore-of-all-nodes.md`.
-#[test]
-#[should_panic(expected = "P1: an acknowledged report is lost without a mark")]
-fn known_issue_restore_of_all_nodes_is_not_marked() {
-    let mut simulation = start_without_readers(create_outage_scenario(40));
-    simulation.run_for(5000);
-    let nodes = [WITNESS, RESTORED_NODE, LAGGING_NODE, COLLECTOR];
-    let old_disks = nodes.map(|id| (id, simulation.copy_disk(id, FileCopy)));
-    simulation.run_for(5000);
-    for (id, disk) in old_disks {
-        simulation.replace_disk(id, disk, 100);
-    }
-    simulation.wait_for_status("the epoch is closed", 60_000, |status| {
-        status.epochs[0].state == EpochState::Closed
-    });
-    let process = simulation.select_ready_process().unwrap();
-    let (counters, _) = simulation.read_results(process, Epoch(0));
-    let (acknowledged_count, _) =
-        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
-    assert!(
-        counters.accepted >= acknowledged_count || simulation.is_incomplete(Epoch(0)),
-        "P1: an acknowledged report is lost without a mark"
-    );
 }

@@ -2,10 +2,7 @@
 
 use std::path::Path;
 
-use asterism_cluster::Event;
-use asterism_cluster_api::{
-    Acknowledgement, AdminCommand, AdminError, CauseCode, EpochState, NodeCommand, NodeId,
-};
+use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, NodeId};
 use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 use rayon::prelude::*;
@@ -23,7 +20,9 @@ const COLLECTOR: NodeId = NodeId(4);
 const MINUTE_MS: u64 = 60_000;
 const LOG_DIRECTORY: &str = "epochs/0/0000000000000000/log";
 /// A restart that does not wait serves within this time.
-const RESTART_TIMEOUT_MS: u64 = 15_000;
+pub(super) const RESTART_TIMEOUT_MS: u64 = 15_000;
+/// After this time, a node votes without its witness.
+const WITNESS_TIMEOUT_MS: u64 = 8 * MINUTE_MS;
 
 /// The deadlines of the other profiles assume a majority.
 pub(super) fn create_outage_scenario(epoch_length_s: u64) -> Scenario {
@@ -43,8 +42,16 @@ pub(super) fn start_without_readers(scenario: Scenario) -> Simulation {
     simulation
 }
 
+/// Like [`start_without_readers`], for a cluster without a report log.
+pub(super) fn start_without_log(scenario: Scenario) -> Simulation {
+    start_without_readers(Scenario {
+        has_report_log: false,
+        ..scenario
+    })
+}
+
 /// Runs until the restore of node 2.
-fn restore_old_copy(
+pub(super) fn restore_old_copy(
     simulation: &mut Simulation,
     (method, age_ms, witness_delay_ms): (RestoreMethod, u64, u64),
 ) {
@@ -59,7 +66,7 @@ fn restore_old_copy(
     simulation.run_for(age_ms);
 }
 
-fn finish_without_loss(mut simulation: Simulation) {
+pub(super) fn finish_without_loss(mut simulation: Simulation) {
     simulation.stop_faults();
     simulation.verify_final_state();
     assert!(simulation.summary.row_count > 0);
@@ -67,12 +74,29 @@ fn finish_without_loss(mut simulation: Simulation) {
     assert!(status.epochs.iter().all(|epoch| !epoch.is_incomplete));
 }
 
-fn wait_for_acknowledgement(simulation: &mut Simulation, timeout_ms: u64) {
+pub(super) fn wait_for_acknowledgement(simulation: &mut Simulation, timeout_ms: u64) {
     let start_ms = simulation.now_ms + 200;
     simulation.run_until("a report is acknowledged", timeout_ms, |simulation| {
         let mut reports = simulation.model.reports.iter();
         reports.any(|tracked| tracked.acknowledged_ms >= Some(start_ms))
     });
+}
+
+/// If the witness has saved no later position of node 2, it can only name a node that has voted.
+fn acknowledge_fork(simulation: &mut Simulation, age_ms: u64) {
+    simulation.wait_for_status("the fork is reported", 60_000, |status| {
+        let cause = status.health.find_cause(CauseCode::OldDiskVoted);
+        cause.is_some_and(|cause| {
+            !cause.nodes.contains(&WITNESS)
+                && (age_ms < 1000 || cause.nodes.contains(&RESTORED_NODE))
+        })
+    });
+    // The witness reports the second if the lost history has closed an epoch.
+    for code in [CauseCode::OldDiskVoted, CauseCode::ResultDiverged] {
+        let code = code.as_str().into();
+        let command = AdminCommand::Acknowledge(Acknowledgement { code, node: None });
+        simulation.execute_command(command, |_| {});
+    }
 }
 
 /// Checks that only reports from `lost_ms` are missing, and that their epochs say so.
@@ -89,16 +113,7 @@ fn finish_with_fork(mut simulation: Simulation, lost_ms: std::ops::Range<u64>) {
     }
     assert!(!lossy_epochs.is_empty());
     simulation.stop_faults();
-    simulation.wait_for_status("the fork is reported", 60_000, |status| {
-        let cause = status.health.find_cause(CauseCode::OldDiskVoted);
-        cause.is_some_and(|cause| cause.nodes == [RESTORED_NODE])
-    });
-    // The witness reports the second if the lost history has closed an epoch.
-    for code in [CauseCode::OldDiskVoted, CauseCode::ResultDiverged] {
-        let code = code.as_str().into();
-        let command = AdminCommand::Acknowledge(Acknowledgement { code, node: None });
-        simulation.execute_command(command, |_| {});
-    }
+    acknowledge_fork(&mut simulation, lost_ms.end - lost_ms.start);
     simulation.verify_final_state();
     let status = simulation.fetch_status().unwrap();
     for entry in &status.epochs {
@@ -118,12 +133,12 @@ pub(super) fn forget_deletions(simulation: &mut Simulation) {
     }
 }
 
-/// Restores node 2 such that it votes without its witnesses. Returns when the lost history ran.
+/// Restores node 2 in a cluster without a report log. Returns when the lost history ran.
 fn start_fork(
     epoch_length_s: u64,
     case: (RestoreMethod, u64, u64),
 ) -> (Simulation, std::ops::Range<u64>) {
-    let mut simulation = start_without_readers(create_outage_scenario(epoch_length_s));
+    let mut simulation = start_without_log(create_outage_scenario(epoch_length_s));
     // At the usual rate, a short history may acknowledge no report.
     if case.1 < 1000 {
         (0..7).for_each(|_| simulation.send_new_reports());
@@ -141,9 +156,10 @@ fn start_fork(
 fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
     let mut cases = vec![
         (BlockSnapshot, 3000, 7 * MINUTE_MS),
-        (FileCopy, 3000, 10 * MINUTE_MS),
+        (FileCopy, 3000, 7 * MINUTE_MS),
+        (MountedSnapshot, 15_000, 30_000),
     ];
-    for method in [FileCopy, BlockSnapshot] {
+    for method in [FileCopy, BlockSnapshot, MountedSnapshot] {
         for age_ms in [300, 3000, 15_000] {
             cases.extend([0, 2500, 10_000].map(|delay_ms| (method, age_ms, delay_ms)));
         }
@@ -268,7 +284,7 @@ fn shard_that_grew_without_its_fifth_node_tolerates_two_failures() {
 /// The nodes that miss the lost history are a majority of the metadata group, so only the shard waits.
 #[test]
 fn old_copy_that_creates_its_reserved_identity_again_waits_for_its_witnesses() {
-    let mut simulation = start_without_readers(Scenario {
+    let mut simulation = start_without_log(Scenario {
         storage_node_count: 7,
         replication_factor: Some(3),
         shard_count: 2,
@@ -326,7 +342,7 @@ fn cluster_whose_directories_all_moved_serves_at_once_and_rebuilds_nothing() {
 
 #[test]
 fn majority_after_a_power_loss_serves_within_p3_without_its_witness() {
-    let mut simulation = start_simulation(create_outage_scenario(700));
+    let mut simulation = start_without_log(create_outage_scenario(700));
     simulation.run_for(5000);
     simulation.inject_power_loss(WITNESS, 10 * MINUTE_MS);
     for id in [RESTORED_NODE, LAGGING_NODE, COLLECTOR] {
@@ -338,7 +354,7 @@ fn majority_after_a_power_loss_serves_within_p3_without_its_witness() {
 
 #[test]
 fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
-    let mut simulation = start_simulation(create_outage_scenario(700));
+    let mut simulation = start_without_log(create_outage_scenario(700));
     simulation.run_for(5000);
     simulation.inject_power_loss(WITNESS, 20 * MINUTE_MS);
     for id in [RESTORED_NODE, LAGGING_NODE, COLLECTOR] {
@@ -349,19 +365,39 @@ fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
     wait_for_acknowledgement(&mut simulation, 5 * MINUTE_MS);
 }
 
+/// The node votes after the timeout, and its epoch is rebuilt. In the last case the epoch closes
+/// before the witness returns.
 #[test]
-fn fork_marks_the_epochs_that_lost_reports() {
+fn restore_loses_nothing_if_the_witness_returns_late() {
     let cases = [
-        (60, (MountedSnapshot, 3000, 10_000)),
-        (60, (MountedSnapshot, 3000, 4000)),
-        (12, (MountedSnapshot, 15_000, 10_000)),
-        (12, (MountedSnapshot, 15_000, 30_000)),
         (600, (BlockSnapshot, 300, 9 * MINUTE_MS)),
-        (600, (BlockSnapshot, 3000, 9 * MINUTE_MS)),
+        (600, (MountedSnapshot, 3000, 9 * MINUTE_MS)),
+        (500, (FileCopy, 3000, 9 * MINUTE_MS)),
     ];
     cases.into_par_iter().for_each(|(epoch_length_s, case)| {
         let run_case = || {
-            let (mut simulation, lost_ms) = start_fork(epoch_length_s, case);
+            let mut simulation = start_simulation(create_outage_scenario(epoch_length_s));
+            restore_old_copy(&mut simulation, case);
+            simulation.faults.damaged_nodes.push(WITNESS);
+            simulation.run_for(WITNESS_TIMEOUT_MS);
+            wait_for_acknowledgement(&mut simulation, 2 * RESTART_TIMEOUT_MS);
+            simulation.run_for(MINUTE_MS + 10_000);
+            acknowledge_fork(&mut simulation, case.1);
+            finish_without_loss(simulation);
+        };
+        std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
+    });
+}
+
+#[test]
+fn fork_marks_the_epochs_without_a_log_that_lost_reports() {
+    let cases = [
+        (BlockSnapshot, 300, 9 * MINUTE_MS),
+        (MountedSnapshot, 3000, 9 * MINUTE_MS),
+    ];
+    cases.into_par_iter().for_each(|case| {
+        let run_case = || {
+            let (mut simulation, lost_ms) = start_fork(600, case);
             simulation.run_for(case.2 + 10_000);
             finish_with_fork(simulation, lost_ms);
         };
@@ -369,53 +405,17 @@ fn fork_marks_the_epochs_that_lost_reports() {
     });
 }
 
-/// Sends the command through node 3, which has no majority.
-fn accept_restored_disk(simulation: &mut Simulation) -> Result<(), AdminError> {
-    let process = simulation.hosts[&LAGGING_NODE].process.as_ref().unwrap().id;
-    let command = AdminCommand::Node(RESTORED_NODE, NodeCommand::AcceptDisk);
-    let result = simulation.wait_for_reply(|simulation, reply| {
-        simulation.schedule_input(process, 0, Event::ExecuteCommand(command, reply))
-    });
-    result.unwrap()
-}
-
 #[test]
-fn accepted_copy_votes_and_marks_its_epoch_before_the_witness_returns() {
-    let (mut simulation, lost_ms) = start_fork(120, (FileCopy, 300, MINUTE_MS));
-    simulation.run_for(10_000);
-    assert_eq!(accept_restored_disk(&mut simulation), Ok(()));
-    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
-    simulation.wait_for_status("the epoch is marked", 5000, |status| {
-        status.epochs[0].is_incomplete
-    });
-    let result = accept_restored_disk(&mut simulation);
-    assert!(matches!(result, Err(AdminError::Rejected(_))), "{result:?}");
-    simulation.run_for(MINUTE_MS);
-    finish_with_fork(simulation, lost_ms);
-}
-
-/// Only the marks of an acceptance are durable, and the quarantine ends some seconds later.
-#[test]
-#[should_panic(expected = "expected that a report is acknowledged")]
-fn known_issue_restart_right_after_accept_disk_waits_for_the_witness_again() {
-    let (mut simulation, _) = start_fork(120, (FileCopy, 300, MINUTE_MS));
-    simulation.run_for(10_000);
-    assert_eq!(accept_restored_disk(&mut simulation), Ok(()));
-    simulation.inject_crash(RESTORED_NODE, 100);
-    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
-}
-
-#[test]
-fn accepted_copy_marks_the_epochs_that_it_has_missed() {
+fn unverified_copy_marks_the_epochs_that_it_has_missed() {
     let scenario = Scenario {
         profile: Profile::Overlapping,
         ..create_scenario(10, 25)
     };
-    let mut simulation = start_without_readers(scenario);
-    restore_old_copy(&mut simulation, (FileCopy, 27_000, 10 * MINUTE_MS));
-    simulation.run_for(5000);
-    assert_eq!(accept_restored_disk(&mut simulation), Ok(()));
-    simulation.run_for(10_000);
+    let mut simulation = start_without_log(scenario);
+    restore_old_copy(&mut simulation, (FileCopy, 27_000, 20 * MINUTE_MS));
+    // They close without result files.
+    simulation.model.closed_epochs.extend((2..60).map(Epoch));
+    simulation.run_for(WITNESS_TIMEOUT_MS + 30_000);
     let epochs = simulation.fetch_status().unwrap().epochs;
     let missed = epochs.iter().filter(|entry| entry.epoch <= Epoch(3));
     let marks: Vec<_> = missed.map(|entry| entry.is_incomplete).collect();
@@ -434,7 +434,7 @@ fn copy_whose_witness_returns_with_an_empty_disk_marks_its_epoch() {
 
 #[test]
 fn forwarded_ping_from_before_the_start_of_a_witness_verifies_no_copy() {
-    let mut simulation = start_without_readers(create_outage_scenario(120));
+    let mut simulation = start_without_log(create_outage_scenario(120));
     for link in [(RESTORED_NODE, WITNESS), (WITNESS, RESTORED_NODE)] {
         (simulation.network.blocked_until_ms).insert(link, simulation.now_ms + 11_000);
     }
@@ -462,7 +462,8 @@ fn fork_is_found_although_the_restore_has_set_clocks_back() {
         (&[RESTORED_NODE][..], true),
         (&[RESTORED_NODE, LAGGING_NODE], false),
     ] {
-        let (mut simulation, lost_ms) = start_fork(90, (MountedSnapshot, 2000, 30_000));
+        let (mut simulation, lost_ms) =
+            start_fork(600, (MountedSnapshot, 2000, WITNESS_TIMEOUT_MS + 30_000));
         for &id in slow_nodes {
             simulation.get_host_mut(id).clock_offset_ms = -600_000;
         }
@@ -470,7 +471,7 @@ fn fork_is_found_although_the_restore_has_set_clocks_back() {
         for &id in slow_nodes {
             simulation.get_host_mut(id).clock_offset_ms = 0;
         }
-        simulation.run_for(20_000);
+        simulation.run_for(WITNESS_TIMEOUT_MS + 20_000);
         if has_restart {
             simulation.inject_crash(RESTORED_NODE, 100);
         }
@@ -479,30 +480,12 @@ fn fork_is_found_although_the_restore_has_set_clocks_back() {
     }
 }
 
-/// Nothing on the two disks that are up differs from a restart of their processes, which must serve.
-#[test]
-#[should_panic(expected = "P1: an acknowledged report is not counted")]
-fn known_issue_rollback_without_a_trace_loses_reports_while_its_witness_is_down() {
-    let (mut simulation, _) = start_fork(60, (MountedSnapshot, 3000, 10_000));
-    simulation.run_for(20_000);
-    simulation.wait_for_status("the epoch is closed", 90_000, |status| {
-        status.epochs[0].state == EpochState::Closed
-    });
-    let process = simulation.select_ready_process().unwrap();
-    let (counters, _) = simulation.read_results(process, Epoch(0));
-    let (acknowledged_count, _) =
-        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
-    assert!(
-        counters.accepted >= acknowledged_count,
-        "P1: an acknowledged report is not counted"
-    );
-}
-
 /// By then its logs are longer than the witness has seen them, and only node 3 knows of the start.
 #[test]
 fn fork_is_found_after_the_old_disk_has_restarted_and_is_down() {
-    let (mut simulation, lost_ms) = start_fork(90, (MountedSnapshot, 2000, 40_000));
-    simulation.run_for(20_000);
+    let (mut simulation, lost_ms) =
+        start_fork(600, (MountedSnapshot, 2000, WITNESS_TIMEOUT_MS + 40_000));
+    simulation.run_for(WITNESS_TIMEOUT_MS + 20_000);
     simulation.inject_crash(RESTORED_NODE, 100);
     simulation.run_for(15_000);
     simulation.inject_crash(RESTORED_NODE, 15_000);
@@ -513,14 +496,12 @@ fn fork_is_found_after_the_old_disk_has_restarted_and_is_down() {
     finish_with_fork(simulation, lost_ms);
 }
 
-/// The witnesses keep the metadata of the lost history in memory.
 #[test]
-fn fork_is_found_when_a_partition_heals() {
-    let mut simulation = start_without_readers(create_outage_scenario(12));
+fn restore_behind_a_partition_loses_nothing() {
+    let mut simulation = start_simulation(create_outage_scenario(12));
     simulation.run_for(5000);
     simulation.inject_crash(LAGGING_NODE, 15_100);
     let disk = simulation.hosts[&RESTORED_NODE].disk.create_deep_copy();
-    let lost_ms = simulation.now_ms..simulation.now_ms + 15_100;
     simulation.run_for(15_000);
     simulation.replace_disk(RESTORED_NODE, disk, 100);
     let until_ms = simulation.now_ms + 8000;
@@ -530,18 +511,15 @@ fn fork_is_found_when_a_partition_heals() {
             (simulation.network.blocked_until_ms).extend(links.map(|link| (link, until_ms)));
         }
     }
-    simulation.faults.damaged_nodes.push(WITNESS);
-    simulation.run_for(7999);
-    forget_deletions(&mut simulation);
-    simulation.run_for(20_000);
-    finish_with_fork(simulation, lost_ms);
+    simulation.run_for(28_000);
+    finish_without_loss(simulation);
 }
 
 #[test]
 fn fork_with_two_witnesses_of_five_is_resolved() {
-    let mut simulation = start_without_readers(Scenario {
+    let mut simulation = start_without_log(Scenario {
         storage_node_count: 5,
-        ..create_outage_scenario(60)
+        ..create_outage_scenario(600)
     });
     simulation.run_for(5000);
     simulation.inject_restore(Restore {
@@ -549,11 +527,11 @@ fn fork_with_two_witnesses_of_five_is_resolved() {
         method: MountedSnapshot,
         lagging_nodes: vec![NodeId(3), NodeId(4)],
         age_ms: 6000,
-        witness_delay_ms: 10_000,
+        witness_delay_ms: WITNESS_TIMEOUT_MS + 20_000,
     });
     let lost_ms = simulation.now_ms..simulation.now_ms + 6100;
     (simulation.faults.damaged_nodes).extend([WITNESS, NodeId(5)]);
-    simulation.run_for(25_000);
+    simulation.run_for(WITNESS_TIMEOUT_MS + 35_000);
     finish_with_fork(simulation, lost_ms);
 }
 
@@ -738,8 +716,7 @@ fn wait_for_shard_leaders(simulation: &mut Simulation) {
 
 /// See `journal/growth-without-a-node.md`.
 #[test]
-#[should_panic(expected = "expected that each shard has a leader")]
-fn known_issue_moved_majority_with_an_empty_reserved_voter_waits_for_the_fifth_node() {
+fn moved_majority_with_an_empty_reserved_voter_serves_without_the_fifth_node() {
     let mut simulation = start_without_fifth_node(3, 7500);
     simulation.execute_command(AdminCommand::SetReplicationFactor(5), |_| {});
     simulation.run_for(6500);
@@ -878,8 +855,7 @@ fn move_during_the_rebuild_of_an_empty_disk_marks_no_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "!epoch.is_incomplete")]
-fn known_issue_move_while_the_witness_loses_its_log_marks_the_epoch() {
+fn move_while_the_witness_loses_its_log_marks_no_epoch() {
     let mut simulation = start_simulation(create_outage_scenario(60));
     simulation.run_for(20_000);
     simulation.inject_moved_directory(RESTORED_NODE, 5000);
@@ -889,11 +865,11 @@ fn known_issue_move_while_the_witness_loses_its_log_marks_the_epoch() {
     finish_without_loss(simulation);
 }
 
-/// The remaining disks show the same history as in the previous test. But node 2 has run again behind
+/// Without a log, the remaining disks show the same history as in the previous test. But node 2 has run again behind
 /// a partition, and acknowledged reports with the witness.
 #[test]
 fn old_copy_that_looks_like_a_move_marks_its_epoch() {
-    let mut simulation = start_without_readers(create_outage_scenario(60));
+    let mut simulation = start_without_log(create_outage_scenario(60));
     simulation.run_for(20_000);
     simulation.inject_crash(RESTORED_NODE, 2100);
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
@@ -911,7 +887,7 @@ fn old_copy_that_looks_like_a_move_marks_its_epoch() {
 
 #[test]
 fn move_beside_an_empty_disk_marks_no_epoch_that_has_not_started() {
-    let mut simulation = start_simulation(create_outage_scenario(60));
+    let mut simulation = start_without_log(create_outage_scenario(60));
     simulation.run_for(35_000);
     simulation.inject_moved_directory(RESTORED_NODE, 5000);
     simulation.inject_empty_disk(WITNESS, 2000);
@@ -919,10 +895,8 @@ fn move_beside_an_empty_disk_marks_no_epoch_that_has_not_started() {
     assert!(!simulation.is_incomplete(Epoch(1)));
 }
 
-/// See `journal/marks-by-a-clock-ahead.md`.
 #[test]
-#[should_panic(expected = "a future epoch is marked")]
-fn known_issue_clock_ahead_extends_the_mark_of_a_move() {
+fn move_with_a_clock_ahead_beside_an_empty_disk_marks_no_epoch() {
     let mut simulation = start_simulation(create_outage_scenario(60));
     simulation.run_for(5000);
     simulation.get_host_mut(RESTORED_NODE).clock_offset_ms = 10 * MINUTE_MS as i64;
@@ -930,16 +904,13 @@ fn known_issue_clock_ahead_extends_the_mark_of_a_move() {
     simulation.inject_empty_disk(WITNESS, 2000);
     simulation.run_for(30_000);
     let status = simulation.fetch_status().unwrap();
-    let cause = status.health.find_cause(CauseCode::OldDiskVoted).unwrap();
-    assert!(
-        cause.epochs.iter().max() <= Some(&Epoch(0)),
-        "a future epoch is marked"
-    );
+    assert_eq!(status.health.find_cause(CauseCode::OldDiskVoted), None);
+    assert!(status.epochs.iter().all(|epoch| !epoch.is_incomplete));
 }
 
 /// All nodes restart, and the copy of node 2 lacks the current epoch.
 fn restore_copy_without_the_current_epoch() -> Simulation {
-    let mut simulation = start_without_readers(create_outage_scenario(60));
+    let mut simulation = start_without_log(create_outage_scenario(60));
     simulation.run_for(2000);
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
     let duration_ms = simulation.scenario.schedule.start_ms(Epoch(2)) + 5000 - simulation.now_ms;
@@ -994,8 +965,11 @@ fn old_copy_marks_an_epoch_that_it_lacks_if_only_its_own_clock_is_correct() {
 }
 
 /// Node 2 returns from before the rollover while the clocks of all nodes are before it too.
-fn check_mark_with_clocks_behind(service_offset_ms: i64) {
-    let mut simulation = start_without_readers(create_outage_scenario(60));
+fn restore_with_clocks_behind(
+    start_cluster: fn(Scenario) -> Simulation,
+    service_offset_ms: i64,
+) -> Simulation {
+    let mut simulation = start_cluster(create_outage_scenario(60));
     let rollover_ms = simulation.scenario.schedule.start_ms(Epoch(1));
     simulation.run_for(rollover_ms - 1000 - simulation.now_ms);
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
@@ -1015,24 +989,22 @@ fn check_mark_with_clocks_behind(service_offset_ms: i64) {
         simulation.set_clock_offsets(offset_ms);
         simulation.run_for(duration_ms);
     }
-    assert!(simulation.is_incomplete(Epoch(1)), "epoch 1 is not marked");
+    simulation
 }
 
 #[test]
 fn old_copy_marks_a_started_epoch_although_the_clocks_of_all_nodes_are_behind() {
-    check_mark_with_clocks_behind(0);
+    assert!(restore_with_clocks_behind(start_without_log, 0).is_incomplete(Epoch(1)));
 }
 
-/// See `journal/mark-before-the-start.md`.
 #[test]
-#[should_panic(expected = "epoch 1 is not marked")]
-fn known_issue_clocks_behind_on_all_servers_hide_an_old_copy() {
-    check_mark_with_clocks_behind(-40_000);
+fn old_copy_loses_nothing_although_the_clocks_of_all_servers_are_behind() {
+    finish_without_loss(restore_with_clocks_behind(start_without_readers, -40_000));
 }
 
-/// The witness has saved no later log position of node 2, so only its discarded log shows the loss.
+/// The witness has saved no later log position of node 2, and discards the log that has the later reports.
 #[test]
-fn old_copy_beside_a_discarded_replica_marks_its_epoch() {
+fn old_copy_beside_a_discarded_replica_loses_nothing() {
     let mut simulation = start_without_readers(Scenario {
         shard_count: 1,
         ..create_outage_scenario(60)
@@ -1043,12 +1015,11 @@ fn old_copy_beside_a_discarded_replica_marks_its_epoch() {
     }
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
     let witness_disk = simulation.hosts[&WITNESS].disk.create_deep_copy();
-    let lost_ms = simulation.now_ms..simulation.now_ms + 3100;
     simulation.run_for(3000);
     simulation.replace_disk(RESTORED_NODE, old_disk, 10_000);
     let disk = &simulation.hosts[&WITNESS].disk;
     copy_file(&witness_disk, disk, Path::new("node-state"));
     discard_replica_of_witness(&mut simulation, 9000);
     simulation.run_for(20_000);
-    finish_with_fork(simulation, lost_ms);
+    finish_without_loss(simulation);
 }

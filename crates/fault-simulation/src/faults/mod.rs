@@ -8,10 +8,7 @@ mod replacement;
 mod restore;
 mod stop_check;
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use asterism_cluster_api::NodeId;
-use asterism_protocol::Epoch;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -60,23 +57,12 @@ const SINGLE_NODE_FAULTS: [(&str, InjectFault); 7] = [
     ("copies of replaced disks", Simulation::inject_disk_sequence),
 ];
 
-/// A node that has been healthy for this long has scrubbed its files and rebuilt its replicas.
-const REPAIR_DURATION_MS: u64 = 10_000;
-
 pub(crate) struct Faults {
     /// The only node that may lose data while faults overlap, or after it has hidden damage.
     faulty_node: NodeId,
     has_hidden_damage: bool,
     /// The nodes whose data was damaged on purpose. No other node may discard any.
     pub damaged_nodes: Vec<NodeId>,
-    /// The nodes whose damage may be unrepaired, each with the last time at which it was unhealthy.
-    unrepaired_nodes: BTreeMap<NodeId, u64>,
-    /// The nodes whose moved directory is not verified yet.
-    moved_nodes: BTreeSet<NodeId>,
-    /// The epochs that may be marked although they lack nothing.
-    unverified_epochs: BTreeSet<Epoch>,
-    /// The inclusive ranges of such epochs that have started only by a wrong clock.
-    unverified_future_epochs: BTreeSet<(Epoch, Epoch)>,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -88,10 +74,6 @@ impl Faults {
             faulty_node,
             has_hidden_damage: false,
             damaged_nodes: Vec::new(),
-            unrepaired_nodes: BTreeMap::new(),
-            moved_nodes: BTreeSet::new(),
-            unverified_epochs: BTreeSet::new(),
-            unverified_future_epochs: BTreeSet::new(),
             is_replacing: false,
             active_count: 0,
             has_stopped: false,
@@ -217,71 +199,6 @@ impl Simulation {
 
     fn record_damage(&mut self, id: NodeId) {
         self.faults.damaged_nodes.push(id);
-        self.faults.unrepaired_nodes.insert(id, self.now_ms);
-    }
-
-    /// Forgets the move of node `id` once it is verified, and its damage once it is repaired.
-    pub fn expire_exemptions(&mut self, id: NodeId) {
-        let process = self.hosts[&id].process.as_ref();
-        if process.is_some_and(|process| !process.node.has_unverified_copy()) {
-            self.faults.moved_nodes.remove(&id);
-        }
-        let Some(&unhealthy_ms) = self.faults.unrepaired_nodes.get(&id) else {
-            return;
-        };
-        let is_healthy =
-            self.is_healthy(id) && self.hosts[&id].fault_count == 0 && self.has_healthy_majority();
-        let is_new = process.is_some_and(|process| process.start_ms > unhealthy_ms);
-        if !is_healthy || is_new || !self.faults.moved_nodes.is_empty() {
-            self.faults.unrepaired_nodes.insert(id, self.now_ms);
-        } else if self.now_ms >= unhealthy_ms + REPAIR_DURATION_MS {
-            self.faults.unrepaired_nodes.remove(&id);
-        }
-    }
-
-    /// A moved directory whose witness has lost a replica cannot be told from an old copy. So until
-    /// node `id` is verified, it may mark the started epochs that it has not deleted.
-    pub fn record_unverified_epochs(&mut self, id: NodeId) {
-        let faults = &mut self.faults;
-        if let Some(process) = &self.hosts[&id].process
-            && self.scenario.profile == Profile::Overlapping
-            && process.node.has_unverified_copy()
-            && faults.moved_nodes.contains(&id)
-            && faults.unrepaired_nodes.keys().any(|&other| other != id)
-            && let Some(first) = self.model.reports.first()
-        {
-            // By a clock that is ahead, the next epoch has started.
-            let offsets_ms = self.hosts.values().map(|host| host.clock_offset_ms);
-            let lead_ms = offsets_ms.fold(0, i64::max) as u64;
-            // A node waits 5 s for its first reading.
-            let is_waiting = self.now_ms < process.start_ms + 5000;
-            let service_ms = process
-                .node
-                .read_service_time()
-                .or(is_waiting.then_some(self.now_ms));
-            let schedule = &self.scenario.schedule;
-            let current_number = schedule.epoch_at(self.now_ms).0;
-            let last_number = current_number + u32::from(lead_ms > 0 || service_ms.is_none());
-            // The node must trust the latest clock (`journal/marks-by-a-clock-ahead.md`).
-            let trusted_ms = (self.now_ms + lead_ms).max(service_ms.unwrap_or(0));
-            faults
-                .unverified_future_epochs
-                .insert((Epoch(current_number + 1), schedule.epoch_at(trusted_ms)));
-            let epochs = (first.report.epoch.0.saturating_sub(1)..=last_number).map(Epoch);
-            (faults.unverified_epochs)
-                .extend(epochs.filter(|&epoch| process.node.may_store_epoch(epoch)));
-        }
-    }
-
-    /// Returns whether `epoch` may be marked although it lacks nothing.
-    pub fn is_unverified(&self, epoch: Epoch) -> bool {
-        let mut ranges = self.faults.unverified_future_epochs.iter();
-        self.faults.unverified_epochs.contains(&epoch)
-            || ranges.any(|&(first, last)| (first..=last).contains(&epoch))
-    }
-
-    pub fn has_unverified_epochs(&self) -> bool {
-        !self.faults.unverified_epochs.is_empty()
     }
 
     pub fn get_host_mut(&mut self, id: NodeId) -> &mut Host {

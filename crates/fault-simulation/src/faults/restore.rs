@@ -20,7 +20,6 @@ pub(crate) enum RestoreMethod {
     /// A new mount.
     BlockSnapshot,
     /// Nothing.
-    #[cfg(test)]
     MountedSnapshot,
 }
 
@@ -68,11 +67,13 @@ impl Simulation {
         let lagging_count = self.scenario.get_minority_size();
         let restore = Restore {
             node: id,
-            method: if self.rng.random() {
-                RestoreMethod::FileCopy
-            } else {
-                RestoreMethod::BlockSnapshot
-            },
+            method: *[
+                RestoreMethod::FileCopy,
+                RestoreMethod::BlockSnapshot,
+                RestoreMethod::MountedSnapshot,
+            ]
+            .choose(&mut self.rng)
+            .expect("the list is not empty"),
             lagging_nodes: (others.map(|(&other, _)| other)).sample(&mut self.rng, lagging_count),
             age_ms: *[100, 500, 2000, 6000]
                 .choose(&mut self.rng)
@@ -86,7 +87,6 @@ impl Simulation {
     pub fn inject_moved_directory(&mut self, id: NodeId, duration_ms: u64) {
         self.inject_crash(id, duration_ms);
         self.hosts[&id].disk.renew_inodes();
-        self.faults.moved_nodes.insert(id);
     }
 
     /// Copies, erases and restores the disks of four nodes. Each phase has its own random order.
@@ -140,7 +140,6 @@ impl Simulation {
         match method {
             RestoreMethod::FileCopy => disk.renew_inodes(),
             RestoreMethod::BlockSnapshot => disk.remount(),
-            #[cfg(test)]
             RestoreMethod::MountedSnapshot => {}
         }
         disk

@@ -90,7 +90,6 @@ impl Simulation {
         );
         for epoch in (self.model.reports[0].report.epoch.0..=last_epoch.0).map(Epoch) {
             let is_marked = marks.get(&epoch) == Some(&true);
-            // A mark for a node's unverified disk excuses no loss at the relays.
             let may_lack_commits = self.get_relay_scenario().data_loss.is_some()
                 || self.relays.faults.undecidable_epochs.contains(&epoch);
             if !(is_marked && may_lack_commits) {
@@ -143,7 +142,6 @@ impl Simulation {
                     && cause.epochs.iter().any(is_unexpected)
             });
             let is_marked = (status.epochs.iter())
-                .filter(|entry| !self.is_unverified(entry.epoch))
                 .any(|entry| entry.is_incomplete && is_unexpected(&entry.epoch));
             assert!(
                 !is_marked && incident.is_none(),

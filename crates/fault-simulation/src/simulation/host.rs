@@ -172,8 +172,6 @@ impl Simulation {
     }
 
     fn tick_process(&mut self, id: ProcessId) {
-        self.expire_exemptions(id.0);
-        self.record_unverified_epochs(id.0);
         self.drive_node(id, Some(Event::Tick));
         self.schedule_for_process(
             id,

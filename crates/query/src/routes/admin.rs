@@ -111,17 +111,6 @@ pub async fn request_scrub(
     execute_command(&services, AdminCommand::Node(NodeId(id), command)).await
 }
 
-pub async fn accept_disk(
-    State(services): ServiceState,
-    Segments(id): Segments<u16>,
-) -> AdminResponse {
-    execute_command(
-        &services,
-        AdminCommand::Node(NodeId(id), NodeCommand::AcceptDisk),
-    )
-    .await
-}
-
 pub async fn add_relay(
     State(services): ServiceState,
     Segments(name): Segments<String>,

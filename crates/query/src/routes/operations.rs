@@ -328,12 +328,6 @@ fn list_membership_operations() -> Vec<Operation> {
             "Verify a node's files",
         ),
         Operation::new(
-            Method::POST,
-            "/v1/nodes/{id}/accept-disk",
-            admin::accept_disk,
-            "Let a waiting node vote",
-        ),
-        Operation::new(
             Method::PUT,
             "/v1/relays/{name}",
             admin::add_relay,

@@ -238,12 +238,6 @@ async fn admin_routes_execute_their_command_only_with_an_admin_token() {
             Node(NodeId(2), NodeCommand::Scrub(7)),
         ),
         (
-            Method::POST,
-            "/v1/nodes/2/accept-disk",
-            Value::Null,
-            Node(NodeId(2), NodeCommand::AcceptDisk),
-        ),
-        (
             Method::PUT,
             "/v1/settings/replication-factor",
             json!({"replication_factor": 5}),

@@ -1,0 +1,61 @@
+# Timelines, and votes by proof
+
+## Problem
+
+Release 0.3.1 decided from circumstances whether a disk was old: inode numbers, boots, mounts and clocks. That failed in both directions.
+The rollback of a mounted snapshot left no trace, so the disk voted and a count fell from 100 to 60. A `chown` looked like a copy, so with one node down it stopped the cluster until an operator gave reports up.
+
+Raft did not notice the resulting fork either. In raft-rs 0.7.0, a follower answers an append below its commit index with that index and compares nothing.
+It also takes two entries with one term and index for equal, and a voter that has forgotten its vote can give two leaders the same term.
+
+## Timelines
+
+Each leader appends an entry with a random ID after its empty one. A position is a generation, that ID and an index.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where does a timeline end? | At the last entry of its term | At the start of the next timeline: the next leader's empty entry lies between them, and would stand in for one lost entry. |
+| Where are dependencies stored? | In entries of their own, which take effect at the commit | In the shard's state machine: the epochs that are open at the upgrade would need another format, and a check would wait for the backlog. |
+| How does a returning replica compare? | The leader sends its timelines with each append until the follower has accepted one, and a candidate with its request. | A request of the follower costs each election a round trip. A check of the acknowledgements by the leader comes after the follower has joined two branches in its log. |
+| When does the check run? | A new leader checks both directions with each shard, and again after input from an unseen timeline. Only reads wait. | Holding the channels back would let one shard without a leader stop all others. |
+| And periodically? | One shard a second, if its positions have advanced | A fixed interval would wake the idle epochs. |
+
+The checks cost a read index at each other shard per election. So a shard that has a new leader answers reads only once every shard of its epoch has one.
+
+A batch carries the position of its sender's state machine, which can be later than the entry that cut it. After `recover`, that froze one of three simulated epochs that the audit of the
+content had let continue. An epoch without a log therefore keeps the audit, and its promoted shards pass the check.
+
+## Votes
+
+Every start now counts as a possible rollback. A replica needs a proof if the peers that have not answered are a majority together with it:
+
+1. A third node has seen its last run end, and the missing peer was down by then or outlived it. This needs no store, and covers the ordinary restart beside a dead node.
+2. The running voters have every position that the report log has, and the store names no epoch or close that they lack.
+3. Otherwise it waits for 8 minutes.
+
+The second proof is one answer for the whole disk. With one per group, the metadata group would vote while the shards wait, and the returning witness would have to take that vote for a fork.
+The node reads the store itself, because positions that the metadata leader commits would need that vote first.
+
+The last objects of a stream have no position yet. So a replica also commits a request for a replay before it takes part, unless a peer has checked its whole last run.
+That includes the restart of all nodes, which is how old copies of all disks are found. The replay finds a missing position, and starts the rebuild.
+
+After the timeout, the mark waits for the close. It is dropped if the witnesses return with their disks and find nothing, or if the log has no gap. `node accept-disk` marked at once, and is gone.
+
+## What stays
+
+The plan was to delete all inference. These parts remain, because an epoch without a log has nothing else, and each cluster has such epochs in the week of its upgrade.
+
+| Part | Without it, and without a log |
+|---|---|
+| The third node's evidence | Each restart beside a dead node stops the cluster for 8 minutes. The same would hold during an outage of the store. |
+| The record of an unwitnessed start | The witness rejects a disk that has already voted. If both rebuild their replicas, the group loses its majority. Before the upgrade commits, it is also the only detection of a fork. |
+| The anchor file | A copy whose witness has lost its disk is either never marked, which is a silent loss, or every restart beside an erased disk is. With a log it decides no mark. |
+| The audit in `recover` | Every recovery stops the epoch. |
+
+Relays use the mount's identity for their own disks, so that code stays too.
+
+Without a log, these cases have no fix, because two runs leave the same disks:
+
+- All nodes return from old copies. That equals a crash at the time of the copies.
+- A directory moves while the only other holder loses its disk. That equals an old copy whose later run only that holder saw, so the epoch is marked. The clocks then select the epochs that the copy may lack.
+- A log lacks only its last entry, and the witness returns after the timeout. That equals a crash before the entry was acknowledged.
