@@ -15,6 +15,8 @@ guessed what the lost history had done from clocks, tombstones and the relays' v
 | **A chain of create-only snapshots** | Chosen. `facts/N` is the whole metadata with a fingerprint in place of each key. A writer can only create the next number, so it has merged all earlier ones: the store orders the forks. A start needs one listing and one read. A new field of the metadata is logged without new code. |
 
 A snapshot is written when a fact changes, not at every version. The last 256 are kept.
+The first version committed each snapshot to the metadata as a merge. In the simulation that raised the idle traffic to 4,042 bytes per epoch and second, against a limit of 3,000, and a close on full disks timed out.
+A leader now confirms its own snapshot by number, in its next change.
 
 ## What waits for the store
 
@@ -34,7 +36,10 @@ The first design deleted it with the epoch, after which a writer that had missed
 ## Old copies
 
 The leader reads the last snapshot before it plans anything. One with a later version than its own proves a lost history: the leader merges it, and rebuilds the open epochs.
-Two cases need `recover`, and until then the leader changes nothing and raises `recovery_needed`:
+Old copies can also lack reports without lacking a fact. So a leader that has just started requests a replay of the open epochs, and shows its metadata to no node before that and the merge.
+Without this wait, `restore_of_all_nodes_loses_nothing` read 0 clients after 79.
+
+Two cases need `recover`. Until then the nodes serve nothing, and raise `recovery_needed`:
 
 - The snapshot is from a later recovery. These nodes may be the lost majority, and must not fight the recovered cluster.
 - It has the key of a started epoch that the nodes lack. A new key would give up that epoch's reports. The key of a future epoch is simply replaced.

@@ -23,7 +23,10 @@ use super::result_uploader::ResultUploader;
 use crate::context::Context;
 use crate::ids::RaftGroupId;
 use crate::message::{Caller, Response};
-use crate::metadata::{Change, Digest, FactChange, Metadata, ResultId, compute_fingerprint};
+use crate::metadata::{
+    Change, Digest, FactChange, MergeError, Metadata, ResultId, compute_fingerprint,
+};
+use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::{Replica, ReplicaSet};
 use crate::store_calls::{StoreContinuation, StoreResult};
@@ -49,8 +52,11 @@ pub(crate) struct FactLogger {
     /// change confirms it, because every version of the metadata is sent to all nodes.
     own_sequence: u64,
     /// Why this history must neither merge nor write.
-    halt: Option<Cause>,
+    halt: Option<Halt>,
     is_outage_recorded: bool,
+    /// True once this leader has proposed a replay, and once that is applied.
+    is_replay_proposed: bool,
+    is_replay_requested: bool,
     /// The objects of the wrapped keys that no snapshot names yet.
     new_keys: BTreeSet<String>,
     commands: VecDeque<(Caller, AdminCommand)>,
@@ -59,6 +65,12 @@ pub(crate) struct FactLogger {
     logged_results: BTreeSet<ResultId>,
     uploader: ResultUploader,
     cleaner: Cleaner,
+}
+
+enum Halt {
+    /// The log belongs to another cluster, so this one continues as if the store were down.
+    ForeignLog,
+    Outdated(MergeError),
 }
 
 enum Operation {
@@ -76,6 +88,7 @@ impl FactLogger {
     pub fn poll_steps(
         &mut self,
         context: &mut Context,
+        sync: &MetadataSync,
         peers: &PeerTable,
         replicas: &mut ReplicaSet,
     ) {
@@ -96,7 +109,15 @@ impl FactLogger {
             return;
         };
         let now_ms = context.now_ms();
-        self.halt = self.find_halt_cause(context, &metadata);
+        self.is_replay_requested = self.is_replay_proposed;
+        // A leader that has just started may be one of a majority of old copies. Those can lack
+        // reports although they lack no fact.
+        if sync.metadata().is_none() && !self.is_replay_proposed {
+            let changes = [Change::Fact(FactChange::RequestReplays)];
+            self.is_replay_proposed = replica.propose_changes(None, &changes).is_ok();
+            return;
+        }
+        self.halt = self.find_halt(context, &metadata);
         if let Some(change) = self.plan_change(&metadata, now_ms) {
             return propose_change(replica, change);
         }
@@ -119,14 +140,16 @@ impl FactLogger {
         metadata: &Metadata,
         mut changes: Vec<Change>,
     ) -> Vec<Change> {
-        let is_store_up = !self.lane.is_failing(context.now_ms(), OUTAGE_TIMEOUT_MS);
-        let is_merged = (self.logged.as_ref())
-            .is_some_and(|logged| logged.sequence <= self.get_merged_sequence(metadata));
         if !context.has_report_log || !metadata.is_upgraded() {
             return changes;
         }
-        if self.halt.is_some() || !metadata.facts.is_enabled || is_store_up && !is_merged {
+        let is_store_up = self.is_store_usable(context.now_ms());
+        let is_enabled = metadata.facts.is_enabled || self.halt.is_some();
+        if !is_enabled || metadata.facts.is_outdated || is_store_up && !self.is_merged(metadata) {
             return Vec::new();
+        }
+        if !metadata.facts.is_enabled {
+            return changes;
         }
         // A close commits after a snapshot that has it.
         self.due_closes.clear();
@@ -177,14 +200,35 @@ impl FactLogger {
         Ok(())
     }
 
+    /// Returns whether the leader `replica` may show its metadata to a node that has just started.
+    /// If all nodes return from old copies, only the log shows that an epoch has closed since.
+    pub fn may_serve_metadata(&self, context: &Context, replica: &Replica) -> bool {
+        let metadata = replica.metadata.as_deref();
+        let metadata = metadata.filter(|own| context.has_report_log && own.is_upgraded());
+        metadata.is_none_or(|metadata| {
+            self.term == Some(replica.term())
+                && self.is_replay_requested
+                && (metadata.facts.is_outdated
+                    || self.is_merged(metadata)
+                    || !self.is_store_usable(context.now_ms()))
+        })
+    }
+
     pub fn find_cause(&self) -> Option<Cause> {
-        let error = self.lane.get_error().or(self.cleaner.lane.get_error());
-        self.halt.clone().or_else(|| {
-            let message = format!(
-                "The metadata is not logged, and no epoch closes: {}",
-                error?
-            );
-            Some(Cause::new(CauseCode::FactsNotLogged, message))
+        Some(match &self.halt {
+            Some(Halt::ForeignLog) => Cause::new(
+                CauseCode::ReportLogForeign,
+                "The report log has another recovery key, so it belongs to another cluster",
+            ),
+            Some(Halt::Outdated(error)) => Cause::new(
+                CauseCode::RecoveryNeeded,
+                format!("The nodes' metadata is old, so they serve nothing: {error}"),
+            ),
+            None => {
+                let error = self.lane.get_error().or(self.cleaner.lane.get_error())?;
+                let message = format!("The metadata is not logged, and no epoch closes: {error}");
+                Cause::new(CauseCode::FactsNotLogged, message)
+            }
         })
     }
 
@@ -242,44 +286,53 @@ impl FactLogger {
         self.logged.as_ref()?.snapshot.as_deref()
     }
 
-    fn find_halt_cause(&self, context: &Context, metadata: &Metadata) -> Option<Cause> {
+    fn is_store_usable(&self, now_ms: u64) -> bool {
+        !self.lane.is_failing(now_ms, OUTAGE_TIMEOUT_MS)
+            && !matches!(self.halt, Some(Halt::ForeignLog))
+    }
+
+    fn is_merged(&self, metadata: &Metadata) -> bool {
+        (self.logged.as_ref())
+            .is_some_and(|logged| logged.sequence <= self.get_merged_sequence(metadata))
+    }
+
+    fn find_halt(&self, context: &Context, metadata: &Metadata) -> Option<Halt> {
         let snapshot = self.get_snapshot()?;
         if self.get_merged_sequence(metadata) == 0
             && snapshot.recovery_public_key != context.config.recovery_public_key
         {
-            let message =
-                "The report log has another recovery key, so it belongs to another cluster";
-            return Some(Cause::new(CauseCode::ReportLogForeign, message));
+            return Some(Halt::ForeignLog);
         }
-        let error = metadata
-            .check_merge(&snapshot.metadata, context.now.unix_ms)
-            .err()?;
-        let message = format!("The nodes' metadata is old, and stays unchanged: {error}");
-        Some(Cause::new(CauseCode::RecoveryNeeded, message))
+        let result = metadata.check_merge(&snapshot.metadata, context.now.unix_ms);
+        result.err().map(Halt::Outdated)
     }
 
     fn plan_change(&mut self, metadata: &Metadata, now_ms: u64) -> Option<FactChange> {
         let is_failing = self.lane.is_failing(now_ms, OUTAGE_TIMEOUT_MS);
-        if self.halt.is_some() {
-            return None;
+        if let Some(halt) = &self.halt {
+            let is_outdated = matches!(halt, Halt::Outdated(_));
+            return (is_outdated != metadata.facts.is_outdated)
+                .then_some(FactChange::SetOutdated(is_outdated));
         }
-        if !metadata.facts.is_enabled {
+        // The first load shows whose log it is.
+        if !metadata.facts.is_enabled && (is_failing || self.logged.is_some()) {
             return Some(FactChange::Enable);
         }
-        if let Some(snapshot) = self
-            .get_snapshot()
-            .filter(|own| own.sequence > self.get_merged_sequence(metadata))
-        {
+        if let Some(snapshot) = self.get_snapshot().filter(|_| !self.is_merged(metadata)) {
             return Some(FactChange::Merge(
                 snapshot.sequence,
                 snapshot.metadata.clone(),
             ));
         }
+        if metadata.facts.is_outdated && self.logged.is_some() {
+            return Some(FactChange::SetOutdated(false));
+        }
         // An old copy that has yet to read the log must not pass the versions of its lost history.
-        let has_unlogged_facts = (self.get_snapshot())
-            .is_some_and(|own| is_failing && !metadata.is_covered_by(&own.metadata));
-        let was_recorded = std::mem::replace(&mut self.is_outage_recorded, has_unlogged_facts);
-        (has_unlogged_facts && !was_recorded).then_some(FactChange::RecordOutage)
+        let is_due = is_failing
+            && !self.is_outage_recorded
+            && (self.get_snapshot()).is_some_and(|own| !metadata.is_covered_by(&own.metadata));
+        self.is_outage_recorded |= is_due;
+        is_due.then_some(FactChange::RecordOutage)
     }
 
     fn reject_commands(&mut self, context: &mut Context) {
@@ -440,6 +493,7 @@ impl FactLogger {
                     _ = replica.propose_changes(caller, &changes);
                 }
                 self.new_keys.clear();
+                self.is_outage_recorded = false;
                 self.logged = Some(LoggedFacts {
                     sequence,
                     snapshot: Some(Arc::new(snapshot)),

@@ -27,6 +27,8 @@ const MAX_UNLOGGED_VERSION_COUNT: u64 = 1 << 12;
 pub(crate) struct FactsRecord {
     /// True once a leader has had a report log.
     pub is_enabled: bool,
+    /// True while the log has a history that only `recover` can merge. No node serves meanwhile.
+    pub is_outdated: bool,
     /// The number of the last merged snapshot. The first is 1.
     pub sequence: u64,
     /// `generations/N` exists for each `N` from 1 through this one.
@@ -40,6 +42,9 @@ pub(crate) struct FactsRecord {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FactChange {
     Enable,
+    SetOutdated(bool),
+    /// Checks the shards of every open epoch against the log.
+    RequestReplays,
     /// Has a snapshot with its number. It applies to any state.
     Merge(u64, Arc<Metadata>),
     /// Stands for the merge of a snapshot that this leader has created.
@@ -201,12 +206,22 @@ impl Metadata {
             base.merge_snapshot(&other.create_snapshot());
         }
         base.facts.sequence = base.facts.sequence.max(sequence);
+        base.facts.is_outdated = false;
         base
     }
 
     pub(super) fn apply_fact_change(&mut self, change: FactChange) {
         match change {
             FactChange::Enable => self.facts.is_enabled = true,
+            FactChange::RequestReplays => {
+                let epochs = self
+                    .iterate_live_epochs()
+                    .filter(|(_, record)| record.is_rebuildable());
+                for epoch in Vec::from_iter(epochs.map(|(epoch, _)| epoch)) {
+                    self.request_replay(epoch);
+                }
+            }
+            FactChange::SetOutdated(is_outdated) => self.facts.is_outdated = is_outdated,
             FactChange::Merge(sequence, logged) if sequence > self.facts.sequence => {
                 if self.merge_snapshot(&logged) {
                     self.record_lost_history(&logged);
@@ -452,6 +467,10 @@ impl Metadata {
         let created = self.create_reserved_epoch(epoch);
         (record.shards, record.initial_disks) = (created.shards, created.initial_disks);
         record.created_version = self.version;
+        // Only the next generation gets voters, because collectors may have cached rows of this one.
+        if record.is_rebuildable() {
+            record.initial_disks.clear();
+        }
         let may_have_reports =
             record.is_logged() || record.public_key.is_some() || epoch < self.next_epoch;
         self.replace_epoch(epoch, record);

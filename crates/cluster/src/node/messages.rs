@@ -248,9 +248,16 @@ impl Node {
                     }
                 }
             }
-            Request::ReadMetadata => replicas
-                .wake_replica(RaftGroupId::Metadata)?
-                .start_read(caller, ReadQuery::State)?,
+            Request::ReadMetadata => {
+                let replica = replicas.wake_replica(RaftGroupId::Metadata)?;
+                // A node that has metadata has compared it with the report log before.
+                if self.sync.metadata().is_none()
+                    && !self.facts.may_serve_metadata(context, replica)
+                {
+                    return Err(Unavailable::NotReady);
+                }
+                replica.start_read(caller, ReadQuery::State)?
+            }
             Request::ReadRevision => replicas
                 .wake_replica(RaftGroupId::Metadata)?
                 .start_read(caller, ReadQuery::Revision)?,

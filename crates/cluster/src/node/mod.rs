@@ -363,7 +363,12 @@ impl Node {
     fn tick_control(&mut self) {
         let now_ms = self.context.now_ms();
         self.observe_metadata_version(0);
-        (self.facts).poll_steps(&mut self.context, &self.peers, &mut self.replicas);
+        (self.facts).poll_steps(
+            &mut self.context,
+            &self.sync,
+            &self.peers,
+            &mut self.replicas,
+        );
         if let Some(metadata) = self.controller.poll_metadata(&self.replicas, now_ms) {
             let mut rng = StdRng::from_rng(&mut self.context.rng);
             let changes = self.create_inspector().plan_changes(&metadata, &mut rng);

@@ -18,7 +18,8 @@ impl Node {
                 let (context, replicas) = (&mut self.context, &mut self.replicas);
                 self.facts
                     .handle_store_response(context, replicas, id, result);
-                self.facts.poll_steps(context, &self.peers, replicas);
+                self.facts
+                    .poll_steps(context, &self.sync, &self.peers, replicas);
             }
             StoreContinuation::Recovery { run_id } => {
                 (self.recovery).handle_store_response(&mut self.context, run_id, result);

@@ -1,0 +1,413 @@
+//! The metadata and the results outlive all nodes, because the report log has them.
+
+use asterism_cluster_api::{AdminCommand, AdminError, CauseCode, EpochState, NodeId, RecoveryKey};
+use asterism_protocol::{Epoch, Metric};
+use rayon::prelude::*;
+
+use super::receipts::FLEET;
+use super::rollbacks::{create_outage_scenario, start_without_readers};
+use crate::faults::RestoreMethod::{BlockSnapshot, FileCopy, MountedSnapshot};
+use crate::faults::recovery::{OUTAGE_MS, create_recover_command};
+use crate::simulation::{Simulation, StoreOutage};
+use crate::{DataLoss, Profile, RelayScenario, Scenario, start_simulation};
+
+const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
+const EPOCH_LENGTH_S: u64 = 30;
+
+/// Returns a cluster with clients and readers, which fail the test if a count falls.
+fn start_cluster(has_relays: bool) -> Simulation {
+    let mut simulation = start_simulation(Scenario {
+        relays: has_relays.then_some(RelayScenario {
+            profile: Profile::Healthy,
+            max_delay_ms: 4000,
+            ..FLEET
+        }),
+        ..create_outage_scenario(EPOCH_LENGTH_S)
+    });
+    if has_relays {
+        simulation.start_relays();
+        simulation.start_browsers();
+    }
+    simulation
+}
+
+impl Simulation {
+    fn run_into_epoch(&mut self, epoch: u32, offset_ms: u64) {
+        self.run_for(self.scenario.schedule.start_ms(Epoch(epoch)) + offset_ms - self.now_ms);
+    }
+
+    fn erase_all_nodes(&mut self) {
+        NODES
+            .into_iter()
+            .for_each(|id| self.inject_empty_disk(id, 100));
+        self.run_for(3000);
+    }
+
+    fn recover_from_log(&mut self, lost_nodes: &[NodeId]) {
+        let command = create_recover_command(lost_nodes.to_vec());
+        assert_eq!(self.send_command(NODES[0], command), Some(Ok(())));
+    }
+
+    fn register_metric(&mut self, name: &str) -> Option<Result<(), AdminError>> {
+        let attributes = self.workload.metrics[0].attributes().to_vec();
+        let metric = Metric::new(name, 50, attributes).unwrap();
+        self.send_command(NODES[1], AdminCommand::ApplyMetrics(vec![metric]))
+    }
+
+    fn list_logged_keys(&self, prefix: &str) -> Vec<String> {
+        let keys = self.store.memory.objects.keys();
+        keys.filter(|key| key.starts_with(prefix))
+            .cloned()
+            .collect()
+    }
+
+    /// Asks node `id`, which need not be ready.
+    fn has_cause(&mut self, id: NodeId, code: CauseCode) -> bool {
+        let Some(process) = self.hosts[&id].process.as_ref().map(|own| own.id) else {
+            return false;
+        };
+        let status = self.wait_for_reply(|simulation, reply| {
+            simulation.schedule_input(process, 0, asterism_cluster::Event::FetchStatus(reply))
+        });
+        matches!(status, Some(Ok(status)) if status.health.find_cause(code).is_some())
+    }
+
+    /// Fails unless a new report of the current epoch commits.
+    fn wait_for_new_commit(&mut self) {
+        let (start_ms, epoch) = (
+            self.now_ms + 1,
+            self.scenario.schedule.epoch_at(self.now_ms),
+        );
+        self.run_until("a new report is committed", 20_000, |simulation| {
+            let mut reports = simulation
+                .model
+                .reports
+                .iter()
+                .filter(|own| own.report.epoch == epoch);
+            reports.any(|own| own.first_attempt_ms > Some(start_ms) && own.committed_ms.is_some())
+        });
+    }
+
+    /// Checks every promise without an exemption, and that the log has nothing of a closed epoch.
+    fn finish_exactly(&mut self) {
+        self.stop_faults();
+        self.verify_final_state();
+        assert!(self.summary.row_count > 0);
+        for entry in self.fetch_status().unwrap().epochs {
+            assert!(!entry.is_incomplete, "epoch {} is marked", entry.epoch);
+            if entry.state == EpochState::Closed && entry.pending_deletions.is_empty() {
+                let keys = self.list_logged_keys(&format!("epochs/{}/", entry.epoch));
+                assert_eq!(keys, [""; 0], "P4: the log keeps a closed epoch");
+            }
+        }
+    }
+}
+
+/// The offsets are in the grace period of epoch 1, during its close, in the middle of epoch 2, and
+/// so late that the recovery follows the rollover.
+#[test]
+fn loss_of_all_nodes_loses_no_report_result_or_metric() {
+    let offsets_ms = [1000, 2300, 2600, 12_000, 28_500];
+    let cases = [false, true].map(|has_relays| offsets_ms.map(|offset_ms| (has_relays, offset_ms)));
+    cases
+        .concat()
+        .into_par_iter()
+        .for_each(|(has_relays, offset_ms)| {
+            let mut simulation = start_cluster(has_relays);
+            simulation.run_into_epoch(1, 0);
+            assert_eq!(simulation.register_metric("later"), Some(Ok(())));
+            let command = AdminCommand::RetireMetric("later".into());
+            assert_eq!(simulation.send_command(NODES[0], command), Some(Ok(())));
+            simulation.run_into_epoch(2, offset_ms);
+            let expected = simulation.hosts[&NODES[0]]
+                .process
+                .as_ref()
+                .unwrap()
+                .view
+                .clone();
+            simulation.erase_all_nodes();
+            simulation.recover_from_log(&[]);
+            simulation.wait_for_new_commit();
+            let view = &simulation.hosts[&NODES[0]].process.as_ref().unwrap().view;
+            assert_eq!(view.metrics, expected.metrics);
+            assert_eq!(view.retired_metrics, expected.retired_metrics);
+            assert_eq!(view.epochs[&Epoch(0)], expected.epochs[&Epoch(0)]);
+            assert_eq!(view.public_keys[&Epoch(2)], expected.public_keys[&Epoch(2)]);
+            simulation.finish_exactly();
+        });
+}
+
+/// A copy from epoch 0 has the key of epoch 1, but not that of epoch 2.
+#[test]
+fn restore_of_all_nodes_loses_nothing() {
+    let cases = [
+        (FileCopy, 0, false),
+        (MountedSnapshot, 0, true),
+        (BlockSnapshot, 1, false),
+        (FileCopy, 1, true),
+        (MountedSnapshot, 2, false),
+        (FileCopy, 3, true),
+    ];
+    cases
+        .into_par_iter()
+        .for_each(|(method, epoch, has_relays)| {
+            let mut simulation = start_cluster(has_relays);
+            simulation.run_into_epoch(0, 8000);
+            let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, method)));
+            if epoch > 0 {
+                assert_eq!(simulation.register_metric("later"), Some(Ok(())));
+            }
+            simulation.run_into_epoch(epoch, 15_000);
+            let expected = simulation.hosts[&NODES[0]]
+                .process
+                .as_ref()
+                .unwrap()
+                .view
+                .clone();
+            for (id, disk) in old_disks {
+                simulation.replace_disk(id, disk, 100);
+            }
+            // All collectors share one cache here, which would outlive their restart.
+            simulation.run_for(100);
+            simulation.workload.revealed_keys.clear();
+            simulation.run_for(6000);
+            assert_eq!(
+                simulation.has_cause(NODES[0], CauseCode::RecoveryNeeded),
+                epoch > 1
+            );
+            if epoch > 1 {
+                simulation.recover_from_log(&[]);
+            }
+            simulation.finish_exactly();
+            let view = &simulation.hosts[&NODES[0]].process.as_ref().unwrap().view;
+            assert_eq!(view.metrics, expected.metrics);
+            if epoch > 0 {
+                assert_eq!(
+                    view.epochs[&Epoch(0)],
+                    expected.epochs[&Epoch(0)],
+                    "epoch 0 has closed again"
+                );
+            }
+        });
+}
+
+#[test]
+fn clients_go_on_in_an_epoch_whose_creation_the_survivor_has_missed() {
+    [false, true].into_par_iter().for_each(|has_relays| {
+        let mut simulation = start_cluster(has_relays);
+        simulation.run_into_epoch(0, 10_000);
+        let downtime_ms =
+            simulation.scenario.schedule.start_ms(Epoch(2)) + 5000 - simulation.now_ms;
+        for id in [NODES[0], NODES[3]] {
+            simulation.inject_crash(id, downtime_ms + 100);
+        }
+        simulation.run_for(downtime_ms);
+        for id in [NODES[1], NODES[2]] {
+            simulation.inject_empty_disk(id, 100);
+        }
+        simulation.run_for(3000);
+        simulation.recover_from_log(&[]);
+        simulation.wait_for_new_commit();
+        simulation.finish_exactly();
+    });
+}
+
+#[test]
+fn outage_of_the_store_delays_a_close_and_a_new_metric_but_no_rollover() {
+    let outages = [
+        StoreOutage::Refused,
+        StoreOutage::Hung,
+        StoreOutage::ResponsesLost,
+    ];
+    outages.into_par_iter().for_each(|outage| {
+        let mut simulation = start_cluster(false);
+        simulation.run_into_epoch(0, 5000);
+        simulation.store.outage = Some(outage);
+        // The key of epoch 2 is not logged.
+        simulation.run_into_epoch(2, 1000);
+        simulation.wait_for_new_commit();
+        assert_eq!(
+            simulation.fetch_status().unwrap().epochs[0].state,
+            EpochState::Closing
+        );
+        assert!(simulation.has_cause(NODES[0], CauseCode::FactsNotLogged));
+        let result = simulation.register_metric("later");
+        assert!(
+            matches!(result, Some(Err(AdminError::Rejected(_)))),
+            "{result:?}"
+        );
+        simulation.store.outage = None;
+        // The log catches up, and then suffices for a recovery.
+        simulation.run_into_epoch(3, 15_000);
+        simulation.erase_all_nodes();
+        simulation.recover_from_log(&[]);
+        simulation.finish_exactly();
+    });
+}
+
+/// Only the relays have seen that the cluster went on without the store.
+#[test]
+fn loss_of_all_nodes_during_an_outage_of_the_store_is_marked() {
+    [false, true].into_par_iter().for_each(|is_restored| {
+        let mut simulation = Simulation::new(Scenario {
+            relays: Some(RelayScenario {
+                max_delay_ms: 1000,
+                data_loss: Some(DataLoss::NodeMajority),
+                ..FLEET
+            }),
+            ..create_outage_scenario(300)
+        });
+        simulation.start_relays();
+        simulation.run_sessions(10, 50);
+        let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, FileCopy)));
+        simulation.store.outage = Some(StoreOutage::Refused);
+        assert_eq!(simulation.run_sessions(60, 50), 60);
+        simulation.run_until("the relays have delivered", 60_000, |own| {
+            own.count_waiting_reports() == 0
+        });
+        simulation.run_for(3000);
+        for (id, disk) in old_disks {
+            match is_restored {
+                true => simulation.replace_disk(id, disk, 100),
+                false => simulation.inject_empty_disk(id, 100),
+            }
+        }
+        simulation.store.outage = None;
+        simulation.run_for(3000);
+        simulation.recover_from_log(&[]);
+        simulation.wait_for_status("epoch 0 is marked", 30_000, |status| {
+            status.epochs[0].is_incomplete
+        });
+    });
+}
+
+#[test]
+fn lost_majority_that_returns_acknowledges_and_closes_nothing() {
+    let lost_nodes = [NODES[1], NODES[2]];
+    let mut simulation = start_without_readers(create_outage_scenario(60));
+    simulation.run_for(8000);
+    let lost_hosts = lost_nodes.map(|id| {
+        simulation.inject_crash(id, 1000);
+        (id, simulation.hosts.remove(&id).unwrap())
+    });
+    simulation.run_for(OUTAGE_MS);
+    simulation.recover_from_log(&lost_nodes);
+    simulation.wait_for_new_commit();
+    assert!(!simulation.list_logged_keys("generations/").is_empty());
+
+    // Only the lost majority runs, until after the grace period.
+    let downtime_ms = simulation.scenario.schedule.close_ms(Epoch(0)) + 10_000 - simulation.now_ms;
+    for id in [NODES[0], NODES[3]] {
+        simulation.inject_crash(id, downtime_ms);
+    }
+    let (start_ms, snapshots) = (
+        simulation.now_ms + 100,
+        simulation.list_logged_keys("facts/"),
+    );
+    simulation.hosts.extend(lost_hosts);
+    lost_nodes
+        .into_iter()
+        .for_each(|id| simulation.start_node(id));
+    simulation.run_for(downtime_ms - 1000);
+    assert!(simulation.has_cause(lost_nodes[0], CauseCode::RecoveryNeeded));
+    assert!((simulation.model.reports.iter()).all(|own| own.acknowledged_ms < Some(start_ms)));
+    assert_eq!(simulation.list_logged_keys("facts/"), snapshots);
+    assert!(simulation.model.closed_epochs.is_empty());
+
+    // They learn of their removal, and mark nothing. The check of a close expects three nodes.
+    simulation.model.closed_epochs.insert(Epoch(0));
+    simulation.run_for(15_000);
+    simulation.hosts.retain(|id, _| !lost_nodes.contains(id));
+    simulation.wait_for_first_close();
+    assert!(!simulation.is_incomplete(Epoch(0)));
+    let process = simulation.select_ready_process().unwrap();
+    let (_, rows) = simulation.read_results(process, Epoch(0));
+    let (_, expected) =
+        (simulation.model).compute_rows(Epoch(0), |own| own.acknowledged_ms.is_some());
+    assert!(!expected.is_empty());
+    crate::model::assert_at_least(
+        &rows,
+        &expected,
+        "P1: an acknowledged report is not counted",
+    );
+}
+
+#[test]
+fn recovery_names_what_it_lacks_and_changes_nothing() {
+    let mut simulation = start_cluster(false);
+    simulation.run_into_epoch(0, 8000);
+    simulation.erase_all_nodes();
+    let expect_rejection = |simulation: &mut Simulation, command, expected: &str| {
+        let result = simulation.send_command(NODES[0], command);
+        let is_expected =
+            matches!(&result, Some(Err(AdminError::Rejected(text))) if text.contains(expected));
+        assert!(is_expected, "{result:?}, expected {expected:?}");
+    };
+    for recovery_key in [None, Some(RecoveryKey([8; 32]))] {
+        let command = AdminCommand::Recover {
+            lost_nodes: Vec::new(),
+            recovery_key,
+        };
+        expect_rejection(&mut simulation, command, "recovery-key.json");
+    }
+    let command = create_recover_command(Vec::new());
+    simulation.store.outage = Some(StoreOutage::Refused);
+    expect_rejection(&mut simulation, command.clone(), "must read the report log");
+    simulation.store.outage = None;
+
+    let objects = std::mem::take(&mut simulation.store.memory.objects);
+    expect_rejection(
+        &mut simulation,
+        command.clone(),
+        "no report log has its snapshot",
+    );
+    simulation.store.memory.objects = objects.clone();
+    let last_key = simulation.list_logged_keys("facts/").pop().unwrap();
+    (simulation.store.memory.objects.get_mut(&last_key).unwrap()).truncate(40);
+    expect_rejection(
+        &mut simulation,
+        command.clone(),
+        &format!("{last_key} is damaged"),
+    );
+    simulation.store.memory.objects = objects;
+
+    simulation.inject_crash(NODES[2], 8000);
+    simulation.run_for(5000);
+    expect_rejection(&mut simulation, command, "--lost-node 3");
+    simulation.run_for(6000);
+    simulation.recover_from_log(&[]);
+    simulation.finish_exactly();
+}
+
+#[test]
+fn log_has_no_key_in_plaintext_and_an_expiry_survives_old_copies() {
+    let mut simulation = start_without_readers(create_outage_scenario(EPOCH_LENGTH_S));
+    simulation.run_into_epoch(1, 10_000);
+    let view = simulation.hosts[&NODES[0]]
+        .process
+        .as_ref()
+        .unwrap()
+        .view
+        .clone();
+    for key in [
+        view.epochs[&Epoch(1)].hash_key,
+        view.reserved_epochs[&Epoch(2)].hash_key,
+    ] {
+        let mut objects = simulation.store.memory.objects.values();
+        assert!(objects.all(|object| memchr::memmem::find(object, &key).is_none()));
+    }
+    assert_eq!(simulation.list_logged_keys("epochs/2/keys/").len(), 1);
+    assert_eq!(simulation.list_logged_keys("results/0/").len(), 3);
+
+    let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, MountedSnapshot)));
+    let command = AdminCommand::ExpireResults(Epoch(0));
+    assert_eq!(simulation.send_command(NODES[0], command), Some(Ok(())));
+    simulation.run_for(2000);
+    assert_eq!(simulation.list_logged_keys("results/0/"), [""; 0]);
+    for (id, disk) in old_disks {
+        simulation.replace_disk(id, disk, 100);
+    }
+    simulation.wait_for_status("epoch 0 has expired again", 15_000, |status| {
+        status.epochs[0].epoch == Epoch(1)
+    });
+}
