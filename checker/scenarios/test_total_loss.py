@@ -1,0 +1,66 @@
+"""No node keeps its data, and the report log and the cluster directory continue the cluster."""
+
+import json
+import time
+
+import pytest
+from test_receipts import list_codes
+from test_recovery import is_incomplete, wait_for_counts
+from test_relay_faults import start_uploads
+from test_rollbacks import copy_data, replace_directory
+
+from asterism_check.polling import sleep_until, wait_until
+
+MAX_DELAY_MS = 3000
+
+
+def check_exact_results(scenario, last_epoch):
+    """The recorded history has every receipt and every read, so a lost report or a falling count fails."""
+    scenario.upload_cohort()
+    scenario.wait_for_deletion(last_epoch)
+    scenario.check_promises()
+    assert not any(is_incomplete(scenario.cluster, epoch) for epoch in range(last_epoch + 1))
+    assert not list((scenario.cluster.directory / "report-log").glob(f"epochs/{last_epoch}/**/*"))
+
+
+@pytest.mark.short
+def test_recovery_after_the_loss_of_every_disk_is_exact(create_scenario):
+    scenario = create_scenario("--epoch-length 25s --grace-period 3s")
+    cluster = start_uploads(scenario, MAX_DELAY_MS)
+    client_config = json.loads(cluster.run_command("client-config"))
+    scenario.wait_for_close(0)
+    closed_counts = scenario.client.read_export(cluster.list_urls("operator")[0], 0).get_counts()
+    values = scenario.upload_cohort()
+    wait_for_counts(scenario, 1, {values: 50})
+    cluster.kill_nodes(*cluster.nodes)
+    for node in cluster.nodes.values():
+        node.erase_disk()
+    cluster.start_nodes(*cluster.nodes)
+    time.sleep(3)
+    assert "incomplete" not in cluster.run_command("recover", "--yes")
+    assert json.loads(cluster.run_command("client-config")) == client_config
+    wait_for_counts(scenario, 1, {values: 50})
+    wait_for_counts(scenario, 0, {row: clients for row, (clients, _) in closed_counts.items()})
+    check_exact_results(scenario, 1)
+
+
+@pytest.mark.parametrize("epoch", [0, 2], ids=["same_epoch", "key_missing"])
+def test_restore_of_every_node_from_an_old_copy_is_exact(create_scenario, epoch):
+    """The copies are from epoch 0, so they have the key of epoch 1 and no later one."""
+    scenario = create_scenario(f"--epoch-length {20 if epoch else 40}s --grace-period 3s")
+    cluster = start_uploads(scenario, MAX_DELAY_MS)
+    backups = [(node, copy_data(node)) for node in cluster.nodes.values()]
+    assert scenario.schedule.get_current_epoch() == 0
+    if epoch:
+        sleep_until(scenario.schedule.get_close_time(epoch - 1))
+    values = scenario.upload_cohort()
+    wait_for_counts(scenario, epoch, {values: 50})
+    cluster.kill_nodes(*cluster.nodes)
+    for node, backup in backups:
+        replace_directory(node, backup)
+    cluster.start_nodes(*cluster.nodes)
+    if epoch:
+        wait_until(lambda: "recovery_needed" in list_codes(cluster), "the status asks for a recovery")
+        cluster.run_command("recover", "--yes")
+    wait_for_counts(scenario, epoch, {values: 50})
+    check_exact_results(scenario, epoch)
