@@ -139,6 +139,8 @@ async fn epoch_past_its_grace_period_takes_only_envelopes_until_its_close_is_com
     let envelopes = mixing.seal_reports(GRACE_EPOCH, &reports[..1]);
     let response = mixing.post_envelopes(GRACE_EPOCH, REVISION, &envelopes);
     assert_eq!(get_verdict(&response.await), (204, Some("committed")));
+    let logged_reports = fixture.cluster.last_logged_reports.read();
+    assert_eq!(*logged_reports, encode_batch(&reports[..1]));
 }
 
 #[tokio::test]

@@ -38,6 +38,8 @@ pub struct MockCluster<S> {
     pub min_commit_timeout: RwLock<Duration>,
     /// By how much the committed revision exceeds that of `view`. `None` if no majority answers.
     pub revision_lag: RwLock<Option<u32>>,
+    /// What the last submission has passed to the report log.
+    pub last_logged_reports: RwLock<Bytes>,
     /// Every cause that was ever reported.
     pub causes: RwLock<Vec<Cause>>,
     pub randomness_documents: RwLock<Vec<Option<KeysDocument>>>,
@@ -94,6 +96,7 @@ impl<S> MockCluster<S> {
             scarce_resource: RwLock::new(None),
             min_commit_timeout: RwLock::default(),
             revision_lag: RwLock::new(Some(0)),
+            last_logged_reports: RwLock::default(),
             causes: RwLock::default(),
             randomness_documents: RwLock::default(),
         })
@@ -119,9 +122,11 @@ impl<S: Shards> Cluster for MockCluster<S> {
             epoch,
             metric_count,
             intake,
+            reports,
             timeout,
             ..
         } = submission;
+        *self.last_logged_reports.write() = reports;
         if timeout < *self.min_commit_timeout.read() {
             return IntakeOutcome::Unavailable(Unavailable::Timeout);
         }

@@ -87,6 +87,15 @@ async fn work_before_a_response_depends_on_revealed_keys_only_for_a_submitter() 
                 let before = read_counters();
                 let status = send_reports(&gateway, endpoint, token, measurement).await;
                 assert!(matches!(status, 200 | 204), "{token:?} {endpoint:?}");
+                let report_count = if status == 200 { BATCH_SIZE } else { 1 };
+                let sent = Vec::from_iter(
+                    (0..report_count).map(|client| measurement.seal_report(client, 1)),
+                );
+                assert_eq!(
+                    *fixture.cluster.last_logged_reports.read(),
+                    encode_batch(&sent),
+                    "{token:?} {endpoint:?}"
+                );
                 let after = read_counters();
                 work.push([0, 1, 2].map(|index| after[index] - before[index]));
             }
