@@ -283,12 +283,14 @@ fn deletion_is_confirmed_only_after_a_late_write_and_the_backlog_are_deleted() {
     simulation.run_for(2000);
     // The writer gives this request up, and uploads the object from its backlog.
     simulation.store.next_object_delay_ms = Some(25_000);
+    let late_write_ms = simulation.now_ms + 25_000;
     assert_eq!(simulation.submit_report(NodeId(1)), IntakeOutcome::Accepted);
     simulation.run_for(1000);
     assert_eq!(simulation.count_backlog_files(), 1);
     simulation.wait_for_status("the deletion is confirmed", TIMEOUT_MS, |status| {
         status.epochs[0].deletion == Deletion::Confirmed
     });
+    assert!(simulation.now_ms > late_write_ms);
     for _ in 0..30 {
         let mut keys = simulation.store.memory.objects.keys();
         assert_eq!(keys.find(|key| key.starts_with("epochs/0/")), None);
