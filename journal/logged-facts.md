@@ -56,7 +56,15 @@ proves the outage, and the old marks apply. Without relays, nothing outside the 
 
 It is a file in the cluster directory, and the nodes have its public key in their configuration. Deriving it from the CA's key would have needed no upgrade step, but the CA is rotated, and one key would both sign and decrypt.
 A command that commits the public key would have needed a running cluster. The upgrade edits each `config.toml` for `[report_log]` anyway, so `asterism report-log set` adds one line to the same files.
-The public key also identifies the cluster: a first start refuses a log with another one.
+
+## Another cluster's log
+
+The first version compared the recovery key only at a cluster's first start. An independent, model-run test then pointed a running cluster at another's log: each merged the other's snapshots, and an open epoch with 90 reports closed empty and unmarked.
+The metadata now has a random cluster ID. A snapshot is foreign if both that ID and the recovery key differ: the key alone changes in a rotation, and a copy from before the first snapshot has no ID.
+A cluster that has had a log serves nothing beside a foreign one, so that its collectors write nothing there.
+
+The same test found that the streams' lengths were logged only with other facts, so a lost stream went unmarked after the loss of all nodes. They are now logged every 30 s. It also found that one damaged key made `recover` fail for good. That epoch is now marked.
+And empty nodes know only their `seed_peers`, so `recover` took every added node for down. It now takes the addresses from the snapshot.
 
 ## What remains of the guesses
 

@@ -64,3 +64,20 @@ def test_restore_of_every_node_from_an_old_copy_is_exact(create_scenario, epoch)
         cluster.run_command("recover", "--yes")
     wait_for_counts(scenario, epoch, {values: 50})
     check_exact_results(scenario, epoch)
+
+
+def test_recovery_from_empty_disks_finds_an_added_node(create_scenario):
+    """No other node has it in `seed_peers`."""
+    scenario = create_scenario()
+    cluster = scenario.start_with_relays(max_delay_ms=MAX_DELAY_MS)
+    cluster.add_node("storage")
+    cluster.wait_until_ready()
+    values = scenario.upload_cohort()
+    wait_for_counts(scenario, 0, {values: 50})
+    cluster.kill_nodes(*cluster.nodes)
+    for node in cluster.nodes.values():
+        node.erase_disk()
+    cluster.start_nodes(*cluster.nodes)
+    time.sleep(3)
+    assert "incomplete" not in cluster.run_command("recover", "--yes")
+    wait_for_counts(scenario, 0, {values: 50})

@@ -39,6 +39,8 @@ pub struct Scenario {
     pub relays: Option<RelayScenario>,
     /// False for an upgraded cluster whose operator has configured no report log.
     pub has_report_log: bool,
+    /// Opens the keys in the report log.
+    pub recovery_key: asterism_cluster_api::RecoveryKey,
 }
 
 /// The relays of a run.
@@ -106,6 +108,7 @@ impl Scenario {
             },
             relays: None,
             has_report_log: true,
+            recovery_key: crate::faults::recovery::RECOVERY_KEY,
         }
     }
 

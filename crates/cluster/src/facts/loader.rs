@@ -83,7 +83,11 @@ impl FactLoader {
                 let object = object.ok_or_else(|| format!("the object {key} has disappeared"))?;
                 match Snapshot::decode(&key, &object) {
                     Ok(snapshot) => self.facts.snapshot = Some(Arc::new(snapshot)),
-                    Err(error) if self.facts.sequence > self.merged_sequence => return Err(error),
+                    Err(error) if self.facts.sequence > self.merged_sequence => {
+                        return Err(format!(
+                            "{error}; delete it to continue from the previous snapshot, which lacks the last changes"
+                        ));
+                    }
                     Err(error) => tracing::error!(error, "replacing a snapshot of the metadata"),
                 }
                 Ok(self.request_key_after(None))

@@ -13,7 +13,7 @@ use asterism_report_log::{
     StoreRequest, StoreResponse, format_close_marker_key, format_generation_key,
 };
 use bytes::Bytes;
-use rand::seq::IteratorRandom;
+use rand::{RngExt, seq::IteratorRandom};
 
 use super::cleaner::{Cleaner, Deletion};
 use super::lane::Lane;
@@ -37,6 +37,8 @@ const OUTAGE_TIMEOUT_MS: u64 = 3000;
 const LOAD_INTERVAL_MS: u64 = 5000;
 /// A writer that has loaded within [`LOAD_INTERVAL_MS`] must not find its next number free again.
 const RETAINED_SNAPSHOT_COUNT: u64 = 256;
+/// How often the streams' lengths are logged. They show a recovery that the store has lost objects.
+const LENGTH_INTERVAL_MS: u64 = 30_000;
 const MAX_QUEUED_COMMAND_COUNT: usize = 64;
 
 #[derive(Default)]
@@ -48,6 +50,7 @@ pub(crate) struct FactLogger {
     /// `None` until the first load.
     logged: Option<LoggedFacts>,
     next_load_ms: u64,
+    next_lengths_ms: u64,
     /// The last snapshot that this leader has created of a committed state. The next planned
     /// change confirms it, because every version of the metadata is sent to all nodes.
     own_sequence: u64,
@@ -68,7 +71,7 @@ pub(crate) struct FactLogger {
 }
 
 enum Halt {
-    /// The log belongs to another cluster, so this one continues as if the store were down.
+    /// The log belongs to another cluster. This one goes on only if it has never had a log.
     ForeignLog,
     Outdated(MergeError),
 }
@@ -110,16 +113,18 @@ impl FactLogger {
         };
         let now_ms = context.now_ms();
         self.is_replay_requested = self.is_replay_proposed;
+        self.halt = self.find_halt(context, &metadata);
+        if let Some(change) = self.plan_change(context, &metadata) {
+            return propose_change(replica, change);
+        }
         // A leader that has just started may be one of a majority of old copies. Those can lack
         // reports although they lack no fact.
-        if sync.metadata().is_none() && !self.is_replay_proposed {
+        let is_log_checked =
+            self.halt.is_none() && (self.logged.is_some() || !self.is_store_usable(now_ms));
+        if is_log_checked && sync.metadata().is_none() && !self.is_replay_proposed {
             let changes = [Change::Fact(FactChange::RequestReplays)];
             self.is_replay_proposed = replica.propose_changes(None, &changes).is_ok();
             return;
-        }
-        self.halt = self.find_halt(context, &metadata);
-        if let Some(change) = self.plan_change(&metadata, now_ms) {
-            return propose_change(replica, change);
         }
         if self.halt.is_some() || self.lane.get_error().is_some() {
             self.reject_commands(context);
@@ -145,7 +150,7 @@ impl FactLogger {
         }
         let is_store_up = self.is_store_usable(context.now_ms());
         let is_enabled = metadata.facts.is_enabled || self.halt.is_some();
-        if !is_enabled || metadata.facts.is_outdated || is_store_up && !self.is_merged(metadata) {
+        if !is_enabled || metadata.facts.is_suspended || is_store_up && !self.is_merged(metadata) {
             return Vec::new();
         }
         if !metadata.facts.is_enabled {
@@ -206,11 +211,12 @@ impl FactLogger {
         let metadata = replica.metadata.as_deref();
         let metadata = metadata.filter(|own| context.has_report_log && own.is_upgraded());
         metadata.is_none_or(|metadata| {
-            self.term == Some(replica.term())
-                && self.is_replay_requested
-                && (metadata.facts.is_outdated
-                    || self.is_merged(metadata)
-                    || !self.is_store_usable(context.now_ms()))
+            let is_checked = match self.halt {
+                Some(Halt::ForeignLog) if !metadata.facts.is_enabled => true,
+                Some(_) => metadata.facts.is_suspended,
+                None => self.is_replay_requested,
+            };
+            self.term == Some(replica.term()) && is_checked
         })
     }
 
@@ -218,7 +224,7 @@ impl FactLogger {
         Some(match &self.halt {
             Some(Halt::ForeignLog) => Cause::new(
                 CauseCode::ReportLogForeign,
-                "The report log has another recovery key, so it belongs to another cluster",
+                "The report log belongs to another cluster",
             ),
             Some(Halt::Outdated(error)) => Cause::new(
                 CauseCode::RecoveryNeeded,
@@ -298,7 +304,7 @@ impl FactLogger {
 
     fn find_halt(&self, context: &Context, metadata: &Metadata) -> Option<Halt> {
         let snapshot = self.get_snapshot()?;
-        if self.get_merged_sequence(metadata) == 0
+        if snapshot.metadata.facts.cluster_id != metadata.facts.cluster_id
             && snapshot.recovery_public_key != context.config.recovery_public_key
         {
             return Some(Halt::ForeignLog);
@@ -307,16 +313,19 @@ impl FactLogger {
         result.err().map(Halt::Outdated)
     }
 
-    fn plan_change(&mut self, metadata: &Metadata, now_ms: u64) -> Option<FactChange> {
+    fn plan_change(&mut self, context: &mut Context, metadata: &Metadata) -> Option<FactChange> {
+        let now_ms = context.now_ms();
         let is_failing = self.lane.is_failing(now_ms, OUTAGE_TIMEOUT_MS);
         if let Some(halt) = &self.halt {
-            let is_outdated = matches!(halt, Halt::Outdated(_));
-            return (is_outdated != metadata.facts.is_outdated)
-                .then_some(FactChange::SetOutdated(is_outdated));
+            let is_suspended = metadata.facts.is_enabled || matches!(halt, Halt::Outdated(_));
+            return (is_suspended != metadata.facts.is_suspended)
+                .then_some(FactChange::SetSuspended(is_suspended));
         }
         // The first load shows whose log it is.
         if !metadata.facts.is_enabled && (is_failing || self.logged.is_some()) {
-            return Some(FactChange::Enable);
+            let logged_id = self.get_snapshot().map(|own| own.metadata.facts.cluster_id);
+            let cluster_id = logged_id.unwrap_or_else(|| context.rng.random());
+            return Some(FactChange::Enable { cluster_id });
         }
         if let Some(snapshot) = self.get_snapshot().filter(|_| !self.is_merged(metadata)) {
             return Some(FactChange::Merge(
@@ -324,8 +333,8 @@ impl FactLogger {
                 snapshot.metadata.clone(),
             ));
         }
-        if metadata.facts.is_outdated && self.logged.is_some() {
-            return Some(FactChange::SetOutdated(false));
+        if metadata.facts.is_suspended && self.logged.is_some() {
+            return Some(FactChange::SetSuspended(false));
         }
         // An old copy that has yet to read the log must not pass the versions of its lost history.
         let is_due = is_failing
@@ -423,6 +432,8 @@ impl FactLogger {
                 && results
                     .all(|result| metadata.is_live(RaftGroupId::Shard(result.epoch, result.shard)))
                 && metadata.is_covered_by(&own.metadata)
+                && (context.now_ms() < self.next_lengths_ms
+                    || !metadata.has_longer_streams(&own.metadata))
         });
         if is_current && changes.is_empty() {
             return None;
@@ -494,6 +505,7 @@ impl FactLogger {
                 }
                 self.new_keys.clear();
                 self.is_outage_recorded = false;
+                self.next_lengths_ms = context.now_ms() + LENGTH_INTERVAL_MS;
                 self.logged = Some(LoggedFacts {
                     sequence,
                     snapshot: Some(Arc::new(snapshot)),

@@ -27,8 +27,10 @@ const MAX_UNLOGGED_VERSION_COUNT: u64 = 1 << 12;
 pub(crate) struct FactsRecord {
     /// True once a leader has had a report log.
     pub is_enabled: bool,
-    /// True while the log has a history that only `recover` can merge. No node serves meanwhile.
-    pub is_outdated: bool,
+    /// Random. It tells this cluster's snapshots from another's, also after a new recovery key.
+    pub cluster_id: u64,
+    /// True while the log has a history that the leader must not merge. No node serves meanwhile.
+    pub is_suspended: bool,
     /// The number of the last merged snapshot. The first is 1.
     pub sequence: u64,
     /// `generations/N` exists for each `N` from 1 through this one.
@@ -41,8 +43,10 @@ pub(crate) struct FactsRecord {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FactChange {
-    Enable,
-    SetOutdated(bool),
+    Enable {
+        cluster_id: u64,
+    },
+    SetSuspended(bool),
     /// Checks the shards of every open epoch against the log.
     RequestReplays,
     /// Has a snapshot with its number. It applies to any state.
@@ -132,7 +136,8 @@ impl Metadata {
                 record.log.has_gap(),
             );
             let state = (record.state, record.generation, record.public_key);
-            (*epoch, state, marks, digests)
+            let stream_count = record.log.iterate_recorded_counts().count();
+            (*epoch, state, marks, digests, stream_count)
         }
         let fingerprints =
             (self.iterate_keys()).map(|(epoch, key)| (epoch, compute_fingerprint(key)));
@@ -146,6 +151,13 @@ impl Metadata {
             && self.metrics.len() == logged.metrics.len()
             && self.metric_records == logged.metric_records
             && self.retired_metrics == logged.retired_metrics
+    }
+
+    /// Returns whether a stream has grown since the snapshot `logged`.
+    pub fn has_longer_streams(&self, logged: &Self) -> bool {
+        self.iterate_live_epochs().any(|(epoch, record)| {
+            (logged.epochs.get(&epoch)).is_some_and(|other| other.log != record.log)
+        })
     }
 
     /// Returns whether `command` may add a metric. The log must have that before the metadata, so
@@ -206,13 +218,29 @@ impl Metadata {
             base.merge_snapshot(&other.create_snapshot());
         }
         base.facts.sequence = base.facts.sequence.max(sequence);
-        base.facts.is_outdated = false;
+        base.facts.is_suspended = false;
         base
+    }
+
+    /// Continues `epoch` of the snapshot `logged` with a new key, because the logged one is lost.
+    pub fn replace_lost_key(&mut self, logged: &Self, epoch: Epoch, hash_key: [u8; 32]) {
+        self.reserved_keys.insert(epoch, hash_key);
+        let record = match logged.epochs.get(&epoch) {
+            Some(record) => EpochRecord {
+                hash_key,
+                ..record.clone()
+            },
+            None => self.create_reserved_epoch(epoch),
+        };
+        self.insert_foreign_epoch(epoch, record);
+        self.mark_epoch(epoch);
     }
 
     pub(super) fn apply_fact_change(&mut self, change: FactChange) {
         match change {
-            FactChange::Enable => self.facts.is_enabled = true,
+            FactChange::Enable { cluster_id } => {
+                (self.facts.is_enabled, self.facts.cluster_id) = (true, cluster_id)
+            }
             FactChange::RequestReplays => {
                 let epochs = self
                     .iterate_live_epochs()
@@ -221,7 +249,7 @@ impl Metadata {
                     self.request_replay(epoch);
                 }
             }
-            FactChange::SetOutdated(is_outdated) => self.facts.is_outdated = is_outdated,
+            FactChange::SetSuspended(is_suspended) => self.facts.is_suspended = is_suspended,
             FactChange::Merge(sequence, logged) if sequence > self.facts.sequence => {
                 if self.merge_snapshot(&logged) {
                     self.record_lost_history(&logged);

@@ -22,7 +22,8 @@ impl Node {
                     .poll_steps(context, &self.sync, &self.peers, replicas);
             }
             StoreContinuation::Recovery { run_id } => {
-                (self.recovery).handle_store_response(&mut self.context, run_id, result);
+                let addresses = &mut self.state.current.addresses;
+                (self.recovery).handle_store_response(&mut self.context, addresses, run_id, result);
             }
             StoreContinuation::Download { download_id } => {
                 let targets = super::borrow_download_targets!(self);

@@ -393,6 +393,30 @@ impl Surveys {
         Err(RecoveryError::NodesOutdated(nodes))
     }
 
+    /// Gives up an epoch only if the right recovery key finds its key missing or damaged in the log.
+    fn combine_histories(
+        &self,
+        scope: &Scope,
+        own: Option<&Metadata>,
+        logged: &Snapshot,
+        rng: &mut rand::rngs::StdRng,
+    ) -> Result<Metadata, RecoveryError> {
+        let (sequence, keys) = (logged.sequence, &scope.facts.keys);
+        let mut combined = Metadata::combine_histories(own, (sequence, &logged.metadata), keys);
+        let unix_ms = self.0.values().map(|node| node.unix_ms).fold(0, u64::max);
+        let has_recovery_key = (scope.recovery_key.as_ref())
+            .is_some_and(|key| Some(key.derive_public_key()) == logged.recovery_public_key);
+        loop {
+            match combined.check_merge(&logged.metadata, unix_ms) {
+                Ok(()) => return Ok(combined),
+                Err(MergeError::KeyMissing(epoch)) if has_recovery_key => {
+                    combined.replace_lost_key(&logged.metadata, epoch, rand::RngExt::random(rng));
+                }
+                Err(error) => return Err(RecoveryError::KeyMissing(error)),
+            }
+        }
+    }
+
     /// Returns the promotion of `survivor`, whose whole log yields `inspected` unless it is empty.
     pub fn plan_metadata_promotion(
         &self,
@@ -412,16 +436,11 @@ impl Surveys {
             .chain(self.find_newest_metadata())
             .max_by_key(|copy| copy.version);
         let logged = scope.facts.snapshot.as_deref();
-        let combined = logged.map(|logged| {
-            Metadata::combine_histories(own, (logged.sequence, &logged.metadata), &scope.facts.keys)
-        });
+        let combined = logged.map(|logged| self.combine_histories(scope, own, logged, rng));
+        let combined = combined.transpose()?;
         let base = combined.as_ref().or(own).ok_or(RecoveryError::NoMetadata)?;
-        if let Some(logged) = logged {
-            let unix_ms = self.0.values().map(|node| node.unix_ms).fold(0, u64::max);
-            (base.check_merge(&logged.metadata, unix_ms)).map_err(RecoveryError::KeyMissing)?;
-            if !base.members.contains_key(&survivor.id.node()) {
-                return Err(RecoveryError::SurvivorRemoved(survivor.id.node()));
-            }
+        if logged.is_some() && !base.members.contains_key(&survivor.id.node()) {
+            return Err(RecoveryError::SurvivorRemoved(survivor.id.node()));
         }
         check_lost_nodes(base, scope)?;
         self.check_members(scope, base.members.keys())?;

@@ -29,7 +29,7 @@ pub(crate) fn start_read(
     // Retries cannot outlast an upgrade, so a query that needs its end fails at once.
     let metadata =
         (sync.metadata()).filter(|metadata| request.is_supported_by(metadata.cluster_version));
-    let metadata = metadata.filter(|metadata| !metadata.facts.is_outdated);
+    let metadata = metadata.filter(|metadata| !metadata.facts.is_suspended);
     // A node that was cut off may have missed the creation of an epoch that has started.
     let metadata = metadata.filter(|metadata| {
         let current_epoch = metadata.settings.schedule.epoch_at(context.now.unix_ms);

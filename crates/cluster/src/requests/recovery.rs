@@ -25,6 +25,8 @@ use crate::store_calls::{StoreContinuation, StoreResult};
 /// The command fails after this time, which is below the timeout of the operator's client.
 const RECOVERY_TIMEOUT_MS: u64 = 100_000;
 const ROUND_DELAY_MS: u64 = 100;
+/// The time in which a node that is up answers the first ping.
+const CONNECTION_DELAY_MS: u64 = 3000;
 
 #[derive(Default)]
 pub(crate) struct RecoveryCoordinator {
@@ -121,9 +123,11 @@ impl RecoveryCoordinator {
         context.call_store(request, StoreContinuation::Recovery { run_id });
     }
 
+    /// Adds the log's members to `addresses`, because an empty disk knows only its `seed_peers`.
     pub fn handle_store_response(
         &mut self,
         context: &mut Context,
+        addresses: &mut BTreeMap<NodeId, String>,
         run_id: u64,
         result: StoreResult,
     ) {
@@ -142,8 +146,14 @@ impl RecoveryCoordinator {
                     run.reject_command("the report log has another key than cluster.recovery_public_key, so it belongs to another cluster");
                 }
                 _ => {
+                    let known_count = addresses.len();
+                    let logged = loader.facts.snapshot.iter();
+                    for (node, address) in logged.flat_map(|own| own.metadata.get_addresses()) {
+                        addresses.entry(node).or_insert(address);
+                    }
+                    let delay_ms = u64::from(addresses.len() > known_count) * CONNECTION_DELAY_MS;
                     run.scope.facts = loader.facts;
-                    self.schedule_round(context, run);
+                    self.delayed.push((context.now_ms() + delay_ms, run));
                 }
             },
             Err(error) => {

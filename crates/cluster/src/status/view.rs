@@ -129,7 +129,7 @@ impl Inspector<'_> {
     /// A node starts to serve once it has deleted closed epochs and its replicas have caught up, and
     /// goes on while it is a member. Whether it is healthy is decided in [`super::node_health`].
     pub fn compute_readiness(&self) -> bool {
-        let Some(metadata) = self.sync.metadata().filter(|own| !own.facts.is_outdated) else {
+        let Some(metadata) = self.sync.metadata().filter(|own| !own.facts.is_suspended) else {
             return false;
         };
         let has_waited = self.now_ms() >= self.sync.starting_since_ms() + LEADERLESS_TIMEOUT_MS;

@@ -309,7 +309,10 @@ fn lost_majority_that_returns_acknowledges_and_closes_nothing() {
         .into_iter()
         .for_each(|id| simulation.start_node(id));
     simulation.run_for(downtime_ms - 1000);
-    assert!(simulation.has_cause(lost_nodes[0], CauseCode::RecoveryNeeded));
+    assert_eq!(
+        simulation.select_ready_process().map(|process| process.0),
+        None
+    );
     assert!((simulation.model.reports.iter()).all(|own| own.acknowledged_ms < Some(start_ms)));
     assert_eq!(simulation.list_logged_keys("facts/"), snapshots);
     assert!(simulation.model.closed_epochs.is_empty());
@@ -410,4 +413,74 @@ fn log_has_no_key_in_plaintext_and_an_expiry_survives_old_copies() {
     simulation.wait_for_status("epoch 0 has expired again", 15_000, |status| {
         status.epochs[0].epoch == Epoch(1)
     });
+}
+
+#[test]
+fn recovery_marks_only_the_epoch_whose_key_or_stream_the_store_has_lost() {
+    ["epochs/1/keys/", "epochs/1/log/"]
+        .into_par_iter()
+        .for_each(|prefix| {
+            let mut simulation = start_without_readers(create_outage_scenario(120));
+            simulation.run_into_epoch(1, 70_000);
+            simulation.erase_all_nodes();
+            (simulation.store.memory.objects).retain(|key, _| !key.starts_with(prefix));
+            simulation.recover_from_log(&[]);
+            simulation.wait_for_new_commit();
+            simulation.wait_for_status("epoch 1 is marked", 15_000, |status| {
+                status.epochs[1].is_incomplete
+            });
+            assert!(!simulation.is_incomplete(Epoch(0)));
+        });
+}
+
+#[test]
+fn cluster_neither_merges_nor_changes_the_log_of_another() {
+    let mut other = start_without_readers(Scenario {
+        seed: 1,
+        recovery_key: RecoveryKey([8; 32]),
+        ..create_outage_scenario(10)
+    });
+    other.run_for(60_000);
+    let other_objects = other.store.memory.objects;
+    let mut simulation = start_cluster(false);
+    simulation.run_into_epoch(0, 8000);
+    let swap_store = |simulation: &mut Simulation, objects| {
+        NODES
+            .into_iter()
+            .for_each(|id| simulation.inject_crash(id, 500));
+        simulation.run_for(100);
+        std::mem::replace(&mut simulation.store.memory.objects, objects)
+    };
+    let own_objects = swap_store(&mut simulation, other_objects.clone());
+    simulation.run_for(8000);
+    assert!(simulation.has_cause(NODES[0], CauseCode::ReportLogForeign));
+    let objects = swap_store(&mut simulation, own_objects);
+    assert_eq!(
+        Vec::from_iter(
+            objects
+                .keys()
+                .filter(|key| !other_objects.contains_key(*key))
+        ),
+        [""; 0]
+    );
+    assert!(objects == other_objects);
+    simulation.finish_exactly();
+}
+
+#[test]
+fn copies_from_before_a_recovery_serve_nothing_until_another_one() {
+    let mut simulation = start_cluster(false);
+    simulation.run_into_epoch(0, 8000);
+    let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, MountedSnapshot)));
+    simulation.erase_all_nodes();
+    simulation.recover_from_log(&[]);
+    simulation.wait_for_new_commit();
+    for (id, disk) in old_disks {
+        simulation.replace_disk(id, disk, 100);
+    }
+    simulation.run_for(6000);
+    assert!(simulation.has_cause(NODES[0], CauseCode::RecoveryNeeded));
+    assert!(simulation.select_ready_process().is_none());
+    simulation.recover_from_log(&[]);
+    simulation.finish_exactly();
 }

@@ -138,9 +138,7 @@ impl Simulation {
                 disk_reserve_mib: 8,
                 rebuild_delay_s: 8,
                 expect_relays: host.expects_relays,
-                recovery_public_key: Some(
-                    crate::faults::recovery::RECOVERY_KEY.derive_public_key(),
-                ),
+                recovery_public_key: Some(self.scenario.recovery_key.derive_public_key()),
                 ..ClusterConfig::default()
             },
             tuning: self.scenario.tuning.clone(),

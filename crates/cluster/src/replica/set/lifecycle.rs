@@ -204,7 +204,8 @@ impl ReplicaSet {
         };
         !self.contains_key(&group)
             && state.saved().is_some_and(is_saved)
-            && (group == RaftGroupId::Metadata || sync.metadata().is_some())
+            && (group == RaftGroupId::Metadata
+                || sync.metadata().is_some_and(|own| !own.facts.is_suspended))
     }
 
     /// Takes the next step for a replica that has failed or needs a snapshot.
