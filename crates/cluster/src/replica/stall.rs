@@ -3,6 +3,8 @@
 //! Such a replica keeps voting, but gives up the leadership. A long computation stalls every replica
 //! of the group, so they refuse each other's leadership, and none of them blames its disk.
 
+use std::collections::VecDeque;
+
 use asterism_cluster_api::NodeId;
 
 use super::Replica;
@@ -35,6 +37,8 @@ pub(super) struct StallDetector {
     /// When a peer was first seen to have applied the entries of the overdue job.
     peer_finish_ms: Option<u64>,
     unpersisted_entry: Option<UnpersistedEntry>,
+    /// Each commit index that is not fsynced, with the tick at which it was first seen.
+    unpersisted_commits: VecDeque<(u64, u64)>,
     late_entry_count: u32,
     last_late_entry_ms: u64,
 }
@@ -126,9 +130,18 @@ impl Replica {
         {
             stall.late_entry_count = 0;
         }
+        let commits = &mut stall.unpersisted_commits;
+        commits.retain(|&(index, _)| index > raft.persisted_index());
         if raft.persisted_index() >= raft.commit_index() {
             return;
         }
+        if commits.back().is_none_or(|&(index, _)| index < raft.commit_index())
+            && commits.len() < MAX_FSYNC_LAG_TICKS as usize
+        {
+            commits.push_back((raft.commit_index(), context.tick_count));
+        }
+        // An entry that has missed the previous write is older than `unpersisted_entry`.
+        let oldest_tick = commits.front().map_or(context.tick_count, |&(_, tick)| tick);
         let entry = stall.unpersisted_entry.get_or_insert(UnpersistedEntry {
             index: raft.commit_index(),
             commit_tick: context.tick_count,
@@ -140,7 +153,7 @@ impl Replica {
         stall.late_entry_count += u32::from(!entry.is_late);
         (entry.is_late, stall.last_late_entry_ms) = (true, now_ms);
         if stall.late_entry_count < MAX_LATE_ENTRY_COUNT
-            && context.tick_count < entry.commit_tick + MAX_FSYNC_LAG_TICKS
+            && context.tick_count < oldest_tick + MAX_FSYNC_LAG_TICKS
         {
             return;
         }
