@@ -32,11 +32,11 @@ def test_rebuild_takes_reports_and_continues_after_a_kill(create_scenario):
     cluster.kill_nodes(1, 2, 3)
     for node in cluster.nodes.values():
         shutil.rmtree(node.data_directory / "epochs")
-    # A link to itself makes each read of one object fail, which holds the rebuild.
+    # A directory in its place makes each read of one object fail, which holds the rebuild.
     path = max((cluster.directory / "report-log").glob("epochs/0/log/*/*/00a"))
     content = path.read_bytes()
     path.unlink()
-    path.symlink_to(path)
+    path.mkdir()
     cluster.start_nodes(1, 2, 3)
     cluster.run_command("recover", "--yes")
 
@@ -46,7 +46,7 @@ def test_rebuild_takes_reports_and_continues_after_a_kill(create_scenario):
     assert response.status == 503 and b"% is done" in response.body
     deliver_cohort(scenario, 0, values, 10)
     cluster.kill_nodes(1, 2, 3)
-    path.unlink()
+    path.rmdir()
     path.write_bytes(content)
     cluster.start_nodes(1, 2, 3)
     wait_for_counts(scenario, 0, {values: 70})

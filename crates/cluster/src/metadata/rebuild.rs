@@ -110,6 +110,12 @@ impl EpochRecord {
         self.is_logged() && !self.is_incomplete && self.state != EpochState::Closed
     }
 
+    /// Returns whether users see the epoch as incomplete. For a gap from before a rebuild, that ends
+    /// if the writer uploads its objects.
+    pub fn may_lack_reports(&self) -> bool {
+        self.is_incomplete || self.has_lost_reports || self.log.has_gap_before(self.generation)
+    }
+
     pub fn get_generation_id(&self) -> Option<GenerationId> {
         self.rebuild.restart.map(|(id, _)| id)
     }
@@ -209,7 +215,8 @@ impl EpochRecord {
         let rebuild = &mut self.rebuild;
         merge_counts(&mut rebuild.replayed_counts, &progress.replayed_counts);
         rebuild.positions.merge(&progress.positions);
-        self.has_lost_reports |= progress.has_damage;
+        // Only a rebuild or a suspected rollback needs the objects. Otherwise the shards have them.
+        self.has_lost_reports |= progress.has_damage && rebuild.state != ReplayState::Idle;
         if id.replay_count != rebuild.replay_count {
             return;
         }

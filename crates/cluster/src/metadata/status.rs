@@ -142,7 +142,7 @@ fn describe_epoch(
     EpochStatus {
         epoch,
         state: record.state,
-        is_incomplete: record.is_incomplete || record.has_lost_reports,
+        is_incomplete: record.may_lack_reports(),
         availability: availabilities.into_iter().max().unwrap_or_default(),
         deletion: match (
             is_closed,

@@ -1,6 +1,6 @@
 //! The objects that a replay has yet to submit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use asterism_report_log::{StreamEnd, StreamId};
@@ -18,6 +18,8 @@ pub(super) struct ReplayPlan {
     pending: VecDeque<ObjectRange>,
     assigned: Vec<ObjectRange>,
     assignment_size: u64,
+    /// They are replayed first, so that the collectors open most layers.
+    secret_streams: BTreeSet<StreamId>,
     /// The commits of all objects that are neither pending nor assigned.
     pub positions: Dependencies,
     pub has_damage: bool,
@@ -27,13 +29,13 @@ impl ReplayPlan {
     /// `record` must be from before the scan that has found `ends`.
     pub fn new(record: &EpochRecord, ends: &BTreeMap<StreamId, StreamEnd>) -> Self {
         let (mut pending, mut positions) = (VecDeque::new(), Dependencies::default());
-        // With the secrets first, the collectors open most layers. Only their objects need no commit.
+        // Only an object with secrets needs no commit.
+        let has_secrets =
+            |end: &StreamEnd| (end.summary.as_ref()).is_ok_and(|own| own.uncommitted.is_empty());
+        let secret_streams = ends.iter().filter(|(_, end)| has_secrets(end));
+        let secret_streams = BTreeSet::from_iter(secret_streams.map(|(&stream, _)| stream));
         let mut streams = Vec::from_iter(ends);
-        streams.sort_by_key(|(_, end)| {
-            !end.summary
-                .as_ref()
-                .is_ok_and(|own| own.uncommitted.is_empty())
-        });
+        streams.sort_by_key(|(stream, _)| !secret_streams.contains(stream));
         for (&stream, end) in streams {
             let summary = (end.summary.as_ref().ok())
                 .filter(|summary| summary.generation == record.generation);
@@ -62,6 +64,7 @@ impl ReplayPlan {
             pending,
             assigned: Vec::new(),
             assignment_size: (pending_count / 16).clamp(ASSIGNMENT_SIZE.0, ASSIGNMENT_SIZE.1),
+            secret_streams,
             positions,
             has_damage,
         }
@@ -72,7 +75,11 @@ impl ReplayPlan {
     }
 
     pub fn assign_range(&mut self) -> Option<ObjectRange> {
-        let (stream, range) = self.pending.pop_front()?;
+        let has_secrets = |(stream, _): &ObjectRange| self.secret_streams.contains(stream);
+        let is_seeded = !self.assigned.iter().any(has_secrets);
+        let (stream, range) = self
+            .pending
+            .pop_front_if(|next| is_seeded || has_secrets(next))?;
         let end = range
             .end
             .min(range.start.saturating_add(self.assignment_size));

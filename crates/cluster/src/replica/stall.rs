@@ -135,13 +135,17 @@ impl Replica {
         if raft.persisted_index() >= raft.commit_index() {
             return;
         }
-        if commits.back().is_none_or(|&(index, _)| index < raft.commit_index())
+        if commits
+            .back()
+            .is_none_or(|&(index, _)| index < raft.commit_index())
             && commits.len() < MAX_FSYNC_LAG_TICKS as usize
         {
             commits.push_back((raft.commit_index(), context.tick_count));
         }
         // An entry that has missed the previous write is older than `unpersisted_entry`.
-        let oldest_tick = commits.front().map_or(context.tick_count, |&(_, tick)| tick);
+        let oldest_tick = commits
+            .front()
+            .map_or(context.tick_count, |&(_, tick)| tick);
         let entry = stall.unpersisted_entry.get_or_insert(UnpersistedEntry {
             index: raft.commit_index(),
             commit_tick: context.tick_count,

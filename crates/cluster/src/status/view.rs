@@ -25,7 +25,7 @@ impl Inspector<'_> {
                     generation: record.generation,
                     is_replaying: record.is_replaying(),
                     hash_key: record.hash_key,
-                    is_incomplete: record.is_incomplete || record.has_lost_reports,
+                    is_incomplete: record.may_lack_reports(),
                     has_metric_counters: record.has_metric_counters,
                     is_draining: record.drain.is_some(),
                     is_stopped: record.is_incomplete,

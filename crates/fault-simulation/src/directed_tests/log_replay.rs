@@ -242,6 +242,31 @@ fn rebuild_marks_the_epoch_if_the_log_lacks_an_acknowledged_report() {
 }
 
 #[test]
+fn rebuilt_epoch_is_marked_while_the_log_has_a_gap() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(5000);
+    simulation.stop_faults();
+    simulation.inject_empty_disk(NodeId(4), 100);
+    simulation.store.outage = None;
+    simulation.lose_shard_majorities();
+    simulation.recover_exactly(&[]);
+    simulation.wait_for_rebuild();
+    assert!(simulation.is_incomplete(EPOCH));
+}
+
+#[test]
+fn emptied_store_marks_no_epoch_whose_shards_are_intact() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.stop_faults();
+    simulation.run_for(20_000);
+    for id in simulation.list_report_objects() {
+        simulation.store.memory.objects.remove(&id.format_key());
+    }
+    simulation.finish_exact_run();
+}
+
+#[test]
 fn rebuilt_shards_have_the_revealed_secrets_without_their_shares() {
     let mut simulation = start_loaded_cluster(0, 3);
     simulation.stop_faults();
