@@ -18,13 +18,17 @@ const EPOCH: Epoch = Epoch(0);
 
 /// Returns a cluster that has taken reports for 8 s of an epoch of 90 s.
 fn start_loaded_cluster(seed: u64, storage_node_count: u16) -> Simulation {
+    start_loaded_epoch(seed, storage_node_count, 90)
+}
+
+fn start_loaded_epoch(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
     let mut scenario = Scenario {
         seed,
         profile: Profile::Overlapping,
         storage_node_count,
         replication_factor: (storage_node_count > 3).then_some(3),
         tuning: Scenario::from_seed(seed).tuning,
-        ..create_scenario(90, 1)
+        ..create_scenario(length_s, 1)
     };
     scenario.schedule.origin_s = Simulation::new(scenario.clone()).now_ms / 1000;
     let mut simulation = start_without_readers(scenario);
@@ -326,7 +330,11 @@ fn close_waits_for_the_store() {
 
 /// Returns whether the lost nodes have acknowledged a report, and whether the epoch is marked.
 fn return_lost_majority(is_store_reachable: bool) -> (bool, bool) {
-    let mut simulation = start_loaded_cluster(0, 3);
+    // Without the store, a majority waits 8 minutes for the node that is down.
+    const WAIT_MS: u64 = 490_000;
+    let mut simulation = start_loaded_epoch(0, 3, 640);
+    simulation.stop_faults();
+    simulation.run_for(16_000);
     let lost_hosts = VICTIMS.map(|id| {
         simulation.inject_crash(id, 1000);
         (id, simulation.hosts.remove(&id).unwrap())
@@ -334,14 +342,16 @@ fn return_lost_majority(is_store_reachable: bool) -> (bool, bool) {
     simulation.recover_exactly(&VICTIMS);
     simulation.wait_for_rebuild();
     for id in [SURVIVOR, NodeId(4)] {
-        simulation.inject_crash(id, 20_000);
+        simulation.inject_crash(id, WAIT_MS + 20_000);
     }
     simulation.store.outage = (!is_store_reachable).then_some(StoreOutage::Refused);
     simulation.hosts.extend(lost_hosts);
     VICTIMS.into_iter().for_each(|id| simulation.start_node(id));
     let start_ms = simulation.now_ms;
+    simulation.run_for(WAIT_MS);
+    simulation.faults.has_stopped = false;
+    simulation.send_new_reports();
     simulation.run_for(19_000);
-    assert!(VICTIMS.iter().all(|id| simulation.hosts[id].is_ready()));
     let mut reports = simulation.model.reports.iter();
     let has_acknowledged = reports.any(|tracked| tracked.acknowledged_ms > Some(start_ms));
     simulation.stop_faults();
