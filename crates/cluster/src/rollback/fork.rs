@@ -172,6 +172,11 @@ impl RollbackDetector {
         node: NodeId,
         start: &UnwitnessedStart,
     ) {
+        // A removed majority forks too, but the history of the members stays. This node may not have
+        // read the metadata since its start.
+        if !scope.state.current.addresses.contains_key(&node) {
+            return;
+        }
         let boot_id = self.boot_id;
         let Some(disk) = scope
             .get_peer_disk_mut(node, start.disk_id)
