@@ -147,7 +147,7 @@ mod tests {
     #[tokio::test]
     async fn last_closed_epoch_is_resolved_if_one_node_has_missed_its_close() {
         for closed_counts in [[2, 3], [0, 3], [3, 2]] {
-            let urls = closed_counts.map(|count| serve_epoch_list(count, false));
+            let urls = closed_counts.map(|count| serve_epoch_list(count, count < 3));
             let cluster = ClusterFile {
                 operator_urls: urls.to_vec(),
                 ..ClusterFile::default()
