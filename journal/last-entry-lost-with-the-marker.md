@@ -16,3 +16,5 @@ Only for a copy did the witness also count entries that may be uncommitted. The 
 
 **Limit.** A block snapshot looks like a power loss, after which a leader's log often ends with unacknowledged reports. The stricter comparison would then mark complete epochs without any disk fault, so it does not apply.
 `known_issue_block_snapshot_without_the_last_entry_is_not_marked` shows the loss that remains.
+
+The known issue above ended with the report log and [timelines](timelines.md).

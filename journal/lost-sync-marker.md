@@ -23,3 +23,5 @@ so a second start before the next write waited 8 minutes without any disk fault.
 **Limit.** A marker that is rolled back with its log leaves no trace. If the rollback is shorter than a second and all witnesses crash, they have not saved the lost positions, so nothing detects the fork, and no mark follows.
 Comparing the ends of the logs needs the answers of all voters that are up, which only a start that waits collects.
 `known_issue_rollback_of_the_last_second_is_not_marked` shows it. A log in its first second has no saved position, so the loss of its marker leaves no trace either.
+
+The known issue above ended with the report log and [timelines](timelines.md).

@@ -20,3 +20,5 @@ where `init` wrote them, they do not wait.
 **Open.** An independent, model-run test of the nodes found that an upgrade from 0.1.0 with one of three nodes down does not serve, because that release records no origin.
 The nodes wait for the third, or for `node accept-disk`, whose mark appears only once every node is upgraded. Treating such a directory like a reboot was rejected: a restored backup of 0.1.0
 has the same files, and would lose acknowledged reports after 8 minutes. The test is `known_issue_upgrade_from_0_1_waits_for_a_node_that_is_down`.
+
+The known issue above ended with the report log and [timelines](timelines.md).

@@ -202,3 +202,92 @@ impl HistoryCheck {
             && positions.all(|position| self.verified.contains(peer, &position))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
+
+    fn create_position(id: u64, index: u64) -> Position {
+        Position {
+            generation: 0,
+            timeline_id: TimelineId(id),
+            index,
+        }
+    }
+
+    /// The timeline with `id` has that term.
+    fn add_timeline(history: &mut History, id: u64, indexes: std::ops::RangeInclusive<u64>) {
+        (history.timelines).start_timeline(0, TimelineId(id), id, *indexes.start());
+        history.timelines.extend_timeline(id, *indexes.end());
+    }
+
+    /// Shard 0 has timeline 1, and shard 1 timeline 2. Each ends at 100, and led until 200 in a
+    /// branch that is lost.
+    fn create_histories() -> [History; 2] {
+        [1, 2].map(|id| {
+            let mut history = History::default();
+            add_timeline(&mut history, id, 2..=100);
+            add_timeline(&mut history, id + 2, 102..=300);
+            history
+        })
+    }
+
+    /// Runs the due checks of shard 0. Returns their number, and whether all have passed.
+    fn run_checks(
+        check: &mut HistoryCheck,
+        histories: &[History; 2],
+        now_ms: u64,
+    ) -> (usize, bool) {
+        let (group, leader) = ((Epoch(0), SHARDS[0], 2), create_position(3, 300));
+        let mut requests = check.poll_requests(&histories[0], group, leader, false, now_ms);
+        let (check_count, mut has_passed) = (requests.len(), true);
+        while let Some((request, step)) = requests.pop() {
+            let index = request.shard.0;
+            let result = request.evaluate(&histories[usize::from(index)], u64::from(index) + 3);
+            has_passed &= result.is_contained;
+            requests.extend(check.handle_result(&histories[0], step, Some(result), now_ms));
+        }
+        (check_count, has_passed)
+    }
+
+    #[test]
+    fn new_leader_answers_no_read_if_either_shard_depends_on_a_lost_entry() {
+        for (holder, source) in [(0, 1), (1, 0), (0, 0)] {
+            for (index, expected) in [(100, true), (101, false)] {
+                let (mut histories, mut check) = (create_histories(), HistoryCheck::default());
+                let position = create_position(source as u64 + 1, index);
+                histories[holder]
+                    .dependencies
+                    .insert(SHARDS[source], position);
+                assert!(!check.permits_reads(&histories[0]));
+                assert_eq!(run_checks(&mut check, &histories, 0), (2, expected));
+                assert_eq!(check.permits_reads(&histories[0]), expected);
+                assert_eq!(check.is_complete(&histories[0]), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn input_from_the_leading_timeline_delays_only_the_close_and_other_input_the_reads() {
+        let (mut histories, mut check) = (create_histories(), HistoryCheck::default());
+        assert_eq!(run_checks(&mut check, &histories, 0), (2, true));
+        for (index, now_ms, expected_count) in [(200, 0, 1), (300, 999, 0), (300, 1000, 1)] {
+            histories[0]
+                .dependencies
+                .insert(SHARDS[1], create_position(4, index));
+            assert!(check.permits_reads(&histories[0]) && !check.is_complete(&histories[0]));
+            assert_eq!(
+                run_checks(&mut check, &histories, now_ms),
+                (expected_count, true)
+            );
+        }
+        assert_eq!(run_checks(&mut check, &histories, 5000), (0, true));
+        histories[0]
+            .dependencies
+            .insert(SHARDS[1], create_position(2, 200));
+        assert!(!check.permits_reads(&histories[0]));
+        assert_eq!(run_checks(&mut check, &histories, 5000), (1, false));
+    }
+}

@@ -185,3 +185,40 @@ fn create_context() -> Context {
         StdRng::seed_from_u64(0),
     )
 }
+
+/// raft-rs alone would acknowledge the second append, because its term and index match.
+#[test]
+fn follower_refuses_a_leader_of_the_same_term_with_another_timeline() {
+    use crate::history::{History, HistoryEntry};
+
+    let nodes = [VOTER, NodeId(2), NodeId(3)];
+    let create_append = |leader: NodeId| {
+        let id = asterism_shard::TimelineId(leader.0.into());
+        let data = crate::stored::encode_value(&HistoryEntry::StartTimeline { generation: 0, id });
+        let entry = crate::log::LogEntry {
+            term: 2,
+            kind: EntryKind::History,
+            data: data.into(),
+        }
+        .into_raft(2);
+        let mut history = History::default();
+        history.record_entry(&entry);
+        let mut append = RaftMessage::from_raft(eraftpb::Message {
+            msg_type: MessageType::MsgAppend,
+            from: ReplicaId::new_initial(leader).0,
+            to: ReplicaId::new_initial(VOTER).0,
+            term: 2,
+            log_term: 1,
+            index: 1,
+            entries: vec![entry].into(),
+            ..Default::default()
+        });
+        append.timelines = history.timelines;
+        append
+    };
+    let mut replica = create_active_replica(VOTER, Checkpoint::new_initial(&nodes));
+    for (leader, expected) in [(nodes[1], true), (nodes[1], true), (nodes[2], false)] {
+        let is_accepted = replica.handle_raft_message(create_append(leader)).unwrap();
+        assert_eq!(is_accepted, expected, "leader {leader}");
+    }
+}
