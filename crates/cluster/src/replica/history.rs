@@ -101,12 +101,13 @@ impl Replica {
     }
 
     /// Returns whether a check that is still due may find that this state comes from a fork, and
-    /// replace it. Only a leader knows the result of the checks.
+    /// replace it. Only a leader knows the result of the checks, so a follower waits for the end.
     pub fn may_be_rebuilt(&self, record: &EpochRecord) -> bool {
         record.is_rebuildable()
             && (record.is_replaying()
                 || !self.has_logged_positions(record)
-                || !self.history_check.permits_reads(&self.consensus.history))
+                || !self.progress.is_final
+                    && !self.history_check.permits_reads(&self.consensus.history))
     }
 
     /// Adds the position to revealed keys, and withholds counts until the check has passed.

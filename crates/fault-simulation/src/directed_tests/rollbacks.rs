@@ -166,7 +166,11 @@ fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
     }
     cases.into_par_iter().for_each(|case| {
         let run_case = || {
-            let mut simulation = start_simulation(create_outage_scenario(12));
+            // The report log may have no position of the last 300 ms, and then lets the disk vote.
+            let mut simulation = start_simulation(Scenario {
+                has_report_log: case.1 > 300,
+                ..create_outage_scenario(12)
+            });
             restore_old_copy(&mut simulation, case);
             simulation.run_for(case.2 + 10_000);
             finish_without_loss(simulation);
@@ -365,6 +369,19 @@ fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
     wait_for_acknowledgement(&mut simulation, 5 * MINUTE_MS);
 }
 
+/// Only objects without a position are lost, so the disk votes and the replay submits them again.
+#[test]
+fn restore_that_lacks_only_the_last_objects_loses_nothing() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    restore_old_copy(&mut simulation, (MountedSnapshot, 300, 20_000));
+    simulation.faults.damaged_nodes.push(WITNESS);
+    simulation.run_for(30_000);
+    let code = CauseCode::OldDiskVoted.as_str().into();
+    let command = AdminCommand::Acknowledge(Acknowledgement { code, node: None });
+    simulation.execute_command(command, |_| {});
+    finish_without_loss(simulation);
+}
+
 /// The node votes after the timeout, and its epoch is rebuilt. In the last case the epoch closes
 /// before the witness returns.
 #[test]
@@ -372,7 +389,7 @@ fn restore_loses_nothing_if_the_witness_returns_late() {
     let cases = [
         (600, (BlockSnapshot, 300, 9 * MINUTE_MS)),
         (600, (MountedSnapshot, 3000, 9 * MINUTE_MS)),
-        (500, (FileCopy, 3000, 9 * MINUTE_MS)),
+        (290, (FileCopy, 3000, 9 * MINUTE_MS)),
     ];
     cases.into_par_iter().for_each(|(epoch_length_s, case)| {
         let run_case = || {
@@ -1019,7 +1036,8 @@ fn old_copy_beside_a_discarded_replica_loses_nothing() {
     simulation.replace_disk(RESTORED_NODE, old_disk, 10_000);
     let disk = &simulation.hosts[&WITNESS].disk;
     copy_file(&witness_disk, disk, Path::new("node-state"));
-    discard_replica_of_witness(&mut simulation, 9000);
+    // Without the witness's manifest, no running node covers the log. All wait for node 2.
+    discard_replica_of_witness(&mut simulation, 10_000 + RESTART_TIMEOUT_MS);
     simulation.run_for(20_000);
     finish_without_loss(simulation);
 }
