@@ -27,6 +27,7 @@ Evidence of a fork first started a rebuild. A witness that returns an hour after
 - The close waited forever on full disks, because its replay was refused like any intake. It is now exempt, unless it is a rebuild.
 - A replayed batch kept trying its owner across a link of 1 kB/s. After 2 s it now takes any shard, preferably a local one.
 - The mark for a gap waited for the close, since the objects could still arrive. A count then fell from 100 to 60 unmarked. The epoch now shows as incomplete while the gap is open.
+- Reads waited only 10 s for a check without the store, so old copies of all nodes served 60 after 100. They now wait 8 minutes, like a vote.
 - Any damage marked the epoch, even if its shards were intact. Now only a rebuild or a check does.
 
 ## The barrier
@@ -43,5 +44,6 @@ A group of 50 clients that opened before 3 invalid shares arrived stays sealed i
 
 ## What stays
 
+- After 8 minutes without the store, old copies of all nodes serve their lower counts. They have the state of a plain restart, whose reveals must go on.
 - A reveal cannot wait for the store, which may be down. So the secrets of the last 2 s can be missing.
 - A removed majority that reaches neither the store nor a recovered node has the state of a healthy majority during an outage of the store. That one must acknowledge, so this one does too.

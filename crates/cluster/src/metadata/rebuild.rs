@@ -77,6 +77,7 @@ pub(crate) struct ReplayProgress {
     pub positions: Dependencies,
     pub percent: u8,
     pub has_damage: bool,
+    pub has_scanned: bool,
     pub is_stalled: bool,
     pub is_finished: bool,
 }
@@ -149,6 +150,11 @@ impl EpochRecord {
     /// Returns the progress of a rebuild.
     pub fn get_rebuild_percent(&self) -> Option<u8> {
         self.is_rebuilding().then_some(self.rebuild.percent)
+    }
+
+    /// Returns whether a replay is due for another reason than the close.
+    pub fn may_lack_commits(&self) -> bool {
+        self.blocks_reads() || self.get_replay_state() == ReplayState::Stalled
     }
 
     pub fn blocks_reads(&self) -> bool {
@@ -230,6 +236,11 @@ impl EpochRecord {
             self.has_lost_reports |= self.log.has_permanent_gap_before(self.generation);
         } else if progress.is_stalled && rebuild.state == ReplayState::Checking {
             rebuild.state = ReplayState::Stalled;
+        } else if !progress.is_stalled
+            && progress.has_scanned
+            && rebuild.state == ReplayState::Stalled
+        {
+            rebuild.state = ReplayState::Checking;
         }
     }
 }

@@ -23,8 +23,8 @@ const ASSIGNMENTS_PER_NODE: usize = 2;
 const RETRY_DELAY_MS: u64 = 500;
 /// Each change makes every node save the metadata.
 const PROGRESS_INTERVAL_MS: u64 = 2000;
-/// After failures for this long, reads stop waiting for a replay that is no rebuild.
-const STALL_TIMEOUT_MS: u64 = 10_000;
+/// After failures for this long, reads stop waiting for a replay that is no rebuild. P3 allows 10 minutes.
+const STALL_TIMEOUT_MS: u64 = 480_000;
 
 #[derive(Default)]
 pub(super) struct Coordinator {
@@ -199,7 +199,7 @@ impl Run {
             plan: None,
             assigned_nodes: Vec::new(),
             // The close has a barrier of its own.
-            barrier: (record.blocks_reads())
+            barrier: (record.may_lack_commits())
                 .then(|| Barrier::new(record.shards.len(), depths.max().unwrap_or(0))),
             shards: BTreeMap::new(),
             next_request_ms: Some(now_ms),
@@ -302,6 +302,7 @@ impl Run {
             positions: plan.map(|plan| plan.positions.clone()).unwrap_or_default(),
             percent: plan.map_or(0, ReplayPlan::compute_percent),
             has_damage: plan.is_some_and(|plan| plan.has_damage),
+            has_scanned: plan.is_some(),
             is_stalled: self.last_failure_ms >= self.last_success_ms + STALL_TIMEOUT_MS,
             is_finished,
         };

@@ -313,6 +313,26 @@ fn close_finds_commits_that_every_node_has_lost() {
 }
 
 #[test]
+fn reads_after_a_restart_of_all_nodes_wait_eight_minutes_for_the_store() {
+    let mut simulation = start_loaded_epoch(0, 3, 900);
+    simulation.stop_faults();
+    simulation.run_for(16_000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.restart_nodes();
+    for (delay_ms, expected) in [(420_000, false), (80_000, true)] {
+        simulation.run_for(delay_ms);
+        let process = simulation.select_ready_process().unwrap();
+        let result = simulation.wait_for_reply(|simulation, reply| {
+            let query = ShardQuery::Counters;
+            simulation.read_shard(process, (EPOCH, ShardId(0)), query, |_, result| {
+                reply(result)
+            })
+        });
+        assert_eq!(result.unwrap().is_ok(), expected);
+    }
+}
+
+#[test]
 fn close_waits_for_the_store() {
     let mut simulation = start_loaded_cluster(0, 3);
     simulation.stop_faults();
