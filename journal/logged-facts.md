@@ -44,6 +44,8 @@ Two cases need `recover`. Until then the nodes serve nothing, and raise `recover
 - The snapshot is from a later recovery. These nodes may be the lost majority, and must not fight the recovered cluster.
 - It has the key of a started epoch that the nodes lack. A new key would give up that epoch's reports. The key of a future epoch is simply replaced.
 
+A cluster without an epoch waits for the store, because the files of `init` may have replaced all nodes. An independent, model-run test had shown the alternative: after 3 s they created epoch 0 with a new key, and lost its 90 logged reports.
+
 Wrapping each key to its predecessor would have made the second case automatic. It was rejected, because one old copy of a disk would then open every later epoch.
 
 ## An outage that the log does not know

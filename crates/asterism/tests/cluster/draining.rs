@@ -77,7 +77,7 @@ async fn close_without_the_relays_is_incomplete_for_good() {
 }
 
 #[tokio::test]
-async fn metric_that_a_recovery_loses_blocks_no_other_metric() {
+async fn recovery_keeps_a_metric_that_the_survivor_has_missed() {
     let mut cluster = TestCluster::start("--randomness-nodes 1").await;
     let release = ClientRelease::build(&cluster).await;
     cluster.kill_processes(&["node-3"]).await;
@@ -99,14 +99,12 @@ async fn metric_that_a_recovery_loses_blocks_no_other_metric() {
     cluster
         .wait_for_field("/v1/epochs/0", "/reports/counted", 50)
         .await;
-    cluster
-        .directory
-        .assert_failure("status", "The cluster has kept 1 of 2")
-        .await;
-    cluster
-        .directory
-        .run_command("metrics apply new.toml")
-        .await;
+    let metrics = cluster.directory.run_command("metrics list").await;
+    assert!(metrics.contains("crashes"), "{metrics}");
+    assert_eq!(
+        cluster.get_field("/v1/epochs/0", "/is_incomplete").await,
+        false
+    );
     cluster
         .wait_for_field("/v1/status", "/health/state", "healthy")
         .await;

@@ -158,7 +158,7 @@ async fn copies_return_to_each_replaced_disk() {
 }
 
 #[tokio::test]
-async fn uploads_are_refused_after_a_recovery_has_replaced_the_epochs_key() {
+async fn uploads_count_after_a_recovery_from_a_survivor_without_the_epochs_key() {
     let options = "--randomness-nodes 1 --relays 2 --epoch-length 12s --grace-period 10m";
     let mut cluster = TestCluster::start(options).await;
     let release = ClientRelease::build(&cluster).await;
@@ -167,7 +167,7 @@ async fn uploads_are_refused_after_a_recovery_has_replaced_the_epochs_key() {
     // Node 3 has the next epoch's key.
     let epoch = schedule.epoch_at(read_unix_ms()).0 + 2;
     wait_for_time(schedule.start_ms(Epoch(epoch))).await;
-    release.report_once("a/b/c", 1).await;
+    release.report_once("a/b/c", 50).await;
     cluster.kill_processes(&["node-1", "node-2"]).await;
     assert_eq!(post_largest_upload(&cluster, epoch, 0).await.0, 200);
     for name in ["node-1", "node-2"] {
@@ -177,18 +177,12 @@ async fn uploads_are_refused_after_a_recovery_has_replaced_the_epochs_key() {
         cluster.start_process(name);
     }
     cluster.wait_for_success("recover --yes").await;
-    (cluster.wait_for_field(&format!("/v1/epochs/{epoch}"), "/is_incomplete", true)).await;
-    let mut content = 0;
-    let post_upload = async || {
-        content = content % 255 + 1;
-        post_largest_upload(&cluster, epoch, content).await.0
-    };
-    wait_until_equal("status of an upload", post_upload, 503).await;
-
-    let epoch = cluster.wait_for_new_epoch().await.max(epoch + 2);
-    wait_for_time(schedule.start_ms(Epoch(epoch))).await;
-    release.report_once("a/b/c", 50).await;
-    (cluster.wait_for_rows(epoch, &build_rows("a/b/c", 50, 50))).await;
+    cluster
+        .wait_for_rows(epoch, &build_rows("a/b/c", 50, 50))
+        .await;
+    assert_eq!(post_largest_upload(&cluster, epoch, 1).await.0, 200);
+    let path = format!("/v1/epochs/{epoch}");
+    assert_eq!(cluster.get_field(&path, "/is_incomplete").await, false);
 }
 
 #[tokio::test]

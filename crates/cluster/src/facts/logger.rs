@@ -321,8 +321,10 @@ impl FactLogger {
             return (is_suspended != metadata.facts.is_suspended)
                 .then_some(FactChange::SetSuspended(is_suspended));
         }
-        // The first load shows whose log it is.
-        if !metadata.facts.is_enabled && (is_failing || self.logged.is_some()) {
+        // The first load shows whose log it is. The files of `init` may have replaced a cluster's
+        // state, so no first epoch is created without that load.
+        let may_skip_load = is_failing && !metadata.epochs.is_empty();
+        if !metadata.facts.is_enabled && (may_skip_load || self.logged.is_some()) {
             let logged_id = self.get_snapshot().map(|own| own.metadata.facts.cluster_id);
             let cluster_id = logged_id.unwrap_or_else(|| context.rng.random());
             return Some(FactChange::Enable { cluster_id });

@@ -484,3 +484,21 @@ fn copies_from_before_a_recovery_serve_nothing_until_another_one() {
     simulation.recover_from_log(&[]);
     simulation.finish_exactly();
 }
+
+#[test]
+fn files_of_init_create_no_epoch_before_they_have_read_the_log() {
+    let mut simulation = start_cluster(false);
+    simulation.run_into_epoch(0, 8000);
+    let initial_hosts = Simulation::new(simulation.scenario.clone()).hosts;
+    for (id, host) in initial_hosts {
+        simulation.replace_disk(id, host.disk.create_deep_copy(), 100);
+    }
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(12_000);
+    assert!(simulation.has_cause(NODES[0], CauseCode::FactsNotLogged));
+    simulation.store.outage = None;
+    simulation.run_for(2000);
+    assert!(simulation.has_cause(NODES[0], CauseCode::RecoveryNeeded));
+    simulation.recover_from_log(&[]);
+    simulation.finish_exactly();
+}
