@@ -98,6 +98,8 @@ pub(super) struct StreamScope<'a> {
     pub store: &'a mut StoreClient,
     pub backlog: &'a mut Backlog,
     pub released: &'a mut ReleasedIntakes,
+    /// No stream records its length before this time.
+    pub min_count_ms: u64,
 }
 
 impl Stream {
@@ -147,6 +149,7 @@ impl Stream {
         if self.write.is_some() || !self.queue.is_empty() {
             self.advance_intakes(scope);
         }
+        self.record.defer_count(scope.min_count_ms);
         let is_complete =
             self.logged_count + u64::from(self.is_write_direct()) == self.next_sequence;
         (self.record).update_record(self.logged_count, is_complete, scope.context.now_ms());

@@ -3,7 +3,7 @@
 use crate::metadata::StreamRecord;
 
 /// Each change makes every node save the metadata, so the count follows the stream at this interval.
-const COUNT_INTERVAL_MS: u64 = 30_000;
+pub(super) const COUNT_INTERVAL_MS: u64 = 30_000;
 /// A gap stays open this long after its last use, so that a slow store does not toggle it.
 const GAP_LINGER_MS: u64 = 3000;
 
@@ -39,6 +39,10 @@ impl DesiredRecord {
             self.gap_revision = self.record.revision;
         }
         committed.is_some_and(|committed| committed.revision >= self.gap_revision)
+    }
+
+    pub fn defer_count(&mut self, time_ms: u64) {
+        self.next_count_ms = self.next_count_ms.max(time_ms);
     }
 
     /// `is_complete` says that the store has every object of the stream that was released.

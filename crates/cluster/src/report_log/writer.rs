@@ -10,6 +10,7 @@ use super::backlog::{Backlog, BacklogEvent};
 use super::commits::ReleasedIntakes;
 use super::store_client::{LogCall, StoreClient};
 use super::stream::{Stream, StreamScope};
+use super::stream_record::COUNT_INTERVAL_MS;
 use crate::calls::Continuation;
 use crate::context::Context;
 use crate::event::Reply;
@@ -33,6 +34,9 @@ pub(crate) struct LogWriter {
     is_committing: bool,
     /// Since when objects have waited for the store without a break.
     behind_since_ms: Option<u64>,
+    /// The streams' lengths wait for this time after the disks were full. A drain then has little
+    /// space, and each change of the metadata uses some.
+    min_count_ms: u64,
 }
 
 /// The measurements of a node's [`LogWriter`].
@@ -57,6 +61,7 @@ impl LogWriter {
             released: ReleasedIntakes::default(),
             is_committing: false,
             behind_since_ms: None,
+            min_count_ms: 0,
         }
     }
 
@@ -99,6 +104,9 @@ impl LogWriter {
         router: &mut IntakeRouter,
     ) {
         let now_ms = context.now_ms();
+        if inputs.disk.is_cluster_full() {
+            self.min_count_ms = now_ms + COUNT_INTERVAL_MS;
+        }
         if let Some(metadata) = inputs.sync.metadata() {
             let mut scope = StreamScope {
                 context,
@@ -107,6 +115,7 @@ impl LogWriter {
                 store: &mut self.store,
                 backlog: &mut self.backlog,
                 released: &mut self.released,
+                min_count_ms: self.min_count_ms,
             };
             (self.streams.iter_mut()).for_each(|stream| stream.poll_stream(&mut scope));
             (self.streams)
@@ -281,7 +290,7 @@ impl LogWriter {
             .iterate_live_epochs()
             .filter(|(_, record)| record.log.has_gap())
         {
-            let message = "The report log may lack acknowledged reports, which the nodes have";
+            let message = "The report log may lack acknowledged reports";
             causes.push(Cause::new(CauseCode::ReportLogGap, message).with_epochs([epoch]));
         }
         causes
