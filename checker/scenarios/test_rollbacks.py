@@ -77,7 +77,9 @@ def restore_without_witness(scenario, restore, values, delay_s=0):
     cluster.kill_nodes(3)
     scenario.wait_for_reveal(1, 2)
     backup = copy_data(cluster.nodes[2])
-    deliver_cohort(scenario, values, 40, 1, 2)
+    # The second object of node 1's stream has the position of the first, so the log shows the loss.
+    deliver_cohort(scenario, values, 20, 1)
+    deliver_cohort(scenario, values, 20, 1)
     time.sleep(delay_s)
     cluster.kill_nodes(1, 2)
     restore(cluster.nodes[2], backup)
