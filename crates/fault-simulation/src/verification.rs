@@ -166,10 +166,14 @@ impl Simulation {
     /// `zone_dependency` remains if and only if replacements have left too few nodes in other zones.
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
+        let may_have_forked = self.faults.may_have_forked;
         let is_expected = |cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
                 || cause.has_code(CauseCode::ZoneDependency)
+                || may_have_forked
+                    && cause.has_code(CauseCode::OldDiskVoted)
+                    && cause.epochs.is_empty()
                 || has_loss && cause.has_code(CauseCode::RelayEnvelopesLost)
         };
         self.run_until("no cause remains", RECOVERY_TIMEOUT_MS, |simulation| {

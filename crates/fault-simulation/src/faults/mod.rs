@@ -63,6 +63,8 @@ pub(crate) struct Faults {
     has_hidden_damage: bool,
     /// The nodes whose data was damaged on purpose. No other node may discard any.
     pub damaged_nodes: Vec<NodeId>,
+    /// True once an old disk may have voted, which is an incident even if nothing is lost.
+    pub may_have_forked: bool,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -74,6 +76,7 @@ impl Faults {
             faulty_node,
             has_hidden_damage: false,
             damaged_nodes: Vec::new(),
+            may_have_forked: false,
             is_replacing: false,
             active_count: 0,
             has_stopped: false,

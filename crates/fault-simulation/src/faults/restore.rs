@@ -80,6 +80,11 @@ impl Simulation {
                 .expect("the list is not empty"),
             witness_delay_ms: duration_ms.min(12_000),
         };
+        // If the report log has no position that the copy lacks, it votes, and a replay submits the
+        // last objects again. The replicas of the witnesses are then on the lost branch.
+        let witnesses = (self.hosts.keys()).filter(|other| !restore.lagging_nodes.contains(other));
+        self.faults.damaged_nodes.extend(witnesses);
+        self.faults.may_have_forked = true;
         self.inject_restore(restore);
     }
 
