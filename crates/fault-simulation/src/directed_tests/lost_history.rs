@@ -251,7 +251,8 @@ fn fast_clock_during_a_recovery_in_the_grace_period_does_not_cost_its_rest() {
 /// Starts the lost nodes again, and returns 10 s into epoch 1. That ends any partition.
 fn start_lost_majority(is_partitioned: bool) -> Simulation {
     // It has no readers, which would compare the counts of the two histories.
-    let mut simulation = Simulation::new(create_scenario_without_log(60, 30));
+    // The epoch outlasts the 8 minutes for which the restarted nodes wait for the survivor.
+    let mut simulation = Simulation::new(create_scenario_without_log(600, 30));
     simulation.run_for(8000);
     let lost_hosts = VICTIMS.map(|id| {
         simulation.inject_crash(id, 1000);
@@ -276,6 +277,7 @@ fn start_lost_majority(is_partitioned: bool) -> Simulation {
 fn epoch_is_marked_only_if_the_lost_majority_has_served_it() {
     for is_partitioned in [true, false] {
         let mut simulation = start_lost_majority(is_partitioned);
+        assert_eq!(simulation.hosts[&VICTIMS[0]].is_ready(), is_partitioned);
         simulation.run_for(10_000);
         simulation.hosts.retain(|&id, _| id == SURVIVOR);
         assert_eq!(simulation.is_incomplete(Epoch(1)), is_partitioned);

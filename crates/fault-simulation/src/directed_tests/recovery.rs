@@ -1,4 +1,6 @@
 //! The operator's recovery after a majority of replicas is lost.
+//!
+//! These clusters have no report log. `log_replay` and `logged_facts` test the recovery with one.
 
 use std::path::Path;
 
@@ -9,7 +11,7 @@ use asterism_storage::Disk;
 use rand::RngExt;
 use rayon::prelude::*;
 
-use super::create_scenario;
+use super::create_scenario_without_log;
 use crate::faults::recovery::OUTAGE_MS;
 use crate::faults::recovery::create_recover_command;
 use crate::model::assert_at_least;
@@ -32,19 +34,7 @@ enum Survivor {
     CatchingUp,
 }
 
-fn start_cluster(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
-    start_loaded_cluster(seed, storage_node_count, create_scenario(length_s, 1))
-}
-
 pub(super) fn start_without_log(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
-    start_loaded_cluster(
-        seed,
-        storage_node_count,
-        super::create_scenario_without_log(length_s, 1),
-    )
-}
-
-fn start_loaded_cluster(seed: u64, storage_node_count: u16, base: Scenario) -> Simulation {
     let Scenario {
         tuning,
         shard_count,
@@ -57,7 +47,7 @@ fn start_loaded_cluster(seed: u64, storage_node_count: u16, base: Scenario) -> S
         replication_factor: (storage_node_count > 3).then_some(3),
         tuning,
         shard_count,
-        ..base
+        ..create_scenario_without_log(length_s, 1)
     };
     scenario.schedule.origin_s = Simulation::new(scenario.clone()).now_ms / 1000;
     let mut simulation = start_simulation(scenario);
@@ -153,7 +143,7 @@ impl Simulation {
 
 /// Returns whether the epoch continues after the recovery.
 fn lose_majority(seed: u64, storage_node_count: u16, survivor: Survivor) -> bool {
-    let mut simulation = start_cluster(seed, storage_node_count, 70);
+    let mut simulation = start_without_log(seed, storage_node_count, 70);
     let mut victims = simulation.fetch_status().unwrap().epochs[0].shards[0]
         .replicas
         .clone();
@@ -243,7 +233,7 @@ fn lost_shards_continue_beside_shards_that_kept_their_majority() {
 
 #[test]
 fn nodes_that_are_down_must_be_declared_lost_and_stay_fenced() {
-    let mut simulation = start_cluster(0, 3, 90);
+    let mut simulation = start_without_log(0, 3, 90);
     simulation.inject_crash(SURVIVOR, 2000);
     let time_ms = simulation.now_ms - REPLICATION_DELAY_MS;
     simulation.run_for(1900);
@@ -298,7 +288,7 @@ fn recovery_names_the_copy_that_waits_for_the_lost_node() {
 
 #[test]
 fn forced_close_counts_the_reports_of_the_survivor() {
-    let mut simulation = start_cluster(2, 3, 20);
+    let mut simulation = start_without_log(2, 3, 20);
     simulation.stop_faults();
     simulation.run_for(1000);
     // The clients' late and repeated attempts are still due.
@@ -322,7 +312,7 @@ fn forced_close_counts_the_reports_of_the_survivor() {
 
 #[test]
 fn result_files_with_one_copy_and_a_missed_epoch_are_recovered() {
-    let mut simulation = start_cluster(3, 3, 15);
+    let mut simulation = start_without_log(3, 3, 15);
     simulation.wait_for_status("epoch 0 is closed", 20_000, |status| {
         status.epochs[0].state == EpochState::Closed
             && status.epochs[0].tolerated_failure_count == 2
@@ -350,7 +340,7 @@ fn result_files_with_one_copy_and_a_missed_epoch_are_recovered() {
 
 #[test]
 fn epoch_closes_although_a_shard_has_no_survivor() {
-    let mut simulation = start_cluster(4, 7, 40);
+    let mut simulation = start_without_log(4, 7, 40);
     let holders = simulation.fetch_status().unwrap().epochs[0].shards[0]
         .replicas
         .clone();
@@ -419,7 +409,7 @@ fn node_with_the_last_copy_of_a_result_file_can_be_declared_lost() {
 
 #[test]
 fn original_disks_that_return_after_the_recovery_are_rebuilt() {
-    let mut simulation = start_cluster(1, 3, 80);
+    let mut simulation = start_without_log(1, 3, 80);
     simulation.inject_crash(SURVIVOR, 2000);
     let time_ms = simulation.now_ms - REPLICATION_DELAY_MS;
     simulation.run_for(1900);
@@ -443,7 +433,7 @@ fn original_disks_that_return_after_the_recovery_are_rebuilt() {
 
 #[test]
 fn result_file_of_a_replica_that_the_recovery_replaced_is_no_divergence() {
-    let mut simulation = start_cluster(3, 3, 15);
+    let mut simulation = start_without_log(3, 3, 15);
     let close_ms = simulation.scenario.schedule.close_ms(EPOCH);
     simulation.run_for(close_ms - 5000 - simulation.now_ms);
     simulation.inject_crash(SURVIVOR, 100);
@@ -490,7 +480,7 @@ fn destroyed_metadata_directory_on_a_majority_costs_no_shard() {
         |disk| disk.remove_directory(Path::new("metadata")).unwrap(),
     ];
     faults.into_par_iter().for_each(|destroy_directory| {
-        let mut simulation = start_cluster(0, 3, 60);
+        let mut simulation = start_without_log(0, 3, 60);
         for id in VICTIMS {
             simulation.inject_crash(id, 100);
             simulation.faults.damaged_nodes.push(id);
