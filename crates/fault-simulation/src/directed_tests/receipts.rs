@@ -1039,7 +1039,7 @@ fn close_waits_for_relays_that_only_the_report_log_knows() {
     assert!(entry.is_draining);
     assert_eq!(entry.pending_relays, RELAYS.map(|id| id.to_string()));
     RELAYS.into_iter().for_each(|id| simulation.start_relay(id));
-    simulation.finish_relay_run();
+    assert_eq!(simulation.finish_relay_run(), []);
 }
 
 /// Returns a fleet with confirmed uploads of [`EPOCH`], one of whose shards has lost every replica.
