@@ -54,6 +54,11 @@ If all nodes are lost during an outage of the store, the log looks complete, and
 most versions change no fact. So the version rises by 65,536 when the cluster goes on without the store, and a snapshot is written at least every 4,096 versions. A relay or a returning node with a version that far above the last snapshot
 proves the outage, and the old marks apply. Without relays, nothing outside the lost nodes has seen the outage, and the run equals one in which the nodes were lost at its start.
 
+## A store that has lost objects
+
+A leader that finds no snapshot as late as its own knows that the store was emptied or restored. It records a permanent gap in the open epochs, deletes the closed ones again, and writes the keys, the results and the current markers again.
+The first version only wrote the next snapshot, so nothing showed that the open epochs were unprotected.
+
 ## The recovery key
 
 It is a file in the cluster directory, and the nodes have its public key in their configuration. Deriving it from the CA's key would have needed no upgrade step, but the CA is rotated, and one key would both sign and decrypt.

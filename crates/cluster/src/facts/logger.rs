@@ -57,6 +57,8 @@ pub(crate) struct FactLogger {
     /// Why this history must neither merge nor write.
     halt: Option<Halt>,
     is_outage_recorded: bool,
+    /// True from a load that lacks a merged snapshot until the proposal that records it.
+    has_store_loss: bool,
     /// True once this leader has proposed a replay, and once that is applied.
     is_replay_proposed: bool,
     is_replay_requested: bool,
@@ -321,6 +323,9 @@ impl FactLogger {
             return (is_suspended != metadata.facts.is_suspended)
                 .then_some(FactChange::SetSuspended(is_suspended));
         }
+        if std::mem::take(&mut self.has_store_loss) {
+            return Some(FactChange::RecordStoreLoss);
+        }
         // The first load shows whose log it is. The files of `init` may have replaced a cluster's
         // state, so no first epoch is created without that load.
         let may_skip_load = is_failing && !metadata.epochs.is_empty();
@@ -484,6 +489,8 @@ impl FactLogger {
                     self.logged_results =
                         snapshot.map(|own| own.results.clone()).unwrap_or_default();
                     self.new_keys.clear();
+                    self.has_store_loss = (replica.metadata.as_ref())
+                        .is_some_and(|own| loader.facts.sequence < self.get_merged_sequence(own));
                 }
                 self.logged = Some(loader.facts);
                 self.next_load_ms = context.now_ms() + LOAD_INTERVAL_MS;

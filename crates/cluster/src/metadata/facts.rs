@@ -57,6 +57,8 @@ pub(crate) enum FactChange {
     ConfirmCloseMarker(Epoch),
     ConfirmDeletion(Epoch),
     RecordOutage,
+    /// The store lacks a snapshot that it had, so it was emptied or restored from an old copy.
+    RecordStoreLoss,
 }
 
 /// Why the metadata cannot merge a snapshot without `recover`.
@@ -262,6 +264,22 @@ impl Metadata {
             FactChange::ConfirmCloseMarker(epoch) => _ = self.facts.marked_closes.insert(epoch),
             FactChange::ConfirmDeletion(epoch) => _ = self.facts.pending_deletions.remove(&epoch),
             FactChange::RecordOutage => self.record_outage(),
+            FactChange::RecordStoreLoss => self.record_store_loss(),
+        }
+    }
+
+    /// The store may lack reports and markers, and may have the objects of closed epochs again.
+    fn record_store_loss(&mut self) {
+        self.facts.generation = 0;
+        self.facts.marked_closes.clear();
+        for epoch in Vec::from_iter(self.epochs.keys().copied()) {
+            let record = &self.epochs[&epoch];
+            if record.state == EpochState::Closed {
+                self.request_log_deletion(epoch);
+            } else if record.is_logged() {
+                let generation = record.generation;
+                self.apply_log_change(epoch, super::LogChange::RecordPermanentGap { generation });
+            }
         }
     }
 

@@ -502,3 +502,18 @@ fn files_of_init_create_no_epoch_before_they_have_read_the_log() {
     simulation.recover_from_log(&[]);
     simulation.finish_exactly();
 }
+
+#[test]
+fn old_copy_of_the_store_raises_a_gap_and_loses_its_closed_epochs_again() {
+    let mut simulation = start_cluster(false);
+    simulation.run_into_epoch(0, 20_000);
+    let old_objects = simulation.store.memory.objects.clone();
+    simulation.run_into_epoch(1, 10_000);
+    assert!(!simulation.has_cause(NODES[0], CauseCode::ReportLogGap));
+    simulation.store.memory.objects = old_objects;
+    simulation.run_for(8000);
+    assert!(simulation.has_cause(NODES[0], CauseCode::ReportLogGap));
+    assert_eq!(simulation.list_logged_keys("epochs/0/"), [""; 0]);
+    assert_eq!(simulation.list_logged_keys("results/0/").len(), 3);
+    simulation.finish_exactly();
+}
