@@ -39,7 +39,10 @@ The node reads the store itself, because positions that the metadata leader comm
 The last objects of a stream have no position yet. So a replica also commits a request for a replay before it takes part, unless a peer has checked its whole last run.
 That includes the restart of all nodes, which is how old copies of all disks are found. The replay finds a missing position, and starts the rebuild.
 
-After the timeout, the mark waits for the close. It is dropped if the witnesses return with their disks and find nothing, or if the log has no gap. `node accept-disk` marked at once, and is gone.
+A disk that lacks only those objects therefore votes. On three real nodes, 40 reports were one such object: the first read after the rollback showed all 100, about 16 s into the run.
+
+After the timeout, the mark waits for the close. It is dropped if the witnesses return with their disks and find nothing, or if the log has no gap.
+At first that suspicion started a rebuild like a proven fork. From a log with a gap, the rebuild then lowered counts that had been complete. `node accept-disk` marked at once, and is gone.
 
 ## What stays
 

@@ -36,6 +36,8 @@ pub(crate) struct RebuildRecord {
     /// Grows with each restart and each request of a replay.
     replay_count: u64,
     percent: u8,
+    /// See [`RebuildChange::RecordUnverified`].
+    is_unverified: bool,
     /// By stream, the number of leading objects that this generation has committed.
     replayed_counts: BTreeMap<StreamId, u64>,
     /// The commits of those objects.
@@ -98,6 +100,9 @@ pub(crate) enum RebuildChange {
         generation: u32,
         counts: BTreeMap<ShardId, u64>,
     },
+    /// A disk that nothing has verified has voted in the epoch, and the log had a gap at the close.
+    /// The shards are probably complete, so this marks the epoch if the gap stays, and rebuilds nothing.
+    RecordUnverified(Epoch),
 }
 
 impl EpochRecord {
@@ -124,6 +129,10 @@ impl EpochRecord {
     /// Returns the metadata version that created the current shards.
     pub fn get_start_version(&self) -> u64 {
         (self.rebuild.restart).map_or(self.created_version, |(_, version)| version)
+    }
+
+    pub fn is_unverified(&self) -> bool {
+        self.rebuild.is_unverified
     }
 
     /// Grows with each committed [`RebuildChange::RequestReplay`].
@@ -230,7 +239,8 @@ impl EpochRecord {
         if progress.is_finished && id.is_final {
             rebuild.state = ReplayState::Complete;
             // Until now, the writer could have uploaded what it has on its disk.
-            self.has_lost_reports |= self.log.has_gap_before(self.generation);
+            self.has_lost_reports |= self.log.has_gap_before(self.generation)
+                || rebuild.is_unverified && self.log.has_gap();
         } else if progress.is_finished {
             rebuild.state = ReplayState::Idle;
             self.has_lost_reports |= self.log.has_permanent_gap_before(self.generation);
@@ -284,6 +294,13 @@ impl Metadata {
                 };
             }
             RebuildChange::RequestReplay(epoch) => self.request_replay(epoch),
+            RebuildChange::RecordUnverified(epoch) => {
+                let record = self.get_epoch_mut(epoch)?;
+                match record.get_replay_state() {
+                    ReplayState::Complete => record.has_lost_reports = true,
+                    _ => record.rebuild.is_unverified = true,
+                }
+            }
             RebuildChange::RecordProgress(progress) => {
                 (self.get_epoch_mut(progress.id.epoch)?).record_progress(&progress);
             }

@@ -10,10 +10,12 @@ use asterism_protocol::Epoch;
 
 use super::{RollbackDetector, RollbackScope};
 use crate::message::UnverifiedVote;
-use crate::metadata::Metadata;
+use crate::metadata::{EpochRecord, Metadata, RebuildChange};
+
+const REQUEST_INTERVAL_MS: u64 = 1000;
 
 impl RollbackDetector {
-    pub(super) fn tick_deferred_marks(&self, scope: &mut RollbackScope) {
+    pub(super) fn tick_deferred_marks(&mut self, scope: &mut RollbackScope) {
         let Some(metadata) = scope.sync.metadata() else {
             return;
         };
@@ -39,22 +41,28 @@ impl RollbackDetector {
                 if vote.witnesses.len() < vote.required_count {
                     return false;
                 }
-                let ended = vote
-                    .epochs
-                    .extract_if(.., |&epoch| has_ended(metadata, epoch));
-                marks.extend(ended.map(|epoch| (state.node_id, epoch)));
+                marks.extend(vote.epochs.iter().map(|&epoch| (state.node_id, epoch)));
+                // The node state keeps the mark of any other epoch from now on.
+                vote.epochs.retain(|&epoch| {
+                    !has_ended(metadata, epoch)
+                        || metadata.epochs.get(&epoch).is_some_and(awaits_record)
+                });
                 !vote.epochs.is_empty()
             });
         }
-        marks.retain(|&(_, epoch)| {
-            let record = metadata.epochs.get(&epoch);
-            has_ended(metadata, epoch)
-                && record.is_none_or(|record| {
-                    // A rebuild marks a gap by itself.
-                    !record.has_lost_reports && !record.is_fully_logged() && !record.is_rebuilding()
-                })
-        });
-        for (node, epoch) in marks {
+        marks.retain(|&(_, epoch)| has_ended(metadata, epoch));
+        let now_ms = scope.context.now_ms();
+        let is_request_due = now_ms >= self.next_mark_request_ms;
+        for (node, epoch) in BTreeSet::from_iter(marks) {
+            match metadata.epochs.get(&epoch) {
+                Some(record) if awaits_record(record) && is_request_due => {
+                    self.next_mark_request_ms = now_ms + REQUEST_INTERVAL_MS;
+                    (scope.context).commit_rebuild_change(RebuildChange::RecordUnverified(epoch));
+                    continue;
+                }
+                Some(record) if record.is_logged() || record.has_lost_reports => continue,
+                _ => {}
+            }
             let found_forks = &mut scope.state.current.rollback.found_forks;
             if found_forks.entry(node).or_default().insert(epoch) {
                 scope.state.request_save();
@@ -83,6 +91,14 @@ impl RollbackScope<'_> {
             required_count,
         }
     }
+}
+
+/// Returns whether the epoch's log has a gap, and the metadata does not know of the vote.
+fn awaits_record(record: &EpochRecord) -> bool {
+    record.is_logged()
+        && record.log.has_gap()
+        && !record.is_unverified()
+        && !record.has_lost_reports
 }
 
 fn has_ended(metadata: &Metadata, epoch: Epoch) -> bool {

@@ -79,6 +79,7 @@ pub(crate) struct RollbackDetector {
     /// The starts of each peer that this node has admitted, the latest first.
     admitted_boot_ids: BTreeMap<NodeId, VecDeque<u64>>,
     has_resolved_fork: bool,
+    next_mark_request_ms: u64,
     /// For each found fork and logged epoch, its first `replay_count` and when the next request is due.
     fork_replays: BTreeMap<(NodeId, asterism_protocol::Epoch), (u64, u64)>,
 }

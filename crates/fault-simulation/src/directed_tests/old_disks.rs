@@ -176,3 +176,26 @@ fn vote_without_a_log_marks_the_epoch_at_its_close_unless_the_witness_has_verifi
             );
         });
 }
+
+/// The shards are complete, so a rebuild from the log would lower the counts.
+#[test]
+fn unverified_move_beside_a_gap_marks_the_epoch_without_a_rebuild() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    simulation.run_for(5000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(10_000);
+    // The objects that this collector has kept are lost with its disk.
+    simulation.inject_empty_disk(OTHER_NODES[1], 100);
+    simulation.store.outage = None;
+    simulation.run_for(10_000);
+    simulation.inject_moved_directory(RESTARTED_NODE, 5000);
+    simulation.run_for(2000);
+    simulation.inject_empty_disk(WITNESS, 100);
+    simulation.run_for(20_000);
+    assert!(!simulation.is_incomplete(Epoch(0)));
+    simulation.wait_for_status("epoch 0 is closed", 40_000, |status| {
+        status.epochs[0].state == EpochState::Closed && status.epochs[0].is_incomplete
+    });
+    assert_eq!(get_generation(&mut simulation), 0);
+    simulation.finish_run();
+}
