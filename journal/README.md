@@ -24,6 +24,10 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Sessions, padding and size classes](sessions-and-size-classes.md)
 - [Spending 8 sessions per epoch](session-budget.md)
 - [Clients under overload](client-backoff.md)
+- [One client core, or two clients with shared scenarios](one-client-core.md)
+- [Recording a single value that the epoch already has](redundant-single-values.md)
+- [Which of the clients' known issues are limits](client-limits.md)
+- [A stated contract for CSV files](csv-contract.md)
 
 ## Relay
 
@@ -38,6 +42,8 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Serving the next epoch](next-epoch.md)
 - [Keys are overwritten in place, or the server does not start](erasing-keys.md)
 - [Forwarding evaluations through the relay](forwarding.md)
+- [Relay zones](relay-zones.md)
+- [Three fixes of the relays, and the cases that have none](relay-limits.md)
 
 ## Collector
 
@@ -79,6 +85,12 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Keeping a deep subtree on one shard](subtree-routing.md)
 - [Closing an epoch only after the relays have drained it](draining.md)
 - [Erasing an epoch's key from the metadata's files](epoch-key-erasure.md)
+- [Timelines, and votes by proof](timelines.md)
+- [The write path of the report log](report-log.md)
+- [The metadata in the report log](logged-facts.md)
+- [Rebuilding an epoch from the report log](rebuild.md)
+- [Three known issues that are limits](limits-of-disks-and-clocks.md)
+- [Serving only the last release, and opening all of them](oldest-peer.md)
 
 ## Counting and storage
 
@@ -108,6 +120,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Numeric attributes](numeric-attributes.md)
 - [Adding servers after clients have shipped](adding-capacity.md)
 - [A first start on empty volumes, and uneven zones](first-start-and-zones.md)
+- [Intervals for filters, means and comparisons](comparison-intervals.md)
 
 ## Testing and measurement
 
@@ -430,3 +443,4 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Standby keys that were used out of order stopped clients](standby-key-order.md)
 - [`node add` could not be repeated](unknown-outcome-of-node-add.md)
 - [One zone could stop the cluster after an accepted change](zone-check.md)
+- [Small fixes of the listeners and commands](listener-and-command-fixes.md)

@@ -55,6 +55,24 @@ and a record every few seconds. Instead the backlog gets one object per 250 ms, 
 | Carry the sequence in the shard's entry | Exact, and it would also remove the 30 s lag of the recorded length. It changes the shards' state, and was not built. |
 | Leave the gap open | Chosen. It costs a mark only if the same epoch is also rebuilt. |
 
+## Cost
+
+Commit `be9def0e` alternated with `78918b20` (0.3.1) on an idle VM with 32 AMD EPYC vCPUs without IFMA. Each ran `asterism benchmark --reports 2400000 --rate 40000` three times with new seeds,
+and every run passed verification. The log was a directory on the nodes' disk, so S3's TLS, signatures and latency are not included. The commits also differ in timelines and in other changes.
+
+| | 0.3.1 | With the log |
+|---|---|---|
+| Reports per server CPU-second | 13,773; 13,355; 11,857 | 11,746; 13,208; 12,963 |
+| µs per report in the nodes | 29.0; 28.2; 34.0 | 34.9; 31.1; 31.0 |
+| The nodes' CPU time divided by the relays', which removes the machine's drift | 1.13; 1.06; 1.20 | 1.21; 1.17; 1.13 |
+| Confirmation p99 in ms | 60.4; 61.6; 65.0 | 62.0; 60.9; 61.2 |
+| Peak memory of a node in MiB | 455 to 482 | 510 to 549 |
+| Bytes per report in the log | | 317.1, in about 1,000 objects |
+
+The median is 3% lower, which is within the spread of the runs. A relay confirms before the log is written, so its latency is unchanged. The added latency of direct reports was not measured.
+
+With `--measure-rebuild`, the same three runs rebuilt all three replicas at 93,059, 143,369 and 140,269 reports per CPU-second, in 2.9 to 3.9 s. The target is 150,000.
+
 ## What the libraries and stores did
 
 From the source of `object_store` 0.14.3:

@@ -22,7 +22,8 @@ test("the cluster is healthy again after the recovery of a lost shard", async (c
   await cluster.runCommand("acknowledge", "removed_node_not_erased");
   await expectTexts(page, VERDICT, ["Healthy"]);
   await page.goto(`${cluster.url}/#epoch=${epoch}`);
-  await expectTexts(page, "#metric-heading .badge", ["Incomplete"]);
+  // The epoch is rebuilt from the report log, so it is not marked.
+  await expectTexts(page, "#metric-heading .badge", ["Provisional"]);
 });
 
 test("an epoch that waits for confirm-time is shown with the remedy", async (context) => {
