@@ -28,6 +28,7 @@ Evidence of a fork first started a rebuild. A witness that returns an hour after
 - A replayed batch kept trying its owner across a link of 1 kB/s. After 2 s it now takes any shard, preferably a local one.
 - The mark for a gap waited for the close, since the objects could still arrive. A count then fell from 100 to 60 unmarked. The epoch now shows as incomplete while the gap is open.
 - Reads waited only 10 s for a check without the store, so old copies of all nodes served 60 after 100. They now wait 8 minutes, like a vote.
+- `recover` always rebuilt, so with a gap it replaced a survivor's 100 reports by the log's 60. Consistent survivors now continue, as without a log.
 - Any damage marked the epoch, even if its shards were intact. Now only a rebuild or a check does.
 
 ## The barrier

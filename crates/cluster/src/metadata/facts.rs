@@ -366,12 +366,16 @@ impl Metadata {
         (self.epochs.entry(epoch)).and_modify(|record| record.has_lost_reports = true);
     }
 
+    /// The recovery of the shards judges an epoch with a gap, whose survivors may have more than the log.
     pub(super) fn rebuild_logged_epochs(&mut self) {
         let epochs = self
             .iterate_live_epochs()
             .filter(|(_, record)| record.is_logged());
         for epoch in Vec::from_iter(epochs.map(|(epoch, _)| epoch)) {
-            self.record_epoch_loss(epoch);
+            match self.epochs[&epoch].is_fully_logged() {
+                true => self.record_epoch_loss(epoch),
+                false => self.request_replay(epoch),
+            }
         }
     }
 

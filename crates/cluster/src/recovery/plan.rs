@@ -280,12 +280,13 @@ impl Surveys {
         for (shard, _) in record.iterate_shards() {
             match self.assess_group(RaftGroupId::Shard(epoch, shard)) {
                 GroupCondition::HasMajority => {}
-                GroupCondition::Lost(_) if record.is_rebuildable() => {
-                    return Some(Step::Rebuild(Loss {
-                        epoch,
-                        generation: record.generation,
-                        is_inconsistent: true,
-                    }));
+                // A rebuild would delete the reports of the gap, which the survivor may have.
+                GroupCondition::Lost(survivor)
+                    if !(record.log.has_gap()
+                        && survivor.is_some_and(|own| own.last_entry > (0, 0)))
+                        && record.is_rebuildable() =>
+                {
+                    return self.plan_rebuild(epoch).map(Step::Rebuild);
                 }
                 GroupCondition::Lost(Some(survivor)) => {
                     drop(survivors.insert(shard, survivor.clone()))
@@ -297,6 +298,16 @@ impl Surveys {
             }
         }
         (!survivors.is_empty()).then_some(Step::RecoverEpoch(epoch, survivors))
+    }
+
+    /// Returns the loss that rebuilds `epoch`, if it has a report log.
+    pub fn plan_rebuild(&self, epoch: Epoch) -> Option<Loss> {
+        let record = self.find_newest_metadata()?.epochs.get(&epoch)?;
+        record.is_rebuildable().then_some(Loss {
+            epoch,
+            generation: record.generation,
+            is_inconsistent: true,
+        })
     }
 
     fn assess_group(&self, group: RaftGroupId) -> GroupCondition<'_> {

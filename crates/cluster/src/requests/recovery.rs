@@ -13,7 +13,7 @@ use crate::event::Reply;
 use crate::facts::FactLoader;
 use crate::ids::RaftGroupId;
 use crate::message::{Request, Response};
-use crate::metadata::RecoveryChanges;
+use crate::metadata::{Loss, RecoveryChanges};
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::recovery::{
@@ -24,6 +24,8 @@ use crate::store_calls::{StoreContinuation, StoreResult};
 
 /// The command fails after this time, which is below the timeout of the operator's client.
 const RECOVERY_TIMEOUT_MS: u64 = 100_000;
+/// For this long, a running writer may close its gap in the report log, so that a rebuild is exact.
+const GAP_WAIT_MS: u64 = 8000;
 const ROUND_DELAY_MS: u64 = 100;
 /// The time in which a node that is up answers the first ping.
 const CONNECTION_DELAY_MS: u64 = 3000;
@@ -232,6 +234,10 @@ impl RecoveryCoordinator {
                 };
                 match surveys.plan_epoch_changes(epoch, &survivors, &audits) {
                     Ok(changes) => {
+                        // Survivors that contradict each other could only freeze.
+                        if let Some(loss) = changes.stopped_epoch.and(surveys.plan_rebuild(epoch)) {
+                            return self.commit_loss(context, run, loss);
+                        }
                         let promotions = plan_promotions(epoch, &survivors, &changes);
                         self.commit_changes(context, run, changes, promotions);
                     }
@@ -286,9 +292,12 @@ impl RecoveryCoordinator {
                 context.call_node(node, request, Continuation::None);
                 self.schedule_round(context, run);
             }
-            Ok(Step::Rebuild(loss)) => {
-                let run_id = self.insert_stage(context, run, Stage::Committing(Vec::new()), 1);
-                context.call_with_retries(loss.into(), Continuation::Recovery { run_id, index: 0 });
+            Ok(Step::Rebuild(loss)) => self.commit_loss(context, run, loss),
+            Ok(Step::RecoverEpoch(epoch, _))
+                if surveys.plan_rebuild(epoch).is_some()
+                    && context.now_ms() + RECOVERY_TIMEOUT_MS < run.deadline_ms + GAP_WAIT_MS =>
+            {
+                self.schedule_round(context, run)
             }
             Ok(Step::RecoverMetadata(survivor)) => {
                 let request = (
@@ -314,6 +323,11 @@ impl RecoveryCoordinator {
                 }
             }
         }
+    }
+
+    fn commit_loss(&mut self, context: &mut Context, run: Run, loss: Loss) {
+        let run_id = self.insert_stage(context, run, Stage::Committing(Vec::new()), 1);
+        context.call_with_retries(loss.into(), Continuation::Recovery { run_id, index: 0 });
     }
 
     /// The epoch is marked before any survivor serves it, so an interruption cannot hide a loss.

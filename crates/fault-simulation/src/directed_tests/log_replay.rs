@@ -254,9 +254,32 @@ fn rebuilt_epoch_is_marked_while_the_log_has_a_gap() {
     simulation.inject_empty_disk(NodeId(4), 100);
     simulation.store.outage = None;
     simulation.lose_shard_majorities();
+    simulation.damage_logs(SURVIVOR, "epochs");
     simulation.recover_exactly(&[]);
     simulation.wait_for_rebuild();
+    assert!(simulation.get_generation() > 0 && simulation.is_incomplete(EPOCH));
+}
+
+#[test]
+fn recovery_keeps_a_survivor_that_has_the_reports_of_a_gap() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(5000);
+    simulation.stop_faults();
+    simulation.run_for(16_000);
+    simulation.inject_empty_disk(NodeId(4), 100);
+    VICTIMS
+        .into_iter()
+        .for_each(|id| simulation.inject_empty_disk(id, 100));
+    simulation.store.outage = None;
+    simulation.recover_exactly(&[]);
+    simulation.run_for(10_000);
+    let (expected_count, _) =
+        (simulation.model).compute_rows(EPOCH, |own| own.acknowledged_ms.is_some());
+    let process = simulation.select_ready_process().unwrap();
+    assert!(simulation.read_results(process, EPOCH).0.accepted >= expected_count);
     assert!(simulation.is_incomplete(EPOCH));
+    simulation.wait_for_final_results();
 }
 
 #[test]
