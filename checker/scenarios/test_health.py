@@ -165,4 +165,4 @@ def test_cluster_is_healthy_after_the_lost_shard_runbook(create_scenario):
         cluster.run_command("acknowledge", "removed_node_not_erased", f"--node={node_id}")
     wait_until_healthy(cluster)
     assert get_deletion() == ("confirmed", [])
-    assert cluster.wait_for_status()["epochs"][0]["is_incomplete"]
+    assert not cluster.wait_for_status()["epochs"][0]["is_incomplete"]

@@ -11,6 +11,7 @@ from asterism_check.record.promises import check_no_overcount, check_threshold
 from asterism_check.record.recording_client import METRIC
 
 CLOSE_COMMIT_TIMEOUT_S = 1
+LOST_SHARD_OPTIONS = "--nodes 6 --replication-factor 3 --epoch-length 25s --grace-period 2s"
 
 
 def test_replace_every_node(create_scenario):
@@ -171,8 +172,8 @@ def test_rolling_restart_refuses_nothing_on_other_nodes(create_scenario, init_op
         assert list(filter(has_unexpected_refusal, others)) == []
 
 
-def test_recovery_marks_results_incomplete(create_scenario):
-    scenario = create_scenario("--nodes 6 --replication-factor 3 --epoch-length 25s --grace-period 2s")
+def recover_lost_shard(scenario):
+    """Kills two replicas of a shard of epoch 0, and recovers it after its close was due."""
     cluster = scenario.start_with_load()
     status = cluster.wait_for_status()
     lost_ids = status["epochs"][0]["shards"][0]["replicas"][:2]
@@ -182,17 +183,38 @@ def test_recovery_marks_results_incomplete(create_scenario):
     assert scenario.client.read_export(urls[0], 0) is None, "a partial export must be an error"
     cluster.run_command("recover", *(f"--lost-node={node_id}" for node_id in lost_ids), "--yes")
     scenario.wait_for_close(0)
-    for url in urls:
-        assert json.loads(cluster.endpoints.query_operator(f"{url}/v1/epochs/0").body)["is_incomplete"]
-        assert (
-            cluster.endpoints.query_operator(f"{url}/v1/epochs/0/metrics/{METRIC.name}/export").status == 409
-        )
-        assert scenario.client.read_export(url, 0, query="?allow_incomplete=true") is not None
+
+
+def wait_for_deleted_directories(cluster):
     survivors = [node for node in cluster.nodes.values() if node.process]
     wait_until(
         lambda: not any((node.data_directory / "epochs/0").exists() for node in survivors),
         "epoch 0 is deleted",
     )
+
+
+def test_recovery_of_a_lost_shard_is_exact(create_scenario):
+    scenario = create_scenario(LOST_SHARD_OPTIONS)
+    cluster = scenario.cluster
+    recover_lost_shard(scenario)
+    for url in cluster.list_urls("operator"):
+        assert not json.loads(cluster.endpoints.query_operator(f"{url}/v1/epochs/0").body)["is_incomplete"]
+    wait_for_deleted_directories(cluster)
+    scenario.check_promises()
+
+
+def test_recovery_without_a_report_log_marks_results_incomplete(create_scenario):
+    scenario = create_scenario(LOST_SHARD_OPTIONS)
+    cluster = scenario.cluster
+    cluster.remove_report_log()
+    recover_lost_shard(scenario)
+    for url in cluster.list_urls("operator"):
+        assert json.loads(cluster.endpoints.query_operator(f"{url}/v1/epochs/0").body)["is_incomplete"]
+        assert (
+            cluster.endpoints.query_operator(f"{url}/v1/epochs/0/metrics/{METRIC.name}/export").status == 409
+        )
+        assert scenario.client.read_export(url, 0, query="?allow_incomplete=true") is not None
+    wait_for_deleted_directories(cluster)
     scenario.stop_load()
     model = scenario.client.load_model()
     assert [*check_no_overcount(model), *check_threshold(model)] == []

@@ -61,21 +61,44 @@ def test_outage_across_a_close_loses_nothing(create_scenario, kinds, outage_s):
     scenario.check_promises()
 
 
-def test_recovery_of_a_later_epoch_keeps_the_spools_of_an_earlier_one(create_scenario):
-    scenario = create_scenario(format_weekly_schedule(30, "100s"))
+def recover_later_epoch(scenario):
+    """Destroys a shard of epoch 1 while the spools have reports of epochs 0 and 1.
+
+    Returns the client count of each measurement, for each of these epochs.
+    """
     cluster, uploader = scenario.start_with_relays(max_delay_ms=4000), scenario.uploader
     cohorts = {values: uploader.seal_cohort(0, values, 50) for values in map(generate_values, [()] * 3)}
     sleep_until(scenario.schedule.get_end_time(0) + 1)
-    wait_for_counts(scenario, 1, upload_to_each_relay(scenario))
+    later_counts = upload_to_each_relay(scenario)
+    wait_for_counts(scenario, 1, later_counts)
     cluster.kill_nodes(1, 2, 3)
     for reports, url in zip(cohorts.values(), cluster.endpoints.relay_urls, strict=True):
         assert uploader.post_upload(url, uploader.encrypt_reports(reports), reports, True).status == 200
-    upload_to_each_relay(scenario)
+    later_counts |= upload_to_each_relay(scenario)
     for node in cluster.nodes.values():
         damage_logs(node, "epochs/1/*/shard-0-*/manifest")
     cluster.start_nodes(1, 2, 3)
     time.sleep(3)
     cluster.run_command("recover", "--yes")
+    return dict.fromkeys(cohorts, 50), later_counts
+
+
+def test_rebuild_of_a_later_epoch_keeps_the_spools_of_both_epochs(create_scenario):
+    scenario = create_scenario(format_weekly_schedule(30, "100s"))
+    earlier_counts, later_counts = recover_later_epoch(scenario)
+    later_counts |= upload_to_each_relay(scenario)
+    scenario.wait_for_close(0)
+    wait_for_counts(scenario, 0, earlier_counts)
+    wait_for_counts(scenario, 1, later_counts)
+    scenario.check_promises()
+    assert not any(is_incomplete(scenario.cluster, epoch) for epoch in (0, 1))
+
+
+def test_recovery_of_a_later_epoch_without_a_report_log_keeps_the_spools_of_an_earlier_one(create_scenario):
+    scenario = create_scenario(format_weekly_schedule(30, "100s"))
+    cluster, uploader = scenario.cluster, scenario.uploader
+    cluster.remove_report_log()
+    earlier_counts, _ = recover_later_epoch(scenario)
 
     def check_direct_refusal():
         """Epoch 1 is stopped but not closed, so it takes no report and gives no final status."""
@@ -84,7 +107,7 @@ def test_recovery_of_a_later_epoch_keeps_the_spools_of_an_earlier_one(create_sce
 
     check_direct_refusal()
     scenario.wait_for_close(0)
-    wait_for_counts(scenario, 0, dict.fromkeys(cohorts, 50))
+    wait_for_counts(scenario, 0, earlier_counts)
     assert (is_incomplete(cluster, 0), is_incomplete(cluster, 1)) == (False, True)
     check_direct_refusal()
     reports = [uploader.seal_singleton(1)]
@@ -136,8 +159,7 @@ def test_upload_after_the_loss_of_an_envelope_key_counts_or_is_refused(create_sc
     assert totals.reports["accepted"] == statuses.count(200), (statuses, is_incomplete(cluster, epoch))
 
 
-def test_metric_that_a_recovery_loses_blocks_no_other(create_scenario):
-    scenario, lost_metric = create_scenario(), Metric("check.lost", METRIC.attributes)
+def recover_from_a_node_without_metric(scenario, lost_metric):
     cluster = scenario.start_with_relays()
     cluster.wait_until_replicated()
     cluster.kill_nodes(3)
@@ -149,6 +171,24 @@ def test_metric_that_a_recovery_loses_blocks_no_other(create_scenario):
     )
     recover_from_node_3(cluster)
     wait_for_counts(scenario, 0, upload_to_each_relay(scenario))
+
+
+def test_recovery_keeps_a_metric_that_the_survivor_lacks(create_scenario):
+    scenario, metric = create_scenario(), Metric("check.lost", METRIC.attributes)
+    cluster = scenario.cluster
+    recover_from_a_node_without_metric(scenario, metric)
+    for url in cluster.list_urls("collector"):
+        assert metric.name.encode() in cluster.endpoints.send_request(f"{url}/v1/config").body
+    scenario.check_promises()
+    assert "metrics_lost" not in list_codes(cluster)
+    assert not is_incomplete(cluster, 0)
+
+
+def test_metric_that_a_recovery_without_a_report_log_loses_blocks_no_other(create_scenario):
+    scenario, lost_metric = create_scenario(), Metric("check.lost", METRIC.attributes)
+    cluster = scenario.cluster
+    cluster.remove_report_log()
+    recover_from_a_node_without_metric(scenario, lost_metric)
     wait_until(lambda: "metrics_lost" in list_codes(cluster), "the status names the cause")
     assert is_incomplete(cluster, 0)
     cluster.register_metric(lost_metric)

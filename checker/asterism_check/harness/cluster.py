@@ -57,6 +57,14 @@ class Cluster:
         nodes = [self.nodes[node_id] for node_id in node_ids or self.nodes]
         return [node.get_url(section) for node in nodes if node.process and section in node.config]
 
+    def remove_report_log(self) -> None:
+        """Configures the nodes as after an upgrade from 0.3.1. Must precede their first start."""
+        for node in self.nodes.values():
+            node.edit_config('[report_log]\ndirectory = "../report-log"\n', "")
+            node.edit_config(f'recovery_public_key = "{node.config["cluster"]["recovery_public_key"]}"\n', "")
+        (self.directory / "report-log").rmdir()
+        (self.directory / "recovery-key.json").unlink()
+
     def enable_proxies(self) -> None:
         """Routes new peer connections through `network`."""
         for source_id, target_id in permutations(self.nodes, 2):
