@@ -39,7 +39,7 @@ pub(crate) struct LogWriter {
     min_count_ms: u64,
 }
 
-/// The measurements of a node's [`LogWriter`].
+/// The measurements of a node's writer of the report log.
 #[derive(Clone, Debug, Default)]
 pub struct LogGauges {
     /// For how long the store has failed, or objects have waited for it.
