@@ -213,7 +213,8 @@ fn run_until_step_down() -> Simulation {
     simulation.start_clients();
     let slow_leader = Some(NodeId(1));
     assert!(list_leaders(&simulation.fetch_status().unwrap()).contains(&slow_leader));
-    let limits = [2, 3, 4].map(|id| ((NodeId(1), NodeId(id)), 48));
+    // The load needs about 48 bytes per ms, and the links must be slower for a queue to build up.
+    let limits = [2, 3, 4].map(|id| ((NodeId(1), NodeId(id)), 32));
     simulation.network.link_bytes_per_ms.extend(limits);
     (0..8).for_each(|_| simulation.send_new_reports());
     simulation.wait_for_status("node 1 has stepped down", 240_000, |status| {
