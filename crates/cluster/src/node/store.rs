@@ -6,6 +6,9 @@ use crate::store_calls::{StoreContinuation, StoreResult};
 
 impl Node {
     pub(super) fn handle_store_result(&mut self, call_id: u64, result: StoreResult) {
+        if result.is_ok() {
+            self.replayer.record_store_success(self.context.now_ms());
+        }
         match self.context.store_calls.take_call(call_id) {
             StoreContinuation::DiskCheck { boot_id } => {
                 (self.rollback).handle_store_result(

@@ -32,6 +32,9 @@ pub(super) struct Coordinator {
     runs: BTreeMap<u64, Run>,
     /// The time until which each node gets no assignment.
     backoffs_ms: BTreeMap<NodeId, u64>,
+    /// When the store last answered this process, or 0. An outage counts from there, so the wait of
+    /// the reads does not add to that of a vote.
+    pub last_store_success_ms: u64,
 }
 
 struct Run {
@@ -175,7 +178,7 @@ impl Coordinator {
             }
         }
         run.advance_barrier(context, run_id);
-        run.commit_progress(context, metadata);
+        run.commit_progress(context, metadata, self.last_store_success_ms);
     }
 }
 
@@ -205,7 +208,7 @@ impl Run {
             next_request_ms: Some(now_ms),
             next_progress_ms: now_ms + PROGRESS_INTERVAL_MS,
             last_success_ms: now_ms,
-            last_failure_ms: now_ms,
+            last_failure_ms: 0,
             metadata,
         }
     }
@@ -285,7 +288,12 @@ impl Run {
     }
 
     /// Repeats the last change until the metadata ends the run.
-    fn commit_progress(&mut self, context: &mut Context, metadata: &Metadata) {
+    fn commit_progress(
+        &mut self,
+        context: &mut Context,
+        metadata: &Metadata,
+        store_success_ms: u64,
+    ) {
         let (plan, now_ms) = (self.plan.as_ref(), context.now_ms());
         let is_finished = plan.is_some_and(ReplayPlan::is_finished) && self.barrier.is_none();
         // The first change at the end is due at once.
@@ -303,7 +311,8 @@ impl Run {
             percent: plan.map_or(0, ReplayPlan::compute_percent),
             has_damage: plan.is_some_and(|plan| plan.has_damage),
             has_scanned: plan.is_some(),
-            is_stalled: self.last_failure_ms >= self.last_success_ms + STALL_TIMEOUT_MS,
+            is_stalled: self.last_failure_ms
+                >= self.last_success_ms.min(store_success_ms) + STALL_TIMEOUT_MS,
             is_finished,
         };
         if metadata.is_changed_by(&progress) {

@@ -120,6 +120,11 @@ impl Replayer {
         }
     }
 
+    /// Must precede the handling of each successful request to the store, by any component.
+    pub fn record_store_success(&mut self, now_ms: u64) {
+        self.coordinator.last_store_success_ms = now_ms;
+    }
+
     /// Must follow each round of events.
     pub fn poll_worker(&mut self, context: &mut Context, inputs: &RebuildInputs) {
         self.worker.poll_tasks(context, inputs);

@@ -336,22 +336,31 @@ fn close_finds_commits_that_every_node_has_lost() {
 }
 
 #[test]
-fn reads_after_a_restart_of_all_nodes_wait_eight_minutes_for_the_store() {
-    let mut simulation = start_loaded_epoch(0, 3, 900);
-    simulation.stop_faults();
-    simulation.run_for(16_000);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    simulation.restart_nodes();
-    for (delay_ms, expected) in [(420_000, false), (80_000, true)] {
-        simulation.run_for(delay_ms);
-        let process = simulation.select_ready_process().unwrap();
-        let result = simulation.wait_for_reply(|simulation, reply| {
-            let query = ShardQuery::Counters;
-            simulation.read_shard(process, (EPOCH, ShardId(0)), query, |_, result| {
-                reply(result)
-            })
-        });
-        assert_eq!(result.unwrap().is_ok(), expected);
+fn reads_after_a_restart_wait_eight_minutes_in_all_for_the_store() {
+    // Beside a node that is down, the votes wait during the same minutes.
+    for last_downtime_ms in [100, 800_000] {
+        let mut simulation = start_loaded_epoch(0, 3, 900);
+        simulation.stop_faults();
+        simulation.run_for(16_000);
+        simulation.store.outage = Some(StoreOutage::Refused);
+        for (id, downtime_ms) in [(1, 100), (2, 100), (3, last_downtime_ms), (4, 100)] {
+            simulation.inject_crash(NodeId(id), downtime_ms);
+        }
+        for (delay_ms, expected) in [(420_000, false), (90_000, true)] {
+            simulation.run_for(delay_ms);
+            let process = simulation.hosts[&SURVIVOR].process.as_ref().unwrap().id;
+            let result = simulation.wait_for_reply(|simulation, reply| {
+                let query = ShardQuery::Counters;
+                simulation.read_shard(process, (EPOCH, ShardId(0)), query, |_, result| {
+                    reply(result)
+                })
+            });
+            assert_eq!(
+                result.unwrap().is_ok(),
+                expected,
+                "last_downtime_ms={last_downtime_ms}"
+            );
+        }
     }
 }
 
