@@ -182,17 +182,23 @@ async fn submit_selects_the_first_rows_before_it_forms_chunks() {
 #[tokio::test]
 async fn submit_asks_before_it_ignores_an_unfinished_import_of_release_0_3() {
     let import = [&[9; 32][..], &[2]].concat();
-    assert_import_is_reported(&[&[1][..], &import, &[0]].concat()).await;
+    assert_import_is_reported(2, &[&[1][..], &import, &[0]].concat()).await;
     // A later run with another file has suspended it.
-    assert_import_is_reported(&[&[0, 1][..], &import].concat()).await;
+    assert_import_is_reported(2, &[&[0, 1][..], &import].concat()).await;
 }
 
-/// `imports` are the last fields of a state of version 2, and have a digest with 2 sealed rows.
-async fn assert_import_is_reported(imports: &[u8]) {
+#[tokio::test]
+async fn submit_asks_before_it_ignores_an_unfinished_import_of_release_0_3_1() {
+    // One import without a pending chunk, and no migrated digest.
+    assert_import_is_reported(3, &[&[1][..], &[9; 32], &[2, 0, 0]].concat()).await;
+}
+
+/// `imports` are the last fields of a state of `version`, and have a digest with 2 sealed rows.
+async fn assert_import_is_reported(version: u8, imports: &[u8]) {
     let cluster = start_cluster().await;
     let directory = &cluster.directory;
     // The other fields have only a root secret.
-    let state = [&[2, 0, 0, 1][..], &[7; 32], &[0, 0, 0], imports].concat();
+    let state = [&[version, 0, 0, 1][..], &[7; 32], &[0, 0, 0], imports].concat();
     let mut store = FileStore::open(directory.get_path("submit")).unwrap();
     asterism_client::StateStore::save_state(&mut store, &state).unwrap();
     drop(store);

@@ -25,7 +25,7 @@ pub struct Imports {
     #[serde(skip)]
     current_digest: Option<ContentDigest>,
     by_digest: BTreeMap<ContentDigest, Import>,
-    /// The imports that a release up to 0.3.0 left unfinished.
+    /// The imports that a release up to 0.3.1 left unfinished.
     migrated_digests: BTreeSet<ContentDigest>,
 }
 
@@ -83,8 +83,12 @@ impl Imports {
             };
             imports.by_digest.insert(current.content_digest, import);
         }
-        imports.migrated_digests.extend(imports.by_digest.keys());
+        imports.mark_all_migrated();
         imports
+    }
+
+    pub fn mark_all_migrated(&mut self) {
+        self.migrated_digests.extend(self.by_digest.keys());
     }
 
     /// Returns the number of measurements that an earlier import of `digest` has sealed.

@@ -36,7 +36,7 @@ use crate::{
 };
 
 /// The format of the state and of its segments.
-const STORE_VERSION: u8 = 3;
+const STORE_VERSION: u8 = 4;
 const BATCH_SIZE_BYTES: usize = 512 << 10;
 const MAX_CACHED_PREFIXES: usize = 1 << 20;
 const MIN_MEASUREMENTS_PER_THREAD: usize = 256;
@@ -123,7 +123,7 @@ impl BulkSubmitter {
         self.state.imports.begin_import(hasher.finalize().into())
     }
 
-    /// Returns how many measurements the unfinished imports of a release up to 0.3.0 have sent.
+    /// Returns how many measurements the unfinished imports of a release up to 0.3.1 have sent.
     /// A caller that now parses the same input differently cannot match them by their content.
     pub fn get_migrated_import_count(&self) -> usize {
         self.state.imports.get_migrated_count()

@@ -77,6 +77,7 @@ impl BulkState {
             StoredState::Saved(bytes) => match read_version(bytes, STORE_VERSION)? {
                 Some(1) => decode_state(bytes).map(Self::from_version_1),
                 Some(2) => decode_state(bytes).map(Self::from_version_2),
+                Some(3) => decode_state(bytes).map(Self::from_version_3),
                 _ => decode_state(bytes),
             },
             StoredState::Lost => None,
@@ -175,5 +176,11 @@ impl BulkState {
             outbox: state.outbox,
             imports: Imports::from_version_1(state.import, state.suspended_imports, pending_id),
         }
+    }
+
+    /// Release 0.3.1 stored the same fields, but `submit` now refuses some files that it accepted.
+    fn from_version_3(mut state: Self) -> Self {
+        state.imports.mark_all_migrated();
+        state
     }
 }
