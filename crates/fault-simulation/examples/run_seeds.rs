@@ -23,6 +23,9 @@ struct Arguments {
     /// Like --relays, with zones whose relays lose their disks together.
     #[arg(long, conflicts_with = "relays")]
     relay_zones: bool,
+    /// Adds an outage of the report log's store to a third of the nodes' faults.
+    #[arg(long)]
+    store_outages: bool,
 }
 
 fn main() -> ExitCode {
@@ -31,11 +34,16 @@ fn main() -> ExitCode {
         seed_count,
         relays,
         relay_zones,
+        store_outages,
     } = Arguments::parse();
-    let create_scenario = match relays {
+    let draw_scenario = match relays {
         true => Scenario::from_seed_with_relays,
         false if relay_zones => Scenario::from_seed_with_relay_zones,
         false => Scenario::from_seed,
+    };
+    let create_scenario = |seed| Scenario {
+        has_store_outages: store_outages,
+        ..draw_scenario(seed)
     };
     if seed_count == 1 {
         tracing_subscriber::fmt()

@@ -24,6 +24,7 @@ pub use simulation::Summary;
 /// Runs `scenario` to its end and checks every promise.
 pub fn run_scenario(scenario: &Scenario) -> Summary {
     let mut simulation = start_simulation(scenario.clone());
+    simulation.model.is_log_complete = scenario.has_report_log;
     if scenario.relays.is_some() {
         simulation.start_relays();
         simulation.start_browsers();

@@ -24,6 +24,9 @@ pub(crate) type Rows = BTreeMap<RowKey, Counts>;
 
 #[derive(Default)]
 pub(crate) struct Model {
+    /// True if the store keeps its objects, and is up when a majority is lost. No fault of the
+    /// nodes then excuses a missing report or a lower count.
+    pub is_log_complete: bool,
     pub reports: Vec<TrackedReport>,
     /// The counts of all reports that were sent at least once, revealed or not.
     sent_counts: BTreeMap<Epoch, Rows>,
@@ -83,7 +86,7 @@ impl Model {
     /// Returns whether faults beyond the tolerance may have destroyed every copy of a report: it
     /// never left the relays, or only the lost nodes had it.
     pub fn may_be_lost(&self, tracked: &TrackedReport) -> bool {
-        let loss_ms = self.node_loss_ms.as_ref();
+        let loss_ms = self.node_loss_ms.as_ref().filter(|_| !self.is_log_complete);
         (tracked.committed_ms).is_none_or(|time_ms| loss_ms.is_some_and(|ms| ms.contains(&time_ms)))
     }
 

@@ -39,6 +39,8 @@ pub struct Scenario {
     pub relays: Option<RelayScenario>,
     /// False for an upgraded cluster whose operator has configured no report log.
     pub has_report_log: bool,
+    /// Adds outages of the report log's store to the random faults of the nodes.
+    pub has_store_outages: bool,
     /// Opens the keys in the report log.
     pub recovery_key: asterism_cluster_api::RecoveryKey,
 }
@@ -64,12 +66,14 @@ pub struct RelayScenario {
     pub receipt_loss_probability: f64,
 }
 
-/// Faults beyond the tolerance. An epoch that loses a confirmed report must be marked incomplete.
+/// Faults that destroy several disks. An epoch that loses a confirmed report must be marked
+/// incomplete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DataLoss {
     /// Any number of relays lose data at once, and outages exceed `drain_timeout`.
     RelayDisks,
-    /// Two of three storage nodes lose their disks, and the operator runs `recover`.
+    /// Two of three storage nodes lose their disks, and the operator runs `recover`. With a report
+    /// log, nothing may be lost or marked.
     NodeMajority,
 }
 
@@ -108,6 +112,7 @@ impl Scenario {
             },
             relays: None,
             has_report_log: true,
+            has_store_outages: false,
             recovery_key: crate::faults::recovery::RECOVERY_KEY,
         }
     }

@@ -38,6 +38,12 @@ impl Simulation {
         self.check_public_keys(view);
         self.check_epoch_keys(view);
         for (&epoch, record) in &view.epochs {
+            assert!(
+                !self.model.is_log_complete
+                    || !record.is_stopped && (!record.is_incomplete || self.may_mark_epoch(epoch)),
+                "node {} shows epoch {epoch} as incomplete or stopped, although the report log is complete",
+                view.node_id
+            );
             if record.state == EpochState::Closed && self.model.closed_epochs.insert(epoch) {
                 let mut hosts = self.hosts.values();
                 let was_stored = hosts.any(|host| host.observed_epochs.contains(&epoch));
@@ -104,7 +110,8 @@ impl Simulation {
         self.run_until("every node is ready", RECOVERY_TIMEOUT_MS, |simulation| {
             simulation.faults.is_idle() && simulation.are_all_ready()
         });
-        let may_lose_results = self.scenario.get_data_loss() == Some(DataLoss::NodeMajority);
+        let may_lose_results = self.scenario.get_data_loss() == Some(DataLoss::NodeMajority)
+            && !self.model.is_log_complete;
         let is_replicated =
             |group: &GroupStatus| group.healthy_replicas.len() == group.replicas.len();
         self.run_until(
@@ -167,6 +174,9 @@ impl Simulation {
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
         let may_have_forked = self.faults.may_have_forked;
+        let epochs = self.faults.gap_epochs.iter().copied();
+        let unverifiable_epochs =
+            Vec::from_iter(epochs.filter(|&epoch| self.is_unverifiable(epoch)));
         let is_expected = |cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
@@ -174,6 +184,12 @@ impl Simulation {
                 || may_have_forked
                     && cause.has_code(CauseCode::OldDiskVoted)
                     && cause.epochs.is_empty()
+                || cause.has_code(CauseCode::OldDiskVoted)
+                    && !cause.epochs.is_empty()
+                    && cause
+                        .epochs
+                        .iter()
+                        .all(|epoch| unverifiable_epochs.contains(epoch))
                 || has_loss && cause.has_code(CauseCode::RelayEnvelopesLost)
         };
         self.run_until("no cause remains", RECOVERY_TIMEOUT_MS, |simulation| {
@@ -249,7 +265,7 @@ impl Simulation {
             "P1: accepted is {}, expected {expected:?}",
             counters.accepted
         );
-        if is_marked && self.model.node_loss_ms.is_some() {
+        if is_marked && self.model.node_loss_ms.is_some() && !self.model.is_log_complete {
             // A recovery may have frozen the epoch, with reports between two shards.
             return;
         }

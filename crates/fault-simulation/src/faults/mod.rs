@@ -7,8 +7,12 @@ pub(crate) mod recovery;
 mod replacement;
 mod restore;
 mod stop_check;
+mod store;
+
+use std::collections::BTreeSet;
 
 use asterism_cluster_api::NodeId;
+use asterism_protocol::Epoch;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -65,6 +69,8 @@ pub(crate) struct Faults {
     pub damaged_nodes: Vec<NodeId>,
     /// True once an old disk may have voted, which is an incident even if nothing is lost.
     pub may_have_forked: bool,
+    /// The epochs whose report log may have a gap from a random outage of the store.
+    pub gap_epochs: BTreeSet<Epoch>,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -77,6 +83,7 @@ impl Faults {
             has_hidden_damage: false,
             damaged_nodes: Vec::new(),
             may_have_forked: false,
+            gap_epochs: BTreeSet::new(),
             is_replacing: false,
             active_count: 0,
             has_stopped: false,
@@ -159,6 +166,9 @@ impl Simulation {
             duration_ms,
             "injecting a fault"
         );
+        if self.scenario.has_store_outages && self.rng.random_ratio(1, 3) {
+            self.inject_store_outage();
+        }
         *self.summary.fault_counts.entry(name).or_default() += 1;
         for id in nodes {
             if self.hosts.contains_key(&id) {

@@ -47,11 +47,14 @@ impl Simulation {
         self.apply_recovery_remedies();
     }
 
-    /// Gives up lost result files and repeats lost removals, for the rest of the run.
+    /// Repeats lost removals, and gives up result files that no log has, for the rest of the run.
     fn apply_recovery_remedies(&mut self) {
         self.schedule_event(OUTAGE_MS, Self::apply_recovery_remedies);
         self.request_status(|simulation, status| {
             simulation.repeat_relay_removals(&status);
+            if simulation.model.is_log_complete {
+                return;
+            }
             let causes = status.health.causes.into_iter();
             let causes = causes.filter(|cause| cause.has_code(CauseCode::ResultsUnavailable));
             for epoch in causes.flat_map(|cause| cause.epochs) {
@@ -75,7 +78,9 @@ impl Simulation {
     pub fn run_outage(&mut self) {
         for duration_ms in [1000, OUTAGE_MS - 1000] {
             self.workload.revealed_keys.clear();
-            self.model.observed_rows.clear();
+            if !self.model.is_log_complete {
+                self.model.observed_rows.clear();
+            }
             self.run_for(duration_ms);
         }
     }

@@ -10,7 +10,7 @@ use asterism_spool::SpoolSettings;
 use super::RelayId;
 use super::gateways::DELIVERY_TIMEOUT_MS;
 use super::host::RelayHost;
-use crate::scenario::Profile;
+use crate::scenario::{DataLoss, Profile};
 use crate::simulation::Simulation;
 
 const STATUS_INTERVAL_MS: u64 = 1000;
@@ -37,6 +37,19 @@ impl Simulation {
         );
         if !view.epochs[&epoch].is_incomplete {
             self.check_commits(epoch);
+        }
+    }
+
+    /// Returns whether the faults can destroy every copy of a report of `epoch`, or the proof
+    /// that one has survived.
+    pub fn may_mark_epoch(&self, epoch: Epoch) -> bool {
+        match self.scenario.get_data_loss() {
+            Some(DataLoss::RelayDisks) => true,
+            Some(DataLoss::NodeMajority) if !self.model.is_log_complete => true,
+            _ => {
+                self.relays.faults.undecidable_epochs.contains(&epoch)
+                    || self.is_unverifiable(epoch)
+            }
         }
     }
 
@@ -90,9 +103,7 @@ impl Simulation {
         );
         for epoch in (self.model.reports[0].report.epoch.0..=last_epoch.0).map(Epoch) {
             let is_marked = marks.get(&epoch) == Some(&true);
-            let may_lack_commits = self.get_relay_scenario().data_loss.is_some()
-                || self.relays.faults.undecidable_epochs.contains(&epoch);
-            if !(is_marked && may_lack_commits) {
+            if !(is_marked && self.may_mark_epoch(epoch)) {
                 self.check_commits(epoch);
             }
             if is_marked {
@@ -135,19 +146,16 @@ impl Simulation {
     fn check_relay_status(&mut self, status: &ClusterStatus) {
         self.relays.is_zone_tolerant =
             (status.health.find_cause(CauseCode::RelayZoneDependency)).is_none();
-        if self.get_relay_scenario().data_loss.is_none() {
-            let is_unexpected = |epoch| !self.relays.faults.undecidable_epochs.contains(epoch);
-            let incident = status.health.causes.iter().find(|cause| {
-                cause.has_code(CauseCode::RelayEnvelopesLost)
-                    && cause.epochs.iter().any(is_unexpected)
-            });
-            let is_marked = (status.epochs.iter())
-                .any(|entry| entry.is_incomplete && is_unexpected(&entry.epoch));
-            assert!(
-                !is_marked && incident.is_none(),
-                "a loss is reported although the faults are within the tolerance: {incident:?}"
-            );
-        }
+        let is_unexpected = |&epoch: &Epoch| !self.may_mark_epoch(epoch);
+        let incident = status.health.causes.iter().find(|cause| {
+            cause.has_code(CauseCode::RelayEnvelopesLost) && cause.epochs.iter().any(is_unexpected)
+        });
+        let is_marked =
+            (status.epochs.iter()).any(|entry| entry.is_incomplete && is_unexpected(&entry.epoch));
+        assert!(
+            !is_marked && incident.is_none(),
+            "a loss is reported although the faults are within the tolerance: {incident:?}"
+        );
         let deleted = status.epochs.iter().filter(|entry| {
             entry.state == EpochState::Closed && entry.deletion == Deletion::Confirmed
         });

@@ -16,7 +16,6 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub(crate) use self::host::{Host, Process, ProcessId, create_member};
 use self::network::Network;
 use self::store::LogStore;
-#[cfg(test)]
 pub(crate) use self::store::StoreOutage;
 use crate::faults::Faults;
 use crate::model::Model;

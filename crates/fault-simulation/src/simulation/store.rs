@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use super::{ProcessId, Simulation};
 
 /// The time after which the driver answers a request that hangs.
-const REQUEST_TIMEOUT_MS: u64 = 10_000;
+pub(crate) const REQUEST_TIMEOUT_MS: u64 = 10_000;
 
 pub(crate) struct LogStore {
     pub memory: MemoryStore,
@@ -21,10 +21,6 @@ pub(crate) struct LogStore {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[cfg_attr(
-    not(test),
-    allow(dead_code, reason = "only directed tests inject an outage")
-)]
 pub(crate) enum StoreOutage {
     /// Each request fails at once.
     Refused,

@@ -1,0 +1,46 @@
+//! Outages of the report log's store.
+
+use asterism_protocol::Epoch;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::simulation::store::REQUEST_TIMEOUT_MS;
+use crate::simulation::{Simulation, StoreOutage};
+
+const OUTAGES: [StoreOutage; 3] = [
+    StoreOutage::Refused,
+    StoreOutage::Hung,
+    StoreOutage::ResponsesLost,
+];
+
+impl Simulation {
+    /// Returns whether `epoch` may have a gap in its log, and a node has lost data. Only that
+    /// node may have been able to prove that the other disks are current.
+    pub fn is_unverifiable(&self, epoch: Epoch) -> bool {
+        self.faults.gap_epochs.contains(&epoch) && !self.faults.damaged_nodes.is_empty()
+    }
+
+    /// Starts an outage of a random kind and duration, unless the store is down already.
+    pub(super) fn inject_store_outage(&mut self) {
+        if self.store.outage.is_some() {
+            return;
+        }
+        let name = "store outage";
+        self.store.outage = OUTAGES.choose(&mut self.rng).copied();
+        let duration_ms = self.rng.random_range(100..20_000);
+        let (time_ms, outage) = (self.get_log_time_ms(), self.store.outage);
+        tracing::warn!(time_ms, name, ?outage, duration_ms, "injecting a fault");
+        *self.summary.fault_counts.entry(name).or_default() += 1;
+        let end_ms = self.now_ms + duration_ms + REQUEST_TIMEOUT_MS;
+        let [first, last] =
+            [self.now_ms - time_ms, end_ms].map(|ms| self.scenario.schedule.epoch_at(ms));
+        let epochs = (first.0..=last.0).map(Epoch);
+        (self.faults.gap_epochs)
+            .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
+        self.faults.active_count += 1;
+        self.schedule_event(duration_ms, |simulation| {
+            simulation.faults.active_count -= 1;
+            simulation.store.outage = None;
+        });
+    }
+}
