@@ -38,6 +38,9 @@ impl Simulation {
         self.check_public_keys(view);
         self.check_epoch_keys(view);
         for (&epoch, record) in &view.epochs {
+            if record.is_incomplete && !self.may_mark_epoch(epoch) {
+                self.check_log_gap(epoch);
+            }
             assert!(
                 !self.model.is_log_complete
                     || !record.is_stopped && (!record.is_incomplete || self.may_mark_epoch(epoch)),

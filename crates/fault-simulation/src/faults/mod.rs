@@ -69,7 +69,7 @@ pub(crate) struct Faults {
     pub damaged_nodes: Vec<NodeId>,
     /// True once an old disk may have voted, which is an incident even if nothing is lost.
     pub may_have_forked: bool,
-    /// The epochs whose report log may have a gap from a random outage of the store.
+    /// The epochs whose report log may have a gap.
     pub gap_epochs: BTreeSet<Epoch>,
     is_replacing: bool,
     active_count: usize,
