@@ -49,6 +49,15 @@ fn promises_hold_although_whole_zones_of_relays_lose_their_disks() {
 }
 
 #[test]
+fn promises_hold_during_outages_of_the_store() {
+    let summaries = run_seeds(3, |seed| Scenario {
+        has_store_outages: true,
+        ..Scenario::from_seed(seed)
+    });
+    assert!((summaries.iter()).any(|summary| summary.fault_counts.contains_key("store outage")));
+}
+
+#[test]
 fn key_is_erased_after_a_metadata_replica_was_added_and_removed_on_a_full_disk() {
     assert!(run_scenario(&Scenario::from_seed(71077)).epoch_count > 8);
 }
