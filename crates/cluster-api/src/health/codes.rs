@@ -36,8 +36,8 @@ define_codes! {
     NoQuorum = "no_quorum", Critical Condition,
         "Start the nodes that are down, with their disks, or repair the network between them. A slow \
          or full disk is not lost: relieve it, and keep its data. Only if most disks are lost for \
-         good, run `asterism recover`. If the cluster has never run, stop each node and run \
-         `asterism bootstrap` for it.";
+         good, or were restored from earlier copies, run `asterism recover`. If the cluster has \
+         never run, stop each node and run `asterism bootstrap` for it.";
     StatusUnavailable = "status_unavailable", Critical Condition,
         "Ask another node. If this one does not recover within a minute, read its log.";
     NodeRemoved = "node_removed", Critical Condition,
