@@ -238,6 +238,8 @@ async fn continuous_recording_uploads_once_per_configured_interval() {
     config.max_send_delay = 600 * SECOND;
     let client = relays.open_client(config, &MemoryStore::default());
     let record_continuously = async {
+        // A measurement at the very time of an upload could precede or follow it.
+        sleep(SECOND / 2).await;
         for _ in 0..1250 {
             client.record("m0", &VALUES).unwrap();
             sleep(SECOND).await;
