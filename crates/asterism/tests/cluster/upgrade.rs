@@ -35,10 +35,9 @@ async fn direct_reports_are_exact_after_a_rolling_upgrade() {
     ];
     let upgrade_processes = async |upgrade: &mut Upgrade, sender: &Sender| {
         upgrade.upgrade_majority(sender).await;
-        let new_command = "rows hide --metric extensions --value unreported";
-        let directory = &upgrade.cluster.directory;
-        let output = directory.build_command(new_command).output().await;
-        assert!(!output.unwrap().status.success(), "{new_command}");
+        let new_command = "rows hide --metric extensions --value unreported --allow-unpublished";
+        let (directory, expected) = (&upgrade.cluster.directory, "expected 5 for this command");
+        directory.assert_failure(new_command, expected).await;
         upgrade.upgrade_remainder(sender).await;
         upgrade.cluster.directory.run_command(new_command).await;
     };
