@@ -6,8 +6,8 @@ Five known issues of the clients came with an argument that no fix exists. A sec
 |---|---|---|
 | [A `fork` during a call blocks the child](fork-during-a-call.md) | No. The child cannot use the client, but it can detect that without a lock. | Fixed |
 | [A short flush in a disputed epoch](time-request-to-hanging-replicas.md) | Only if the relay reaches no replica either | Fixed by the epoch probe; the rest is a limit |
-| [A single value after the last session](single-value-at-exit.md) | Yes. The process gets no time before the key is destroyed. Fetching randomness in advance needs the value, and the epoch may have closed before the next run. | Limit |
-| [A clock that is corrected between two runs](single-value-and-wrong-clocks.md) | Yes. A boot ID with the uptime would cover two runs within one boot, but a reboot or a browser leaves the two histories equal. | Limit |
+| [A single value after the last session](single-value-at-exit.md) | For an exit at once. A process that keeps running could start a session, which would show when it measures. At an exit, it gets no time before the key is destroyed. Fetching randomness in advance needs the value, and the epoch may have closed before the next run. | Limit |
+| [A clock that is corrected between two runs](single-value-and-wrong-clocks.md) | In part. A boot ID with the uptime would cover two runs within one boot, but a reboot or a browser leaves the two histories equal. | Limit |
 | [A forward correction before the first session](typescript-forward-clock-step.md) | Yes. No server has seen the client, and a page has no clock that runs during sleep. Node and Rust have one, but it stops in a paused virtual machine, so a single value cannot rely on it. | Limit |
 
 ## The epoch probe

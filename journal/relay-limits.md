@@ -33,7 +33,7 @@ In the last three, a copy is destroyed or abandoned, and nothing can prove that 
 `snapshot_from_before_unseen_uploads_marks_the_epoch_at_a_forced_removal` and `copies_from_before_unseen_uploads_mark_the_epoch` show.
 
 A clean stop could be proved: the relay would register it with the cluster, and promise to confirm nothing until the cluster has seen it start again. That gives up the first requirement above for every restart,
-to save the operator from moving one relay at a time.
+to save the operator from moving one relay at a time. A command before a move would bind only that restart. It was not built, so the last case is a decision.
 
 **Few sources.** An envelope that leaves a relay with fewer than `min_sources` networks hides among too few clients. Delivering it within 10 minutes and hiding it among 100 networks that do not upload in that time
 contradict each other. The operator chooses with `min_sources`, and `status` shows `relay_few_sources`.
