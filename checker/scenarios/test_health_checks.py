@@ -132,10 +132,13 @@ def test_check_stop_does_not_wait_for_a_scrub_request_that_hangs(create_scenario
     assert any(request.path.startswith("/v1/nodes/5/scrubs/") for request in proxy.requests)
 
 
-def test_lost_result_file_is_named_and_stops_no_collector(create_scenario):
+@pytest.mark.parametrize("has_report_log", [False, True])
+def test_lost_result_file_is_restored_or_named_and_stops_no_collector(create_scenario, has_report_log):
     scenario = create_scenario("--epoch-length 5s --grace-period 1s")
-    scenario.start_servers()
     cluster = scenario.cluster
+    if not has_report_log:
+        cluster.remove_report_log()
+    scenario.start_servers()
     epoch = scenario.schedule.get_current_epoch()
     scenario.wait_for_close(epoch + 1)
     cluster.kill_nodes(1, 2, 3)
@@ -146,8 +149,12 @@ def test_lost_result_file_is_named_and_stops_no_collector(create_scenario):
         wait_until(lambda url=url: read_health(cluster, url) == {200}, f"{url} is healthy")
     scenario.wait_for_reveal()
     response = cluster.endpoints.query_operator(f"{cluster.list_urls('operator')[0]}/v1/epochs/{epoch}", 30)
-    assert response.status == 503
-    assert "no reachable node has an intact copy of the result file" in json.loads(response.body)["detail"]
+    document = json.loads(response.body)
+    if has_report_log:
+        assert (response.status, document["state"], document["is_incomplete"]) == (200, "closed", False)
+    else:
+        assert response.status == 503
+        assert "no reachable node has an intact copy of the result file" in document["detail"]
 
 
 @contextmanager

@@ -91,8 +91,11 @@ def test_reseed_while_a_replica_is_down(create_scenario):
     scenario.check_promises()
 
 
-def test_results_are_restored_from_a_backup(create_scenario):
+@pytest.mark.parametrize("source", ["backup", "report_log"])
+def test_lost_results_are_restored(create_scenario, source):
     scenario = create_scenario("--epoch-length 20s --grace-period 2s")
+    if source == "backup":
+        scenario.cluster.remove_report_log()
     cluster = scenario.start_with_load()
     scenario.wait_for_deletion(0)
     node = cluster.nodes[1]
@@ -103,10 +106,11 @@ def test_results_are_restored_from_a_backup(create_scenario):
         shutil.rmtree(each.data_directory / "results/0")
     cluster.start_nodes(1, 2, 3)
     cluster.wait_until_ready()
-    assert scenario.client.read_export(node.get_url("operator"), 0) is None
-    cluster.kill_nodes(1)
-    shutil.copytree(backup_directory, node.data_directory / "results/0", dirs_exist_ok=True)
-    cluster.start_nodes(1)
+    if source == "backup":
+        assert scenario.client.read_export(node.get_url("operator"), 0) is None
+        cluster.kill_nodes(1)
+        shutil.copytree(backup_directory, node.data_directory / "results/0", dirs_exist_ok=True)
+        cluster.start_nodes(1)
     wait_until(
         lambda: all(len(each.list_files("results/0/*")) == 6 for each in cluster.nodes.values()),
         "the peers have fetched the restored files",
