@@ -22,6 +22,7 @@ mod recovery;
 mod relay_zones;
 mod report_log;
 mod restarts;
+mod restore_status;
 mod restored_clusters;
 mod reveal_retry;
 mod rollbacks;
