@@ -328,11 +328,20 @@ fn epoch_closes_unmarked_once_a_program_that_took_the_reserve_file_frees_space()
         simulation.run_for(1000);
     }
     simulation.run_for(180_000);
+    assert!(simulation.now_ms > simulation.scenario.schedule.close_ms(EPOCH) + 120_000);
+    assert!(
+        simulation.model.closed_epochs.is_empty(),
+        "the close has not waited"
+    );
     for id in STORAGE_NODES {
         set_free_bytes(&simulation, id, 4 * RESERVE_BYTES);
     }
     wait_for_close(&mut simulation);
     assert!(!simulation.is_incomplete(EPOCH));
+    let process = simulation.select_ready_process().unwrap();
+    let (counters, rows) = simulation.read_results(process, EPOCH);
+    assert_eq!((counters.accepted, counters.counted), (2, 2));
+    assert_eq!(rows.len(), 16, "expected one row per attribute");
 }
 
 /// A reveal stores the inner layers of a group before it frees the outer ones.

@@ -435,12 +435,25 @@ fn recovery_marks_only_the_epoch_whose_key_or_stream_the_store_has_lost() {
 
 #[test]
 fn cluster_neither_merges_nor_changes_the_log_of_another() {
+    start_on_foreign_log(10, 60_000);
+}
+
+/// The other log has streams of the same epoch, which the replay must not take for damaged ones.
+#[test]
+fn foreign_log_with_the_same_open_epoch_marks_no_epoch() {
+    [4000, 20_000]
+        .into_par_iter()
+        .for_each(|age_ms| start_on_foreign_log(EPOCH_LENGTH_S, age_ms));
+}
+
+/// Restarts all nodes on the log of a cluster that has run for `other_age_ms`, and then on their own.
+fn start_on_foreign_log(other_epoch_length_s: u64, other_age_ms: u64) {
     let mut other = start_without_readers(Scenario {
         seed: 1,
         recovery_key: RecoveryKey([8; 32]),
-        ..create_outage_scenario(10)
+        ..create_outage_scenario(other_epoch_length_s)
     });
-    other.run_for(60_000);
+    other.run_for(other_age_ms);
     let other_objects = other.store.memory.objects;
     let mut simulation = start_cluster(false);
     simulation.run_into_epoch(0, 8000);

@@ -996,14 +996,14 @@ fn deletion_waits_for_a_relay_that_a_recovery_has_lost() {
 }
 
 /// Recovers from metadata that is older than the relays, while they are all down.
-fn recover_without_known_relays(has_report_log: bool) -> Simulation {
+fn recover_without_known_relays(has_report_log: bool, expects_relays: bool) -> Simulation {
     let data_loss = Some(DataLoss::NodeMajority);
     let mut simulation = Simulation::new(Scenario {
         relays: Some(RelayScenario { data_loss, ..FLEET }),
         has_report_log,
         ..create_scenario(100, 20)
     });
-    (simulation.hosts.values_mut()).for_each(|host| host.expects_relays = !has_report_log);
+    (simulation.hosts.values_mut()).for_each(|host| host.expects_relays = expects_relays);
     simulation.run_for(8000);
     for id in [NodeId(1), NodeId(4)] {
         simulation.inject_crash(id, 25_000);
@@ -1019,7 +1019,7 @@ fn recover_without_known_relays(has_report_log: bool) -> Simulation {
 
 #[test]
 fn deletion_waits_for_expected_relays_that_no_survivor_knows() {
-    let mut simulation = recover_without_known_relays(false);
+    let mut simulation = recover_without_known_relays(false, true);
     simulation.wait_for_first_close();
     simulation.run_for(15_000);
     for id in RELAYS {
@@ -1031,9 +1031,32 @@ fn deletion_waits_for_expected_relays_that_no_survivor_knows() {
     simulation.finish_relay_run();
 }
 
+/// This limit is in `journal/relay-unknown-after-a-recovery.md`.
+#[test]
+fn deletion_without_a_log_is_confirmed_before_unexpected_relays_delete_their_files() {
+    let mut simulation = recover_without_known_relays(false, false);
+    let has_files = |simulation: &Simulation| {
+        let mut hosts = simulation.relays.hosts.values();
+        hosts.any(|host| host.list_stored_epochs().contains(&EPOCH))
+    };
+    // This exempts their files from the check of P4.
+    for id in RELAYS {
+        simulation.get_relay_host(id).restored_epochs.insert(EPOCH);
+    }
+    simulation.wait_for_first_close();
+    simulation.run_for(15_000);
+    let entry = simulation.fetch_status().unwrap().epochs.remove(0);
+    assert_eq!(entry.deletion, Deletion::Confirmed);
+    assert!(has_files(&simulation));
+    RELAYS.into_iter().for_each(|id| simulation.start_relay(id));
+    simulation.run_until("the relays delete their files", 30_000, |simulation| {
+        !has_files(simulation)
+    });
+}
+
 #[test]
 fn close_waits_for_relays_that_only_the_report_log_knows() {
-    let mut simulation = recover_without_known_relays(true);
+    let mut simulation = recover_without_known_relays(true, false);
     simulation.run_for(simulation.scenario.schedule.close_ms(EPOCH) + 15_000 - simulation.now_ms);
     let entry = simulation.fetch_status().unwrap().epochs.remove(0);
     assert!(entry.is_draining);

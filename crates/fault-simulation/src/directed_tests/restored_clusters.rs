@@ -1,6 +1,6 @@
 //! A restore without a report log, after which no node has the latest state of the cluster.
 
-use asterism_cluster_api::NodeId;
+use asterism_cluster_api::{EpochState, NodeId};
 use asterism_protocol::Epoch;
 
 use super::rollbacks::{create_outage_scenario, forget_deletions, start_without_log};
@@ -37,4 +37,35 @@ fn old_copy_marks_the_epochs_that_it_lacks_after_their_grace_period() {
             "epoch {epoch} is not marked"
         );
     }
+}
+
+/// The disks equal those of a crash at the time of the copies, followed by a move of all
+/// directories. This is a limit in `docs/fault-model.md`.
+#[test]
+fn restore_of_all_nodes_loses_only_the_later_reports_and_is_not_marked() {
+    let mut simulation = start_without_log(create_outage_scenario(40));
+    simulation.run_for(5000);
+    let nodes = [WITNESS, RESTORED_NODE, LAGGING_NODE, COLLECTOR];
+    let old_disks = nodes.map(|id| (id, simulation.copy_disk(id, FileCopy)));
+    let lost_ms = simulation.now_ms..simulation.now_ms + 5100;
+    simulation.run_for(5000);
+    for (id, disk) in old_disks {
+        simulation.replace_disk(id, disk, 100);
+    }
+    simulation.wait_for_status("the epoch is closed", 60_000, |status| {
+        status.epochs[0].state == EpochState::Closed
+    });
+    let process = simulation.select_ready_process().unwrap();
+    let (counters, _) = simulation.read_results(process, Epoch(0));
+    let (acknowledged_count, _) =
+        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
+    let (retained_count, _) = simulation.model.compute_rows(Epoch(0), |tracked| {
+        (tracked.acknowledged_ms).is_some_and(|time_ms| !lost_ms.contains(&time_ms))
+    });
+    assert!(
+        (retained_count..acknowledged_count).contains(&counters.accepted),
+        "accepted={}, expected {retained_count}..{acknowledged_count}",
+        counters.accepted
+    );
+    assert!(!simulation.is_incomplete(Epoch(0)));
 }

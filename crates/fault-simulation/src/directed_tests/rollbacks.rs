@@ -1,5 +1,6 @@
 //! Old copies of a disk whose witnesses are down, and restarts that must not be taken for one.
 
+use std::ops::Range;
 use std::path::Path;
 
 use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, NodeId};
@@ -50,6 +51,14 @@ pub(super) fn start_without_log(scenario: Scenario) -> Simulation {
     })
 }
 
+/// Like [`start_without_log`], with readers, which fail the test if a count falls.
+fn start_with_readers_without_log(scenario: Scenario) -> Simulation {
+    start_simulation(Scenario {
+        has_report_log: false,
+        ..scenario
+    })
+}
+
 /// Runs until the restore of node 2.
 pub(super) fn restore_old_copy(
     simulation: &mut Simulation,
@@ -82,15 +91,17 @@ pub(super) fn wait_for_acknowledgement(simulation: &mut Simulation, timeout_ms: 
     });
 }
 
-/// If the witness has saved no later position of node 2, it can only name a node that has voted.
-fn acknowledge_fork(simulation: &mut Simulation, age_ms: u64) {
+/// Checks that the incident names exactly `expected_nodes`.
+fn acknowledge_fork(simulation: &mut Simulation, expected_nodes: &[NodeId]) {
     simulation.wait_for_status("the fork is reported", 60_000, |status| {
-        let cause = status.health.find_cause(CauseCode::OldDiskVoted);
-        cause.is_some_and(|cause| {
-            !cause.nodes.contains(&WITNESS)
-                && (age_ms < 1000 || cause.nodes.contains(&RESTORED_NODE))
-        })
+        status.health.find_cause(CauseCode::OldDiskVoted).is_some()
     });
+    let health = simulation.fetch_status().unwrap().health;
+    let cause = health.find_cause(CauseCode::OldDiskVoted).unwrap();
+    assert_eq!(
+        cause.nodes, expected_nodes,
+        "old_disk_voted names other nodes"
+    );
     // The witness reports the second if the lost history has closed an epoch.
     for code in [CauseCode::OldDiskVoted, CauseCode::ResultDiverged] {
         let code = code.as_str().into();
@@ -100,7 +111,16 @@ fn acknowledge_fork(simulation: &mut Simulation, age_ms: u64) {
 }
 
 /// Checks that only reports from `lost_ms` are missing, and that their epochs say so.
-fn finish_with_fork(mut simulation: Simulation, lost_ms: std::ops::Range<u64>) {
+fn finish_with_fork(simulation: Simulation, lost_ms: Range<u64>) {
+    finish_with_fork_of_nodes(simulation, lost_ms, &[RESTORED_NODE]);
+}
+
+/// Like [`finish_with_fork`], for the cases of `known_issue_fork_incident_names_an_intact_node`.
+fn finish_with_fork_of_nodes(
+    mut simulation: Simulation,
+    lost_ms: Range<u64>,
+    expected_nodes: &[NodeId],
+) {
     let mut lossy_epochs = Vec::new();
     for tracked in &mut simulation.model.reports {
         if (tracked
@@ -113,7 +133,7 @@ fn finish_with_fork(mut simulation: Simulation, lost_ms: std::ops::Range<u64>) {
     }
     assert!(!lossy_epochs.is_empty());
     simulation.stop_faults();
-    acknowledge_fork(&mut simulation, lost_ms.end - lost_ms.start);
+    acknowledge_fork(&mut simulation, expected_nodes);
     simulation.verify_final_state();
     let status = simulation.fetch_status().unwrap();
     for entry in &status.epochs {
@@ -134,10 +154,7 @@ pub(super) fn forget_deletions(simulation: &mut Simulation) {
 }
 
 /// Restores node 2 in a cluster without a report log. Returns when the lost history ran.
-fn start_fork(
-    epoch_length_s: u64,
-    case: (RestoreMethod, u64, u64),
-) -> (Simulation, std::ops::Range<u64>) {
+fn start_fork(epoch_length_s: u64, case: (RestoreMethod, u64, u64)) -> (Simulation, Range<u64>) {
     let mut simulation = start_without_log(create_outage_scenario(epoch_length_s));
     // At the usual rate, a short history may acknowledge no report.
     if case.1 < 1000 {
@@ -164,18 +181,28 @@ fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
             cases.extend([0, 2500, 10_000].map(|delay_ms| (method, age_ms, delay_ms)));
         }
     }
-    cases.into_par_iter().for_each(|case| {
+    let cases_without_log = cases
+        .iter()
+        .filter(|case| case.1 == 300)
+        .map(|&case| (false, case));
+    let cases = Vec::from_iter(
+        cases
+            .iter()
+            .map(|&case| (true, case))
+            .chain(cases_without_log),
+    );
+    cases.into_par_iter().for_each(|(has_report_log, case)| {
         let run_case = || {
-            // The report log may have no position of the last 300 ms, and then lets the disk vote.
             let mut simulation = start_simulation(Scenario {
-                has_report_log: case.1 > 300,
+                has_report_log,
                 ..create_outage_scenario(12)
             });
             restore_old_copy(&mut simulation, case);
             simulation.run_for(case.2 + 10_000);
             finish_without_loss(simulation);
         };
-        std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
+        std::panic::catch_unwind(run_case)
+            .unwrap_or_else(|_| panic!("has_report_log={has_report_log}, case={case:?}"));
     });
 }
 
@@ -288,7 +315,14 @@ fn shard_that_grew_without_its_fifth_node_tolerates_two_failures() {
 /// The nodes that miss the lost history are a majority of the metadata group, so only the shard waits.
 #[test]
 fn old_copy_that_creates_its_reserved_identity_again_waits_for_its_witnesses() {
-    let mut simulation = start_without_log(Scenario {
+    [false, true]
+        .into_par_iter()
+        .for_each(restore_copy_with_reserved_identity);
+}
+
+fn restore_copy_with_reserved_identity(has_report_log: bool) {
+    let mut simulation = start_without_readers(Scenario {
+        has_report_log,
         storage_node_count: 7,
         replication_factor: Some(3),
         shard_count: 2,
@@ -346,7 +380,7 @@ fn cluster_whose_directories_all_moved_serves_at_once_and_rebuilds_nothing() {
 
 #[test]
 fn majority_after_a_power_loss_serves_within_p3_without_its_witness() {
-    let mut simulation = start_without_log(create_outage_scenario(700));
+    let mut simulation = start_with_readers_without_log(create_outage_scenario(700));
     simulation.run_for(5000);
     simulation.inject_power_loss(WITNESS, 10 * MINUTE_MS);
     for id in [RESTORED_NODE, LAGGING_NODE, COLLECTOR] {
@@ -358,7 +392,7 @@ fn majority_after_a_power_loss_serves_within_p3_without_its_witness() {
 
 #[test]
 fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
-    let mut simulation = start_without_log(create_outage_scenario(700));
+    let mut simulation = start_with_readers_without_log(create_outage_scenario(700));
     simulation.run_for(5000);
     simulation.inject_power_loss(WITNESS, 20 * MINUTE_MS);
     for id in [RESTORED_NODE, LAGGING_NODE, COLLECTOR] {
@@ -372,14 +406,35 @@ fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
 /// Only objects without a position are lost, so the disk votes and the replay submits them again.
 #[test]
 fn restore_that_lacks_only_the_last_objects_loses_nothing() {
+    let cases = [FileCopy, BlockSnapshot, MountedSnapshot]
+        .map(|method| [0, 2500, 10_000, 20_000].map(|delay_ms| (method, 300, delay_ms)));
+    cases.concat().into_par_iter().for_each(|case| {
+        let run_case = || {
+            let mut simulation = start_simulation(create_outage_scenario(60));
+            restore_old_copy(&mut simulation, case);
+            // An earlier witness returns before the vote, and must rebuild nothing.
+            let has_voted = case.2 >= 10_000;
+            simulation
+                .faults
+                .damaged_nodes
+                .extend(has_voted.then_some(WITNESS));
+            simulation.run_for(case.2 + 10_000);
+            if has_voted {
+                acknowledge_fork(&mut simulation, &[RESTORED_NODE]);
+            }
+            finish_without_loss(simulation);
+        };
+        std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
+    });
+}
+
+#[test]
+#[should_panic(expected = "node 1 discarded intact data")]
+fn known_issue_disk_that_lacks_only_the_last_objects_votes() {
     let mut simulation = start_simulation(create_outage_scenario(60));
     restore_old_copy(&mut simulation, (MountedSnapshot, 300, 20_000));
-    simulation.faults.damaged_nodes.push(WITNESS);
     simulation.run_for(30_000);
-    let code = CauseCode::OldDiskVoted.as_str().into();
-    let command = AdminCommand::Acknowledge(Acknowledgement { code, node: None });
-    simulation.execute_command(command, |_| {});
-    finish_without_loss(simulation);
+    simulation.check_repair_count(WITNESS);
 }
 
 /// The node votes after the timeout, and its epoch is rebuilt. In the last case the epoch closes
@@ -399,7 +454,7 @@ fn restore_loses_nothing_if_the_witness_returns_late() {
             simulation.run_for(WITNESS_TIMEOUT_MS);
             wait_for_acknowledgement(&mut simulation, 2 * RESTART_TIMEOUT_MS);
             simulation.run_for(MINUTE_MS + 10_000);
-            acknowledge_fork(&mut simulation, case.1);
+            acknowledge_fork(&mut simulation, &[RESTORED_NODE]);
             finish_without_loss(simulation);
         };
         std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
@@ -409,17 +464,26 @@ fn restore_loses_nothing_if_the_witness_returns_late() {
 #[test]
 fn fork_marks_the_epochs_without_a_log_that_lost_reports() {
     let cases = [
-        (BlockSnapshot, 300, 9 * MINUTE_MS),
-        (MountedSnapshot, 3000, 9 * MINUTE_MS),
+        ((BlockSnapshot, 300, 9 * MINUTE_MS), LAGGING_NODE),
+        ((MountedSnapshot, 3000, 9 * MINUTE_MS), RESTORED_NODE),
     ];
-    cases.into_par_iter().for_each(|case| {
+    cases.into_par_iter().for_each(|(case, expected_node)| {
         let run_case = || {
             let (mut simulation, lost_ms) = start_fork(600, case);
             simulation.run_for(case.2 + 10_000);
-            finish_with_fork(simulation, lost_ms);
+            finish_with_fork_of_nodes(simulation, lost_ms, &[expected_node]);
         };
         std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
     });
+}
+
+/// The witness has saved no later position of node 2, so it names a node that has voted with it.
+#[test]
+#[should_panic(expected = "old_disk_voted names other nodes")]
+fn known_issue_fork_incident_names_an_intact_node() {
+    let (mut simulation, _) = start_fork(600, (BlockSnapshot, 300, 9 * MINUTE_MS));
+    simulation.run_for(9 * MINUTE_MS + 10_000);
+    acknowledge_fork(&mut simulation, &[RESTORED_NODE]);
 }
 
 #[test]
@@ -475,9 +539,13 @@ fn forwarded_ping_from_before_the_start_of_a_witness_verifies_no_copy() {
 #[test]
 fn fork_is_found_although_the_restore_has_set_clocks_back() {
     // Only the running start shows its order without a correct clock.
-    for (slow_nodes, has_restart) in [
-        (&[RESTORED_NODE][..], true),
-        (&[RESTORED_NODE, LAGGING_NODE], false),
+    for (slow_nodes, has_restart, expected_nodes) in [
+        (&[RESTORED_NODE][..], true, &[RESTORED_NODE][..]),
+        (
+            &[RESTORED_NODE, LAGGING_NODE],
+            false,
+            &[RESTORED_NODE, LAGGING_NODE],
+        ),
     ] {
         let (mut simulation, lost_ms) =
             start_fork(600, (MountedSnapshot, 2000, WITNESS_TIMEOUT_MS + 30_000));
@@ -493,7 +561,7 @@ fn fork_is_found_although_the_restore_has_set_clocks_back() {
             simulation.inject_crash(RESTORED_NODE, 100);
         }
         simulation.run_for(20_000);
-        finish_with_fork(simulation, lost_ms);
+        finish_with_fork_of_nodes(simulation, lost_ms, expected_nodes);
     }
 }
 
@@ -510,26 +578,59 @@ fn fork_is_found_after_the_old_disk_has_restarted_and_is_down() {
     let witness = simulation.hosts[&WITNESS].process.as_ref().unwrap();
     assert_eq!(witness.node.collect_gauges().repair_count, 1);
     simulation.run_for(15_000);
-    finish_with_fork(simulation, lost_ms);
+    finish_with_fork_of_nodes(simulation, lost_ms, &[RESTORED_NODE, LAGGING_NODE]);
 }
 
-#[test]
-fn restore_behind_a_partition_loses_nothing() {
-    let mut simulation = start_simulation(create_outage_scenario(12));
+/// Restores node 2, and separates it from its witnesses for `partition_ms`. Returns when the lost
+/// history ran.
+fn restore_behind_partition(simulation: &mut Simulation, partition_ms: u64) -> Range<u64> {
     simulation.run_for(5000);
     simulation.inject_crash(LAGGING_NODE, 15_100);
     let disk = simulation.hosts[&RESTORED_NODE].disk.create_deep_copy();
+    let lost_ms = simulation.now_ms..simulation.now_ms + 15_100;
     simulation.run_for(15_000);
     simulation.replace_disk(RESTORED_NODE, disk, 100);
-    let until_ms = simulation.now_ms + 8000;
+    let until_ms = simulation.now_ms + partition_ms;
     for witness in [WITNESS, COLLECTOR] {
         for other in [RESTORED_NODE, LAGGING_NODE] {
             let links = [(witness, other), (other, witness)];
             (simulation.network.blocked_until_ms).extend(links.map(|link| (link, until_ms)));
         }
     }
+    lost_ms
+}
+
+#[test]
+fn restore_behind_a_partition_loses_nothing() {
+    let mut simulation = start_simulation(create_outage_scenario(12));
+    restore_behind_partition(&mut simulation, 8000);
     simulation.run_for(28_000);
     finish_without_loss(simulation);
+}
+
+/// The lost history has closed an epoch, and the witnesses keep its metadata in memory.
+#[test]
+fn fork_without_a_log_is_found_when_a_partition_heals() {
+    let mut simulation = start_without_log(create_outage_scenario(12));
+    let partition_ms = WITNESS_TIMEOUT_MS + 8000;
+    let lost_ms = restore_behind_partition(&mut simulation, partition_ms);
+    simulation.faults.damaged_nodes.push(WITNESS);
+    // Only the lost history has created these epochs, so they close without result files.
+    let lost_epochs = [1, 2].map(Epoch);
+    simulation.model.closed_epochs.extend(lost_epochs);
+    simulation.model.skipped_epochs.extend(lost_epochs);
+    simulation.run_for(partition_ms - 1);
+    forget_deletions(&mut simulation);
+    simulation.run_for(20_000);
+    finish_with_fork(simulation, lost_ms);
+}
+
+#[test]
+fn fork_without_a_log_is_found_after_the_lost_history_has_closed_an_epoch() {
+    let case = (MountedSnapshot, 15_000, WITNESS_TIMEOUT_MS + 30_000);
+    let (mut simulation, lost_ms) = start_fork(12, case);
+    simulation.run_for(case.2 + 10_000);
+    finish_with_fork(simulation, lost_ms);
 }
 
 #[test]
@@ -549,7 +650,7 @@ fn fork_with_two_witnesses_of_five_is_resolved() {
     let lost_ms = simulation.now_ms..simulation.now_ms + 6100;
     (simulation.faults.damaged_nodes).extend([WITNESS, NodeId(5)]);
     simulation.run_for(WITNESS_TIMEOUT_MS + 35_000);
-    finish_with_fork(simulation, lost_ms);
+    finish_with_fork_of_nodes(simulation, lost_ms, &[2, 3, 4].map(NodeId));
 }
 
 fn run_disk_operations(simulation: &mut Simulation, operations: &[(u16, DiskOperation)]) {
@@ -904,7 +1005,7 @@ fn old_copy_that_looks_like_a_move_marks_its_epoch() {
 
 #[test]
 fn move_beside_an_empty_disk_marks_no_epoch_that_has_not_started() {
-    let mut simulation = start_without_log(create_outage_scenario(60));
+    let mut simulation = start_with_readers_without_log(create_outage_scenario(60));
     simulation.run_for(35_000);
     simulation.inject_moved_directory(RESTORED_NODE, 5000);
     simulation.inject_empty_disk(WITNESS, 2000);
@@ -1020,9 +1121,10 @@ fn old_copy_loses_nothing_although_the_clocks_of_all_servers_are_behind() {
 }
 
 /// The witness has saved no later log position of node 2, and discards the log that has the later reports.
-#[test]
-fn old_copy_beside_a_discarded_replica_loses_nothing() {
+/// Returns when the lost history ran.
+fn restore_beside_discarded_replica(has_report_log: bool) -> (Simulation, Range<u64>) {
     let mut simulation = start_without_readers(Scenario {
+        has_report_log,
         shard_count: 1,
         ..create_outage_scenario(60)
     });
@@ -1032,12 +1134,25 @@ fn old_copy_beside_a_discarded_replica_loses_nothing() {
     }
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
     let witness_disk = simulation.hosts[&WITNESS].disk.create_deep_copy();
+    let lost_ms = simulation.now_ms..simulation.now_ms + 3100;
     simulation.run_for(3000);
     simulation.replace_disk(RESTORED_NODE, old_disk, 10_000);
     let disk = &simulation.hosts[&WITNESS].disk;
     copy_file(&witness_disk, disk, Path::new("node-state"));
-    // Without the witness's manifest, no running node covers the log. All wait for node 2.
+    // The witness has restarted together with node 3, so both wait for node 2.
     discard_replica_of_witness(&mut simulation, 10_000 + RESTART_TIMEOUT_MS);
     simulation.run_for(20_000);
+    (simulation, lost_ms)
+}
+
+#[test]
+fn old_copy_beside_a_discarded_replica_loses_nothing() {
+    let (simulation, _) = restore_beside_discarded_replica(true);
     finish_without_loss(simulation);
+}
+
+#[test]
+fn old_copy_beside_a_discarded_replica_marks_its_epoch_without_a_log() {
+    let (simulation, lost_ms) = restore_beside_discarded_replica(false);
+    finish_with_fork(simulation, lost_ms);
 }
