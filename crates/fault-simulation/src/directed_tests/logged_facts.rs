@@ -446,6 +446,32 @@ fn foreign_log_with_the_same_open_epoch_marks_no_epoch() {
         .for_each(|age_ms| start_on_foreign_log(EPOCH_LENGTH_S, age_ms));
 }
 
+/// Restarts one node at a time on the log of another cluster, and then on its own.
+#[test]
+#[should_panic(expected = "epoch 0 is marked")]
+fn known_issue_rolling_restart_on_a_foreign_log_marks_a_complete_epoch() {
+    let mut other = start_without_readers(Scenario {
+        seed: 1,
+        recovery_key: RecoveryKey([8; 32]),
+        ..create_outage_scenario(120)
+    });
+    other.run_for(4000);
+    let mut simulation = start_without_readers(create_outage_scenario(120));
+    simulation.store.foreign_memory = other.store.memory;
+    simulation.run_into_epoch(0, 8000);
+    for is_misconfigured in [true, false] {
+        for id in NODES {
+            simulation.inject_crash(id, 100);
+            match is_misconfigured {
+                true => simulation.store.misconfigured_nodes.insert(id),
+                false => simulation.store.misconfigured_nodes.remove(&id),
+            };
+            simulation.run_for(7000);
+        }
+    }
+    simulation.finish_exactly();
+}
+
 /// Restarts all nodes on the log of a cluster that has run for `other_age_ms`, and then on their own.
 fn start_on_foreign_log(other_epoch_length_s: u64, other_age_ms: u64) {
     let mut other = start_without_readers(Scenario {

@@ -1,6 +1,9 @@
 //! The report log's store, with its delays and outages.
 
+use std::collections::BTreeSet;
+
 use asterism_cluster::{Event, StoreCall};
+use asterism_cluster_api::NodeId;
 use asterism_report_log::{MemoryStore, ObjectId, StoreError, StoreRequest};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -11,6 +14,9 @@ pub(crate) const REQUEST_TIMEOUT_MS: u64 = 10_000;
 
 pub(crate) struct LogStore {
     pub memory: MemoryStore,
+    /// The log of another cluster, to which `misconfigured_nodes` send their requests.
+    pub foreign_memory: MemoryStore,
+    pub misconfigured_nodes: BTreeSet<NodeId>,
     pub outage: Option<StoreOutage>,
     /// The upper bound on the delay of a request, and on that of its response.
     pub max_delay_ms: u64,
@@ -34,6 +40,8 @@ impl LogStore {
     pub fn new(seed: u64) -> Self {
         Self {
             memory: MemoryStore::default(),
+            foreign_memory: MemoryStore::default(),
+            misconfigured_nodes: BTreeSet::new(),
             outage: None,
             max_delay_ms: 2,
             next_object_delay_ms: None,
@@ -53,10 +61,15 @@ impl Simulation {
         let is_object = matches!(&request, StoreRequest::Create { key, .. } if ObjectId::parse_key(key).is_some());
         let delay_ms = (self.store.next_object_delay_ms.take_if(|_| is_object))
             .unwrap_or_else(|| self.store.draw_delay_ms());
+        let is_misconfigured = self.store.misconfigured_nodes.contains(&id.0);
         self.schedule_event(delay_ms, move |simulation| {
             let store = &mut simulation.store;
+            let memory = match is_misconfigured {
+                true => &mut store.foreign_memory,
+                false => &mut store.memory,
+            };
             let response = matches!(store.outage, None | Some(StoreOutage::ResponsesLost))
-                .then(|| store.memory.execute_request(request));
+                .then(|| memory.execute_request(request));
             let delay_ms = match store.outage {
                 None | Some(StoreOutage::Refused) => store.draw_delay_ms(),
                 Some(_) => REQUEST_TIMEOUT_MS,
