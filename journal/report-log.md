@@ -55,6 +55,20 @@ and a record every few seconds. Instead the backlog gets one object per 250 ms, 
 | Carry the sequence in the shard's entry | Exact, and it would also remove the 30 s lag of the recorded length. It changes the shards' state, and was not built. |
 | Leave the gap open | Chosen. It costs a mark only if the same epoch is also rebuilt. |
 
+## A gap without an outage
+
+An intake leaves the store's path after half of its timeout, also if an election has used up that time before the write began. The stream then waits for a gap record, although the store is up.
+Two checker scenarios failed, in one run each:
+
+- `test_reports_are_acknowledged_without_a_metadata_majority`: no report was acknowledged for 120 s. By the code, the gap cannot commit, and the stream never returns to the store.
+- `test_majority_loss_and_return[5]`: the restarted node waited for its witnesses. An open gap would explain that, but none was observed.
+
+`experiments/minimum-store-time.patch` gives each write 400 ms, and repeats it after 3 s if the gap has not committed. With it, both scenarios passed in one run each, as did the simulation's seeds without outages.
+It is not adopted yet, because two simulation tests then fail:
+
+- `run_seeds --store-outages 2` marks or stops an epoch whose log is complete. The cause is not found. The epoch began while moved directories waited for a witness, so the patch may only have changed the schedule.
+- The expected failure `moved_directories_wait_for_a_running_node_during_a_gap` is one pinned seed, which no longer fails.
+
 ## Cost
 
 Commit `be9def0e` alternated with `78918b20` (0.3.1) on an idle VM with 32 AMD EPYC vCPUs without IFMA. Each ran `asterism benchmark --reports 2400000 --rate 40000` three times with new seeds,
@@ -69,9 +83,18 @@ and every run passed verification. The log was a directory on the nodes' disk, s
 | Peak memory of a node in MiB | 455 to 482 | 510 to 549 |
 | Bytes per report in the log | | 317.1, in about 1,000 objects |
 
-The median is 3% lower, which is within the spread of the runs. A relay confirms before the log is written, so its latency is unchanged. The added latency of direct reports was not measured.
+The median is 3% lower, which is within the spread of the runs. A relay confirms before the log is written, so its latency is unchanged.
 
 With `--measure-rebuild`, the same three runs rebuilt all three replicas at 93,059, 143,369 and 140,269 reports per CPU-second, in 2.9 to 3.9 s. The target is 150,000.
+
+Commit `898e4f66` then alternated with 0.3.1 on the direct path, with `--path direct --workload girasol --randomness keyed-hash --batch-size 1000 --reports 8000000`. Every run passed verification,
+but the VM's processors waited up to 82 s for their host, so the figures are rough.
+
+| | 0.3.1 | With the log |
+|---|---|---|
+| Reports per server CPU-second | 176,367; 167,364; 229,489 | 172,340; 166,701; 130,102 |
+| Acknowledgement p50 in ms, in a closed loop | 34; 77; 37 | 61; 78; 117 |
+| Rebuild, reports per CPU-second, in 16 to 17 s | | 147,032; 162,338; 172,674 |
 
 ## What the libraries and stores did
 
