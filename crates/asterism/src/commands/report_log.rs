@@ -16,7 +16,7 @@ use crate::terminal::print_line;
 
 #[derive(Subcommand)]
 pub enum Arguments {
-    /// Write [report_log] to every node's config.toml, and create the recovery key if there is none.
+    /// Write the `report_log` section to every node's config.toml, and create the recovery key if there is none.
     Set {
         #[command(flatten)]
         cluster: DirectoryArgument,
