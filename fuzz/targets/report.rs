@@ -11,7 +11,7 @@ use asterism_protocol::{
     append_to_batch, parse_batch, seal_report, split_report,
 };
 
-const EPOCH: Epoch = Epoch(1);
+const EPOCH: Epoch = Epoch::new(1);
 const THRESHOLD: u8 = 3;
 const VALUE: &str = "es-MX";
 

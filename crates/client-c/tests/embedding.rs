@@ -267,7 +267,7 @@ fn perform_actions(
 fn sign_configuration(randomness_key: &ServerKey) -> Vec<u8> {
     let configuration = EpochConfiguration {
         schedule: EpochSchedule::default(),
-        epoch: Epoch(1),
+        epoch: Epoch::new(1),
         slot: Slot(0),
         revision: 1,
         randomness_key: PublicKeyBytes(*randomness_key.public_key().as_bytes()),

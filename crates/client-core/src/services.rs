@@ -79,7 +79,7 @@ impl EpochKey {
 
     /// Returns the path at which the randomness service evaluates inputs under this key.
     pub fn build_evaluation_path(&self) -> String {
-        asterism_oprf::format_evaluation_path(self.epoch.0)
+        asterism_oprf::format_evaluation_path(self.epoch.number())
     }
 
     /// Returns whether `announced` starts a later epoch than this pinned key.

@@ -114,7 +114,7 @@ impl ClusterView {
         requested_epoch: Option<Epoch>,
         max_slot: Option<Slot>,
     ) -> Result<EpochConfiguration, Refusal> {
-        let next_epoch = Epoch(self.current_epoch.0.saturating_add(1));
+        let next_epoch = self.current_epoch.next();
         let (epoch, view, max_slot) = match self.get_keyed_epoch(next_epoch) {
             Some(view) if self.is_ready && requested_epoch == Some(next_epoch) => {
                 (next_epoch, view, Some(Slot(0)))

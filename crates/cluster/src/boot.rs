@@ -367,7 +367,7 @@ fn list_epochs(disk: &dyn Disk) -> Result<BTreeSet<Epoch>, StorageError> {
     Ok(paths
         .iter()
         .filter_map(|path| path.file_name()?.to_str()?.parse().ok())
-        .map(Epoch)
+        .map(Epoch::new)
         .collect())
 }
 

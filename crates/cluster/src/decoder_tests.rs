@@ -26,7 +26,7 @@ use crate::{
 };
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-const EPOCH: Epoch = Epoch(1);
+const EPOCH: Epoch = Epoch::new(1);
 const SCHEDULE: EpochSchedule = EpochSchedule {
     origin_s: 0,
     length_s: 8,

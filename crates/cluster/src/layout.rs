@@ -142,7 +142,7 @@ pub(crate) fn get_backlog_path(id: ObjectId) -> PathBuf {
 pub(crate) fn parse_backlog_path(path: &Path) -> Option<ObjectId> {
     let (stream, sequence) = path.file_name()?.to_str()?.split_once('-')?;
     let id = ObjectId {
-        epoch: Epoch(path.parent()?.file_name()?.to_str()?.parse().ok()?),
+        epoch: Epoch::new(path.parent()?.file_name()?.to_str()?.parse().ok()?),
         stream: StreamId(parse_hex_name(stream)?),
         sequence: parse_hex_name(sequence)?,
     };
@@ -208,7 +208,7 @@ pub(crate) fn get_result_path(result: &ResultId) -> PathBuf {
 
 /// The inverse of [`get_result_path`].
 pub(crate) fn parse_result_path(path: &Path) -> Option<ResultId> {
-    let epoch = Epoch(path.parent()?.file_name()?.to_str()?.parse().ok()?);
+    let epoch = Epoch::new(path.parent()?.file_name()?.to_str()?.parse().ok()?);
     let (shard, digest) = path
         .file_name()?
         .to_str()?

@@ -33,8 +33,8 @@ impl MetadataSync {
             known_version: FIRST_VERSION,
             is_fetching: false,
             starting_since_ms: 0,
-            current_epoch: Epoch(0),
-            min_direct_epoch: Epoch(0),
+            current_epoch: Epoch::new(0),
+            min_direct_epoch: Epoch::new(0),
             is_ready: false,
         }
     }

@@ -90,7 +90,7 @@ impl EpochConfiguration {
         ] {
             content.extend(seconds.to_be_bytes());
         }
-        content.extend(self.epoch.0.to_be_bytes());
+        content.extend(self.epoch.number().to_be_bytes());
         content.extend(self.slot.0.to_be_bytes());
         content.extend(self.revision.to_be_bytes());
         content.extend(self.randomness_key.0);
@@ -111,7 +111,7 @@ impl EpochConfiguration {
                 length_s: u64::from_be_bytes(take_array(bytes)?),
                 grace_period_s: u64::from_be_bytes(take_array(bytes)?),
             },
-            epoch: Epoch(u32::from_be_bytes(take_array(bytes)?)),
+            epoch: Epoch::new(u32::from_be_bytes(take_array(bytes)?)),
             slot: Slot(u16::from_be_bytes(take_array(bytes)?)),
             revision: u32::from_be_bytes(take_array(bytes)?),
             randomness_key: PublicKeyBytes(take_array(bytes)?),

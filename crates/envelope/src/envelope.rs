@@ -127,7 +127,11 @@ impl EnvelopeSecret {
 
 /// Returns the HPKE `info` of the envelopes of `epoch`.
 pub fn build_envelope_info(epoch: Epoch) -> Vec<u8> {
-    [b"asterism-v1 envelope".as_slice(), &epoch.0.to_be_bytes()].concat()
+    [
+        b"asterism-v1 envelope".as_slice(),
+        &epoch.number().to_be_bytes(),
+    ]
+    .concat()
 }
 
 /// Returns the report in the `plaintext` of an envelope.

@@ -244,7 +244,7 @@ impl BatchQuery {
         };
         let key = get_parameter("key").map(hex::FromHex::from_hex);
         Some(Self {
-            epoch: Epoch(get_parameter("epoch")?.parse().ok()?),
+            epoch: Epoch::new(get_parameter("epoch")?.parse().ok()?),
             revision: get_parameter("revision")?.parse().ok()?,
             key: key.transpose().ok()?.map(EnvelopeKey),
         })

@@ -43,7 +43,7 @@ impl<'a> Upload<'a> {
             return Err(UploadError::RepeatFlag(flag));
         }
         let upload = Self {
-            epoch: Epoch(u32::from_be_bytes(epoch)),
+            epoch: Epoch::new(u32::from_be_bytes(epoch)),
             is_repeat: flag == 1,
             envelopes,
         };
@@ -62,7 +62,7 @@ impl<'a> Upload<'a> {
     pub fn encode(&self) -> Vec<u8> {
         [
             &[VERSION, self.is_repeat.into()],
-            &self.epoch.0.to_be_bytes()[..],
+            &self.epoch.number().to_be_bytes()[..],
             self.envelopes,
         ]
         .concat()
@@ -76,7 +76,7 @@ impl<'a> Upload<'a> {
 
     /// Returns the response body with which a relay confirms this upload.
     pub fn compute_receipt(&self) -> Receipt {
-        let hasher = Sha256::new_with_prefix(self.epoch.0.to_be_bytes());
+        let hasher = Sha256::new_with_prefix(self.epoch.number().to_be_bytes());
         Receipt(hasher.chain_update(self.envelopes).finalize().into())
     }
 }

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-const EPOCH: Epoch = Epoch(2974);
+const EPOCH: Epoch = Epoch::new(2974);
 const VECTOR_PATH: &str = "tests/data/delivery-vectors.json";
 
 fn create_secret() -> EnvelopeSecret {
@@ -260,7 +260,7 @@ fn envelope_opens_only_in_its_epoch() {
     let secret = create_secret();
     assert_eq!(secret.open_envelope(EPOCH, envelope), Ok(vec![7]));
     assert_eq!(
-        secret.open_envelope(Epoch(2975), envelope),
+        secret.open_envelope(Epoch::new(2975), envelope),
         Err(InvalidEnvelope)
     );
     assert_eq!(

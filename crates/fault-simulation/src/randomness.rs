@@ -43,7 +43,7 @@ impl RandomnessReplica {
     pub fn derive_key(&self, epoch: Epoch) -> PublicKeyBytes {
         let started = self.reseeds.iter().filter(|&&first| first <= epoch);
         let mut key = [started.count() as u8; 32];
-        key[..4].copy_from_slice(&epoch.0.to_le_bytes());
+        key[..4].copy_from_slice(&epoch.number().to_le_bytes());
         PublicKeyBytes(key)
     }
 }
@@ -53,7 +53,7 @@ impl Simulation {
         let epoch = self.scenario.schedule.epoch_at(self.now_ms);
         let documents = self.randomness.replicas.each_ref().map(|replica| {
             let unix_ms = self.now_ms.saturating_add_signed(replica.clock_offset_ms);
-            let epochs = [epoch, Epoch(epoch.0 + 1)];
+            let epochs = [epoch, epoch.next()];
             (!replica.is_down).then(|| KeysDocument {
                 current_epoch: epoch,
                 oldest_key_epoch: Some(epoch),
@@ -81,7 +81,7 @@ impl Simulation {
     }
 
     fn inject_randomness_fault(&mut self, mut rng: StdRng) {
-        let next_epoch = Epoch(self.scenario.schedule.epoch_at(self.now_ms).0 + 1);
+        let next_epoch = Epoch::new(self.scenario.schedule.epoch_at(self.now_ms).number() + 1);
         let replicas = &mut self.randomness.replicas;
         let reseeds = replicas.iter().map(|replica| &replica.reseeds);
         let mut reseeds = reseeds

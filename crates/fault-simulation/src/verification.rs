@@ -28,7 +28,7 @@ fn list_stored_epochs(disk: &MemoryDisk) -> Vec<Epoch> {
         .expect("listing never fails");
     names
         .iter()
-        .map(|name| Epoch(name.parse().expect("the name is an epoch")))
+        .map(|name| Epoch::new(name.parse().expect("the name is an epoch")))
         .collect()
 }
 
@@ -157,7 +157,7 @@ impl Simulation {
             .values()
             .filter_map(|host| Some(host.process.as_ref()?.id))
             .collect();
-        for epoch in (first_epoch.0..=last_epoch.0).map(Epoch) {
+        for epoch in (first_epoch.number()..=last_epoch.number()).map(Epoch::new) {
             let results: Vec<_> = processes
                 .iter()
                 .map(|&process| self.read_results(process, epoch))

@@ -8,7 +8,7 @@ use std::time::Instant;
 use asterism_protocol::*;
 use rand::prelude::*;
 
-const EPOCH: Epoch = Epoch(1);
+const EPOCH: Epoch = Epoch::new(1);
 const VALUE: &str = "value";
 
 fn main() {

@@ -4,6 +4,7 @@
 
 mod batch;
 mod buckets;
+mod calendar;
 mod documents;
 mod epoch;
 mod field;
@@ -15,6 +16,7 @@ mod mode;
 mod problem;
 mod recovery;
 mod report;
+mod schedule;
 mod seal;
 mod secret;
 mod share;
@@ -25,7 +27,7 @@ pub use batch::{
 };
 pub use buckets::{Boundaries, Buckets, BucketsError, Scale};
 pub use documents::{CollectorConfigDocument, KeysDocument, PublicKeyBytes};
-pub use epoch::{Epoch, EpochSchedule, SLOTS_PER_EPOCH, Slot};
+pub use epoch::{Epoch, InvalidScheduleId, SLOTS_PER_EPOCH, ScheduleId, Slot};
 pub use hop::is_confidential_hop;
 pub use layer::{
     InvalidLayer, LAYER_CONTEXT_SIZE_BYTES, LayerCipher, LayerContext, has_share, read_tag,
@@ -45,6 +47,7 @@ pub use report::{
     HEADER_SIZE_BYTES, Header, HeaderError, LAYER_OVERHEAD_BYTES, NONCE_SIZE_BYTES,
     PROTOCOL_VERSION, SHARE_SIZE_BYTES, TAG_SIZE_BYTES, Tag,
 };
+pub use schedule::{EpochSchedule, Schedule};
 pub use seal::{LayerSecrets, RANDOMNESS_SIZE_BYTES, build_oprf_input, seal_report};
 pub use secret::{KEY_SIZE_BYTES, LayerKey};
 pub use share::{ClientSecret, Share};

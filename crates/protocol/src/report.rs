@@ -74,7 +74,7 @@ impl Header {
         }
         Ok(Self {
             metric_id: MetricId(copy_prefix(&report[1..])),
-            epoch: Epoch(u32::from_be_bytes(copy_prefix(&report[9..]))),
+            epoch: Epoch::new(u32::from_be_bytes(copy_prefix(&report[9..]))),
             slot: Slot(u16::from_be_bytes(copy_prefix(&report[13..]))),
             nonce: copy_prefix(&report[15..]),
         })
@@ -85,7 +85,7 @@ impl Header {
     pub fn encode(&self) -> [u8; HEADER_SIZE_BYTES] {
         let mut bytes = [PROTOCOL_VERSION; HEADER_SIZE_BYTES];
         bytes[1..9].copy_from_slice(&self.metric_id.0);
-        bytes[9..13].copy_from_slice(&self.epoch.0.to_be_bytes());
+        bytes[9..13].copy_from_slice(&self.epoch.number().to_be_bytes());
         bytes[13..15].copy_from_slice(&self.slot.0.to_be_bytes());
         bytes[15..].copy_from_slice(&self.nonce);
         bytes

@@ -25,7 +25,7 @@ pub fn build_oprf_input(
 ) -> Result<Vec<u8>, ValueError> {
     let mut input = Vec::with_capacity(128);
     input.extend_from_slice(metric.digest());
-    input.extend_from_slice(&epoch.0.to_be_bytes());
+    input.extend_from_slice(&epoch.number().to_be_bytes());
     for (layer_index, value) in prefix.iter().map(AsRef::as_ref).enumerate() {
         metric.validate_value(layer_index, value)?;
         input.extend_from_slice(&encode_length(value.as_bytes()));

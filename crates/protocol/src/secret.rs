@@ -39,7 +39,7 @@ pub(crate) fn derive_tag(
 ) -> Tag {
     let mut hasher = Sha256::new_with_prefix(b"asterism-v1 tag");
     hasher.update(metric.digest());
-    hasher.update(epoch.0.to_be_bytes());
+    hasher.update(epoch.number().to_be_bytes());
     hasher.update(parent_tag.0);
     hasher.update(secret.to_bytes());
     hasher.update(encode_length(value));

@@ -59,8 +59,8 @@ fn config_document_separates_metrics_that_release_0_1_cannot_parse() {
         epoch_origin: 0,
         epoch_length_s: 1,
         grace_period_s: 1,
-        current_epoch: Epoch(7),
-        public_keys: [(Epoch(7), PublicKeyBytes([1; 32]))].into(),
+        current_epoch: Epoch::new(7),
+        public_keys: [(Epoch::new(7), PublicKeyBytes([1; 32]))].into(),
         metrics: metrics.to_vec(),
         retired_metric_ids: [MetricId([0xab; 8])].into(),
     };
@@ -110,14 +110,14 @@ fn oversized_value_is_refused_without_appearing_in_error() {
         "value of attribute \"a0\" has 5 bytes, max_bytes is 4"
     );
     assert!(metric.validate_values(&["a", "b"]).is_err());
-    assert!(build_oprf_input(&metric, Epoch(0), &["a", "b"]).is_err());
-    assert!(LayerSecrets::derive(&metric, Epoch(0), 0, Tag::ROOT, "ñña", &[0; 64]).is_err());
+    assert!(build_oprf_input(&metric, Epoch::new(0), &["a", "b"]).is_err());
+    assert!(LayerSecrets::derive(&metric, Epoch::new(0), 0, Tag::ROOT, "ñña", &[0; 64]).is_err());
 }
 
 #[test]
 fn schedule_maps_boundaries_and_saturates() {
     let schedule = EpochSchedule::default();
-    let (epoch, start_ms, end_ms) = (Epoch(2974), 1_799_020_800_000, 1_799_625_600_000);
+    let (epoch, start_ms, end_ms) = (Epoch::new(2974), 1_799_020_800_000, 1_799_625_600_000);
     assert_eq!(
         (schedule.start_ms(epoch), schedule.end_ms(epoch)),
         (start_ms, end_ms)
@@ -132,7 +132,7 @@ fn schedule_maps_boundaries_and_saturates() {
         (end_ms, 2975, 168),
         (u64::MAX, u32::MAX, u16::MAX),
     ] {
-        assert_eq!(schedule.epoch_at(unix_ms), Epoch(expected_epoch));
+        assert_eq!(schedule.epoch_at(unix_ms), Epoch::new(expected_epoch));
         assert_eq!(schedule.slot_at(epoch, unix_ms), Slot(expected_slot));
     }
     assert_eq!(
@@ -183,7 +183,7 @@ fn documents_have_specified_json_shape() {
     assert_eq!(serde_json::to_value(config).unwrap(), json);
     let document: KeysDocument = serde_json::from_str(&json.to_string()).unwrap();
     assert_eq!(
-        document.public_keys[&Epoch(2974)],
+        document.public_keys[&Epoch::new(2974)],
         PublicKeyBytes([0xab; 32])
     );
 }

@@ -5,7 +5,7 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rand::prelude::*;
 use sha2::{Digest, Sha256};
 
-const EPOCH: Epoch = Epoch(7);
+const EPOCH: Epoch = Epoch::new(7);
 const VALUE: &str = "es-MX";
 const PLAINTEXT: &[u8] = b"\0\x05es-MX\0\0\0";
 
@@ -133,7 +133,7 @@ impl Fixture {
         self.tag = Tag(hash_parts(&[
             b"asterism-v1 tag",
             self.metric.digest(),
-            &EPOCH.0.to_be_bytes(),
+            &EPOCH.number().to_be_bytes(),
             &[0; 16],
             &secret,
             &[0, 5],
@@ -316,7 +316,7 @@ fn tag_is_not_revealed_under_another_parent_metric_epoch_or_depth() {
             ..original
         },
         GroupDescriptor {
-            epoch: Epoch(8),
+            epoch: Epoch::new(8),
             ..original
         },
         GroupDescriptor {

@@ -60,7 +60,7 @@ async fn main() -> Result<()> {
     let cluster: Cluster = serde_json::from_slice(&std::fs::read(directory.join("cluster.json"))?)?;
     let row_count = 1 + SMALL_SITE_COUNT + page_count * (ATTRIBUTE_NAMES.len() - 1);
     let epoch = match epoch {
-        Some(epoch) => Epoch(epoch),
+        Some(epoch) => Epoch::new(epoch),
         None => publish_rows(&cluster, page_count, row_count).await?,
     };
     println!(

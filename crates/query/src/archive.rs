@@ -153,7 +153,7 @@ impl Archive {
         }
         for _ in 0..MAX_WRITE_COUNT {
             if (self.write_epoch(&directory, source, &epoch, keeps_replaced)).await? {
-                tracing::info!(epoch = source.summary.epoch.0, %directory, "archived the epoch");
+                tracing::info!(epoch = source.summary.epoch.number(), %directory, "archived the epoch");
                 return Ok(());
             }
             keeps_replaced = true;

@@ -65,7 +65,7 @@ impl EpochMetrics {
         epochs.retain(|summary| match summary.state {
             EpochState::Closed => Some(summary.epoch) == last_closed_epoch,
             EpochState::Closing => true,
-            _ => view.current_epoch.0 - summary.epoch.0 < RECENT_EPOCH_COUNT,
+            _ => view.current_epoch.number() - summary.epoch.number() < RECENT_EPOCH_COUNT,
         });
         let reads = join_all(
             epochs
@@ -80,7 +80,7 @@ impl EpochMetrics {
         gauges.is_readable.clear();
         gauges.counters.iter().for_each(Family::clear);
         for (summary, counters) in epochs.iter().zip(results) {
-            let labels = [("epoch", summary.epoch.0)];
+            let labels = [("epoch", summary.epoch.number())];
             gauges
                 .is_readable
                 .get_or_create(&labels)

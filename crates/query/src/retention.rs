@@ -290,7 +290,7 @@ impl Retention {
                 false => RequiredArchives::All,
             };
             self.expire_results(last_epoch, required).await?;
-            tracing::info!(through_epoch = last_epoch.0, "expired results");
+            tracing::info!(through_epoch = last_epoch.number(), "expired results");
         }
         Ok(())
     }

@@ -74,7 +74,7 @@ fn main() -> Result<()> {
             .json()
             .await
     })?;
-    let url = url + &format_evaluation_path(keys.current_epoch.0);
+    let url = url + &format_evaluation_path(keys.current_epoch.number());
     // Blinding and verifying cost more than evaluating. Within the run they would leave the server
     // idle between requests.
     let create_batch = |_| {

@@ -250,7 +250,7 @@ mod tests {
         let evaluator = Evaluator::start(&replica);
         let start_request = || {
             Box::pin(evaluator.evaluate_request(Evaluation {
-                epoch: Epoch(0),
+                epoch: Epoch::new(0),
                 elements: Bytes::from_static(&[0; 1024 * 32]),
                 has_proof: false,
                 is_merged: false,

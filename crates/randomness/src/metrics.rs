@@ -76,7 +76,7 @@ impl StatusMetrics {
         self.reachable_peers.set(reachable_peer_count as i64);
         if let Some((epoch, key)) = status.public_keys.first_key_value() {
             let prefix = key.0.first_chunk().expect("a public key has 32 bytes");
-            self.key_epoch.set(epoch.0.into());
+            self.key_epoch.set(epoch.number().into());
             self.key_fingerprint.set(u32::from_be_bytes(*prefix).into());
         }
     }

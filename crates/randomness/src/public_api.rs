@@ -80,7 +80,7 @@ impl PublicApi {
             (_, path) => (path.strip_suffix("-merged")).map_or((path, false), |path| (path, true)),
         };
         let epoch = parse_evaluation_path(path).ok_or_else(Problem::not_found)?;
-        let epoch = Epoch(epoch.map_err(build_bad_request)?);
+        let epoch = Epoch::new(epoch.map_err(build_bad_request)?);
         if request.method() != Method::POST {
             return Err(Problem::method_not_allowed("POST"));
         }

@@ -155,7 +155,7 @@ impl Relay {
         let body = (request.into_body()).read_to_end(MAX_BATCH_SIZE * ELEMENT_SIZE_BYTES);
         let elements = body.await?;
         // Each distinct epoch costs a request to a replica.
-        let epoch = (epoch.map(Epoch))
+        let epoch = (epoch.map(Epoch::new))
             .filter(|&epoch| mixing.configurations.cache.lock().has_document(epoch));
         let forwarder = self.forwarder.borrow().clone();
         let (forwarder, epoch) = forwarder.zip(epoch).ok_or_else(Problem::not_found)?;

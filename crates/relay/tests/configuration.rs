@@ -20,14 +20,14 @@ struct TestCache(ConfigurationCache);
 fn build_time(elapsed_s: u64) -> Now {
     Now {
         monotonic_ms: elapsed_s * 1000,
-        unix_ms: EpochSchedule::default().start_ms(Epoch(7)) + elapsed_s * 1000,
+        unix_ms: EpochSchedule::default().start_ms(Epoch::new(7)) + elapsed_s * 1000,
     }
 }
 
 fn build_configuration((epoch, slot, revision, key_byte): Fields) -> EpochConfiguration {
     EpochConfiguration {
         schedule: EpochSchedule::default(),
-        epoch: Epoch(epoch),
+        epoch: Epoch::new(epoch),
         slot: Slot(slot),
         revision,
         randomness_key: PublicKeyBytes([1; 32]),
@@ -58,7 +58,12 @@ impl TestCache {
         let document = self.0.serve_document(now, drop)?.1;
         let served = EpochConfiguration::parse_unverified(&document).unwrap();
         let key_byte = served.envelope_key.0[0];
-        Ok((served.epoch.0, served.slot.0, served.revision, key_byte))
+        Ok((
+            served.epoch.number(),
+            served.slot.0,
+            served.revision,
+            key_byte,
+        ))
     }
 
     /// Offers a document of epoch 8, and returns the byte of the randomness key that is served.
@@ -147,7 +152,7 @@ fn fast_clock_of_the_relay_does_not_start_the_next_epoch() {
 
 #[test]
 fn changed_key_or_schedule_ends_the_epoch_for_good() {
-    let conflict = ConfigurationFault::Conflict(Epoch(7));
+    let conflict = ConfigurationFault::Conflict(Epoch::new(7));
     let mut other_schedule = build_configuration((14, 0, 5, 1));
     other_schedule.schedule.length_s /= 2;
     for configuration in [build_configuration((7, 0, 5, 2)), other_schedule] {
@@ -165,7 +170,7 @@ fn changed_key_or_schedule_ends_the_epoch_for_good() {
             cache.offer_and_serve((8, 0, 5, 3), EPOCH_S),
             Ok((8, 0, 5, 3))
         );
-        assert_eq!(cache.0.check_keys(Epoch(7)), Err(conflict));
+        assert_eq!(cache.0.check_keys(Epoch::new(7)), Err(conflict));
     }
 }
 
@@ -184,7 +189,7 @@ fn missed_reseed_changes_the_randomness_key_once_and_only_with_the_slot() {
         (
             (2, 3),
             2 * SLOT_S,
-            Err(ConfigurationFault::Conflict(Epoch(8))),
+            Err(ConfigurationFault::Conflict(Epoch::new(8))),
         ),
     ] {
         let served = cache.offer_randomness_key(offered, EPOCH_S + elapsed_s);

@@ -169,7 +169,7 @@ mod tests {
 
     const EPOCH_KEY: [u8; 32] = [7; 32];
     const ID: ObjectId = ObjectId {
-        epoch: Epoch(3),
+        epoch: Epoch::new(3),
         stream: StreamId(9),
         sequence: 1,
     };

@@ -149,7 +149,7 @@ mod tests {
         for (index, count) in (0..).zip(COUNTS) {
             for sequence in 0..count {
                 let id = ObjectId {
-                    epoch: Epoch(3),
+                    epoch: Epoch::new(3),
                     stream: StreamId(index),
                     sequence,
                 };
@@ -165,7 +165,7 @@ mod tests {
                 store.objects.insert(id.format_key(), object.seal());
             }
         }
-        let (mut scanner, mut request_count) = (LogScanner::new(Epoch(3)), 0);
+        let (mut scanner, mut request_count) = (LogScanner::new(Epoch::new(3)), 0);
         while let Some(request) = scanner.create_request() {
             scanner.handle_response(store.execute_request(request));
             request_count += 1;

@@ -54,7 +54,7 @@ impl ObjectId {
         };
         let parse_hex = |digits| u64::from_str_radix(digits, 16).ok();
         let id = Self {
-            epoch: Epoch(epoch.parse().ok()?),
+            epoch: Epoch::new(epoch.parse().ok()?),
             stream: StreamId(parse_hex(stream)?),
             sequence: (parse_hex(high)? << FILE_NAME_BITS) | parse_hex(low)?,
         };
@@ -64,7 +64,7 @@ impl ObjectId {
 
 /// Returns the prefix of everything that the close of `epoch` deletes.
 pub fn format_epoch_prefix(epoch: Epoch) -> String {
-    format!("epochs/{}", epoch.0)
+    format!("epochs/{}", epoch.number())
 }
 
 /// Returns the prefix of all streams of `epoch`.
@@ -85,7 +85,7 @@ pub fn format_generation_key(generation: u32) -> String {
 /// Returns the key that a close creates before it lists the log. It outlives the epoch's other
 /// objects, because a writer may have missed the close.
 pub fn format_close_marker_key(epoch: Epoch) -> String {
-    format!("closes/{:010}", epoch.0)
+    format!("closes/{:010}", epoch.number())
 }
 
 /// The commits of a stream's objects, as its writer knew them. It is cumulative, so a check needs
@@ -161,7 +161,7 @@ mod tests {
         let ids =
             [(0, 0), (0, 4095), (0, 4096), (0, u64::MAX), (255, 0)].map(|(stream, sequence)| {
                 ObjectId {
-                    epoch: Epoch(7),
+                    epoch: Epoch::new(7),
                     stream: StreamId(stream),
                     sequence,
                 }

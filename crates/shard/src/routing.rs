@@ -100,7 +100,7 @@ mod tests {
     fn count_owners(shard_count: u16, layer_index: u8, first_distinct_index: u8) -> usize {
         let router = Router::new(&ShardIdentity {
             version: asterism_storage::FormatVersion::CURRENT,
-            epoch: Epoch(0),
+            epoch: Epoch::new(0),
             shard: ShardId(0),
             shard_count,
             hash_key: [7; 32],

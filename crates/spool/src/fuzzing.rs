@@ -23,7 +23,7 @@ pub fn check_file(input: &[u8]) {
     );
     let (disk, mut files) = (MemoryDisk::new(0), Vec::new());
     let id = FileId {
-        epoch: Epoch(0),
+        epoch: Epoch::new(0),
         suffix: [0; 16],
     };
     load_files(&disk, drop).expect("the disk is empty");

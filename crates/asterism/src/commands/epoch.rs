@@ -109,7 +109,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 "this permanently deletes the results of every closed epoch through {through}; add --yes to confirm"
             );
             let request = ExpireRequest {
-                through_epoch: Epoch(through),
+                through_epoch: Epoch::new(through),
                 allow_unarchived,
             };
             expire_results(&OperatorClient::load(&cluster.directory)?, request).await?;

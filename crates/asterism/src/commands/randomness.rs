@@ -124,9 +124,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             ))
         }
         Arguments::Status(replica) => print_statuses(&replica.create_client()?).await,
-        Arguments::ConfirmEpoch { replica, epoch } => {
-            print_line(replica.create_client()?.confirm_epoch(Epoch(epoch)).await?)
-        }
+        Arguments::ConfirmEpoch { replica, epoch } => print_line(
+            replica
+                .create_client()?
+                .confirm_epoch(Epoch::new(epoch))
+                .await?,
+        ),
         Arguments::Reseed {
             replica,
             first_epoch,
@@ -134,7 +137,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         } => {
             let epoch = replica
                 .create_client()?
-                .reseed(first_epoch.map(Epoch), force)
+                .reseed(first_epoch.map(Epoch::new), force)
                 .await?;
             print_line(format_args!("The new seed applies from epoch {epoch}."))
         }

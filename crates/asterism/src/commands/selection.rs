@@ -80,7 +80,7 @@ mod tests {
     /// Only `current_epoch` ends in the future by the command's clock.
     fn serve_epochs_until(current_epoch: u32, closed_count: u32, is_stale: bool) -> String {
         let epochs = (0..=current_epoch).map(|epoch| EpochSummary {
-            epoch: Epoch(epoch),
+            epoch: Epoch::new(epoch),
             state: match epoch < closed_count {
                 true => EpochState::Closed,
                 false => EpochState::Grace,
@@ -92,7 +92,7 @@ mod tests {
             close_ms: if epoch < current_epoch { 0 } else { u64::MAX },
         });
         let list = EpochList {
-            current_epoch: Epoch(current_epoch),
+            current_epoch: Epoch::new(current_epoch),
             epochs: epochs.collect(),
             is_stale,
         };
@@ -120,13 +120,13 @@ mod tests {
                 ..ClusterFile::default()
             };
             let client = OperatorClient::new(cluster).unwrap();
-            let epoch = resolve_epoch(&client, EpochSelector::Number(Epoch(1))).await;
-            assert_eq!(epoch.unwrap(), Epoch(1));
+            let epoch = resolve_epoch(&client, EpochSelector::Number(Epoch::new(1))).await;
+            assert_eq!(epoch.unwrap(), Epoch::new(1));
             if let Some(index) = stale_flags.iter().position(|is_stale| !is_stale) {
                 assert_eq!(client.preferred_url(), urls[index]);
             }
             let epoch = resolve_epoch(&client, EpochSelector::Current).await;
-            assert_eq!(epoch.unwrap(), Epoch(3));
+            assert_eq!(epoch.unwrap(), Epoch::new(3));
         }
     }
 
@@ -140,7 +140,7 @@ mod tests {
             };
             let client = OperatorClient::new(cluster).unwrap();
             let epoch = resolve_epoch(&client, EpochSelector::Current).await;
-            assert_eq!(epoch.unwrap(), Epoch(3));
+            assert_eq!(epoch.unwrap(), Epoch::new(3));
         }
     }
 
@@ -154,7 +154,7 @@ mod tests {
             };
             let client = OperatorClient::new(cluster).unwrap();
             let epoch = resolve_epoch(&client, EpochSelector::LastClosed).await;
-            assert_eq!(epoch.unwrap(), Epoch(2));
+            assert_eq!(epoch.unwrap(), Epoch::new(2));
             assert_eq!(
                 client.preferred_url(),
                 urls[usize::from(closed_counts[1] == 3)]

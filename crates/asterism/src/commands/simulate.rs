@@ -53,7 +53,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let options = SimulationOptions {
         partition: arguments.partition.unwrap_or_default(),
-        epoch: arguments.epoch.map(Epoch),
+        epoch: arguments.epoch.map(Epoch::new),
         start_unix_s: arguments.start_unix_s,
         skip_baseline: !arguments.verify,
         ..arguments.options

@@ -122,7 +122,8 @@ fn print_tables(status: &ClusterStatus, include_all: bool) -> Result<()> {
     }
     let is_listed = |entry: &&EpochStatus| {
         include_all
-            || entry.epoch.0.saturating_add(RECENT_EPOCH_COUNT) > status.current_epoch.0
+            || entry.epoch.number().saturating_add(RECENT_EPOCH_COUNT)
+                > status.current_epoch.number()
             || !is_complete(entry)
     };
     let rows = status

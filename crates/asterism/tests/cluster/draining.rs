@@ -42,7 +42,7 @@ async fn close_without_the_relays_is_incomplete_for_good() {
     let mut cluster = TestCluster::start(options).await;
     cluster.kill_processes(&["relay-1", "relay-2"]).await;
     let schedule = cluster.get_collector_config().await.schedule();
-    let epoch = schedule.epoch_at(read_unix_ms()).0;
+    let epoch = schedule.epoch_at(read_unix_ms()).number();
     wait_for_epoch(&cluster, epoch, json!({ "is_draining": true })).await;
     cluster
         .directory

@@ -183,7 +183,7 @@ impl Flood {
         move |batch_index| {
             let indexes = (batch_index * RANDOM_BATCH_SIZE..).take(RANDOM_BATCH_SIZE);
             let tags = indexes.map(|index| Tag(((1 + index % group_count) as u128).to_le_bytes()));
-            tags.map(|tag| build_random_report(&metric, Epoch(0), tag))
+            tags.map(|tag| build_random_report(&metric, Epoch::new(0), tag))
                 .collect()
         }
     }
@@ -310,7 +310,7 @@ impl Flood {
         let values = [rand::random::<u64>().to_string(), "a".into(), "b".into()];
         let tag = derive_layers(&self.metric, &values)[0].tag();
         let mut reports = Vec::from_iter(
-            (0..invalid_count).map(|_| build_random_report(&self.metric, Epoch(0), tag)),
+            (0..invalid_count).map(|_| build_random_report(&self.metric, Epoch::new(0), tag)),
         );
         reports.extend(seal_reports(&self.metric, &values, 50 + invalid_count));
         let refusal_count = self.sender.send_reports(&reports).await;
@@ -406,7 +406,7 @@ fn seal_reports(metric: &Metric, values: &[String], client_count: usize) -> Vec<
         let shares = layers
             .iter()
             .map(|layer| (layer, layer.compute_share(&secret)));
-        seal_report(&create_header(metric, Epoch(0)), shares, &mut report);
+        seal_report(&create_header(metric, Epoch::new(0)), shares, &mut report);
         report
     };
     (0..client_count).map(seal_one).collect()
@@ -418,7 +418,7 @@ fn derive_layers(metric: &Metric, values: &[String]) -> Vec<LayerSecrets> {
     let derive_layer = |(index, value): (_, &String)| {
         let layer = LayerSecrets::derive(
             metric,
-            Epoch(0),
+            Epoch::new(0),
             index,
             parent_tag,
             value,

@@ -174,7 +174,7 @@ async fn retired_metric_keeps_its_results_and_outlives_the_epochs_that_listed_it
     let later_epoch = last_epoch.as_u64().unwrap() as u32 + 1;
     assert!(later_epoch > epoch);
     let header = Header {
-        epoch: Epoch(later_epoch),
+        epoch: Epoch::new(later_epoch),
         ..Header::parse(&sent.bytes).unwrap()
     }
     .encode();

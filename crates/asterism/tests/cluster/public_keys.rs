@@ -11,7 +11,7 @@ async fn clients_skip_a_replica_with_a_second_key_even_after_all_nodes_restart()
     let mut cluster = TestCluster::start("").await;
     let fleet = Fleet::new(&cluster).await;
     fleet.report_once("a/b/c", 30).await;
-    let first_key = cluster.get_collector_config().await.public_keys[&Epoch(0)];
+    let first_key = cluster.get_collector_config().await.public_keys[&Epoch::new(0)];
 
     // With another seed and another secret, the replica never converges with its peer.
     let (other, origin_s) = (
@@ -42,7 +42,7 @@ async fn clients_skip_a_replica_with_a_second_key_even_after_all_nodes_restart()
 
     cluster.start_missing_processes().await;
     let public_keys = cluster.get_collector_config().await.public_keys;
-    assert_eq!(public_keys[&Epoch(0)], first_key);
+    assert_eq!(public_keys[&Epoch::new(0)], first_key);
     fleet.report_once("a/b/c", 30).await;
     cluster.wait_for_rows(0, &build_rows("a/b/c", 60, 60)).await;
 }

@@ -29,7 +29,7 @@ async fn check_complete_epoch(cluster: &TestCluster, epoch: u32) {
 /// Posts 16 envelopes of almost 32 KiB to the first relay, and returns the status and the problem type.
 async fn post_largest_upload(cluster: &TestCluster, epoch: u32, content: u8) -> (u16, Value) {
     let upload = Upload {
-        epoch: Epoch(epoch),
+        epoch: Epoch::new(epoch),
         is_repeat: false,
         envelopes: &[&32_640_u16.to_be_bytes()[..], &[content; 32_640]]
             .concat()
@@ -50,10 +50,10 @@ async fn receipts_count_after_an_outage_of_the_cluster_across_an_epochs_start_an
     let schedule = release.config.schedule;
     let epoch = cluster.wait_for_new_epoch().await;
     // The next epoch's shards are created only in the middle of this one.
-    wait_for_time(schedule.start_ms(Epoch(epoch)) + 5500).await;
+    wait_for_time(schedule.start_ms(Epoch::new(epoch)) + 5500).await;
     cluster.kill_processes(&["node-1"]).await;
     release.report_once("a/b/c", 50).await;
-    wait_for_time(schedule.close_ms(Epoch(epoch)) + 1000).await;
+    wait_for_time(schedule.close_ms(Epoch::new(epoch)) + 1000).await;
     cluster.kill_processes(&RELAY_NAMES).await;
     for name in RELAY_NAMES {
         cluster.start_process(name);
@@ -70,7 +70,7 @@ async fn reports_count_after_a_reseed_that_the_relays_have_missed() {
     let mut cluster = TestCluster::start(&options).await;
     let release = ClientRelease::build(&cluster).await;
     let schedule = release.config.schedule;
-    let epoch = Epoch(cluster.wait_for_new_epoch().await);
+    let epoch = Epoch::new(cluster.wait_for_new_epoch().await);
     wait_for_time(schedule.start_ms(epoch) + 4000).await;
     cluster.kill_processes(&["node-1"]).await;
     let reseed = "randomness reseed --config randomness-1/config.toml";
@@ -78,7 +78,7 @@ async fn reports_count_after_a_reseed_that_the_relays_have_missed() {
     wait_for_time(schedule.end_ms(epoch) + 500).await;
     cluster.start_process("node-1");
     release.report_once("a/b/c", 50).await;
-    (cluster.wait_for_rows(epoch.0 + 1, &build_rows("a/b/c", 50, 50))).await;
+    (cluster.wait_for_rows(epoch.number() + 1, &build_rows("a/b/c", 50, 50))).await;
 }
 
 #[tokio::test]
@@ -90,7 +90,7 @@ async fn close_waits_for_relays_that_are_all_down_but_not_for_one() {
     let epoch = cluster.wait_for_new_epoch().await;
     release.report_once("a/b/c", 50).await;
     cluster.kill_processes(&RELAY_NAMES).await;
-    wait_for_time(release.config.schedule.close_ms(Epoch(epoch)) + 2000).await;
+    wait_for_time(release.config.schedule.close_ms(Epoch::new(epoch)) + 2000).await;
     cluster.start_process("relay-1");
     cluster.start_process("relay-2");
     check_complete_epoch(&cluster, epoch).await;
@@ -165,8 +165,8 @@ async fn uploads_count_after_a_recovery_from_a_survivor_without_the_epochs_key()
     cluster.kill_processes(&["node-3"]).await;
     let schedule = release.config.schedule;
     // Node 3 has the next epoch's key.
-    let epoch = schedule.epoch_at(read_unix_ms()).0 + 2;
-    wait_for_time(schedule.start_ms(Epoch(epoch))).await;
+    let epoch = schedule.epoch_at(read_unix_ms()).number() + 2;
+    wait_for_time(schedule.start_ms(Epoch::new(epoch))).await;
     release.report_once("a/b/c", 50).await;
     cluster.kill_processes(&["node-1", "node-2"]).await;
     assert_eq!(post_largest_upload(&cluster, epoch, 0).await.0, 200);

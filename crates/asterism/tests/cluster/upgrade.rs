@@ -149,7 +149,7 @@ impl Sender {
         assert_eq!(epochs.len() as u64, client_count, "{path}");
         let mut model = self.model.borrow_mut();
         for epoch in epochs {
-            let counts = model.entry(epoch.0).or_default();
+            let counts = model.entry(epoch.number()).or_default();
             *counts.entry(path.to_owned()).or_default() += 1;
         }
     }
@@ -169,7 +169,7 @@ impl Sender {
             assert_eq!(cluster.post_report(url, &report).await, 204);
             let mut model = self.model.borrow_mut();
             model
-                .entry(epoch.0)
+                .entry(epoch.number())
                 .or_default()
                 .insert(hex::encode(report), 1);
         };
@@ -357,7 +357,7 @@ impl Upgrade {
 async fn wait_for_close(cluster: &TestCluster, epoch: u32) {
     let schedule = cluster.get_collector_config().await.schedule();
     let remaining_ms = schedule
-        .close_ms(Epoch(epoch))
+        .close_ms(Epoch::new(epoch))
         .saturating_sub(read_unix_ms());
     tokio::time::sleep(Duration::from_millis(remaining_ms)).await;
     let path = format!("/v1/epochs/{epoch}");

@@ -37,9 +37,8 @@ impl Partition {
             };
             // The client had already had a session in the epoch of the recording.
             let is_deferred = has_session_budget
-                && (entry.earliest_epoch).is_some_and(|epoch| {
-                    now_ms - age_ms < numbering.get_start_ms(Epoch(epoch.0.saturating_add(1)))
-                });
+                && (entry.earliest_epoch)
+                    .is_some_and(|epoch| now_ms - age_ms < numbering.get_start_ms(epoch.next()));
             let epoch_count = if is_deferred { DEFERRED_EPOCH_COUNT } else { 1 };
             entry.epoch.is_none()
                 && age_ms > numbering.length_s.saturating_mul(1000 * epoch_count)
@@ -85,7 +84,8 @@ impl Entry {
         // That epoch had started at the recording, so a right clock cannot pass its start later.
         // Only an error of over an epoch counts, because a smaller one may never have been corrected.
         let epoch = self.earliest_epoch.unwrap_or_default();
-        let was_behind = recorded_ms < numbering.get_start_ms(Epoch(epoch.0.saturating_sub(1)))
+        let was_behind = recorded_ms
+            < numbering.get_start_ms(Epoch::new(epoch.number().saturating_sub(1)))
             && numbering.get_start_ms(epoch) <= now_ms;
         (now_ms.checked_sub(recorded_ms))
             .filter(|&age_ms| age_ms <= MAX_PLAUSIBLE_AGE_MS && !was_behind)

@@ -46,7 +46,7 @@ async fn client_id_is_one_client_per_epoch_across_runs() {
         submit_values(&mock, store.clone(), &[1, 2, 1])
             .await
             .unwrap(),
-        Epoch(100)
+        Epoch::new(100)
     );
     assert_eq!(mock.lock().evaluation_sizes, [2]);
     submit_values(&mock, store.clone(), &[2, 3]).await.unwrap();
@@ -54,7 +54,7 @@ async fn client_id_is_one_client_per_epoch_across_runs() {
     mock.advance_time(7 * DAY_MS);
     assert_eq!(
         submit_values(&mock, store.clone(), &[1]).await.unwrap(),
-        Epoch(101)
+        Epoch::new(101)
     );
     assert_eq!(count_shares(&mock), [6, 4, 4]);
 }

@@ -92,7 +92,7 @@ async fn report_of_an_unknown_metric_is_kept_until_its_epoch_closes() {
     let mock = Mock::new();
     mock.lock().report_statuses = [422; 1000].into();
     mock.deliver_values(&mock.create_client(), VALUES).await;
-    let close_ms = EpochSchedule::default().close_ms(Epoch(100));
+    let close_ms = EpochSchedule::default().close_ms(Epoch::new(100));
     assert!((close_ms..=close_ms + 3_600_000).contains(&mock.lock().true_ms));
 }
 
@@ -105,7 +105,7 @@ async fn client_never_returns_to_an_earlier_epoch() {
     client.record("m0", &VALUES).unwrap();
     assert!(matches!(
         client.process_pending().await.last_error,
-        Some(ClientError::PinViolation(Epoch(99)))
+        Some(ClientError::PinViolation(epoch)) if epoch.number() == 99
     ));
 }
 
@@ -123,7 +123,7 @@ async fn held_reports_arrive_in_the_grace_period() {
         (0..7).for_each(|_| client.record("m0", &VALUES).unwrap());
         mock.drain_client(&client).await;
         assert_eq!(mock.list_epochs(), [100; 7], "error_days={error_days}");
-        assert!(mock.lock().attempts[0].0 >= EpochSchedule::default().end_ms(Epoch(100)));
+        assert!(mock.lock().attempts[0].0 >= EpochSchedule::default().end_ms(Epoch::new(100)));
     }
 }
 

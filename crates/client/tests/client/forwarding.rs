@@ -12,7 +12,7 @@ async fn destroyed_key_behind_a_relay_is_retried_with_a_backoff() {
     let (relays, client) = create_client();
     sleep(6 * DAY).await;
     relays.lock().features.forwards_evaluations = true;
-    relays.lock().configuration_ms = Some(EpochSchedule::default().end_ms(Epoch(100)) - 1);
+    relays.lock().configuration_ms = Some(EpochSchedule::default().end_ms(Epoch::new(100)) - 1);
     // A loop without a backoff would keep the paused time from advancing.
     relays.lock().faults = [("evaluate", Fault::Status(410)); 100].into();
     relays

@@ -17,7 +17,7 @@ async fn measure_delay(
     config: ClientConfig,
     inject_fault: impl FnOnce(&mut MockState),
 ) -> Option<Duration> {
-    let (relays, end_ms) = (MockRelays::new(), config.schedule.end_ms(Epoch(100)));
+    let (relays, end_ms) = (MockRelays::new(), config.schedule.end_ms(Epoch::new(100)));
     let config = ClientConfig {
         hold_until_key_destroyed: true,
         ..config

@@ -277,7 +277,7 @@ async fn lost_state_is_reported() {
 #[tokio::test]
 async fn close_of_another_epoch_drops_nothing() {
     let profile = Profile::new(Mode::AllValues);
-    profile.mock.lock().closed_epoch = Some(Epoch(99));
+    profile.mock.lock().closed_epoch = Some(Epoch::new(99));
     profile.mock.lock().report_statuses = [410].into();
     profile.deliver_values(VALUES).await;
     assert_eq!(profile.mock.list_epochs(), [100]);

@@ -84,7 +84,7 @@ pub fn create_config_with_mode(mode: Mode) -> ClientConfig {
 impl Mock {
     /// Starts one day into epoch 100.
     pub fn new() -> Arc<Self> {
-        let true_ms = EpochSchedule::default().start_ms(Epoch(100)) + DAY_MS as u64;
+        let true_ms = EpochSchedule::default().start_ms(Epoch::new(100)) + DAY_MS as u64;
         Arc::new(Self(Mutex::new(MockState {
             true_ms,
             ..MockState::default()
@@ -144,7 +144,7 @@ impl Mock {
         self.lock()
             .reports
             .iter()
-            .map(|report| Header::parse(report).unwrap().epoch.0)
+            .map(|report| Header::parse(report).unwrap().epoch.number())
             .collect()
     }
 
@@ -330,7 +330,7 @@ impl MockState {
 }
 
 pub fn derive_key(seed: u8, epoch: Epoch) -> ServerKey {
-    ServerKey::derive(&[seed; 32], &epoch.0.to_be_bytes())
+    ServerKey::derive(&[seed; 32], &epoch.number().to_be_bytes())
 }
 
 pub fn encode_problem(status: u16, type_uri: &str) -> Vec<u8> {

@@ -121,7 +121,7 @@ impl MockRelays {
         let (schedule, now_ms) = (EpochSchedule::default(), self.update_time());
         let now_ms = self.lock().configuration_ms.unwrap_or(now_ms);
         let is_replayed = matches!(fault, Some(Fault::ReplayedConfiguration));
-        let epoch = Epoch(schedule.epoch_at(now_ms).0 - u32::from(is_replayed));
+        let epoch = Epoch::new(schedule.epoch_at(now_ms).number() - u32::from(is_replayed));
         let mut metrics = create_config_with_mode(self.mock.lock().mode).metrics;
         metrics.extend(self.lock().extra_metrics.clone());
         metrics.retain(|metric| Some(metric) != self.mock.lock().unregistered_metric.as_ref());
@@ -147,7 +147,7 @@ impl MockRelays {
     }
 
     fn derive_envelope_secret(&self, epoch: Epoch) -> EnvelopeSecret {
-        let seed = epoch.0 + self.lock().envelope_seed;
+        let seed = epoch.number() + self.lock().envelope_seed;
         EnvelopeSecret::derive(&seed.to_be_bytes().repeat(8))
     }
 

@@ -89,9 +89,9 @@ async fn erased_bulk_store_submits_again_only_in_the_next_epoch() {
     assert!(store.load_state().unwrap().unwrap().len() < 65 + 32);
     assert_eq!(store.load_segment(0).unwrap(), None);
     let result = submit_values(store.clone()).await;
-    assert!(matches!(result, Err(ClientError::SecretLost(Epoch(100)))));
+    assert!(matches!(result, Err(ClientError::SecretLost(epoch)) if epoch.number() == 100));
     mock.advance_time(7 * DAY_MS);
-    assert_eq!(submit_values(store).await.unwrap(), Epoch(101));
+    assert_eq!(submit_values(store).await.unwrap(), Epoch::new(101));
 }
 
 #[tokio::test(start_paused = true)]

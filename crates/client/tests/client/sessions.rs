@@ -260,7 +260,7 @@ async fn continuous_recording_uploads_once_per_configured_interval() {
 
 #[tokio::test(start_paused = true)]
 async fn backward_clock_steps_and_a_frozen_slot_add_no_session() {
-    let last_ms = EpochSchedule::default().end_ms(Epoch(100)) - 1;
+    let last_ms = EpochSchedule::default().end_ms(Epoch::new(100)) - 1;
     for (step_ms, configuration_ms) in [(DAY_MS, None), (0, Some(last_ms))] {
         let (relays, store) = (MockRelays::new(), MemoryStore::default());
         relays.lock().configuration_ms = configuration_ms;

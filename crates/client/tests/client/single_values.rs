@@ -205,7 +205,8 @@ async fn relay_with_a_slow_clock_moves_no_measurement_to_the_previous_epoch() {
         client.record("m0", &FIRST_VALUES).unwrap();
         client.flush().await;
         sleep(6 * DAY + 20 * SECOND).await;
-        relays.lock().configuration_ms = Some(EpochSchedule::default().start_ms(Epoch(101)) - 1);
+        relays.lock().configuration_ms =
+            Some(EpochSchedule::default().start_ms(Epoch::new(101)) - 1);
         client.record("m0", &FIRST_VALUES).unwrap();
         timeout(60 * SECOND, client.flush()).await.ok();
         relays.lock().configuration_ms = None;
@@ -224,7 +225,7 @@ async fn replica_that_answers_after_two_seconds_overrules_a_relay_with_a_slow_cl
     client.record("m0", &FIRST_VALUES).unwrap();
     client.flush().await;
     sleep(6 * DAY + 20 * SECOND).await;
-    relays.lock().configuration_ms = Some(EpochSchedule::default().start_ms(Epoch(101)) - 1);
+    relays.lock().configuration_ms = Some(EpochSchedule::default().start_ms(Epoch::new(101)) - 1);
     relays.lock().faults = [("/keys", Fault::Frozen), ("/keys", Fault::Slow)].into();
     client.record("m0", &FIRST_VALUES).unwrap();
     timeout(60 * SECOND, client.flush()).await.ok();
@@ -286,7 +287,8 @@ async fn epoch_probe_does_not_confirm_a_relay_with_a_slow_clock() {
         client.record("m0", &FIRST_VALUES).unwrap();
         client.flush().await;
         sleep(6 * DAY + 20 * SECOND).await;
-        relays.lock().configuration_ms = Some(EpochSchedule::default().start_ms(Epoch(101)) - 1);
+        relays.lock().configuration_ms =
+            Some(EpochSchedule::default().start_ms(Epoch::new(101)) - 1);
         (relays.lock().faults).extend(fault.map(|fault| ("/evaluate", fault)));
         client.record("m0", &FIRST_VALUES).unwrap();
         timeout(60 * SECOND, client.flush()).await.unwrap_err();

@@ -293,7 +293,7 @@ async fn signature_by_a_standby_key_revokes_the_first_key() {
 #[tokio::test(start_paused = true)]
 async fn refused_epoch_does_not_delay_the_next_and_is_dropped_at_its_close() {
     let (relays, client) = create_client();
-    relays.lock().refused_epoch = Some(Epoch(100));
+    relays.lock().refused_epoch = Some(Epoch::new(100));
     client.record("m0", &VALUES).unwrap();
     run_session(&client, 10 * SECOND).await;
     sleep(6 * DAY).await;
@@ -357,7 +357,7 @@ async fn slot_comes_from_the_configuration_whatever_the_clock() {
         client.record("m0", &VALUES).unwrap();
         timeout(7 * DAY, client.flush()).await.unwrap();
         let header = Header::parse(&relays.mock.lock().reports[0]).unwrap();
-        assert_eq!((header.epoch.0, header.slot.0), (100, expected_slot));
+        assert_eq!((header.epoch.number(), header.slot.0), (100, expected_slot));
     }
 }
 
@@ -484,7 +484,7 @@ async fn prefetched_configuration_neither_ends_the_epoch_nor_releases_held_repor
     for is_holding in [false, true] {
         let (relays, mut config) = (MockRelays::new(), create_relay_config());
         config.hold_until_key_destroyed = is_holding;
-        let next_epoch_ms = config.schedule.start_ms(Epoch(101));
+        let next_epoch_ms = config.schedule.start_ms(Epoch::new(101));
         let client = relays.open_client(config, &MemoryStore::default());
         for configuration_ms in [None, Some(next_epoch_ms), None] {
             relays.lock().configuration_ms = configuration_ms;

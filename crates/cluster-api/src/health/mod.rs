@@ -211,7 +211,7 @@ mod tests {
         let create_cause = |node, epochs: std::ops::Range<u32>| {
             Cause::new(CauseCode::DeletionOverdue, "Late")
                 .with_nodes([NodeId(node)])
-                .with_epochs(epochs.map(Epoch))
+                .with_epochs(epochs.map(Epoch::new))
         };
         let health = Health::from_causes([
             create_cause(2, 7..8),

@@ -204,8 +204,8 @@ mod tests {
             (&[(0, Some(1), 7), (1, Some(0), 8)], None),
         ] {
             let create_document = |&(epoch, seed_generation, byte)| KeysDocument {
-                current_epoch: Epoch(epoch),
-                public_keys: [(Epoch(1), PublicKeyBytes([byte; 32]))].into(),
+                current_epoch: Epoch::new(epoch),
+                public_keys: [(Epoch::new(1), PublicKeyBytes([byte; 32]))].into(),
                 seed_generation,
                 ..KeysDocument::default()
             };
@@ -213,7 +213,7 @@ mod tests {
                 documents: replicas.iter().map(create_document).collect(),
                 ..RandomnessObserver::default()
             };
-            let key = observer.select_key(Epoch(1), Epoch(1));
+            let key = observer.select_key(Epoch::new(1), Epoch::new(1));
             assert_eq!(key.map(|key| key.0[0]), expected_byte, "{replicas:?}");
         }
     }

@@ -56,7 +56,7 @@ pub(super) fn format_wrapped_key(
 }
 
 pub(super) fn format_results_prefix(epoch: Epoch) -> String {
-    format!("results/{}", epoch.0)
+    format!("results/{}", epoch.number())
 }
 
 pub(crate) fn format_result_part_key(result: &ResultId, offset: u64) -> String {

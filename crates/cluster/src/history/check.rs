@@ -240,7 +240,7 @@ mod tests {
         histories: &[History; 2],
         now_ms: u64,
     ) -> (usize, bool) {
-        let (group, leader) = ((Epoch(0), SHARDS[0], 2), create_position(3, 300));
+        let (group, leader) = ((Epoch::new(0), SHARDS[0], 2), create_position(3, 300));
         let mut requests = check.poll_requests(&histories[0], group, leader, false, now_ms);
         let (check_count, mut has_passed) = (requests.len(), true);
         while let Some((request, step)) = requests.pop() {

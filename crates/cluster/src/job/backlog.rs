@@ -76,7 +76,7 @@ impl BacklogFiles {
             let epoch = directory
                 .file_name()
                 .and_then(|name| name.to_str()?.parse().ok());
-            files.epochs.extend(epoch.map(Epoch));
+            files.epochs.extend(epoch.map(Epoch::new));
             for path in list_children(disk, &directory).with_path(&directory)? {
                 // The upload reports a file that cannot be read.
                 let size_bytes = disk.open_file(&path).and_then(|file| file.get_size());

@@ -74,11 +74,11 @@ impl Metadata {
             Change::AdvanceTime(time) => {
                 let time = time.raise_to(self.time_ms);
                 self.time_ms = time.confirmed_ms;
-                self.next_epoch = Epoch(
+                self.next_epoch = Epoch::new(
                     self.settings
                         .schedule
                         .epoch_at(self.time_ms)
-                        .0
+                        .number()
                         .saturating_add(1),
                 );
                 let epochs: Vec<_> = self.iterate_live_epochs().map(|(epoch, _)| epoch).collect();

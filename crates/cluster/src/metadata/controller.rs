@@ -113,7 +113,7 @@ fn plan_epochs(
     changes.extend(metadata.plan_retirements(time.confirmed_ms));
     // With the next epoch's key, relays serve it even if the cluster is down from now on. The
     // report log has it even if its store is.
-    let next_epoch = Epoch(schedule.epoch_at(time.wall_ms).0.saturating_add(1));
+    let next_epoch = Epoch::new(schedule.epoch_at(time.wall_ms).number().saturating_add(1));
     if changes.is_empty()
         && (!metadata.relays.is_empty() || metadata.facts.is_enabled)
         && next_epoch >= metadata.next_epoch
@@ -142,15 +142,15 @@ pub(super) fn iterate_due_epochs(
     };
     let first = oldest
         .max(metadata.next_epoch)
-        .0
-        .max(current.0.saturating_sub(past_epoch_count));
+        .number()
+        .max(current.number().saturating_sub(past_epoch_count));
     let lead_ms = schedule
         .length_s
         .saturating_mul(500)
         .clamp(CREATION_LEAD_MS.0, CREATION_LEAD_MS.1);
     let reserved_keys = metadata.reserved_keys.range(..current);
-    (first..=schedule.epoch_at(time_ms + lead_ms).0)
-        .map(Epoch)
+    (first..=schedule.epoch_at(time_ms + lead_ms).number())
+        .map(Epoch::new)
         .chain(reserved_keys.map(|(&epoch, _)| epoch))
 }
 

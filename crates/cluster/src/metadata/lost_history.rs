@@ -150,7 +150,7 @@ impl Metadata {
         metric_count: u32,
         logged_version: Option<u64>,
     ) -> LostHistory {
-        let get_next = |epoch: Epoch| Epoch(epoch.0.saturating_add(1));
+        let get_next = |epoch: Epoch| epoch.next();
         let first_open_epoch = self.iterate_open_keys().map(|(epoch, _)| epoch).min();
         let last_keyed_epoch = self.epochs.keys().chain(self.reserved_keys.keys()).max();
         let mut history = LostHistory {
@@ -190,7 +190,7 @@ impl Metadata {
         };
         let schedule = self.settings.schedule;
         let last_epoch = history.last_epoch.unwrap_or(schedule.epoch_at(wall_ms));
-        let next_epoch = Epoch(last_epoch.0.saturating_add(1));
+        let next_epoch = last_epoch.next();
         let mut changes = Vec::new();
         for (&epoch, record) in &self.epochs {
             if self.is_restored_from_log(epoch) {
@@ -226,9 +226,9 @@ impl Metadata {
         let schedule = self.settings.schedule;
         let due_epochs =
             BTreeSet::from_iter(iterate_due_epochs(self, time_ms, schedule.grace_period_s));
-        let end = (schedule.epoch_at(time_ms).0).min(last_epoch.0.saturating_add(1));
-        let first = (self.next_epoch.0).max(end.saturating_sub(MAX_MISSED_EPOCH_COUNT));
-        let epochs = (first..end).map(Epoch).filter(|epoch| {
+        let end = (schedule.epoch_at(time_ms).number()).min(last_epoch.number().saturating_add(1));
+        let first = (self.next_epoch.number()).max(end.saturating_sub(MAX_MISSED_EPOCH_COUNT));
+        let epochs = (first..end).map(Epoch::new).filter(|epoch| {
             !self.epochs.contains_key(epoch)
                 && !due_epochs.contains(epoch)
                 && Some(*epoch) > self.expired_through
@@ -266,7 +266,8 @@ impl Metadata {
     pub(super) fn may_lost_history_store(&self, epoch: Epoch) -> bool {
         self.lost_history.as_ref().is_some_and(|history| {
             epoch >= history.first_open_epoch
-                && (history.last_epoch).is_none_or(|last| epoch.0 <= last.0.saturating_add(1))
+                && (history.last_epoch)
+                    .is_none_or(|last| epoch.number() <= last.number().saturating_add(1))
         })
     }
 
@@ -408,7 +409,7 @@ mod tests {
         let metric = Metric::new("later", 50, vec![Attribute::new("a", 1)]).unwrap();
         let query = ShardQuery::MetricCounters(metadata.metrics.len() as u32);
         let result = ResultId {
-            epoch: Epoch(0),
+            epoch: Epoch::new(0),
             shard: ShardId(0),
             digest: [1; 32],
         };

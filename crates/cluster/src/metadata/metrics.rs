@@ -32,7 +32,7 @@ impl Metadata {
                     "Relays may have confirmed reports of a metric that the cluster had lost",
                 );
             }
-            if self.metrics.len() > old_count && first_epoch > Epoch(0) && self.supports_v3() {
+            if self.metrics.len() > old_count && first_epoch > Epoch::new(0) && self.supports_v3() {
                 self.get_metric_record_mut(metric_id).first_epoch = first_epoch;
             }
         }
@@ -245,10 +245,13 @@ mod tests {
     fn first_epoch_is_that_of_the_first_registration() {
         let metric = Metric::new("theme", 50, vec![Attribute::new("a", 1)]).unwrap();
         let mut metadata = create_metadata(3, None).unwrap();
-        for epoch in [Epoch(4), Epoch(6)] {
+        for epoch in [Epoch::new(4), Epoch::new(6)] {
             metadata.time_ms = metadata.settings.schedule.start_ms(epoch);
             metadata.register_metrics(vec![metric.clone()]).unwrap();
-            assert_eq!(metadata.metric_records[&metric.id()].first_epoch, Epoch(4));
+            assert_eq!(
+                metadata.metric_records[&metric.id()].first_epoch,
+                Epoch::new(4)
+            );
         }
     }
 }

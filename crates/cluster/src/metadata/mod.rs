@@ -241,7 +241,7 @@ impl Metadata {
             metrics: Vec::new(),
             retired_metrics: BTreeMap::new(),
             epochs: BTreeMap::new(),
-            next_epoch: Epoch(0),
+            next_epoch: Epoch::new(0),
             expired_through: None,
             cluster_version: FormatVersion::CURRENT,
             seed_generation: 0,

@@ -239,9 +239,9 @@ impl Metadata {
         clocks_ms.sort_unstable_by_key(|&clock_ms| Reverse(clock_ms));
         let median_ms = clocks_ms.get(clocks_ms.len() / 2).copied().unwrap_or(0);
         let median_epoch = self.settings.schedule.epoch_at(median_ms);
-        let reserved_epochs = (median_epoch.0
-            ..=median_epoch.0.saturating_add((!has_snapshot).into()))
-            .map(Epoch)
+        let reserved_epochs = (median_epoch.number()
+            ..=median_epoch.number().saturating_add((!has_snapshot).into()))
+            .map(Epoch::new)
             .filter(|&epoch| {
                 !self.relays.is_empty() && !self.has_hash_key(epoch) && !is_deleted(surveys, epoch)
             });
@@ -263,7 +263,7 @@ impl Metadata {
 
 /// A node that is leaving also has open epochs in its tombstone.
 fn is_deleted(surveys: &BTreeMap<NodeId, NodeSurvey>, epoch: Epoch) -> bool {
-    let next_epoch = Epoch(epoch.0.saturating_add(1));
+    let next_epoch = epoch.next();
     (surveys.values())
         .any(|node| node.tombstone.contains(epoch) && node.tombstone.has_started(next_epoch))
 }
@@ -282,12 +282,12 @@ mod tests {
         let mut metadata = create_metadata(5, None).unwrap();
         metadata.cluster_version = FormatVersion::V4;
         let rng = &mut StdRng::seed_from_u64(0);
-        let record = create_epoch(&metadata, &Observations::default(), Epoch(0), rng);
-        let changes = vec![Change::CreateEpoch(Epoch(0), record)];
+        let record = create_epoch(&metadata, &Observations::default(), Epoch::new(0), rng);
+        let changes = vec![Change::CreateEpoch(Epoch::new(0), record)];
         let metadata = metadata.apply_changes(changes).unwrap();
         let create_survey = |version| NodeSurvey {
             disk_id: DiskId::INITIAL,
-            unix_ms: metadata.settings.schedule.close_ms(Epoch(0)),
+            unix_ms: metadata.settings.schedule.close_ms(Epoch::new(0)),
             metadata: None,
             stored_members: Default::default(),
             tombstone: Default::default(),
@@ -310,7 +310,7 @@ mod tests {
                 None,
                 rng,
             );
-            assert!(recovered.has_lost_close(Epoch(0)));
+            assert!(recovered.has_lost_close(Epoch::new(0)));
             assert_eq!(recovered.cluster_version, version);
         }
     }
@@ -328,6 +328,6 @@ mod tests {
             &mut StdRng::seed_from_u64(0),
         );
         assert_eq!(metadata.placement.replicas, [NodeId(1)]);
-        assert_eq!(metadata.epochs[&Epoch(0)].shards.len(), 2);
+        assert_eq!(metadata.epochs[&Epoch::new(0)].shards.len(), 2);
     }
 }

@@ -66,15 +66,15 @@ fn execute_command(metadata: &Metadata, command: AdminCommand) -> Result<Metadat
 fn loss_incident_adds_only_the_skipped_epochs_between_the_first_and_the_current_one() {
     for (expired_through, expected) in [
         (None, &[3, 4, 5, 6, 7][..]),
-        (Some(Epoch(4)), &[3, 5, 6, 7]),
+        (Some(Epoch::new(4)), &[3, 5, 6, 7]),
     ] {
         let metadata = run_controller(create_metadata(3, None).unwrap(), &observe_time(310));
         let mut metadata = run_controller(metadata, &observe_time(720));
         metadata.expired_through = expired_through;
-        let cause = Cause::new(CauseCode::OldDiskVoted, "").with_epochs((0..10).map(Epoch));
+        let cause = Cause::new(CauseCode::OldDiskVoted, "").with_epochs((0..10).map(Epoch::new));
         let metadata = metadata.apply_changes(vec![Change::RecordIncident(cause)]);
         let metadata = run_controller(metadata.unwrap(), &observe_time(720));
-        let epochs = Vec::from_iter(metadata.epochs.keys().map(|epoch| epoch.0));
+        let epochs = Vec::from_iter(metadata.epochs.keys().map(|epoch| epoch.number()));
         assert_eq!(epochs, expected);
     }
 }
@@ -86,7 +86,7 @@ fn replicas_are_balanced_and_in_distinct_zones() {
             create_metadata(node_count, Some(3)).unwrap(),
             &observe_time(100),
         );
-        let shards = &metadata.epochs[&Epoch(1)].shards;
+        let shards = &metadata.epochs[&Epoch::new(1)].shards;
         let mut loads = BTreeMap::<NodeId, usize>::new();
         for shard in shards {
             let zones: BTreeSet<_> = shard.initial_voters.iter().map(|node| node.0 % 3).collect();
@@ -165,9 +165,9 @@ fn draining_node_keeps_its_replica_while_its_only_replacement_is_lost() {
 fn epoch_closes_only_when_a_majority_has_each_result_and_each_check_has_passed() {
     let metadata = run_controller(create_metadata(3, None).unwrap(), &observe_time(100));
     let metadata = run_controller(metadata, &observe_time(209));
-    assert_eq!(metadata.epochs[&Epoch(1)].state, EpochState::Grace);
+    assert_eq!(metadata.epochs[&Epoch::new(1)].state, EpochState::Grace);
     let new_results = (0..6).map(|shard| ResultId {
-        epoch: Epoch(1),
+        epoch: Epoch::new(1),
         shard: ShardId(shard),
         digest: [1; 32],
     });
@@ -207,7 +207,7 @@ fn epoch_closes_only_when_a_majority_has_each_result_and_each_check_has_passed()
             observations.nodes.insert(NodeId(node), observation);
         }
         assert_eq!(
-            run_controller(metadata.clone(), &observations).epochs[&Epoch(1)].state,
+            run_controller(metadata.clone(), &observations).epochs[&Epoch::new(1)].state,
             expected
         );
     }
@@ -231,7 +231,7 @@ fn lost_node_is_replaced_but_keeps_its_data_until_the_group_settles() {
 #[test]
 fn group_without_a_majority_keeps_its_placement() {
     let metadata = run_controller(create_metadata(6, Some(3)).unwrap(), &observe_time(100));
-    let group = RaftGroupId::Shard(Epoch(1), ShardId(0));
+    let group = RaftGroupId::Shard(Epoch::new(1), ShardId(0));
     let placement = metadata.get_placement(group).unwrap().clone();
     let observations = Observations {
         lost_nodes: placement.replicas[..2].iter().copied().collect(),
@@ -258,7 +258,7 @@ fn new_epoch_avoids_nodes_that_could_take_a_majority() {
         )
     };
     observations.nodes.extend((3..=7).map(observe_node));
-    let shards = &run_controller(metadata, &observations).epochs[&Epoch(2)].shards;
+    let shards = &run_controller(metadata, &observations).epochs[&Epoch::new(2)].shards;
     assert!(
         shards
             .iter()

@@ -176,8 +176,10 @@ impl RollbackDetector {
             let other_ms = self.start_ms.max(scope.read_service_time());
             let unix_ms = scope.context.now.unix_ms.max(other_ms.unwrap_or(0));
             let last_epoch = metadata.settings.schedule.epoch_at(unix_ms);
-            let first_number = last_epoch.0.saturating_sub(MAX_MARKED_EPOCH_COUNT);
-            let later_epochs = (first_number.max(metadata.next_epoch.0)..=last_epoch.0).map(Epoch);
+            let first_number = last_epoch.number().saturating_sub(MAX_MARKED_EPOCH_COUNT);
+            let later_epochs = (first_number.max(metadata.next_epoch.number())
+                ..=last_epoch.number())
+                .map(Epoch::new);
             let content = self.scan.get_content();
             let later_epochs = later_epochs.filter(|epoch| {
                 content.is_none_or(|content| {

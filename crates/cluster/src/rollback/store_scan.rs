@@ -113,5 +113,5 @@ impl StoreScan {
 
 /// Parses the second component of `epochs/EPOCH/..` or `closes/EPOCH`.
 fn parse_epoch(key: &str) -> Option<Epoch> {
-    key.split('/').nth(1)?.parse().ok().map(Epoch)
+    key.split('/').nth(1)?.parse().ok().map(Epoch::new)
 }

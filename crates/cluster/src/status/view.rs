@@ -81,7 +81,7 @@ impl Inspector<'_> {
             revision: metadata.map_or(0, |metadata| metadata.get_revision()),
             epochs: epochs.collect(),
             reserved_epochs: reserved_epochs.collect(),
-            next_epoch: metadata.map_or(Epoch(0), |metadata| metadata.next_epoch),
+            next_epoch: metadata.map_or(Epoch::new(0), |metadata| metadata.next_epoch),
             public_keys: self.randomness.list_public_keys(self.sync),
         }
     }
@@ -102,7 +102,7 @@ impl Inspector<'_> {
     }
 
     pub fn compute_min_direct_epoch(&self) -> Epoch {
-        self.sync.metadata().map_or(Epoch(0), |metadata| {
+        self.sync.metadata().map_or(Epoch::new(0), |metadata| {
             let schedule = &metadata.settings.schedule;
             let grace_period_ms = schedule.grace_period_s.saturating_mul(1000);
             schedule.epoch_at((self.read_time().confirmed_ms).saturating_sub(grace_period_ms))

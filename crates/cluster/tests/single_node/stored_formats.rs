@@ -42,13 +42,13 @@ fn write_fixture() {
     let disk =
         Arc::new(OsDisk::new(get_fixtures_directory().join(env!("CARGO_PKG_VERSION"))).unwrap());
     initialize_node(disk.clone(), vec![create_metric()]);
-    let mut driver = Driver::start(disk, Epoch(1));
-    driver.send_reports(Epoch(1), "common", 0..51);
+    let mut driver = Driver::start(disk, Epoch::new(1));
+    driver.send_reports(Epoch::new(1), "common", 0..51);
     driver.run_for(101_000);
-    driver.send_reports(Epoch(2), "common", 0..60);
-    driver.send_reports(Epoch(2), "rare", 0..45);
+    driver.send_reports(Epoch::new(2), "common", 0..60);
+    driver.send_reports(Epoch::new(2), "rare", 0..45);
     // Too few for another checkpoint, so these are in the log only.
-    driver.send_reports(Epoch(2), "rare", 45..49);
+    driver.send_reports(Epoch::new(2), "rare", 45..49);
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn later_version_of_any_file_is_refused_and_destroys_nothing() {
             let error = match Node::open(create_options(disk.clone(), 6000)) {
                 Err(error) => Some(error.to_string()),
                 Ok(node) => {
-                    let mut driver = Driver::from_node(node, disk.clone(), Epoch(2));
+                    let mut driver = Driver::from_node(node, disk.clone(), Epoch::new(2));
                     driver.run_for(30_000);
                     assert_eq!(driver.node.collect_gauges().repair_count, 0, "{path:?}");
                     driver.fatal_error
@@ -188,33 +188,33 @@ fn load_fixture(directory: &Path) -> MemoryDisk {
 }
 
 fn check_fixture(disk: Arc<dyn Disk>) {
-    let mut driver = Driver::start(disk.clone(), Epoch(2));
+    let mut driver = Driver::start(disk.clone(), Epoch::new(2));
     // The release has left the key of the closed epoch 1 in this file.
     let first_segment = Path::new("metadata/0000000000000000/log/0000000000000000");
     assert!(disk.open_file(first_segment).is_err());
-    let hash_key = driver.node.create_view().epochs[&Epoch(2)].hash_key;
+    let hash_key = driver.node.create_view().epochs[&Epoch::new(2)].hash_key;
     let count_key_files = || {
         let paths = disk.list_files(Path::new("")).unwrap();
         let contents = paths.iter().map(|path| read_file(&*disk, path));
         (contents.filter(|content| content.windows(32).any(|bytes| bytes == hash_key))).count()
     };
     assert_ne!(count_key_files(), 0);
-    assert_eq!(driver.read_rows(Epoch(1)), [create_row("common", 51)]);
-    assert_eq!(driver.read_rows(Epoch(2)), [create_row("common", 60)]);
+    assert_eq!(driver.read_rows(Epoch::new(1)), [create_row("common", 51)]);
+    assert_eq!(driver.read_rows(Epoch::new(2)), [create_row("common", 60)]);
 
     // Replays exercise the stored IDs, and the 50th client the stored shares.
-    driver.send_reports(Epoch(2), "common", 0..61);
-    driver.send_reports(Epoch(2), "rare", 49..50);
+    driver.send_reports(Epoch::new(2), "common", 0..61);
+    driver.send_reports(Epoch::new(2), "rare", 49..50);
     driver.run_for(101_000);
     assert_eq!(
-        driver.node.create_view().epochs[&Epoch(2)].state,
+        driver.node.create_view().epochs[&Epoch::new(2)].state,
         EpochState::Closed
     );
     assert_eq!(
-        driver.read_rows(Epoch(2)),
+        driver.read_rows(Epoch::new(2)),
         [create_row("rare", 50), create_row("common", 61)]
     );
-    assert!(!driver.node.may_store_epoch(Epoch(2)));
+    assert!(!driver.node.may_store_epoch(Epoch::new(2)));
     assert_eq!(count_key_files(), 0);
     let gauges = driver.node.collect_gauges();
     assert_eq!((gauges.repair_count, gauges.io_error_count), (0, 0));

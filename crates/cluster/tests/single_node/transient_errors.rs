@@ -11,7 +11,7 @@ use asterism_storage::{Disk, MemoryDisk};
 
 use crate::{SCHEDULE, initialize_node, open_node};
 
-const EPOCH: Epoch = Epoch(1);
+const EPOCH: Epoch = Epoch::new(1);
 const CLOSE_MS: u64 = 2000;
 
 #[test]

@@ -138,7 +138,7 @@ impl Catalog {
         let metric_indexes = ids
             .map(|(id, index)| {
                 let last_epoch = view.retired_metrics.get(&id).copied();
-                (id, (index, last_epoch.unwrap_or(Epoch(u32::MAX))))
+                (id, (index, last_epoch.unwrap_or(Epoch::new(u32::MAX))))
             })
             .collect();
         Self {

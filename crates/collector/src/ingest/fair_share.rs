@@ -186,8 +186,8 @@ mod tests {
         ] {
             let accounts = FlowAccounts::default();
             let layers = Vec::from_iter((0..).zip(sizes_mib.map(|size| size << 20)));
-            accounts.charge_credit(Epoch(0), &layers);
-            accounts.charge_disk_space(Epoch(0), &layers);
+            accounts.charge_credit(Epoch::new(0), &layers);
+            accounts.charge_disk_space(Epoch::new(0), &layers);
             let flows = accounts.find_excess_flows(resource).flows;
             let actual = Vec::from_iter(flows.iter().map(|((_, index), _)| *index));
             assert_eq!(actual, expected, "{resource:?} {sizes_mib:?}");

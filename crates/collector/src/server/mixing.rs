@@ -69,7 +69,7 @@ impl ConfigurationRequest {
         Self {
             is_from_release_0_2: request.headers().contains_key("asterism-relay-report"),
             epoch: (pairs.clone())
-                .find_map(|pair| pair.strip_prefix("epoch=")?.parse().ok().map(Epoch)),
+                .find_map(|pair| pair.strip_prefix("epoch=")?.parse().ok().map(Epoch::new)),
             max_slot: pairs.find_map(|pair| pair.strip_prefix("max_slot=")?.parse().ok().map(Slot)),
         }
     }

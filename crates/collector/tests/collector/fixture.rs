@@ -25,7 +25,7 @@ use crate::mock_cluster::{EPOCH, HASH_KEY, MockCluster, Shards};
 
 pub const THRESHOLD: u64 = 3;
 pub const SHARD_COUNT: u16 = 3;
-pub const GRACE_EPOCH: Epoch = Epoch(EPOCH.0 - 1);
+pub const GRACE_EPOCH: Epoch = Epoch::new(EPOCH.number() - 1);
 pub const SUBMITTER_TOKEN: &str = "submitter-0123456789abcdef";
 pub const RELAY_TOKEN: &str = "relay-0123456789abcdef";
 

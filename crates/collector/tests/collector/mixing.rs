@@ -152,8 +152,8 @@ async fn invalid_envelopes_neither_delay_a_batch_nor_change_its_response() {
         .await;
     reports.extend([
         create_report(GRACE_EPOCH, 0),
-        create_report(Epoch(0), 0),
-        create_report(Epoch(EPOCH.0 + 1), 0),
+        create_report(Epoch::new(0), 0),
+        create_report(Epoch::new(EPOCH.number() + 1), 0),
         b"no header".to_vec(),
         reports[0][..100].to_vec(),
         Measurement::new(2, EPOCH, ["a", "b", "c"]).seal_report(0, 0),
@@ -234,7 +234,7 @@ async fn stale_collector_gives_no_verdict_to_a_relay_that_is_stale_too() {
 #[tokio::test]
 async fn collector_that_lacks_a_recovery_calls_no_epoch_closed() {
     let mixing = MixingFixture::start().await;
-    let (epoch, recovered_revision) = (Epoch(EPOCH.0 - 3), REVISION + (1 << 16));
+    let (epoch, recovered_revision) = (Epoch::new(EPOCH.number() - 3), REVISION + (1 << 16));
     let envelopes = mixing.seal_reports(epoch, &[]);
     let response = mixing.post_envelopes(epoch, recovered_revision, &envelopes);
     assert_eq!(get_verdict(&response.await), (503, None));
@@ -327,9 +327,21 @@ async fn only_a_closed_epoch_has_the_verdict_closed() {
     let closed = (410, Some("closed"));
     let no_quorum = IntakeOutcome::Unavailable(Unavailable::NoQuorum);
     for (epoch, outcome, expected) in [
-        (Epoch(EPOCH.0 - 3), IntakeOutcome::Accepted, closed),
-        (Epoch(EPOCH.0 - 2), IntakeOutcome::Accepted, closed),
-        (Epoch(EPOCH.0 + 1), IntakeOutcome::Accepted, (425, None)),
+        (
+            Epoch::new(EPOCH.number() - 3),
+            IntakeOutcome::Accepted,
+            closed,
+        ),
+        (
+            Epoch::new(EPOCH.number() - 2),
+            IntakeOutcome::Accepted,
+            closed,
+        ),
+        (
+            Epoch::new(EPOCH.number() + 1),
+            IntakeOutcome::Accepted,
+            (425, None),
+        ),
         (EPOCH, IntakeOutcome::Closed, closed),
         (EPOCH, IntakeOutcome::NotStarted, (503, None)),
         (EPOCH, no_quorum, (503, None)),
@@ -349,7 +361,7 @@ async fn requests_need_a_token_and_a_valid_query() {
     for request in [
         mixing.build_request(EPOCH, REVISION, &envelopes),
         // Not even a closed epoch gives such a sender a verdict.
-        mixing.build_request(Epoch(0), REVISION, &envelopes),
+        mixing.build_request(Epoch::new(0), REVISION, &envelopes),
         fixture.client.get(fixture.build_url(CONFIGURATION_PATH)),
     ] {
         let with_unknown_token = request.try_clone().unwrap().bearer_auth("0".repeat(32));

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
-pub const EPOCH: Epoch = Epoch(100);
+pub const EPOCH: Epoch = Epoch::new(100);
 pub const HASH_KEY: [u8; 32] = [7; 32];
 
 /// The shards behind a [`MockCluster`].
@@ -82,10 +82,10 @@ impl<S> MockCluster<S> {
                 drain_timeout_s: None,
             },
             current_epoch: EPOCH,
-            min_direct_epoch: Epoch(0),
+            min_direct_epoch: Epoch::new(0),
             metrics,
-            epochs: BTreeMap::from_iter((EPOCH.0 - 3..).map(Epoch).zip(views)),
-            next_epoch: Epoch(EPOCH.0 + 2),
+            epochs: BTreeMap::from_iter((EPOCH.number() - 3..).map(Epoch::new).zip(views)),
+            next_epoch: Epoch::new(EPOCH.number() + 2),
             public_keys: BTreeMap::new(),
             reserved_epochs: BTreeMap::new(),
         };

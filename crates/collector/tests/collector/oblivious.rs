@@ -132,7 +132,7 @@ async fn client_gets_the_inner_response_through_the_relay() {
     for (report, expected_status) in [
         (create_report(EPOCH, 0), 204),
         (create_report(EPOCH, 0), 204),
-        (create_report(Epoch(0), 0), 410),
+        (create_report(Epoch::new(0), 0), 410),
         (vec![1; MAX_REPORT_SIZE_BYTES], 422),
     ] {
         assert_eq!(post_report(report).await.status, expected_status);

@@ -37,31 +37,31 @@ async fn each_invalid_report_gets_its_status_cause_and_counter() {
             "0101010101010101",
         ),
         (
-            create_report(Epoch(0), 0),
+            create_report(Epoch::new(0), 0),
             410,
             "epoch_closed",
             "epoch 0 is closed",
         ),
         (
-            create_report(Epoch(97), 0),
+            create_report(Epoch::new(97), 0),
             410,
             "epoch_closed",
             "epoch 97 is closed",
         ),
         (
-            create_report(Epoch(98), 0),
+            create_report(Epoch::new(98), 0),
             410,
             "epoch_closed",
             "epoch 98 is closed",
         ),
         (
-            create_report(Epoch(101), 0),
+            create_report(Epoch::new(101), 0),
             425,
             "epoch_not_started",
             "epoch 101",
         ),
         (
-            create_report(Epoch(u32::MAX), 0),
+            create_report(Epoch::new(u32::MAX), 0),
             425,
             "epoch_not_started",
             "has not started",
@@ -196,11 +196,11 @@ async fn statuses_follow_the_cluster_view() {
     fixture.update_view(|view| view.metrics = METRICS.to_vec());
     wait_until(async || fixture.post_report(report.clone()).await == 204).await;
 
-    fixture.update_view(|view| view.current_epoch = Epoch(102));
-    wait_until(async || fixture.post_report(create_report(Epoch(101), 0)).await == 204).await;
+    fixture.update_view(|view| view.current_epoch = Epoch::new(102));
+    wait_until(async || fixture.post_report(create_report(Epoch::new(101), 0)).await == 204).await;
     assert_problem(
         fixture
-            .post_body("/v1/reports", create_report(Epoch(102), 0))
+            .post_body("/v1/reports", create_report(Epoch::new(102), 0))
             .await,
         503,
         "not created",

@@ -62,12 +62,12 @@ fn step_of_all_clocks_closes_no_epoch_and_skips_none_even_after_a_restart() {
     simulation.wait_for_first_epoch(EpochState::Open, 2000);
     simulation.run_for(1000);
     for process in simulation.hosts.values().flat_map(|host| &host.process) {
-        assert_eq!(process.view.current_epoch, Epoch(0));
+        assert_eq!(process.view.current_epoch, Epoch::new(0));
     }
 
     // Epoch 3 was created during the step, before epochs 1 and 2.
     simulation.run_for(220_000);
-    for epoch in (0..=4).map(Epoch) {
+    for epoch in (0..=4).map(Epoch::new) {
         let model = &simulation.model;
         assert!(
             model
@@ -180,7 +180,7 @@ fn new_disks_close_an_epoch_on_time_without_the_randomness_service() {
     }
     simulation.run_for(60_000);
     replace_disks(&mut simulation, 0);
-    let close_ms = simulation.scenario.schedule.close_ms(Epoch(0));
+    let close_ms = simulation.scenario.schedule.close_ms(Epoch::new(0));
     simulation.wait_for_first_epoch(EpochState::Closed, close_ms + 5000 - simulation.now_ms);
 }
 
@@ -290,7 +290,7 @@ fn epochs_of_a_wrong_clock_do_not_block_a_moved_node_beside_an_empty_disk() {
     simulation.inject_empty_disk(NodeId(3), 2000);
     simulation.run_for(20_000);
     simulation.wait_for_status("every shard has all its replicas", 30_000, |status| {
-        assert!(status.epochs.last().unwrap().epoch >= Epoch(6000));
+        assert!(status.epochs.last().unwrap().epoch >= Epoch::new(6000));
         status
             .health
             .find_cause(CauseCode::WitnessMissing)

@@ -25,7 +25,7 @@ fn batches_of_relays_share_the_log_writes_of_the_exchanges() {
     simulation.restart_with_budget(64);
     for host in simulation.hosts.values_mut() {
         host.get_job_delay_ms = |queue| {
-            let is_write = queue == JobQueue::Log(LogId::Epoch(Epoch(0)));
+            let is_write = queue == JobQueue::Log(LogId::Epoch(Epoch::new(0)));
             WRITE_COUNT.set(WRITE_COUNT.get() + u64::from(is_write));
             0
         };
@@ -36,7 +36,7 @@ fn batches_of_relays_share_the_log_writes_of_the_exchanges() {
         builder.begin_report(id, Slot(0)).finish_invalid(0);
         let event = Event::SubmitIntake(
             Submission {
-                epoch: Epoch(0),
+                epoch: Epoch::new(0),
                 timeout: RELAY_COMMIT_TIMEOUT,
                 metric_count: 1,
                 intake: builder.take_payload(),

@@ -181,7 +181,7 @@ fn lose_last_writes(
         }
         LostEntries::Last => {
             let report_index = simulation.model.reports.len();
-            let report = (simulation.workload).generate_report(Epoch(0), &mut simulation.rng);
+            let report = (simulation.workload).generate_report(Epoch::new(0), &mut simulation.rng);
             simulation.model.add_report(report);
             simulation.schedule_attempt(0, report_index..report_index + 1);
             simulation.faults.has_stopped = true;
@@ -215,11 +215,11 @@ fn lose_last_writes(
         status.epochs[0].state == EpochState::Closed
     });
     let process = simulation.select_ready_process().unwrap();
-    let (counters, _) = simulation.read_results(process, Epoch(0));
+    let (counters, _) = simulation.read_results(process, Epoch::new(0));
     let (acknowledged_count, _) =
-        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
+        (simulation.model).compute_rows(Epoch::new(0), |tracked| tracked.acknowledged_ms.is_some());
     let is_complete = counters.accepted >= acknowledged_count;
-    (is_complete, simulation.is_incomplete(Epoch(0)))
+    (is_complete, simulation.is_incomplete(Epoch::new(0)))
 }
 
 #[test]
@@ -307,7 +307,7 @@ fn lost_marker_of_a_complete_log_marks_no_epoch_when_a_late_witness_returns() {
     let [_, marker_path] = find_log_files(disk, "epochs/0");
     remove_marker(disk, &marker_path);
     simulation.run_for(9 * 60_000 + 10_000);
-    assert!(!simulation.is_incomplete(Epoch(0)));
+    assert!(!simulation.is_incomplete(Epoch::new(0)));
     simulation.finish_run();
 }
 
@@ -329,7 +329,7 @@ fn lost_marker_beside_unacknowledged_entries_marks_no_epoch() {
     }
     simulation.run_for(9 * 60_000 + 10_000);
     assert!(
-        !simulation.is_incomplete(Epoch(0)),
+        !simulation.is_incomplete(Epoch::new(0)),
         "a complete epoch is marked"
     );
 }

@@ -26,14 +26,14 @@ fn removed_files_keep_no_key() {
     let disk = simulation.hosts[&NodeId(1)].disk.clone();
     let mut files = Vec::new();
     while simulation.model.closed_epochs.is_empty() {
-        let paths = simulation.model.epoch_keys.find_files(&disk, Epoch(0));
+        let paths = simulation.model.epoch_keys.find_files(&disk, Epoch::new(0));
         files.extend(paths.into_iter().map(|path| (disk.open_file(&path), path)));
         simulation.run_for(200);
     }
     assert!(!files.is_empty());
     wait_for_deletion(&mut simulation, 0);
     for (file, path) in files {
-        let has_key = (simulation.model.epoch_keys).contains_key(&*file.unwrap(), Epoch(0));
+        let has_key = (simulation.model.epoch_keys).contains_key(&*file.unwrap(), Epoch::new(0));
         assert!(!has_key, "{} was freed with the key", path.display());
     }
 }
@@ -68,7 +68,7 @@ fn node_that_joins_after_the_close_never_gets_the_key() {
     let disk = simulation.hosts[&id].disk.clone();
     for _ in 0..250 {
         limit_space(&mut simulation);
-        let paths = simulation.model.epoch_keys.find_files(&disk, Epoch(0));
+        let paths = simulation.model.epoch_keys.find_files(&disk, Epoch::new(0));
         assert!(paths.is_empty(), "node {id} has the key in {paths:?}");
     }
     let status = simulation.fetch_status().unwrap();

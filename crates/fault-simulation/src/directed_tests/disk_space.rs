@@ -16,7 +16,7 @@ use super::create_scenario;
 use crate::simulation::Simulation;
 use crate::{Profile, Scenario};
 
-const EPOCH: Epoch = Epoch(0);
+const EPOCH: Epoch = Epoch::new(0);
 const RESERVE_BYTES: u64 = 8 << 20;
 const STORAGE_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const DISK_FULL: IntakeOutcome = IntakeOutcome::Unavailable(Unavailable::DiskFull);

@@ -71,7 +71,7 @@ impl Simulation {
                 0,
                 Event::SubmitIntake(
                     Submission {
-                        epoch: Epoch(0),
+                        epoch: Epoch::new(0),
                         timeout: asterism_cluster_api::REQUEST_TIMEOUT,
                         metric_count: 0,
                         intake,
@@ -178,7 +178,7 @@ fn relay_batch_is_accepted_although_its_commit_takes_over_five_seconds() {
     let outcome = simulation.wait_for_reply(|simulation, reply| {
         let event = Event::SubmitIntake(
             Submission {
-                epoch: Epoch(0),
+                epoch: Epoch::new(0),
                 timeout: asterism_cluster_api::RELAY_COMMIT_TIMEOUT,
                 metric_count: 1,
                 intake: intake.repeat(150_000 / intake.len()).into(),
@@ -256,7 +256,7 @@ fn epoch_that_waits_for_the_time_degrades_the_cluster_until_it_is_confirmed() {
     }
     simulation.run_for(7_200_000);
     let cause = simulation.wait_for_cause(CauseCode::CloseAwaitsTime, TIMEOUT_MS);
-    assert!(cause.epochs.contains(&Epoch(0)) && cause.remedy.contains("confirm-time"));
+    assert!(cause.epochs.contains(&Epoch::new(0)) && cause.remedy.contains("confirm-time"));
     simulation.execute_command(AdminCommand::ConfirmTime(simulation.now_ms - 1000), |_| {});
     simulation.wait_until_healthy();
 }
@@ -266,9 +266,9 @@ fn undecodable_intake_is_an_incident_that_outlives_its_epoch() {
     let mut simulation = start_cluster(create_scenario(20, 1));
     let outcome = simulation.submit_raw_intake(NodeId(1), UNDECODABLE_INTAKE);
     assert_eq!(outcome, IntakeOutcome::Accepted);
-    simulation.wait_for_close(Epoch(1));
+    simulation.wait_for_close(Epoch::new(1));
     let cause = simulation.wait_for_cause(CauseCode::UndecodableData, 0);
-    assert_eq!(cause.epochs, [Epoch(0)]);
+    assert_eq!(cause.epochs, [Epoch::new(0)]);
     simulation.acknowledge_after_restart(CauseCode::UndecodableData);
     simulation.wait_until_healthy();
 }
@@ -291,11 +291,11 @@ fn diverged_replica_first_disputes_the_close_and_then_is_an_incident() {
     simulation.inject_crash(absent, 40_000);
 
     let cause = simulation.wait_for_cause(CauseCode::ResultsDisputed, TIMEOUT_MS);
-    assert_eq!(cause.epochs, [Epoch(0)]);
+    assert_eq!(cause.epochs, [Epoch::new(0)]);
     let cause = simulation.wait_for_cause(CauseCode::ResultDiverged, 2 * TIMEOUT_MS);
     assert_eq!(
         (cause.nodes, cause.epochs),
-        (vec![diverged], vec![Epoch(0)])
+        (vec![diverged], vec![Epoch::new(0)])
     );
     simulation.acknowledge_after_restart(CauseCode::ResultDiverged);
     simulation.acknowledge_after_restart(CauseCode::UndecodableData);
@@ -354,8 +354,8 @@ fn deletion_stays_pending_on_a_node_that_was_removed_while_it_was_down() {
     });
     // One epoch closes before the removal, and the next after it.
     let schedule = simulation.scenario.schedule;
-    let first = Epoch(schedule.epoch_at(simulation.now_ms).0 + 1);
-    let epochs = [first, Epoch(first.0 + 1)];
+    let first = Epoch::new(schedule.epoch_at(simulation.now_ms).number() + 1);
+    let epochs = [first, first.next()];
     simulation.run_for(schedule.start_ms(first) + 12_000 - simulation.now_ms);
     simulation.hosts.remove(&NodeId(2));
     simulation.wait_for_close(epochs[0]);
@@ -391,7 +391,7 @@ fn deletion_stays_pending_on_a_node_that_was_removed_while_it_was_down() {
 #[test]
 fn elections_after_the_crash_and_return_of_any_one_node_are_never_critical() {
     let mut simulation = start_cluster(create_scenario(20, 1));
-    simulation.wait_for_close(Epoch(0));
+    simulation.wait_for_close(Epoch::new(0));
     for id in STORAGE_NODES {
         simulation.inject_crash(id, 6000);
         let end_ms = simulation.now_ms + 15_000;

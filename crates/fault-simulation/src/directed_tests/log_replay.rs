@@ -14,7 +14,7 @@ use crate::faults::recovery::{OUTAGE_MS, create_recover_command};
 use crate::simulation::{Simulation, StoreOutage};
 use crate::{Profile, Scenario};
 
-const EPOCH: Epoch = Epoch(0);
+const EPOCH: Epoch = Epoch::new(0);
 
 /// Returns a cluster that has taken reports for 8 s of an epoch of 90 s.
 fn start_loaded_cluster(seed: u64, storage_node_count: u16) -> Simulation {

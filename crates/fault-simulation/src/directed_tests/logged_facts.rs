@@ -33,7 +33,7 @@ fn start_cluster(has_relays: bool) -> Simulation {
 
 impl Simulation {
     fn run_into_epoch(&mut self, epoch: u32, offset_ms: u64) {
-        self.run_for(self.scenario.schedule.start_ms(Epoch(epoch)) + offset_ms - self.now_ms);
+        self.run_for(self.scenario.schedule.start_ms(Epoch::new(epoch)) + offset_ms - self.now_ms);
     }
 
     fn erase_all_nodes(&mut self) {
@@ -131,8 +131,11 @@ fn loss_of_all_nodes_loses_no_report_result_or_metric() {
             let view = &simulation.hosts[&NODES[0]].process.as_ref().unwrap().view;
             assert_eq!(view.metrics, expected.metrics);
             assert_eq!(view.retired_metrics, expected.retired_metrics);
-            assert_eq!(view.epochs[&Epoch(0)], expected.epochs[&Epoch(0)]);
-            assert_eq!(view.public_keys[&Epoch(2)], expected.public_keys[&Epoch(2)]);
+            assert_eq!(view.epochs[&Epoch::new(0)], expected.epochs[&Epoch::new(0)]);
+            assert_eq!(
+                view.public_keys[&Epoch::new(2)],
+                expected.public_keys[&Epoch::new(2)]
+            );
             simulation.finish_exactly();
         });
 }
@@ -183,8 +186,8 @@ fn restore_of_all_nodes_loses_nothing() {
             assert_eq!(view.metrics, expected.metrics);
             if epoch > 0 {
                 assert_eq!(
-                    view.epochs[&Epoch(0)],
-                    expected.epochs[&Epoch(0)],
+                    view.epochs[&Epoch::new(0)],
+                    expected.epochs[&Epoch::new(0)],
                     "epoch 0 has closed again"
                 );
             }
@@ -197,7 +200,7 @@ fn clients_go_on_in_an_epoch_whose_creation_the_survivor_has_missed() {
         let mut simulation = start_cluster(has_relays);
         simulation.run_into_epoch(0, 10_000);
         let downtime_ms =
-            simulation.scenario.schedule.start_ms(Epoch(2)) + 5000 - simulation.now_ms;
+            simulation.scenario.schedule.start_ms(Epoch::new(2)) + 5000 - simulation.now_ms;
         for id in [NODES[0], NODES[3]] {
             simulation.inject_crash(id, downtime_ms + 100);
         }
@@ -296,7 +299,8 @@ fn lost_majority_that_returns_acknowledges_and_closes_nothing() {
     assert!(!simulation.list_logged_keys("generations/").is_empty());
 
     // Only the lost majority runs, until after the grace period.
-    let downtime_ms = simulation.scenario.schedule.close_ms(Epoch(0)) + 10_000 - simulation.now_ms;
+    let downtime_ms =
+        simulation.scenario.schedule.close_ms(Epoch::new(0)) + 10_000 - simulation.now_ms;
     for id in [NODES[0], NODES[3]] {
         simulation.inject_crash(id, downtime_ms);
     }
@@ -318,15 +322,15 @@ fn lost_majority_that_returns_acknowledges_and_closes_nothing() {
     assert!(simulation.model.closed_epochs.is_empty());
 
     // They learn of their removal, and mark nothing. The check of a close expects three nodes.
-    simulation.model.closed_epochs.insert(Epoch(0));
+    simulation.model.closed_epochs.insert(Epoch::new(0));
     simulation.run_for(15_000);
     simulation.hosts.retain(|id, _| !lost_nodes.contains(id));
     simulation.wait_for_first_close();
-    assert!(!simulation.is_incomplete(Epoch(0)));
+    assert!(!simulation.is_incomplete(Epoch::new(0)));
     let process = simulation.select_ready_process().unwrap();
-    let (_, rows) = simulation.read_results(process, Epoch(0));
+    let (_, rows) = simulation.read_results(process, Epoch::new(0));
     let (_, expected) =
-        (simulation.model).compute_rows(Epoch(0), |own| own.acknowledged_ms.is_some());
+        (simulation.model).compute_rows(Epoch::new(0), |own| own.acknowledged_ms.is_some());
     assert!(!expected.is_empty());
     crate::model::assert_at_least(
         &rows,
@@ -393,8 +397,8 @@ fn log_has_no_key_in_plaintext_and_an_expiry_survives_old_copies() {
         .view
         .clone();
     for key in [
-        view.epochs[&Epoch(1)].hash_key,
-        view.reserved_epochs[&Epoch(2)].hash_key,
+        view.epochs[&Epoch::new(1)].hash_key,
+        view.reserved_epochs[&Epoch::new(2)].hash_key,
     ] {
         let mut objects = simulation.store.memory.objects.values();
         assert!(objects.all(|object| memchr::memmem::find(object, &key).is_none()));
@@ -403,7 +407,7 @@ fn log_has_no_key_in_plaintext_and_an_expiry_survives_old_copies() {
     assert_eq!(simulation.list_logged_keys("results/0/").len(), 3);
 
     let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, MountedSnapshot)));
-    let command = AdminCommand::ExpireResults(Epoch(0));
+    let command = AdminCommand::ExpireResults(Epoch::new(0));
     assert_eq!(simulation.send_command(NODES[0], command), Some(Ok(())));
     simulation.run_for(2000);
     assert_eq!(simulation.list_logged_keys("results/0/"), [""; 0]);
@@ -411,7 +415,7 @@ fn log_has_no_key_in_plaintext_and_an_expiry_survives_old_copies() {
         simulation.replace_disk(id, disk, 100);
     }
     simulation.wait_for_status("epoch 0 has expired again", 15_000, |status| {
-        status.epochs[0].epoch == Epoch(1)
+        status.epochs[0].epoch == Epoch::new(1)
     });
 }
 
@@ -429,7 +433,7 @@ fn recovery_marks_only_the_epoch_whose_key_or_stream_the_store_has_lost() {
             simulation.wait_for_status("epoch 1 is marked", 15_000, |status| {
                 status.epochs[1].is_incomplete
             });
-            assert!(!simulation.is_incomplete(Epoch(0)));
+            assert!(!simulation.is_incomplete(Epoch::new(0)));
         });
 }
 

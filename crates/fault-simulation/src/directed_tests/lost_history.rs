@@ -33,7 +33,7 @@ impl Simulation {
             self.hosts.remove(&id);
         }
         // The checks of these span the lost history.
-        self.model.closed_epochs.extend((0..100).map(Epoch));
+        self.model.closed_epochs.extend((0..100).map(Epoch::new));
         self.run_outage();
         self.run_recovery(SURVIVOR, &VICTIMS);
     }
@@ -78,16 +78,19 @@ impl Simulation {
 #[test]
 fn missed_epochs_are_marked_and_get_their_results_from_a_backup() {
     let mut simulation = start_without_log(1, 3, 12);
-    let (schedule, epochs) = (simulation.scenario.schedule, [0, 2, 10].map(Epoch));
+    let (schedule, epochs) = (simulation.scenario.schedule, [0, 2, 10].map(Epoch::new));
     for id in [SURVIVOR, COLLECTOR] {
-        simulation.inject_crash(id, schedule.start_ms(Epoch(13)) + 100 - simulation.now_ms);
+        simulation.inject_crash(
+            id,
+            schedule.start_ms(Epoch::new(13)) + 100 - simulation.now_ms,
+        );
     }
-    simulation.wait_for_closed_state(Epoch(5));
-    simulation.wait_for_closed_state(Epoch(10));
+    simulation.wait_for_closed_state(Epoch::new(5));
+    simulation.wait_for_closed_state(Epoch::new(10));
     simulation.run_for(1000);
     let expected = epochs.map(|epoch| simulation.read_epoch_rows(epoch));
     let backup = simulation.back_up_results(VICTIMS[0]);
-    simulation.run_to(schedule.start_ms(Epoch(13)));
+    simulation.run_to(schedule.start_ms(Epoch::new(13)));
     simulation.lose_victims();
     for (epoch, expected) in epochs.into_iter().zip(&expected) {
         simulation.wait_for_closed_state(epoch);
@@ -115,7 +118,7 @@ fn holder_with_older_metadata_serves_no_replaced_result_file() {
     }
     simulation.run_for(14_000);
     let process = simulation.select_ready_process().unwrap();
-    let expected = simulation.read_results(process, Epoch(0));
+    let expected = simulation.read_results(process, Epoch::new(0));
     let backup = simulation.back_up_results(VICTIMS[0]);
     for id in VICTIMS {
         simulation.inject_empty_disk(id, 1000);
@@ -126,7 +129,7 @@ fn holder_with_older_metadata_serves_no_replaced_result_file() {
     simulation.restore_results(VICTIMS[0], &backup);
     let is_restored = |simulation: &Simulation, id| {
         let process = simulation.hosts[&id].process.as_ref();
-        let view = process.and_then(|process| process.view.epochs.get(&Epoch(0)));
+        let view = process.and_then(|process| process.view.epochs.get(&Epoch::new(0)));
         view.is_some_and(|view| view.restored_shard_count > Some(0))
     };
     let deadline_ms = simulation.now_ms + 30_000;
@@ -143,7 +146,7 @@ fn holder_with_older_metadata_serves_no_replaced_result_file() {
     simulation.run_for(300);
     assert!(is_restored(&simulation, COLLECTOR));
     let process = simulation.hosts[&COLLECTOR].process.as_ref().unwrap().id;
-    assert!(simulation.read_results(process, Epoch(0)) == expected);
+    assert!(simulation.read_results(process, Epoch::new(0)) == expected);
 }
 
 #[test]
@@ -156,15 +159,15 @@ fn truncated_backup_replaces_no_result_file() {
         content.truncate(content.len() / 2);
     }
     simulation.lose_victims();
-    simulation.wait_for_closed_state(Epoch(0));
+    simulation.wait_for_closed_state(Epoch::new(0));
     simulation.run_for(3000);
-    let expected = simulation.read_epoch_rows(Epoch(0));
+    let expected = simulation.read_epoch_rows(Epoch::new(0));
     assert!(!expected.is_empty());
     let own_files = simulation.back_up_results(SURVIVOR);
     backup.retain(|(path, _)| own_files.iter().all(|(own_path, _)| own_path != path));
     simulation.restore_results(SURVIVOR, &backup);
     simulation.run_for(15_000);
-    assert_eq!(simulation.read_epoch_rows(Epoch(0)), expected);
+    assert_eq!(simulation.read_epoch_rows(Epoch::new(0)), expected);
 }
 
 #[test]
@@ -174,9 +177,9 @@ fn restored_result_files_take_effect_after_a_transient_read_error() {
     simulation.stop_survivors_until(simulation.now_ms + 14_000);
     let backup = simulation.back_up_results(VICTIMS[0]);
     simulation.lose_victims();
-    simulation.wait_for_closed_state(Epoch(0));
+    simulation.wait_for_closed_state(Epoch::new(0));
     simulation.run_for(3000);
-    let incomplete_rows = simulation.read_epoch_rows(Epoch(0));
+    let incomplete_rows = simulation.read_epoch_rows(Epoch::new(0));
     simulation.restore_results(SURVIVOR, &backup);
     let disk = simulation.hosts[&SURVIVOR].disk.clone();
     (backup.iter()).for_each(|(path, _)| disk.fail_reads(path).unwrap());
@@ -186,7 +189,7 @@ fn restored_result_files_take_effect_after_a_transient_read_error() {
     let health = simulation.fetch_status().unwrap().health;
     assert_eq!(health.find_cause(CauseCode::ResultDiverged), None);
     assert!(backup.iter().all(|(path, _)| disk.open_file(path).is_ok()));
-    assert_ne!(simulation.read_epoch_rows(Epoch(0)), incomplete_rows);
+    assert_ne!(simulation.read_epoch_rows(Epoch::new(0)), incomplete_rows);
 }
 
 #[test]
@@ -199,8 +202,8 @@ fn epoch_whose_close_is_lost_takes_no_late_report() {
     simulation.run_until("the survivor is ready", 15_000, |own| own.are_all_ready());
     let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
     assert_eq!(
-        view.check_direct_report(Epoch(0)),
-        Err(Refusal::EpochStopped(Epoch(0)))
+        view.check_direct_report(Epoch::new(0)),
+        Err(Refusal::EpochStopped(Epoch::new(0)))
     );
 }
 
@@ -208,7 +211,7 @@ fn epoch_whose_close_is_lost_takes_no_late_report() {
 fn epoch_that_the_slow_clock_of_the_survivor_hides_is_marked() {
     let mut simulation = start_without_log(2, 3, 100);
     let schedule = simulation.scenario.schedule;
-    simulation.stop_survivors_until(schedule.start_ms(Epoch(1)) + 3000);
+    simulation.stop_survivors_until(schedule.start_ms(Epoch::new(1)) + 3000);
     for id in [SURVIVOR, COLLECTOR] {
         simulation.get_host_mut(id).clock_offset_ms = -90_000;
     }
@@ -216,8 +219,8 @@ fn epoch_that_the_slow_clock_of_the_survivor_hides_is_marked() {
     for id in [SURVIVOR, COLLECTOR] {
         simulation.get_host_mut(id).clock_offset_ms = 0;
     }
-    simulation.run_to(schedule.start_ms(Epoch(2)) + 3000);
-    let marks = [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch(epoch)));
+    simulation.run_to(schedule.start_ms(Epoch::new(2)) + 3000);
+    let marks = [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch)));
     assert_eq!(marks, [true, true, false]);
 }
 
@@ -230,22 +233,22 @@ fn fast_clock_during_a_recovery_does_not_cost_the_grace_period() {
     simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
     simulation.lose_victims();
     simulation.get_host_mut(COLLECTOR).clock_offset_ms = 0;
-    simulation.run_to(schedule.start_ms(Epoch(1)) + 1000);
+    simulation.run_to(schedule.start_ms(Epoch::new(1)) + 1000);
     let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
-    assert_eq!(view.check_direct_report(Epoch(0)), Ok(()));
+    assert_eq!(view.check_direct_report(Epoch::new(0)), Ok(()));
 }
 
 #[test]
 fn fast_clock_during_a_recovery_in_the_grace_period_does_not_cost_its_rest() {
     let mut simulation = Simulation::new(create_scenario_without_log(400, 100));
     let schedule = simulation.scenario.schedule;
-    simulation.run_to(schedule.start_ms(Epoch(1)) + 3000);
+    simulation.run_to(schedule.start_ms(Epoch::new(1)) + 3000);
     simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
     simulation.lose_victims();
     simulation.get_host_mut(COLLECTOR).clock_offset_ms = 0;
-    simulation.run_to(schedule.close_ms(Epoch(0)) - 30_000);
+    simulation.run_to(schedule.close_ms(Epoch::new(0)) - 30_000);
     let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
-    assert_eq!(view.check_direct_report(Epoch(0)), Ok(()));
+    assert_eq!(view.check_direct_report(Epoch::new(0)), Ok(()));
 }
 
 /// Starts the lost nodes again, and returns 10 s into epoch 1. That ends any partition.
@@ -262,7 +265,7 @@ fn start_lost_majority(is_partitioned: bool) -> Simulation {
     simulation.run_recovery(SURVIVOR, &VICTIMS);
     simulation.run_for(3000);
     simulation.hosts.remove(&COLLECTOR);
-    let end_ms = simulation.scenario.schedule.start_ms(Epoch(1)) + 10_000;
+    let end_ms = simulation.scenario.schedule.start_ms(Epoch::new(1)) + 10_000;
     if !is_partitioned {
         simulation.run_to(end_ms);
     }
@@ -280,7 +283,7 @@ fn epoch_is_marked_only_if_the_lost_majority_has_served_it() {
         assert_eq!(simulation.hosts[&VICTIMS[0]].is_ready(), is_partitioned);
         simulation.run_for(10_000);
         simulation.hosts.retain(|&id, _| id == SURVIVOR);
-        assert_eq!(simulation.is_incomplete(Epoch(1)), is_partitioned);
+        assert_eq!(simulation.is_incomplete(Epoch::new(1)), is_partitioned);
     }
 }
 
@@ -299,7 +302,10 @@ fn lose_metadata_logs(simulation: &mut Simulation, loss_ms: u64) -> Metric {
     for id in VICTIMS {
         simulation.damage_logs(id, "metadata");
     }
-    simulation.model.closed_epochs.extend((0..100).map(Epoch));
+    simulation
+        .model
+        .closed_epochs
+        .extend((0..100).map(Epoch::new));
     simulation.run_outage();
     simulation.run_recovery(SURVIVOR, &[]);
     metric
@@ -308,18 +314,18 @@ fn lose_metadata_logs(simulation: &mut Simulation, loss_ms: u64) -> Metric {
 #[test]
 fn epoch_and_metric_that_only_a_node_without_metadata_knows_are_kept() {
     let mut simulation = start_without_log(4, 3, 30);
-    let loss_ms = simulation.scenario.schedule.close_ms(Epoch(1)) + 5000;
+    let loss_ms = simulation.scenario.schedule.close_ms(Epoch::new(1)) + 5000;
     let metric = lose_metadata_logs(&mut simulation, loss_ms);
     simulation.run_for(15_000);
     let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
     assert_eq!(view.metrics.last(), Some(&metric));
-    assert!(!simulation.read_epoch_rows(Epoch(1)).is_empty());
+    assert!(!simulation.read_epoch_rows(Epoch::new(1)).is_empty());
 }
 
 #[test]
 fn intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
     let mut simulation = start_without_log(4, 3, 60);
-    let start_ms = simulation.scenario.schedule.start_ms(Epoch(1));
+    let start_ms = simulation.scenario.schedule.start_ms(Epoch::new(1));
     simulation.schedule_event(start_ms + 3000 - simulation.now_ms, |simulation| {
         simulation.stop_faults()
     });
@@ -327,10 +333,10 @@ fn intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
     lose_metadata_logs(&mut simulation, loss_ms);
     simulation.run_for(5000);
     let process = simulation.select_ready_process().unwrap();
-    let (counters, _) = simulation.read_results(process, Epoch(1));
+    let (counters, _) = simulation.read_results(process, Epoch::new(1));
     let reports = simulation.model.reports.iter();
     let acknowledged_count = reports
-        .filter(|tracked| tracked.report.epoch == Epoch(1))
+        .filter(|tracked| tracked.report.epoch == Epoch::new(1))
         .filter(|tracked| {
             tracked
                 .acknowledged_ms
@@ -342,7 +348,7 @@ fn intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
         counters.accepted >= acknowledged_count,
         "the intact shards are discarded"
     );
-    assert!(!simulation.is_incomplete(Epoch(1)));
+    assert!(!simulation.is_incomplete(Epoch::new(1)));
 }
 
 #[test]

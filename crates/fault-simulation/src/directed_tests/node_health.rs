@@ -271,7 +271,7 @@ fn node_is_unhealthy_only_while_it_has_no_majority() {
 fn lost_result_file_is_named_and_leaves_the_collectors_healthy() {
     let mut simulation = start_cluster(2, super::create_scenario_without_log(10, 1));
     let [first, second, third] = STORAGE_NODES;
-    let epoch = Epoch(0);
+    let epoch = Epoch::new(0);
     simulation.inject_crash(third, 40_000);
     for id in [first, second] {
         simulation.remove_result_files(id, epoch);
@@ -395,7 +395,7 @@ fn lost_shard_makes_only_the_operator_listener_of_its_last_replica_unhealthy() {
     simulation.run_for(20_000);
     let expected = Some(NodeHealth {
         collector_fault: None,
-        operator_fault: Some(NodeFault::NoLeader(Some(Epoch(0)))),
+        operator_fault: Some(NodeFault::NoLeader(Some(Epoch::new(0)))),
     });
     simulation.assert_always("every collector is healthy", 20_000, |simulation| {
         let mut healths = simulation
@@ -407,7 +407,7 @@ fn lost_shard_makes_only_the_operator_listener_of_its_last_replica_unhealthy() {
     });
     assert_eq!(
         simulation.list_stop_risks(survivor).last(),
-        Some(&StopRisk::ShardMajority(Epoch(0)))
+        Some(&StopRisk::ShardMajority(Epoch::new(0)))
     );
 }
 

@@ -26,7 +26,7 @@ fn assert_no_acknowledgement(simulation: &mut Simulation, duration_ms: u64) {
 
 fn get_generation(simulation: &mut Simulation) -> u32 {
     let process = simulation.hosts[&RESTARTED_NODE].process.as_ref().unwrap();
-    process.view.epochs[&Epoch(0)].generation
+    process.view.epochs[&Epoch::new(0)].generation
 }
 
 #[test]
@@ -162,7 +162,7 @@ fn vote_without_a_log_marks_the_epoch_at_its_close_unless_the_witness_has_verifi
             assert_no_acknowledgement(&mut simulation, 8 * MINUTE_MS);
             wait_for_acknowledgement(&mut simulation, 2 * RESTART_TIMEOUT_MS);
             simulation.run_for(10_000);
-            assert!(!simulation.is_incomplete(Epoch(0)), "{witness:?}");
+            assert!(!simulation.is_incomplete(Epoch::new(0)), "{witness:?}");
             simulation.wait_for_status("epoch 0 is closed", 2 * MINUTE_MS, |status| {
                 status.epochs[0].state == EpochState::Closed
             });
@@ -192,7 +192,7 @@ fn unverified_move_beside_a_gap_marks_the_epoch_without_a_rebuild() {
     simulation.run_for(2000);
     simulation.inject_empty_disk(WITNESS, 100);
     simulation.run_for(20_000);
-    assert!(!simulation.is_incomplete(Epoch(0)));
+    assert!(!simulation.is_incomplete(Epoch::new(0)));
     simulation.wait_for_status("epoch 0 is closed", 40_000, |status| {
         status.epochs[0].state == EpochState::Closed && status.epochs[0].is_incomplete
     });

@@ -70,7 +70,7 @@ fn removed_node_keeps_no_key_of_an_open_epoch() {
         storage_node_count: 4,
         ..create_scenario(600, 2)
     });
-    let (id, epoch) = (NodeId(2), asterism_protocol::Epoch(0));
+    let (id, epoch) = (NodeId(2), asterism_protocol::Epoch::new(0));
     let count_files = |simulation: &Simulation| {
         let disk = &simulation.hosts[&id].disk;
         simulation.model.epoch_keys.find_files(disk, epoch).len()

@@ -8,7 +8,7 @@ use crate::randomness::RandomnessReplica;
 use crate::simulation::Simulation;
 use crate::start_simulation;
 
-const RESEEDED_EPOCH: Epoch = Epoch(1);
+const RESEEDED_EPOCH: Epoch = Epoch::new(1);
 
 /// Returns a cluster in epoch 0 that has seen a reseed, and the new key of epoch 1.
 fn start_reseeded_cluster() -> (Simulation, PublicKeyBytes) {

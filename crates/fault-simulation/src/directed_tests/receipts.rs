@@ -11,7 +11,7 @@ use crate::simulation::Simulation;
 use crate::{DataLoss, Profile, RelayScenario, Scenario};
 
 const RELAYS: [RelayId; 3] = [RelayId(10), RelayId(20), RelayId(30)];
-const EPOCH: Epoch = Epoch(0);
+const EPOCH: Epoch = Epoch::new(0);
 const MINUTE_MS: u64 = 60_000;
 const WEEK_S: u64 = 7 * 24 * 3600;
 /// Three relays with the default settings. No random fault is drawn.
@@ -778,8 +778,8 @@ fn outage_of_all_nodes_for_a_whole_epoch_loses_nothing() {
     let mut simulation = start_loaded_fleet(None);
     let schedule = simulation.scenario.schedule;
     assert_eq!(simulation.fetch_status().unwrap().epochs.len(), 1);
-    simulation.stop_nodes(schedule.close_ms(Epoch(1)) + 5000 - simulation.now_ms);
-    simulation.run_for(schedule.start_ms(Epoch(1)) + 15_000 - simulation.now_ms);
+    simulation.stop_nodes(schedule.close_ms(Epoch::new(1)) + 5000 - simulation.now_ms);
+    simulation.run_for(schedule.start_ms(Epoch::new(1)) + 15_000 - simulation.now_ms);
     assert_eq!(simulation.run_sessions(60, 50), 60);
     simulation.run_for(MINUTE_MS);
     assert_eq!(simulation.finish_relay_run(), []);
@@ -839,7 +839,7 @@ fn uploads_after_a_recovery_has_replaced_the_key_count_or_are_refused() {
     simulation.run_for(50_000);
     simulation.stop_faults();
     simulation.verify_final_state();
-    assert!(simulation.model.stopped_epochs.contains(&Epoch(2)));
+    assert!(simulation.model.stopped_epochs.contains(&Epoch::new(2)));
     let reports = simulation.model.reports.iter();
     let (later, earlier): (Vec<_>, Vec<_>) = (reports
         .filter(|tracked| tracked.acknowledged_ms.is_some()))
@@ -864,15 +864,15 @@ fn recovery_marks_the_next_epoch_only_if_its_reserved_key_is_lost() {
         simulation.run_for(55_000 - lag_ms);
         simulation.recover_from_survivor(lag_ms);
         let schedule = simulation.scenario.schedule;
-        simulation.run_for(schedule.start_ms(Epoch(2)) + 5000 - simulation.now_ms);
+        simulation.run_for(schedule.start_ms(Epoch::new(2)) + 5000 - simulation.now_ms);
         assert_eq!(simulation.run_sessions(30, 50), 30);
         simulation.run_for(80_000);
         let mut reports = simulation.model.reports.iter();
         let has_lost_reports = reports
-            .any(|tracked| tracked.report.epoch == Epoch(2) && tracked.committed_ms.is_none());
+            .any(|tracked| tracked.report.epoch == Epoch::new(2) && tracked.committed_ms.is_none());
         assert_eq!(has_lost_reports, is_key_lost);
         let marked_epochs = simulation.finish_relay_run();
-        assert_eq!(marked_epochs.contains(&Epoch(2)), is_key_lost);
+        assert_eq!(marked_epochs.contains(&Epoch::new(2)), is_key_lost);
     }
 }
 
@@ -891,8 +891,8 @@ fn recovery_from_metadata_older_than_the_first_relay_marks_the_next_epoch() {
     simulation.run_sessions(1, 0);
     simulation.recover_from_survivor(0);
     let schedule = simulation.scenario.schedule;
-    simulation.run_for(schedule.start_ms(Epoch(2)) + 2000 - simulation.now_ms);
-    let marks = [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch(epoch)));
+    simulation.run_for(schedule.start_ms(Epoch::new(2)) + 2000 - simulation.now_ms);
+    let marks = [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch)));
     assert_eq!(marks, [true, true, false]);
 }
 
@@ -947,7 +947,7 @@ fn deletion_waits_for_a_leaving_relay_whose_readmission_is_lost() {
         simulation.relays.hosts.remove(&id);
         simulation.execute_command(AdminCommand::RemoveRelay { name, is_forced }, |_| {});
         // The cluster awaits it for the current and the next epoch in any case.
-        let (epoch, schedule) = (Epoch(2), simulation.scenario.schedule);
+        let (epoch, schedule) = (Epoch::new(2), simulation.scenario.schedule);
         simulation.run_for(schedule.start_ms(epoch) + 10_000 - simulation.now_ms);
         simulation.schedule_event(1000, move |simulation| {
             simulation.execute_command(AdminCommand::AddRelay(id.to_string()), |_| {})
@@ -1120,7 +1120,7 @@ fn epoch_that_no_survivor_knows_is_marked_even_after_its_grace_period() {
     simulation.start_browsers();
     simulation.recover_from_survivor(75_000);
     let marked_epochs = simulation.finish_relay_run();
-    assert!(marked_epochs.contains(&Epoch(2)), "{marked_epochs:?}");
+    assert!(marked_epochs.contains(&Epoch::new(2)), "{marked_epochs:?}");
 }
 
 #[test]

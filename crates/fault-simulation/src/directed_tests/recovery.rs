@@ -20,7 +20,7 @@ use crate::{Profile, Scenario, start_simulation};
 
 pub(super) const SURVIVOR: NodeId = NodeId(1);
 pub(super) const VICTIMS: [NodeId; 2] = [NodeId(2), NodeId(3)];
-const EPOCH: Epoch = Epoch(0);
+const EPOCH: Epoch = Epoch::new(0);
 /// A replica that keeps up has every report that was acknowledged this long ago.
 const REPLICATION_DELAY_MS: u64 = 500;
 
@@ -128,7 +128,7 @@ impl Simulation {
 
     /// Ends the run after the next epoch has taken reports.
     fn finish_after_next_epoch(mut self) {
-        let next_epoch = Epoch(self.scenario.schedule.epoch_at(self.now_ms).0 + 1);
+        let next_epoch = Epoch::new(self.scenario.schedule.epoch_at(self.now_ms).number() + 1);
         self.run_for(self.scenario.schedule.start_ms(next_epoch) + 2000 - self.now_ms);
         let last_acknowledged = self
             .model
@@ -318,7 +318,7 @@ fn result_files_with_one_copy_and_a_missed_epoch_are_recovered() {
             && status.epochs[0].tolerated_failure_count == 2
     });
     // The survivor misses the creation of epoch 2, which starts 30 s after the origin.
-    let loss_ms = simulation.scenario.schedule.start_ms(Epoch(2)) + 1000;
+    let loss_ms = simulation.scenario.schedule.start_ms(Epoch::new(2)) + 1000;
     simulation.inject_crash(SURVIVOR, loss_ms + 100 - simulation.now_ms);
     simulation.run_for(loss_ms - simulation.now_ms);
     simulation.inject_crash(NodeId(4), 100);
@@ -326,13 +326,16 @@ fn result_files_with_one_copy_and_a_missed_epoch_are_recovered() {
         .into_iter()
         .for_each(|id| simulation.inject_empty_disk(id, 100));
     simulation.run_outage();
-    simulation.model.stopped_epochs.extend([Epoch(1), Epoch(2)]);
+    simulation
+        .model
+        .stopped_epochs
+        .extend([Epoch::new(1), Epoch::new(2)]);
     simulation.run_recovery(SURVIVOR, &[]);
     simulation.run_until("every node is ready", 30_000, |simulation| {
         simulation.are_all_ready()
     });
     assert_eq!(
-        [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch(epoch))),
+        [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch))),
         [false, true, true]
     );
     simulation.finish_after_next_epoch();

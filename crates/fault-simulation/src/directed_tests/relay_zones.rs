@@ -31,7 +31,7 @@ impl Simulation {
     fn check_zone_loss(mut self, zone: &str) {
         assert_eq!(self.run_sessions(100, 20), 100);
         assert!(self.count_waiting_reports() > 50);
-        let deadline_ms = self.scenario.schedule.close_ms(Epoch(0)) + CLOSE_MARGIN_MS;
+        let deadline_ms = self.scenario.schedule.close_ms(Epoch::new(0)) + CLOSE_MARGIN_MS;
         let (lost_ids, other_ids): (Vec<_>, Vec<_>) =
             (self.list_relays().into_iter()).partition(|id| self.relays.hosts[id].zone == zone);
         for id in lost_ids {

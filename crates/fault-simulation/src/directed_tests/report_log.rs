@@ -15,7 +15,7 @@ use super::create_scenario;
 use crate::simulation::{Simulation, StoreOutage};
 use crate::start_simulation;
 
-const EPOCH: Epoch = Epoch(0);
+const EPOCH: Epoch = Epoch::new(0);
 const STORAGE_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const COLLECTOR_NODE: NodeId = NodeId(4);
 const TIMEOUT_MS: u64 = 60_000;

@@ -19,10 +19,10 @@ impl Simulation {
             );
             for id in Vec::from_iter(self.hosts.keys().copied().filter(|&id| id != restarted)) {
                 let process_id = self.hosts[&id].process.as_ref().unwrap().id;
-                let report = self.workload.generate_report(Epoch(0), &mut self.rng);
+                let report = self.workload.generate_report(Epoch::new(0), &mut self.rng);
                 let index = self.model.add_report(report);
                 let event = Event::SubmitIntake(
-                    self.build_submission(process_id, Epoch(0), [index]),
+                    self.build_submission(process_id, Epoch::new(0), [index]),
                     Box::new(|outcome| assert_eq!(outcome, IntakeOutcome::Accepted)),
                 );
                 self.schedule_input(process_id, 0, event);

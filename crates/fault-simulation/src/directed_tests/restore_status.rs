@@ -14,7 +14,7 @@ use crate::simulation::{Simulation, StoreOutage};
 use crate::{Scenario, run_scenario, start_simulation};
 
 const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
-const EPOCH: Epoch = Epoch(0);
+const EPOCH: Epoch = Epoch::new(0);
 
 /// Returns the sum of the published report counts of `shard`, or `None` if the read fails.
 fn read_report_count(simulation: &mut Simulation, shard: ShardId) -> Option<u64> {
@@ -147,7 +147,7 @@ fn known_issue_moved_directories_wait_for_a_running_node_during_a_gap() {
 fn known_issue_recovery_marks_the_epochs_that_began_during_the_downtime() {
     let mut simulation = start_without_readers(create_outage_scenario(20));
     simulation.run_for(8000);
-    let downtime_ms = simulation.scenario.schedule.start_ms(Epoch(3)) - simulation.now_ms;
+    let downtime_ms = simulation.scenario.schedule.start_ms(Epoch::new(3)) - simulation.now_ms;
     for id in NODES {
         simulation.inject_empty_disk(id, downtime_ms);
     }

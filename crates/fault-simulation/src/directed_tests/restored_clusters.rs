@@ -16,18 +16,21 @@ fn old_copy_marks_the_epochs_that_it_lacks_after_their_grace_period() {
     let mut simulation = start_without_log(create_outage_scenario(20));
     simulation.run_for(2000);
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
-    let duration_ms = simulation.scenario.schedule.start_ms(Epoch(2)) + 5000 - simulation.now_ms;
+    let duration_ms =
+        simulation.scenario.schedule.start_ms(Epoch::new(2)) + 5000 - simulation.now_ms;
     let downtime_ms = 25_000;
     simulation.inject_crash(LAGGING_NODE, duration_ms + downtime_ms);
     simulation.run_for(duration_ms);
     let mut reports = simulation.model.reports.iter();
-    assert!(reports.any(|each| each.report.epoch == Epoch(2) && each.acknowledged_ms.is_some()));
+    assert!(
+        reports.any(|each| each.report.epoch == Epoch::new(2) && each.acknowledged_ms.is_some())
+    );
 
     simulation.inject_empty_disk(WITNESS, downtime_ms);
     simulation.inject_empty_disk(COLLECTOR, downtime_ms);
     simulation.replace_disk(RESTORED_NODE, old_disk, downtime_ms);
     forget_deletions(&mut simulation);
-    let lost_epochs = [1, 2].map(Epoch);
+    let lost_epochs = [1, 2].map(Epoch::new);
     // They close without result files.
     simulation.model.closed_epochs.extend(lost_epochs);
     simulation.run_for(downtime_ms + 20_000);
@@ -56,10 +59,10 @@ fn restore_of_all_nodes_loses_only_the_later_reports_and_is_not_marked() {
         status.epochs[0].state == EpochState::Closed
     });
     let process = simulation.select_ready_process().unwrap();
-    let (counters, _) = simulation.read_results(process, Epoch(0));
+    let (counters, _) = simulation.read_results(process, Epoch::new(0));
     let (acknowledged_count, _) =
-        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
-    let (retained_count, _) = simulation.model.compute_rows(Epoch(0), |tracked| {
+        (simulation.model).compute_rows(Epoch::new(0), |tracked| tracked.acknowledged_ms.is_some());
+    let (retained_count, _) = simulation.model.compute_rows(Epoch::new(0), |tracked| {
         (tracked.acknowledged_ms).is_some_and(|time_ms| !lost_ms.contains(&time_ms))
     });
     assert!(
@@ -67,5 +70,5 @@ fn restore_of_all_nodes_loses_only_the_later_reports_and_is_not_marked() {
         "accepted={}, expected {retained_count}..{acknowledged_count}",
         counters.accepted
     );
-    assert!(!simulation.is_incomplete(Epoch(0)));
+    assert!(!simulation.is_incomplete(Epoch::new(0)));
 }

@@ -14,7 +14,7 @@ use super::create_scenario;
 use crate::Scenario;
 use crate::simulation::Simulation;
 
-const EPOCH: Epoch = Epoch(0);
+const EPOCH: Epoch = Epoch::new(0);
 /// This many invalid shares have a nominal cost of 250 ms, and retries get 6% of a shard's time.
 const LAYER_COUNT: u32 = 45_000;
 const RETRY_DELAY_MS: u64 = 3600;

@@ -495,10 +495,13 @@ fn unverified_copy_marks_the_epochs_that_it_has_missed() {
     let mut simulation = start_without_log(scenario);
     restore_old_copy(&mut simulation, (FileCopy, 27_000, 20 * MINUTE_MS));
     // They close without result files.
-    simulation.model.closed_epochs.extend((2..60).map(Epoch));
+    simulation
+        .model
+        .closed_epochs
+        .extend((2..60).map(Epoch::new));
     simulation.run_for(WITNESS_TIMEOUT_MS + 30_000);
     let epochs = simulation.fetch_status().unwrap().epochs;
-    let missed = epochs.iter().filter(|entry| entry.epoch <= Epoch(3));
+    let missed = epochs.iter().filter(|entry| entry.epoch <= Epoch::new(3));
     let marks: Vec<_> = missed.map(|entry| entry.is_incomplete).collect();
     assert!(marks.len() > 2 && !marks.contains(&false), "{marks:?}");
 }
@@ -616,7 +619,7 @@ fn fork_without_a_log_is_found_when_a_partition_heals() {
     let lost_ms = restore_behind_partition(&mut simulation, partition_ms);
     simulation.faults.damaged_nodes.push(WITNESS);
     // Only the lost history has created these epochs, so they close without result files.
-    let lost_epochs = [1, 2].map(Epoch);
+    let lost_epochs = [1, 2].map(Epoch::new);
     simulation.model.closed_epochs.extend(lost_epochs);
     simulation.model.skipped_epochs.extend(lost_epochs);
     simulation.run_for(partition_ms - 1);
@@ -1010,7 +1013,7 @@ fn move_beside_an_empty_disk_marks_no_epoch_that_has_not_started() {
     simulation.inject_moved_directory(RESTORED_NODE, 5000);
     simulation.inject_empty_disk(WITNESS, 2000);
     simulation.run_for(40_000);
-    assert!(!simulation.is_incomplete(Epoch(1)));
+    assert!(!simulation.is_incomplete(Epoch::new(1)));
 }
 
 #[test]
@@ -1031,7 +1034,8 @@ fn restore_copy_without_the_current_epoch() -> Simulation {
     let mut simulation = start_without_log(create_outage_scenario(60));
     simulation.run_for(2000);
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
-    let duration_ms = simulation.scenario.schedule.start_ms(Epoch(2)) + 5000 - simulation.now_ms;
+    let duration_ms =
+        simulation.scenario.schedule.start_ms(Epoch::new(2)) + 5000 - simulation.now_ms;
     simulation.inject_crash(LAGGING_NODE, duration_ms + 100);
     simulation.run_for(duration_ms);
     simulation.inject_empty_disk(WITNESS, 100);
@@ -1055,7 +1059,7 @@ fn check_mark_of_a_missing_epoch(service_outage_ms: u64) {
         simulation.set_clock_offsets(offset_ms);
         simulation.run_for(duration_ms);
     }
-    assert!(simulation.is_incomplete(Epoch(2)));
+    assert!(simulation.is_incomplete(Epoch::new(2)));
 }
 
 #[test]
@@ -1079,7 +1083,7 @@ fn old_copy_marks_an_epoch_that_it_lacks_if_only_its_own_clock_is_correct() {
         simulation.get_host_mut(RESTORED_NODE).clock_offset_ms = 0;
         simulation.run_for(15_000);
     }
-    assert!(simulation.is_incomplete(Epoch(2)));
+    assert!(simulation.is_incomplete(Epoch::new(2)));
 }
 
 /// Node 2 returns from before the rollover while the clocks of all nodes are before it too.
@@ -1088,7 +1092,7 @@ fn restore_with_clocks_behind(
     service_offset_ms: i64,
 ) -> Simulation {
     let mut simulation = start_cluster(create_outage_scenario(60));
-    let rollover_ms = simulation.scenario.schedule.start_ms(Epoch(1));
+    let rollover_ms = simulation.scenario.schedule.start_ms(Epoch::new(1));
     simulation.run_for(rollover_ms - 1000 - simulation.now_ms);
     let old_disk = simulation.copy_disk(RESTORED_NODE, FileCopy);
     for id in [LAGGING_NODE, COLLECTOR] {
@@ -1096,7 +1100,9 @@ fn restore_with_clocks_behind(
     }
     simulation.run_for(6000);
     let mut reports = simulation.model.reports.iter();
-    assert!(reports.any(|each| each.report.epoch == Epoch(1) && each.acknowledged_ms.is_some()));
+    assert!(
+        reports.any(|each| each.report.epoch == Epoch::new(1) && each.acknowledged_ms.is_some())
+    );
 
     simulation.inject_empty_disk(WITNESS, 100);
     simulation.replace_disk(RESTORED_NODE, old_disk, 3000);
@@ -1112,7 +1118,7 @@ fn restore_with_clocks_behind(
 
 #[test]
 fn old_copy_marks_a_started_epoch_although_the_clocks_of_all_nodes_are_behind() {
-    assert!(restore_with_clocks_behind(start_without_log, 0).is_incomplete(Epoch(1)));
+    assert!(restore_with_clocks_behind(start_without_log, 0).is_incomplete(Epoch::new(1)));
 }
 
 #[test]

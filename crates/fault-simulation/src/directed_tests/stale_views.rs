@@ -88,10 +88,10 @@ fn publishes_relayed_value(down_count: usize) -> bool {
     }
     simulation.run_for(2000 + DEADLINE_MS);
     let (_, expected) =
-        (simulation.model).compute_rows(Epoch(0), |tracked| tracked.acknowledged_ms.is_some());
+        (simulation.model).compute_rows(Epoch::new(0), |tracked| tracked.acknowledged_ms.is_some());
     assert_eq!(expected.len(), 2);
     let process = simulation.select_ready_process().unwrap();
-    simulation.read_results(process, Epoch(0)).1 == expected
+    simulation.read_results(process, Epoch::new(0)).1 == expected
 }
 
 #[test]
@@ -113,14 +113,14 @@ fn known_issue_relayed_reports_wait_for_the_metadata_majority() {
 fn collector_refuses_direct_reports_after_the_grace_period_without_the_committed_close() {
     let mut simulation = start_cluster();
     simulation.block_links(NODE, 40_000, [1.0; 2]);
-    let close_ms = simulation.scenario.schedule.close_ms(Epoch(0));
+    let close_ms = simulation.scenario.schedule.close_ms(Epoch::new(0));
     for (time_ms, expected) in [
         (close_ms - 100, Ok(())),
-        (close_ms + 100, Err(Refusal::ClosePending(Epoch(0)))),
+        (close_ms + 100, Err(Refusal::ClosePending(Epoch::new(0)))),
     ] {
         simulation.run_for(time_ms - simulation.now_ms);
         let view = simulation.get_view(NODE);
-        assert_eq!(view.check_direct_report(Epoch(0)), expected);
+        assert_eq!(view.check_direct_report(Epoch::new(0)), expected);
     }
 }
 
@@ -135,11 +135,11 @@ fn clock_step_changes_neither_the_slot_nor_the_intake() {
         let time = simulation.call_node(NODE, Event::FetchTime);
         assert!(time.confirmed_ms <= simulation.now_ms);
         let view = simulation.get_view(NODE);
-        assert_eq!(view.check_direct_report(Epoch(0)), Ok(()));
+        assert_eq!(view.check_direct_report(Epoch::new(0)), Ok(()));
         if ids == [NODE] {
             assert!(time.wall_ms <= simulation.now_ms);
             let slot = view.build_configuration(time, None, None).unwrap().slot;
-            let expected = (view.settings.schedule).slot_at(Epoch(0), simulation.now_ms);
+            let expected = (view.settings.schedule).slot_at(Epoch::new(0), simulation.now_ms);
             assert!(expected.0 - slot.0 <= 1, "{slot:?}, expected {expected:?}");
         }
     }
@@ -148,11 +148,11 @@ fn clock_step_changes_neither_the_slot_nor_the_intake() {
 #[test]
 fn fetched_view_has_the_close_that_the_node_has_missed() {
     let mut simulation = start_cluster();
-    let close_ms = simulation.scenario.schedule.close_ms(Epoch(0));
+    let close_ms = simulation.scenario.schedule.close_ms(Epoch::new(0));
     simulation.run_for(close_ms - 1000 - simulation.now_ms);
     simulation.block_links(NODE, 60_000, [1.0; 2]);
     let is_closed = |simulation: &Simulation, id| {
-        simulation.get_view(id).epochs[&Epoch(0)].state == EpochState::Closed
+        simulation.get_view(id).epochs[&Epoch::new(0)].state == EpochState::Closed
     };
     simulation.run_until("the epoch is closed", 500_000, |simulation| {
         is_closed(simulation, NodeId(2))
@@ -160,7 +160,10 @@ fn fetched_view_has_the_close_that_the_node_has_missed() {
     assert!(simulation.call_node(NODE, Event::FetchView).is_none());
     assert!(!is_closed(&simulation, NODE));
     let view = (0..100).find_map(|_| simulation.call_node(NODE, Event::FetchView));
-    assert_eq!(view.unwrap().epochs[&Epoch(0)].state, EpochState::Closed);
+    assert_eq!(
+        view.unwrap().epochs[&Epoch::new(0)].state,
+        EpochState::Closed
+    );
 }
 
 #[test]
@@ -169,7 +172,7 @@ fn epoch_that_a_node_has_missed_is_unavailable_there() {
     simulation.block_links(NODE, 70_000, [1.0; 2]);
     simulation.run_for(60_000);
     let result = simulation.call_node(NODE, |reply| Event::ReadShard {
-        epoch: Epoch(2),
+        epoch: Epoch::new(2),
         shard: ShardId(0),
         query: ShardQuery::Counters,
         reply,

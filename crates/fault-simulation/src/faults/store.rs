@@ -53,7 +53,7 @@ impl Simulation {
         let end_ms = self.now_ms + duration_ms + REQUEST_TIMEOUT_MS;
         let [first, last] =
             [self.now_ms - time_ms, end_ms].map(|ms| self.scenario.schedule.epoch_at(ms));
-        let epochs = (first.0..=last.0).map(Epoch);
+        let epochs = (first.number()..=last.number()).map(Epoch::new);
         (self.faults.gap_epochs)
             .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         self.faults.active_count += 1;

@@ -101,7 +101,9 @@ impl Simulation {
                     && stored.all(|epoch| epoch > last_epoch)
             },
         );
-        for epoch in (self.model.reports[0].report.epoch.0..=last_epoch.0).map(Epoch) {
+        for epoch in
+            (self.model.reports[0].report.epoch.number()..=last_epoch.number()).map(Epoch::new)
+        {
             let is_marked = marks.get(&epoch) == Some(&true);
             if !(is_marked && self.may_mark_epoch(epoch)) {
                 self.check_commits(epoch);

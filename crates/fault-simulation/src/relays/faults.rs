@@ -158,7 +158,7 @@ impl Simulation {
         if faults.has_booted && faults.has_destroyed_disk {
             let [first, last] =
                 [start_ms, self.now_ms].map(|ms| self.scenario.schedule.epoch_at(ms));
-            let epochs = (first.0..=last.0).map(Epoch);
+            let epochs = (first.number()..=last.number()).map(Epoch::new);
             (faults.undecidable_epochs)
                 .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         }

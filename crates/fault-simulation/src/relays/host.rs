@@ -70,7 +70,7 @@ impl RelayHost {
 
 fn parse_epoch(path: &Path, field_index: usize) -> Option<Epoch> {
     let number = path.file_name()?.to_str()?.split('-').nth(field_index)?;
-    number.parse().ok().map(Epoch)
+    number.parse().ok().map(Epoch::new)
 }
 
 impl Simulation {

@@ -66,7 +66,7 @@ impl FromStr for EpochSelector {
         match (text, text.parse()) {
             ("current", _) => Ok(Self::Current),
             ("last-closed", _) => Ok(Self::LastClosed),
-            (_, Ok(number)) => Ok(Self::Number(Epoch(number))),
+            (_, Ok(number)) => Ok(Self::Number(Epoch::new(number))),
             _ => Err("expected an epoch number, \"current\" or \"last-closed\""),
         }
     }

@@ -28,7 +28,7 @@ impl Labels {
         };
         Self {
             metric: source.metric().name().to_owned(),
-            epoch: summary.epoch.0,
+            epoch: summary.epoch.number(),
             counts: summary.finality().to_string(),
             epoch_start: create_timestamp(summary.start_ms),
             epoch_end: create_timestamp(summary.end_ms),

@@ -212,7 +212,7 @@ pub async fn force_close(
     State(services): ServiceState,
     Segments(epoch): Segments<u32>,
 ) -> AdminResponse {
-    execute_command(&services, AdminCommand::ForceClose(Epoch(epoch))).await
+    execute_command(&services, AdminCommand::ForceClose(Epoch::new(epoch))).await
 }
 
 pub async fn acknowledge_incidents(

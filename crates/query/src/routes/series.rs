@@ -98,7 +98,7 @@ pub async fn get_series(
     }
     let mut series = Series::default();
     let summary = source.epoch.summary;
-    series.set_gauge(EPOCH, labels, summary.epoch.0.into());
+    series.set_gauge(EPOCH, labels, summary.epoch.number().into());
     let (group_labels, selections): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
     let reads = Vec::from_iter(selections.into_iter().map(&read_snapshot));
     let mut snapshots = stream::iter(reads)

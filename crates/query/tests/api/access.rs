@@ -253,7 +253,7 @@ async fn admin_routes_execute_their_command_only_with_an_admin_token() {
             Method::POST,
             "/v1/epochs/7/force-close",
             Value::Null,
-            ForceClose(Epoch(7)),
+            ForceClose(Epoch::new(7)),
         ),
         (
             Method::POST,
@@ -274,7 +274,7 @@ async fn admin_routes_execute_their_command_only_with_an_admin_token() {
             Method::POST,
             "/v1/results/expire",
             json!({"through_epoch": 3, "allow_unarchived": true}),
-            ExpireResults(Epoch(3)),
+            ExpireResults(Epoch::new(3)),
         ),
     ] {
         let send_request = |token| {
@@ -352,7 +352,7 @@ async fn registration_keeps_the_active_definitions_below_the_response_limit_of_c
     (fixture.cluster).update_view(|view| view.metrics = metrics.collect());
     assert_eq!(apply_metrics(&[0]).await.status(), 204);
 
-    let retired_metrics = [0, 1].map(|index| (create_metric(index).id(), Epoch(0)));
+    let retired_metrics = [0, 1].map(|index| (create_metric(index).id(), Epoch::new(0)));
     (fixture.cluster).update_view(|view| view.retired_metrics = retired_metrics.into());
     assert_eq!(apply_metrics(&[0, fitting_count + 1]).await.status(), 204);
 }
@@ -373,7 +373,7 @@ async fn node_that_has_missed_a_close_resolves_last_closed_to_no_earlier_epoch()
     miss_close();
     let list: EpochList = fixture.get_json("/v1/epochs").await;
     let epoch = EpochSelector::LastClosed.find_epoch(&list).unwrap();
-    assert_eq!(epoch.0, EPOCH - 1);
+    assert_eq!(epoch.number(), EPOCH - 1);
 
     miss_close();
     cluster.is_partitioned.store(true, SeqCst);

@@ -37,7 +37,7 @@ async fn close_and_archive_epoch(fixture: &Fixture, epoch: u32) {
 fn close_incomplete_epoch(fixture: &Fixture, epoch: u32) {
     fixture.cluster.set_epoch_state(epoch, EpochState::Open);
     fixture.cluster.update_view(|view| {
-        let record = view.epochs.get_mut(&Epoch(epoch)).unwrap();
+        let record = view.epochs.get_mut(&Epoch::new(epoch)).unwrap();
         (record.state, record.is_incomplete) = (EpochState::Closed, true);
     });
 }
@@ -85,7 +85,7 @@ async fn retention_keeps_the_newest_closed_epochs() {
     wait_until(async || fixture.send_get("/v1/epochs/2").await.status() == 404).await;
     assert_eq!(
         *fixture.cluster.commands.lock(),
-        [AdminCommand::ExpireResults(Epoch(2))]
+        [AdminCommand::ExpireResults(Epoch::new(2))]
     );
 }
 
@@ -126,7 +126,7 @@ async fn nothing_expires_until_it_is_archived() {
 
     fixture.cluster.read_limit.store(usize::MAX, SeqCst);
     wait_until(async || {
-        *fixture.cluster.commands.lock() == [AdminCommand::ExpireResults(Epoch(5))]
+        *fixture.cluster.commands.lock() == [AdminCommand::ExpireResults(Epoch::new(5))]
     })
     .await;
     assert!(
@@ -164,7 +164,7 @@ async fn epoch_that_closes_during_a_backoff_is_listed_as_pending() {
     }
     let causes = fixture.cluster.causes.lock();
     let epochs = Vec::from_iter(causes.iter().flat_map(|cause| &cause.epochs));
-    assert_eq!(epochs, [&Epoch(7)]);
+    assert_eq!(epochs, [&Epoch::new(7)]);
 }
 
 #[tokio::test]
@@ -307,7 +307,7 @@ async fn start_with_second_close() -> Fixture {
     close_and_archive_epoch(&fixture, 5).await;
     wait_until(async || (fixture.get_text("/metrics").await).contains("pending_epochs 0")).await;
     fixture.cluster.update_view(|view| {
-        let record = view.epochs.get_mut(&Epoch(5)).unwrap();
+        let record = view.epochs.get_mut(&Epoch::new(5)).unwrap();
         (record.is_incomplete, record.result_digests[0]) = (true, Some([0; 32]));
     });
     fixture
@@ -348,7 +348,10 @@ async fn shared_archive_keeps_the_incomplete_epochs_of_all_clusters() {
             let fixture = start_with_shared_archive(directory.path(), shard_count, value).await;
             close_incomplete_epoch(&fixture, 5);
             fixture.cluster.update_view(|view| {
-                view.epochs.get_mut(&Epoch(5)).unwrap().restored_shard_count = restored_shard_count;
+                view.epochs
+                    .get_mut(&Epoch::new(5))
+                    .unwrap()
+                    .restored_shard_count = restored_shard_count;
             });
             let response = expire_results(&fixture, 5).await;
             let status = response.status();
@@ -435,7 +438,7 @@ async fn incomplete_epoch_does_not_overwrite_files_whose_manifest_is_deleted() {
     let expected = fs::read(&path).unwrap();
     fs::remove_file(directory.join("manifest.json")).unwrap();
     fixture.cluster.update_view(|view| {
-        let record = view.epochs.get_mut(&Epoch(5)).unwrap();
+        let record = view.epochs.get_mut(&Epoch::new(5)).unwrap();
         (record.is_incomplete, record.shard_count) = (true, 2);
     });
     let response = expire_results(&fixture, 5).await;
@@ -535,7 +538,7 @@ async fn archive_keeps_a_metric_that_the_cluster_has_lost_despite_equal_totals()
         fixture.cluster.set_epoch_state(6, EpochState::Open);
         fixture.cluster.set_metric_counters(6, Default::default());
         fixture.cluster.update_view(|view| {
-            view.epochs.get_mut(&Epoch(6)).unwrap().state = EpochState::Closed;
+            view.epochs.get_mut(&Epoch::new(6)).unwrap().state = EpochState::Closed;
         });
         let directory = fixture.directory.path().join("archive/6");
         wait_until(async || directory.join("manifest.json").exists()).await;
@@ -636,6 +639,6 @@ async fn allow_unarchived_overrides_an_archive_that_never_finishes_a_response() 
     }
     wait_until(async || response.is_finished()).await;
     assert_eq!(response.await.unwrap().unwrap().status(), 204);
-    let expected = AdminCommand::ExpireResults(Epoch(5));
+    let expected = AdminCommand::ExpireResults(Epoch::new(5));
     assert_eq!(*fixture.cluster.commands.lock(), [expected]);
 }

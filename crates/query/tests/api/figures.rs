@@ -181,7 +181,8 @@ async fn epoch_without_reports_or_after_the_retirement_is_not_collected() {
         fixture.cluster.set_metric_counters(epoch, counters);
     }
     fixture.cluster.update_view(|view| {
-        view.retired_metrics.insert(view.metrics[0].id(), Epoch(6));
+        view.retired_metrics
+            .insert(view.metrics[0].id(), Epoch::new(6));
     });
     for query in ["", "&prefix=a"] {
         let trend = get_document(&fixture, &format!("trend?value=a{query}")).await;
@@ -215,7 +216,7 @@ async fn private_metric_is_not_collected_before_its_registration() {
     }
     fixture.cluster.update_view(|view| {
         let records = std::sync::Arc::make_mut(&mut view.metric_records);
-        records.entry(view.metrics[0].id()).or_default().first_epoch = Epoch(6);
+        records.entry(view.metrics[0].id()).or_default().first_epoch = Epoch::new(6);
     });
     let trend = get_document(&fixture, "trend?value=a").await;
     assert_eq!(

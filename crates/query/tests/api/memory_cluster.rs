@@ -55,7 +55,7 @@ impl MemoryCluster {
             reserved_epochs: Default::default(),
             node_id: NodeId(1),
             is_ready: true,
-            min_direct_epoch: Epoch(0),
+            min_direct_epoch: Epoch::new(0),
             revision: metrics.len() as u32,
             health: Default::default(),
             settings: ClusterSettings {
@@ -69,10 +69,10 @@ impl MemoryCluster {
                 shard_count: None,
                 drain_timeout_s: None,
             },
-            current_epoch: Epoch(0),
+            current_epoch: Epoch::new(0),
             metrics,
             epochs: BTreeMap::new(),
-            next_epoch: Epoch(0),
+            next_epoch: Epoch::new(0),
         };
         Self {
             view: watch::Sender::new(view.into()),
@@ -111,13 +111,13 @@ impl MemoryCluster {
             is_stopped: false,
             restored_shard_count: None,
             lost_shard_count: 0,
-            result_digests: self.compute_digests(Epoch(epoch)),
+            result_digests: self.compute_digests(Epoch::new(epoch)),
             has_metric_counters: false,
         };
         self.update_view(|view| {
-            view.epochs.insert(Epoch(epoch), epoch_view);
-            view.current_epoch = view.current_epoch.max(Epoch(epoch));
-            view.next_epoch = Epoch(view.current_epoch.0 + 1);
+            view.epochs.insert(Epoch::new(epoch), epoch_view);
+            view.current_epoch = view.current_epoch.max(Epoch::new(epoch));
+            view.next_epoch = view.current_epoch.next();
         });
     }
 
@@ -133,7 +133,7 @@ impl MemoryCluster {
     }
 
     pub fn discard_results(&self, epoch: u32) {
-        let epoch = Epoch(epoch);
+        let epoch = Epoch::new(epoch);
         self.rows.lock().retain(|key, _| key.0 != epoch);
         self.update_view(|view| {
             view.epochs.get_mut(&epoch).unwrap().lost_shard_count = self.shard_count
@@ -141,12 +141,17 @@ impl MemoryCluster {
     }
 
     pub fn mark_incomplete(&self, epoch: u32) {
-        self.update_view(|view| view.epochs.get_mut(&Epoch(epoch)).unwrap().is_incomplete = true);
+        self.update_view(|view| {
+            view.epochs
+                .get_mut(&Epoch::new(epoch))
+                .unwrap()
+                .is_incomplete = true
+        });
     }
 
     /// Sets the totals of every metric. An epoch without them is like one of release 0.1.
     pub fn set_metric_counters(&self, epoch: u32, counters: MetricCounters) {
-        let epoch = Epoch(epoch);
+        let epoch = Epoch::new(epoch);
         self.metric_counters
             .lock()
             .insert((epoch, ShardId(0)), counters);
@@ -163,7 +168,7 @@ impl MemoryCluster {
     ) {
         let shard = ShardId((shard_index % usize::from(self.shard_count)) as u16);
         let mut rows = self.rows.lock();
-        let shard_rows = rows.entry((Epoch(epoch), shard)).or_default();
+        let shard_rows = rows.entry((Epoch::new(epoch), shard)).or_default();
         let row = shard_rows.entry(row_key::build_key(0, values)).or_default();
         *row = (row.0 + counts.0, row.1 + counts.1);
     }

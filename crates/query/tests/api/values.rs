@@ -363,7 +363,7 @@ async fn trend_distinguishes_unpublished_from_zero() {
             .into_iter()
             .map(|point| {
                 (
-                    point.summary.epoch.0,
+                    point.summary.epoch.number(),
                     [0, 1].map(|index| Some(point.counts[index]?.figures.counts.clients)),
                 )
             });

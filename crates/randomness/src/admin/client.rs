@@ -70,7 +70,7 @@ impl AdminClient {
             .into_keys()
             .next()
             .unwrap_or_default();
-        let first_epoch = first_epoch.unwrap_or(Epoch(key_epoch.0.saturating_add(1)));
+        let first_epoch = first_epoch.unwrap_or(key_epoch.next());
         let generation_step = match statuses.len() < self.urls.len() {
             true => rand::random_range(2..=MAX_FORCED_GENERATION_STEP),
             false => 1,

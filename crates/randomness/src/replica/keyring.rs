@@ -58,14 +58,17 @@ impl Chain {
         while self.epoch < epoch {
             let hasher = Sha256::new_with_prefix(RATCHET_LABEL).chain_update(self.seed.as_slice());
             self.seed.copy_from_slice(&hasher.finalize());
-            self.epoch.0 += 1;
+            self.epoch = self.epoch.next();
         }
     }
 
     fn derive_key(&self, epoch: Epoch) -> ServerKey {
         let mut chain = self.clone();
         chain.advance_to(epoch);
-        ServerKey::derive(&chain.seed, &[KEY_LABEL, &epoch.0.to_be_bytes()].concat())
+        ServerKey::derive(
+            &chain.seed,
+            &[KEY_LABEL, &epoch.number().to_be_bytes()].concat(),
+        )
     }
 }
 

@@ -21,8 +21,9 @@ impl Keys {
         let mut keyring = state.keyring.clone();
         keyring.advance_to(agreed_epoch);
         let current_epoch = keyring.epoch();
-        let public_keys = (current_epoch.0..=current_epoch.0.saturating_add(FUTURE_KEY_COUNT))
-            .map(Epoch)
+        let public_keys = (current_epoch.number()
+            ..=current_epoch.number().saturating_add(FUTURE_KEY_COUNT))
+            .map(Epoch::new)
             .map(|epoch| {
                 (
                     epoch,
@@ -31,7 +32,7 @@ impl Keys {
             })
             .collect();
         Self {
-            server_keys: [current_epoch, Epoch(current_epoch.0.saturating_add(1))]
+            server_keys: [current_epoch, current_epoch.next()]
                 .map(|epoch| Arc::new(keyring.derive_key(epoch))),
             document: KeysDocument {
                 current_epoch,

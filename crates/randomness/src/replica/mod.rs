@@ -195,7 +195,8 @@ impl Replica {
             return Err(KeyError::Destroyed(epoch));
         }
         let keys = self.get_current_keys()?;
-        let index = (epoch.0.checked_sub(keys.get_epoch().0)).ok_or(KeyError::Ended(epoch))?;
+        let index = (epoch.number().checked_sub(keys.get_epoch().number()))
+            .ok_or(KeyError::Ended(epoch))?;
         let lead_ms = self.schedule.get_lead_ms()
             + MAX_RELAY_CLOCK_OFFSET_MS.min(self.get_epoch_length_ms() / 10);
         let first_ms = self.schedule.start_ms(epoch).saturating_sub(lead_ms);
@@ -303,9 +304,9 @@ impl Replica {
         let lead_ms = MAX_RESEED_LEAD_MS.min(self.get_epoch_length_ms() / 2);
         let imminent_epoch =
             (self.schedule).epoch_at(self.compute_latest_ms().saturating_add(lead_ms));
-        let earliest = imminent_epoch.max(key_epoch).0.saturating_add(1);
-        let latest = key_epoch.0.saturating_add(FUTURE_KEY_COUNT);
-        if !(earliest..=latest).contains(&first_epoch.0) {
+        let earliest = imminent_epoch.max(key_epoch).number().saturating_add(1);
+        let latest = key_epoch.number().saturating_add(FUTURE_KEY_COUNT);
+        if !(earliest..=latest).contains(&first_epoch.number()) {
             return Err(CommandError::ReseedEpoch {
                 first_epoch,
                 earliest,
@@ -408,7 +409,7 @@ impl Replica {
                 Some(keys) => keys.state.keyring.insert_chain(chain),
                 None => {
                     let state = StoredState::new(&self.schedule, 0, chain);
-                    self.keys = Some(Keys::new(state, Epoch(0)));
+                    self.keys = Some(Keys::new(state, Epoch::new(0)));
                     true
                 }
             };

@@ -13,7 +13,7 @@ use crate::harness::{TestReplica, create_http_client, create_replicas};
 use crate::{build_request, start_replicas};
 
 async fn fetch_public_key(replica: &TestReplica) -> PublicKey {
-    PublicKey::from_bytes(&replica.fetch_keys().await.public_keys[&Epoch(100)].0).unwrap()
+    PublicKey::from_bytes(&replica.fetch_keys().await.public_keys[&Epoch::new(100)].0).unwrap()
 }
 
 fn start_replica_with_smallest_quota() -> TestReplica {
@@ -107,7 +107,7 @@ async fn request_just_before_its_epoch_is_evaluated() {
     for (lead_ms, expected_status) in [(2900, 200), (60_000, 425)] {
         let [mut replica] = create_replicas();
         let request = replica.build_evaluation(101, &build_request(1));
-        replica.set_clock(replica.config.epochs.start_ms(Epoch(101)) - lead_ms);
+        replica.set_clock(replica.config.epochs.start_ms(Epoch::new(101)) - lead_ms);
         replica.start_server();
         assert_eq!(request.send().await.unwrap().status(), expected_status);
     }

@@ -178,7 +178,7 @@ impl TestReplica {
         let keys = self.fetch_keys().await;
         let key = PublicKey::from_bytes(&keys.public_keys[&keys.current_epoch].0).unwrap();
         let batch = BlindedBatch::new(["es-MX"], &mut rand::rng()).unwrap();
-        let request = self.build_evaluation(keys.current_epoch.0.into(), batch.request());
+        let request = self.build_evaluation(keys.current_epoch.number().into(), batch.request());
         let response = request.send().await.unwrap().bytes().await.unwrap();
         let elements = &response[..batch.request().len()];
         batch.finalize(&key, elements).unwrap().remove(0)

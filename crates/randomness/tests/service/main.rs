@@ -194,12 +194,12 @@ async fn replica_that_lists_itself_does_not_confirm_its_own_clock() {
     replica.start_server();
     assert_eq!(replica.send_get("/healthz").await.status(), 503);
     replica.set_clock_offset(0);
-    assert_eq!(replica.fetch_keys().await.current_epoch, Epoch(100));
+    assert_eq!(replica.fetch_keys().await.current_epoch, Epoch::new(100));
 
     let admin = AdminClient::new(&replica.config).unwrap();
     assert!(
         admin
-            .confirm_epoch(Epoch(101))
+            .confirm_epoch(Epoch::new(101))
             .await
             .unwrap_err()
             .to_string()
@@ -207,7 +207,7 @@ async fn replica_that_lists_itself_does_not_confirm_its_own_clock() {
     );
     assert!(
         admin
-            .confirm_epoch(Epoch(100))
+            .confirm_epoch(Epoch::new(100))
             .await
             .unwrap()
             .to_string()
@@ -221,10 +221,10 @@ async fn reseed_needs_every_replica_unless_forced() {
     let admin = AdminClient::new(&first.config).unwrap();
     tokio::join!(first.wait_for_future_keys(), second.wait_for_future_keys());
     let original_keys = first.fetch_keys().await.public_keys;
-    assert_eq!(admin.reseed(None, false).await.unwrap(), Epoch(101));
+    assert_eq!(admin.reseed(None, false).await.unwrap(), Epoch::new(101));
     let keys = second.fetch_keys().await.public_keys;
-    assert_eq!(keys[&Epoch(100)], original_keys[&Epoch(100)]);
-    assert_ne!(keys[&Epoch(101)], original_keys[&Epoch(101)]);
+    assert_eq!(keys[&Epoch::new(100)], original_keys[&Epoch::new(100)]);
+    assert_ne!(keys[&Epoch::new(101)], original_keys[&Epoch::new(101)]);
 
     second.stop_server().await;
     assert!(admin.reseed(None, false).await.is_err());
@@ -235,8 +235,8 @@ async fn reseed_needs_every_replica_unless_forced() {
     second.start_server();
     assert_eq!(second.fetch_output().await, first.fetch_output().await);
     assert_ne!(
-        second.fetch_keys().await.public_keys[&Epoch(102)],
-        keys[&Epoch(102)]
+        second.fetch_keys().await.public_keys[&Epoch::new(102)],
+        keys[&Epoch::new(102)]
     );
 }
 
@@ -339,7 +339,7 @@ async fn reseed_waits_for_a_replica_that_stores_the_seed_late() {
         };
         let reseed = async { client.reseed(None, false).await.unwrap() };
         let (first_epoch, ()) = tokio::join!(reseed, repair_disk);
-        assert_eq!(first_epoch, Epoch(101));
+        assert_eq!(first_epoch, Epoch::new(101));
         for (_, status) in client.get_statuses().await {
             let status = status.unwrap();
             assert_eq!(

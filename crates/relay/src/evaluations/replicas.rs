@@ -160,7 +160,7 @@ impl Replicas {
     async fn check_replica(&self, replica: &Replica) -> Result<(), Failure> {
         let element = Bytes::from_static(&[0; ELEMENT_SIZE_BYTES]);
         let response = self
-            .post_elements(replica, Epoch(u32::MAX), element)
+            .post_elements(replica, Epoch::new(u32::MAX), element)
             .await?;
         if response.status() != StatusCode::TOO_EARLY {
             check_status(response).await?;
@@ -175,7 +175,7 @@ impl Replicas {
         epoch: Epoch,
         elements: Bytes,
     ) -> reqwest::Result<reqwest::Response> {
-        let url = replica.url.clone() + &format_merged_evaluation_path(epoch.0);
+        let url = replica.url.clone() + &format_merged_evaluation_path(epoch.number());
         let request = self.client.post(url).bearer_auth(&self.token);
         request.body(elements).send().await
     }

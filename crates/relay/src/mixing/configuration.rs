@@ -141,7 +141,7 @@ impl ConfigurationCache {
             return vec![(None, None)];
         };
         let max_slot = (self.entries.get(&epoch)).and_then(|entry| entry.get_max_slot(now));
-        let next_epoch = Epoch(epoch.0.saturating_add(1));
+        let next_epoch = epoch.next();
         vec![(Some(epoch), max_slot), (Some(next_epoch), None)]
     }
 
@@ -169,7 +169,11 @@ impl ConfigurationCache {
         let current_epoch = self.select_epoch(offered.schedule, now);
         let is_needed = |configuration: &EpochConfiguration| {
             configuration.schedule == offered.schedule
-                && configuration.epoch.0.abs_diff(current_epoch.0) <= 1
+                && configuration
+                    .epoch
+                    .number()
+                    .abs_diff(current_epoch.number())
+                    <= 1
         };
         if !is_needed(&offered) {
             return Err(ConfigurationFault::Clock(current_epoch, epoch));

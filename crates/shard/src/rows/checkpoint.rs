@@ -156,7 +156,7 @@ mod tests {
     fn large_table_survives_incremental_checkpoints_and_count_log_rewrites() {
         let router = Router::new(&ShardIdentity {
             version: asterism_storage::FormatVersion::CURRENT,
-            epoch: Epoch(1),
+            epoch: Epoch::new(1),
             shard: ShardId(0),
             shard_count: 1,
             hash_key: [1; 32],

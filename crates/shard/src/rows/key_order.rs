@@ -216,7 +216,7 @@ mod tests {
     fn query_of_many_unsorted_rows_sorts_only_its_range() {
         let identity = ShardIdentity {
             version: asterism_storage::FormatVersion::CURRENT,
-            epoch: Epoch(0),
+            epoch: Epoch::new(0),
             shard: ShardId(0),
             shard_count: 1,
             hash_key: [0; 32],

@@ -255,7 +255,7 @@ mod tests {
         const BUDGET_BYTES: usize = 8 << 20;
         let router = Router::new(&ShardIdentity {
             version: FormatVersion::CURRENT,
-            epoch: Epoch(0),
+            epoch: Epoch::new(0),
             shard: ShardId(0),
             shard_count: 1,
             hash_key: [0; 32],

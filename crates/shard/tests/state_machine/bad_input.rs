@@ -293,7 +293,7 @@ fn build_constant_layer(metric_digest: &[u8], value: &[u8], rng: &mut StdRng) ->
         tag: Tag(hash_parts(&[
             b"asterism-v1 tag",
             metric_digest,
-            &EPOCH.0.to_be_bytes(),
+            &EPOCH.number().to_be_bytes(),
             &Tag::ROOT.0,
             &secret,
             prefixed_value,

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use sha2::{Digest, Sha256, Sha512};
 
-pub const EPOCH: Epoch = Epoch(2974);
+pub const EPOCH: Epoch = Epoch::new(2974);
 
 #[derive(Clone)]
 pub struct PlainLayer {

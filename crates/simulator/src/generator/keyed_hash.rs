@@ -38,7 +38,7 @@ impl KeyedHashSecrets {
             self.prefixes.truncate(layer_index);
             self.layers.truncate(layer_index);
             let seed = HASH_KEY
-                .derive_child(self.epoch.0.into())
+                .derive_child(self.epoch.number().into())
                 .derive_child(prefix.0);
             let mut coefficient = u128::from_le_bytes(seed.to_bytes()) | 1;
             let secrets = LayerSecrets::from_coefficients(

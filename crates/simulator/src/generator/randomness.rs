@@ -108,7 +108,7 @@ impl RandomnessClient {
         let public_key = self.pin_public_key(client, url, epoch).await?;
         let batch = BlindedBatch::new(inputs, &mut rand::rng())?;
         let request = client
-            .post(format!("{url}{}", format_evaluation_path(epoch.0)))
+            .post(format!("{url}{}", format_evaluation_path(epoch.number())))
             .header(CONTENT_TYPE, "application/octet-stream")
             .body(batch.request().to_vec());
         Ok(Some((

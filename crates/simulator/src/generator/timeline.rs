@@ -113,8 +113,9 @@ impl Timeline {
             self.chunk_committed
                 .wait_for(&mut state, CANCELLATION_POLL_INTERVAL);
         }
-        let epoch =
-            get_current_epoch(schedule).max(Epoch(segment.epoch.0 + u32::from(!has_randomness)));
+        let epoch = get_current_epoch(schedule).max(Epoch::new(
+            segment.epoch.number() + u32::from(!has_randomness),
+        ));
         if epoch > state.current_segment.epoch {
             let next_segment = Segment {
                 epoch,
@@ -143,7 +144,7 @@ mod tests {
             length_s: u64::MAX,
             grace_period_s: 0,
         };
-        let timeline = Timeline::new(Epoch(0), Some(schedule), 25, 10);
+        let timeline = Timeline::new(Epoch::new(0), Some(schedule), 25, 10);
         let chunks: Vec<_> = std::iter::from_fn(|| timeline.claim_chunk()).collect();
         assert_eq!(chunks.last().unwrap().0, 20..25);
         let commit = |index: usize, segment, has_randomness| {
@@ -159,7 +160,7 @@ mod tests {
         let (first, second) = (
             chunks[0].1,
             Segment {
-                epoch: Epoch(1),
+                epoch: Epoch::new(1),
                 start_position: 10,
             },
         );

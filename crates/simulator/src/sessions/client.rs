@@ -180,10 +180,10 @@ impl SessionClient<'_> {
         };
         let (start_time, elements) = (Instant::now(), evaluation.as_bytes());
         let response = loop {
-            let path = format_evaluation_path(self.epoch.0);
+            let path = format_evaluation_path(self.epoch.number());
             match self.send_evaluation(&path, elements, hedge_delay_ms).await {
                 // A session that crosses the rollover evaluates again, but keeps its sealed reports.
-                Err(error) if is_key_destroyed(&error) => self.epoch.0 += 1,
+                Err(error) if is_key_destroyed(&error) => self.epoch = self.epoch.next(),
                 result => break result?,
             }
         };

@@ -134,7 +134,7 @@ fn plan_epochs(
     schedule: EpochSchedule,
     epoch: Epoch,
 ) -> (Vec<(Epoch, Range<u64>)>, Option<Duration>) {
-    let (next_epoch, count) = (Epoch(epoch.0.saturating_add(1)), options.report_count);
+    let (next_epoch, count) = (epoch.next(), options.report_count);
     let end_time = Duration::from_millis(schedule.end_ms(epoch));
     if options.is_all_day {
         return (vec![(next_epoch, 0..count)], Some(end_time));

@@ -335,7 +335,7 @@ mod tests {
                 socket.write_all(response).await.unwrap();
                 socket
             };
-            let policy = RetryPolicy::Upload(UploadAttempts::new(Epoch(0)));
+            let policy = RetryPolicy::Upload(UploadAttempts::new(Epoch::new(0)));
             let request = client.send_request(policy, |is_repeat| {
                 repeat_flags.push(is_repeat);
                 Ok((Request("/", None), |_| Ok(())))

@@ -263,7 +263,7 @@ impl Workload {
 
     pub fn get_client_secret(&self, client: u64, epoch: Epoch) -> [u8; 32] {
         self.secret_seed
-            .derive_child(epoch.0.into())
+            .derive_child(epoch.number().into())
             .derive_child(client)
             .to_bytes()
     }

@@ -121,7 +121,7 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
 pub(crate) fn parse_file_id(path: &Path) -> Option<FileId> {
     let (digits, _) = path.file_name()?.to_str()?.split_once('-')?;
     Some(FileId {
-        epoch: Epoch(digits.parse().ok()?),
+        epoch: Epoch::new(digits.parse().ok()?),
         suffix: parse_suffix(path)?,
     })
 }

@@ -71,7 +71,12 @@ impl ReceiptFile {
         let mut numbers = name.splitn(2, '-');
         Some(Self {
             hour: numbers.next()?.parse().ok()?,
-            epoch: numbers.next().map(str::parse).transpose().ok()?.map(Epoch),
+            epoch: numbers
+                .next()
+                .map(str::parse)
+                .transpose()
+                .ok()?
+                .map(Epoch::new),
         })
     }
 

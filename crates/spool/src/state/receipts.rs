@@ -121,7 +121,7 @@ mod tests {
 
     use super::*;
 
-    const EPOCH: Epoch = Epoch(1);
+    const EPOCH: Epoch = Epoch::new(1);
     const HOUR_MS: i64 = 3_600_000;
 
     fn create_receipt(number: u32) -> Receipt {

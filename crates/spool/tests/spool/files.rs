@@ -226,7 +226,7 @@ fn envelopes_of_release_0_2_that_the_close_did_not_await_are_a_loss() {
 #[test]
 fn loss_that_release_0_2_has_recorded_is_reported_after_the_upgrade() {
     let (mut world, disk) = (World::start(), load_release_disk("0.2.0"));
-    let epoch = asterism_protocol::Epoch(7);
+    let epoch = asterism_protocol::Epoch::new(7);
     // The total, the number of epochs, and each epoch with its count.
     asterism_storage::write_atomic(&disk, Path::new("losses"), 1, &[8, 1, 7, 8]).unwrap();
     world.replace_disk(0, disk);

@@ -27,8 +27,8 @@ pub const SCHEDULE: EpochSchedule = EpochSchedule {
     grace_period_s: 200,
 };
 /// It starts at virtual time 0.
-pub const EPOCH: Epoch = Epoch(5000);
-pub const NEXT_EPOCH: Epoch = Epoch(5001);
+pub const EPOCH: Epoch = Epoch::new(5000);
+pub const NEXT_EPOCH: Epoch = Epoch::new(5001);
 pub const CLOSE_MS: u64 = 1_200_000;
 pub const HANG_MS: u64 = 300_000;
 const GATEWAY_TIMEOUT_MS: u64 = 15_000;

@@ -80,7 +80,7 @@ pub async fn observe_close(
     cluster: &ClusterFile,
     arguments: &Arguments,
 ) -> Result<Option<CloseTimes>> {
-    const FIRST_EPOCH: Epoch = Epoch(0);
+    const FIRST_EPOCH: Epoch = Epoch::new(0);
     if arguments.rollover_after_s.is_none() {
         return Ok(None);
     }

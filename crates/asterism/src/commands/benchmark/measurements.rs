@@ -50,7 +50,7 @@ pub async fn measure_randomness(cluster: &ClusterFile, servers: &Servers) -> Res
     let endpoint = Endpoint::new(
         cluster,
         ListenerKind::Randomness,
-        &format!("{url}{}", format_evaluation_path(epoch.0)),
+        &format!("{url}{}", format_evaluation_path(epoch.number())),
     )?;
 
     let start_cpu_s = sum_cpu_s(&servers.measure_usage()?.randomness_replicas);

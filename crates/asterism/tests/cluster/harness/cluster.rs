@@ -310,6 +310,6 @@ impl TestCluster {
             true,
         )
         .await;
-        epoch.0
+        epoch.number()
     }
 }

@@ -85,9 +85,9 @@ impl RawSender {
         };
         let layout = UploadLayout::new([reports[0].len()]);
         let encode_upload = |reports| {
-            let envelopes = layout.seal_envelopes(key, Epoch(0), reports, &mut rand::rng());
+            let envelopes = layout.seal_envelopes(key, Epoch::new(0), reports, &mut rand::rng());
             let upload = Upload {
-                epoch: Epoch(0),
+                epoch: Epoch::new(0),
                 is_repeat: false,
                 envelopes: &envelopes.unwrap(),
             };

@@ -461,7 +461,8 @@ impl ClientCore {
         if is_new_epoch && self.count_pending() == 0 {
             self.mixing.schedule.observe_expired_backlog();
         }
-        let is_epoch_disputed = own.epoch_at(now_ms).0.checked_sub(epoch.0) == Some(1);
+        let is_epoch_disputed =
+            own.epoch_at(now_ms).number().checked_sub(epoch.number()) == Some(1);
         Ok(Session {
             end_ms: (now_ms.saturating_add(MAX_SESSION_MS)).min(self.timers.get_recheck_ms(now_ms)),
             slot,

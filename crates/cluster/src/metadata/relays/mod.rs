@@ -354,7 +354,9 @@ impl Metadata {
             }
         }
         let first_epoch = open_epochs.first().unwrap_or(&current_epoch);
-        let later_epochs = (first_epoch.0..current_epoch.0).rev().map(Epoch);
+        let later_epochs = (first_epoch.number()..current_epoch.number())
+            .rev()
+            .map(Epoch::new);
         let skipped_epochs = Vec::from_iter(
             (later_epochs.take(MAX_SKIPPED_EPOCH_COUNT))
                 .filter(|epoch| !self.epochs.contains_key(epoch) && !open_epochs.contains(epoch)),

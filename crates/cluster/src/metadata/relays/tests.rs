@@ -13,7 +13,7 @@ use crate::metadata::{
 use crate::recovery::NodeSurvey;
 
 /// It starts at 100 s, and its grace period ends at `CLOSE_S`.
-const EPOCH: Epoch = Epoch(1);
+const EPOCH: Epoch = Epoch::new(1);
 const CLOSE_S: u64 = 210;
 
 /// One node, and relays whose names are letters.
@@ -219,7 +219,8 @@ fn neighbors_of_an_earlier_ring_still_share_copies() {
     assert_eq!(fixture.describe_epoch(), "complete");
     // The next epoch had its key while they were neighbors.
     assert!(fixture.get_directive('a').peers.contains("d"));
-    (fixture.relays.values_mut()).for_each(|sync| sync.spool.drained_epochs = [Epoch(2)].into());
+    (fixture.relays.values_mut())
+        .for_each(|sync| sync.spool.drained_epochs = [Epoch::new(2)].into());
     fixture.run_at(CLOSE_S + 100, "abcdef");
     assert!(!fixture.get_directive('a').peers.contains("d"));
 }
@@ -372,7 +373,7 @@ fn close_waits_until_each_counted_relay_of_release_0_2_is_a_member() {
 
 #[test]
 fn next_epoch_keeps_its_key_and_waits_for_the_relays_after_an_outage_of_any_length() {
-    const NEXT_EPOCH: Epoch = Epoch(2);
+    const NEXT_EPOCH: Epoch = Epoch::new(2);
     let mut fixture = Fixture::new("abc");
     assert!(!fixture.metadata.epochs.contains_key(&NEXT_EPOCH));
     let RelayEpochState::Open(key) = fixture.get_directive('a').epochs[&NEXT_EPOCH] else {
@@ -461,7 +462,7 @@ fn skipped_epochs_get_a_record_only_if_a_relay_has_a_lost_version() {
         fixture.run_at(750, "");
         fixture.get_relay('a').directive_version = fixture.metadata.version + lead;
         fixture.run_at(751, "abc");
-        for epoch in (3..7).map(Epoch) {
+        for epoch in (3..7).map(Epoch::new) {
             let record = fixture.metadata.epochs.get(&epoch);
             let actual = record.map(|record| (record.state, record.has_lost_reports));
             assert_eq!(actual, expected, "epoch {epoch}");
@@ -588,23 +589,28 @@ fn drain_time_in_the_log_of_release_0_3_still_ends_the_wait() {
 #[test]
 fn relays_that_are_down_delay_only_the_epochs_that_they_may_know() {
     let mut fixture = Fixture::new("abc");
-    fixture.get_relay('a').spool.drained_epochs = (1..9).map(Epoch).collect();
+    fixture.get_relay('a').spool.drained_epochs = (1..9).map(Epoch::new).collect();
     for time_s in (120..=520).step_by(20) {
         fixture.run_at(time_s, "a");
     }
-    let draining_epochs = (1..=4).filter(|&epoch| fixture.metadata.is_draining(Epoch(epoch)));
+    let draining_epochs = (1..=4).filter(|&epoch| fixture.metadata.is_draining(Epoch::new(epoch)));
     assert_eq!(Vec::from_iter(draining_epochs), [1, 2]);
     assert!(
         fixture
             .get_directive('b')
             .epochs
             .keys()
-            .eq(&[EPOCH, Epoch(2)])
+            .eq(&[EPOCH, Epoch::new(2)])
     );
     fixture.run_at(521, "ab");
-    assert!(fixture.get_directive('b').epochs.contains_key(&Epoch(5)));
+    assert!(
+        fixture
+            .get_directive('b')
+            .epochs
+            .contains_key(&Epoch::new(5))
+    );
     fixture.run_at(620, "a");
-    assert!(fixture.metadata.relays["b"].is_missing(Epoch(5)));
+    assert!(fixture.metadata.relays["b"].is_missing(Epoch::new(5)));
 }
 
 #[test]
@@ -612,7 +618,7 @@ fn former_neighbors_delay_only_the_epochs_of_their_ring() {
     let mut fixture = Fixture::new("ad");
     fixture.run_at(140, "abcdef");
     for name in "bcef".chars() {
-        fixture.get_relay(name).spool.drained_epochs = (1..9).map(Epoch).collect();
+        fixture.get_relay(name).spool.drained_epochs = (1..9).map(Epoch::new).collect();
     }
     for name in "ad".chars() {
         fixture.get_relay(name).spool.drained_epochs.clear();
@@ -620,7 +626,7 @@ fn former_neighbors_delay_only_the_epochs_of_their_ring() {
     for time_s in (160..=420).step_by(20) {
         fixture.run_at(time_s, "abcdef");
     }
-    let draining_epochs = (1..=3).filter(|&epoch| fixture.metadata.is_draining(Epoch(epoch)));
+    let draining_epochs = (1..=3).filter(|&epoch| fixture.metadata.is_draining(Epoch::new(epoch)));
     assert_eq!(Vec::from_iter(draining_epochs), [1, 2]);
 }
 
@@ -730,8 +736,11 @@ fn retired_metric_is_accepted_in_the_epoch_whose_key_is_reserved() {
         metric.clone(),
     ])));
     fixture.apply_change(Change::Admin(AdminCommand::RetireMetric("theme".into())));
-    assert!(fixture.metadata.reserved_keys.keys().eq([&Epoch(2)]));
-    assert_eq!(fixture.metadata.retired_metrics[&metric.id()], Epoch(2));
+    assert!(fixture.metadata.reserved_keys.keys().eq([&Epoch::new(2)]));
+    assert_eq!(
+        fixture.metadata.retired_metrics[&metric.id()],
+        Epoch::new(2)
+    );
 }
 
 #[test]
@@ -778,7 +787,7 @@ fn expiry_keeps_the_record_of_unconfirmed_deletions() {
     let mut fixture = Fixture::new("abc");
     fixture.run_at(CLOSE_S, "ab");
     fixture.apply_change(Change::CloseEpoch(EPOCH, Vec::new()));
-    for last_epoch in [EPOCH, Epoch(0)] {
+    for last_epoch in [EPOCH, Epoch::new(0)] {
         fixture.apply_change(Change::Admin(AdminCommand::ExpireResults(last_epoch)));
     }
     assert_eq!(
@@ -874,15 +883,15 @@ fn stop_of_an_epoch_closes_neither_it_nor_another() {
     let mut fixture = Fixture::new("abc");
     fixture.run_at(205, "abc");
     fixture.apply_change(Change::Recover(RecoveryChanges {
-        stopped_epoch: Some(Epoch(2)),
+        stopped_epoch: Some(Epoch::new(2)),
         ..RecoveryChanges::default()
     }));
-    fixture.get_relay('a').spool.stored_epochs = [0, 1, 2, 9].map(Epoch).into();
+    fixture.get_relay('a').spool.stored_epochs = [0, 1, 2, 9].map(Epoch::new).into();
     let directive = fixture.get_directive('a');
     let epochs = directive.epochs.into_iter();
-    let states = epochs.map(|(epoch, state)| (epoch.0, state == RelayEpochState::Closed));
+    let states = epochs.map(|(epoch, state)| (epoch.number(), state == RelayEpochState::Closed));
     assert_eq!(Vec::from_iter(states), [(0, true), (1, false), (3, false)]);
-    assert_eq!(directive.incomplete_epochs, [Epoch(2)].into());
+    assert_eq!(directive.incomplete_epochs, [Epoch::new(2)].into());
 }
 
 #[test]

@@ -32,7 +32,8 @@ impl Activity {
             return true;
         };
         let interval_ms = MIN_IDLE_TICK_INTERVAL_MS.max(self.scan_interval_ms);
-        (context.tick_count + u64::from(epoch.0)).is_multiple_of(interval_ms / TICK_INTERVAL_MS)
+        (context.tick_count + u64::from(epoch.number()))
+            .is_multiple_of(interval_ms / TICK_INTERVAL_MS)
     }
 }
 
@@ -101,7 +102,7 @@ impl ReplicaSet {
         let (LogId::Epoch(epoch), Some(metadata)) = (log, sync.metadata()) else {
             return false;
         };
-        epoch.0.wrapping_sub(sync.current_epoch().0) > 1
+        epoch.number().wrapping_sub(sync.current_epoch().number()) > 1
             && !context.is_stopping
             && metadata
                 .epochs

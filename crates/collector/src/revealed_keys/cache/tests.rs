@@ -17,7 +17,8 @@ fn create_cache() -> KeyCache {
 /// Inserts the key of `value`, opens `use_count` layers with it, and returns its tag.
 fn insert_value(cache: &mut KeyCache, depth: u8, value: &str, use_count: u8) -> Tag {
     let metric = Metric::new("metric", 2, vec![Attribute::new("value", 500)]).unwrap();
-    let secrets = LayerSecrets::derive(&metric, Epoch(0), 0, Tag::ROOT, value, &[0; 64]).unwrap();
+    let secrets =
+        LayerSecrets::derive(&metric, Epoch::new(0), 0, Tag::ROOT, value, &[0; 64]).unwrap();
     let tag = secrets.tag();
     cache.insert_key(RevealedKey {
         metric_index: 0,
@@ -31,7 +32,7 @@ fn insert_value(cache: &mut KeyCache, depth: u8, value: &str, use_count: u8) -> 
     for _ in 0..use_count {
         let header = Header {
             metric_id: metric.id(),
-            epoch: Epoch(0),
+            epoch: Epoch::new(0),
             slot: Slot(0),
             nonce: [0; 12],
         };

@@ -38,7 +38,7 @@ fn clock_ahead_does_not_serve_the_next_epoch_over_three_seconds_early() {
     simulation.advance_time(1000);
     assert_eq!(
         simulation.get_key(0, 101),
-        Err(KeyError::NotStarted(Epoch(101)))
+        Err(KeyError::NotStarted(Epoch::new(101)))
     );
     simulation.machines[0].clock_error_ms = 0;
     simulation.advance_time(56_500);
@@ -54,7 +54,7 @@ fn clock_a_week_behind_does_not_extend_a_key() {
         simulation.advance_time(6 * DAY_MS);
         assert_eq!(
             simulation.get_key(0, 100),
-            Err(KeyError::Destroyed(Epoch(100)))
+            Err(KeyError::Destroyed(Epoch::new(100)))
         );
         assert!(simulation.get_key(0, 101).is_ok());
     }
@@ -87,15 +87,15 @@ fn single_replica_needs_the_operator_only_beyond_max_restart_gap() {
         simulation.restart_replica(0).unwrap();
         let true_ms = simulation.true_ms;
         let replica = simulation.get_replica(0);
-        assert!(replica.confirm_epoch(Epoch(102), true_ms).is_err());
+        assert!(replica.confirm_epoch(Epoch::new(102), true_ms).is_err());
         assert_eq!(
-            replica.confirm_epoch(Epoch(101), true_ms - 60_001),
+            replica.confirm_epoch(Epoch::new(101), true_ms - 60_001),
             Err(CommandError::ClockMismatch)
         );
         assert_eq!(is_unconfirmed(simulation.get_key(0, 101)), needs_operator);
         simulation
             .get_replica(0)
-            .confirm_epoch(Epoch(101), true_ms)
+            .confirm_epoch(Epoch::new(101), true_ms)
             .unwrap();
         assert!(simulation.get_key(0, 101).is_ok());
     }
@@ -158,13 +158,17 @@ fn ended_key_is_not_served_after_a_long_outage_and_is_destroyed_within_six_hours
             simulation.stop_replica(1);
         }
         for (wait_ms, expected_error, expected_oldest_epoch) in [
-            (6 * HOUR_MS - 1, KeyError::Ended(Epoch(100)), Epoch(100)),
-            (1, KeyError::Destroyed(Epoch(100)), Epoch(101)),
+            (
+                6 * HOUR_MS - 1,
+                KeyError::Ended(Epoch::new(100)),
+                Epoch::new(100),
+            ),
+            (1, KeyError::Destroyed(Epoch::new(100)), Epoch::new(101)),
         ] {
             simulation.advance_time(wait_ms);
             assert_eq!(simulation.get_key(0, 100), Err(expected_error));
             let document = simulation.get_replica(0).get_keys_document().unwrap();
-            assert_eq!(document.current_epoch, Epoch(101));
+            assert_eq!(document.current_epoch, Epoch::new(101));
             assert_eq!(document.oldest_key_epoch, Some(expected_oldest_epoch));
         }
         assert!(!simulation.can_recover_key(0, 100, key));
@@ -174,8 +178,8 @@ fn ended_key_is_not_served_after_a_long_outage_and_is_destroyed_within_six_hours
 #[test]
 fn clock_a_week_behind_serves_no_ended_key_after_an_outage_of_all_replicas() {
     for (downtime_ms, expected) in [
-        (120_000, KeyError::Destroyed(Epoch(100))),
-        (DAY_MS, KeyError::Ended(Epoch(100))),
+        (120_000, KeyError::Destroyed(Epoch::new(100))),
+        (DAY_MS, KeyError::Ended(Epoch::new(100))),
     ] {
         let mut simulation = Simulation::new(2, 0);
         simulation.advance_time(6 * DAY_MS - 60_000);
@@ -244,7 +248,7 @@ fn peer_whose_clocks_both_run_fast_destroys_only_its_own_key() {
     }
     assert_eq!(
         simulation.get_key(1, 100),
-        Err(KeyError::Destroyed(Epoch(100)))
+        Err(KeyError::Destroyed(Epoch::new(100)))
     );
 }
 
@@ -259,7 +263,7 @@ fn all_clocks_ahead_for_over_six_hours_destroy_the_key() {
     simulation.advance_time(1000);
     assert_eq!(
         simulation.get_key(0, 100),
-        Err(KeyError::Destroyed(Epoch(100)))
+        Err(KeyError::Destroyed(Epoch::new(100)))
     );
 }
 
@@ -277,12 +281,15 @@ fn replica_whose_clocks_stood_still_follows_its_peer() {
         assert!(simulation.get_key(0, 101).is_ok());
         assert!(simulation.get_replica(0).get_status().clock_offset_ms <= -WEEK_MS);
         if !is_restart {
-            assert_eq!(simulation.get_key(0, 100), Err(KeyError::Ended(Epoch(100))));
+            assert_eq!(
+                simulation.get_key(0, 100),
+                Err(KeyError::Ended(Epoch::new(100)))
+            );
             (0..6).for_each(|_| simulation.advance_time(HOUR_MS));
         }
         assert_eq!(
             simulation.get_key(0, 100),
-            Err(KeyError::Destroyed(Epoch(100)))
+            Err(KeyError::Destroyed(Epoch::new(100)))
         );
     }
 }
@@ -302,7 +309,7 @@ fn rolling_restart_beside_a_clock_that_is_behind_loses_no_time() {
     for index in 0..2 {
         assert_eq!(
             simulation.get_key(index, 100),
-            Err(KeyError::Destroyed(Epoch(100)))
+            Err(KeyError::Destroyed(Epoch::new(100)))
         );
     }
 }

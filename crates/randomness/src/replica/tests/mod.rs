@@ -39,7 +39,7 @@ impl Simulation {
         let mut config =
             RandomnessConfig::new(listener.clone(), listener, EpochSchedule::default());
         config.peer_urls = vec![String::new(); replica_count - 1];
-        let true_ms = config.epochs.start_ms(Epoch(100)) + DAY_MS as u64;
+        let true_ms = config.epochs.start_ms(Epoch::new(100)) + DAY_MS as u64;
         let state = StoredState::generate(&config.epochs, true_ms);
         let mut simulation = Self {
             config,
@@ -125,12 +125,12 @@ impl Simulation {
     }
 
     fn get_key(&mut self, index: usize, epoch: u32) -> Result<PublicKeyBytes, KeyError> {
-        let key = self.get_replica(index).get_key(Epoch(epoch))?;
+        let key = self.get_replica(index).get_key(Epoch::new(epoch))?;
         Ok(PublicKeyBytes(*key.public_key().as_bytes()))
     }
 
     fn get_published_key(&mut self, index: usize, epoch: u32) -> PublicKeyBytes {
-        self.get_replica(index).get_status().public_keys[&Epoch(epoch)]
+        self.get_replica(index).get_status().public_keys[&Epoch::new(epoch)]
     }
 
     fn reseed(
@@ -140,7 +140,7 @@ impl Simulation {
         generation: u32,
     ) -> Result<(), CommandError> {
         self.get_replica(index).reseed(
-            Epoch(first_epoch),
+            Epoch::new(first_epoch),
             ChainId {
                 generation,
                 nonce: index as u64,
@@ -173,7 +173,7 @@ fn key_is_destroyed_in_memory_and_on_disk_exactly_when_its_epoch_ends() {
     simulation.advance_time(6 * DAY_MS - 3001);
     assert_eq!(
         simulation.get_key(0, 101),
-        Err(KeyError::NotStarted(Epoch(101)))
+        Err(KeyError::NotStarted(Epoch::new(101)))
     );
     simulation.advance_time(1);
     assert_eq!(simulation.get_key(0, 101), Ok(next_key));
@@ -183,7 +183,7 @@ fn key_is_destroyed_in_memory_and_on_disk_exactly_when_its_epoch_ends() {
     simulation.advance_time(1);
     assert_eq!(
         simulation.get_key(0, 100),
-        Err(KeyError::Destroyed(Epoch(100)))
+        Err(KeyError::Destroyed(Epoch::new(100)))
     );
     assert_eq!(simulation.get_key(0, 101), Ok(next_key));
     simulation.stop_replica(0);
@@ -208,7 +208,7 @@ fn key_is_not_reported_destroyed_until_the_file_is_overwritten() {
         }
         std::thread::sleep(Duration::from_millis(1));
     };
-    assert_eq!(result, Err(KeyError::Destroyed(Epoch(100))));
+    assert_eq!(result, Err(KeyError::Destroyed(Epoch::new(100))));
     simulation.stop_replica(0);
     assert!(!simulation.can_recover_key(0, 100, key));
 }
@@ -331,7 +331,7 @@ fn random_faults_never_split_a_key_or_destroy_it_early() {
             simulation.advance_time(rng.random_range(1..4 * DAY_MS));
             let epoch = simulation.config.epochs.epoch_at(simulation.true_ms);
             for index in simulation.list_running() {
-                match simulation.get_key(index, epoch.0) {
+                match simulation.get_key(index, epoch.number()) {
                     Ok(key) => {
                         assert_eq!(*served_keys.entry(epoch).or_insert(key), key, "seed={seed}")
                     }
@@ -393,13 +393,16 @@ fn write_that_hangs_counts_as_failed_and_its_end_confirms_no_later_keys() {
     let result = receiver.recv_timeout(std::time::Duration::from_secs(60));
     let mut simulation = result.expect("the replica waits for the hung write");
     let replica = simulation.get_replica(0);
-    assert_eq!(replica.get_key(Epoch(100)).err(), Some(KeyError::Unsaved));
+    assert_eq!(
+        replica.get_key(Epoch::new(100)).err(),
+        Some(KeyError::Unsaved)
+    );
     drop(hung_write);
-    while replica.get_key(Epoch(102)).err() == Some(KeyError::Unsaved) {
+    while replica.get_key(Epoch::new(102)).err() == Some(KeyError::Unsaved) {
         Replica::save_state_if_due(&mut *replica);
     }
     let state = StoredState::load(&**disk.lock()).unwrap().unwrap();
-    assert_eq!(state.keyring.epoch(), Epoch(102));
+    assert_eq!(state.keyring.epoch(), Epoch::new(102));
 }
 
 #[test]

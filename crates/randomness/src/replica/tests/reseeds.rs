@@ -37,7 +37,7 @@ fn replica_restored_from_before_a_reseed_serves_no_later_epoch_until_a_peer_answ
     simulation.restart_replica(0).unwrap();
     assert_eq!(simulation.get_key(0, 100), Ok(key));
 
-    let refusal = Err(KeyError::Unverified(Epoch(100)));
+    let refusal = Err(KeyError::Unverified(Epoch::new(100)));
     simulation.advance_time(5 * DAY_MS - 1);
     assert_eq!(simulation.get_key(0, 101), refusal);
     simulation.advance_time(2 * DAY_MS + 1);
@@ -83,16 +83,16 @@ fn replica_that_restarts_alone_serves_no_later_epoch_until_the_operator_confirms
         let document = simulation.get_replica(0).get_keys_document().unwrap();
         assert_eq!(
             Vec::from_iter(document.public_keys.into_keys()),
-            [Epoch(100)]
+            [Epoch::new(100)]
         );
 
         simulation.set_clock_errors(0);
         simulation.advance_time(WEEK_MS);
-        let refusal = Err(KeyError::Unverified(Epoch(100)));
+        let refusal = Err(KeyError::Unverified(Epoch::new(100)));
         assert_eq!(simulation.get_key(0, 101), refusal);
         let true_ms = simulation.true_ms;
         let replica = simulation.get_replica(0);
-        replica.confirm_epoch(Epoch(101), true_ms).unwrap();
+        replica.confirm_epoch(Epoch::new(101), true_ms).unwrap();
         assert!(simulation.get_key(0, 101).is_ok());
     }
 }
@@ -101,14 +101,14 @@ fn replica_that_restarts_alone_serves_no_later_epoch_until_the_operator_confirms
 fn replica_that_missed_a_reseed_never_announces_the_replaced_key() {
     let get_announced_key = |simulation: &mut Simulation| {
         let document = simulation.get_replica(1).get_keys_document().unwrap();
-        document.public_keys.get(&Epoch(101)).copied()
+        document.public_keys.get(&Epoch::new(101)).copied()
     };
     let mut simulation = Simulation::new(2, 0);
     simulation.advance_time(1000);
     let replaced_key = get_announced_key(&mut simulation).unwrap();
     simulation.stop_replica(1);
     simulation.reseed(0, 101, 1).unwrap();
-    let new_key = simulation.get_replica(0).get_status().public_keys[&Epoch(101)];
+    let new_key = simulation.get_replica(0).get_status().public_keys[&Epoch::new(101)];
     assert_ne!(new_key, replaced_key);
 
     simulation.stop_replica(0);
