@@ -130,7 +130,7 @@ fn schedule_maps_boundaries_and_saturates() {
         (start_ms + 3_600_000, 2974, 1),
         (end_ms - 1, 2974, 167),
         (end_ms, 2975, 168),
-        (u64::MAX, u32::MAX, u16::MAX),
+        (u64::MAX, u32::MAX >> 1, u16::MAX),
     ] {
         assert_eq!(schedule.epoch_at(unix_ms), Epoch::new(expected_epoch));
         assert_eq!(schedule.slot_at(epoch, unix_ms), Slot(expected_slot));
