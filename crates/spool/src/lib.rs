@@ -26,6 +26,7 @@ mod event;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod message;
+mod replication;
 mod settings;
 mod state;
 mod window;

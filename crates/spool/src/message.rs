@@ -54,7 +54,7 @@ pub(crate) struct CommitNotice {
     pub disks: [DiskVersion; 2],
 }
 
-/// A message with a list of [`CommitNotice`] follows it.
+/// A message with a list of [`CommitNotice`] follows it, and then a [`PollExtension`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollResponse {
     pub status: PeerStatus,
@@ -63,6 +63,13 @@ pub(crate) struct PollResponse {
     /// The latest version of the sender's disk that the peer has seen.
     pub sender_disk: Option<DiskVersion>,
     pub files: Vec<FileStatus>,
+}
+
+/// The part of a poll's answer that release 0.3 ignores and does not send.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct PollExtension {
+    /// How long its uploads wait for their confirmation. `None` while it takes none.
+    pub confirmation_ms: Option<u32>,
 }
 
 /// What a relay tells another about itself.
@@ -106,7 +113,24 @@ pub(crate) fn decode_message<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, B
     Ok((content, bytes.slice_ref(payload)))
 }
 
-pub(crate) fn decode_poll_response(bytes: &Bytes) -> Option<(PollResponse, Vec<CommitNotice>)> {
+pub(crate) fn encode_poll_response(
+    response: &PollResponse,
+    notices: &[CommitNotice],
+    extension: &PollExtension,
+) -> Bytes {
+    let messages = [
+        encode_message(response),
+        encode_message(&notices),
+        encode_message(extension),
+    ];
+    messages.concat().into()
+}
+
+pub(crate) fn decode_poll_response(
+    bytes: &Bytes,
+) -> Option<(PollResponse, Vec<CommitNotice>, Option<PollExtension>)> {
     let (response, rest) = decode_message(bytes).ok()?;
-    Some((response, decode_message(&rest).ok()?.0))
+    let (notices, rest) = decode_message(&rest).ok()?;
+    let extension = decode_message(&rest).ok().map(|(extension, _)| extension);
+    Some((response, notices, extension))
 }

@@ -7,6 +7,7 @@ mod format;
 pub(crate) mod journal;
 pub(crate) mod receipts;
 pub(crate) mod record;
+mod replication_output;
 pub(crate) mod segment;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ pub use self::buffer_pool::PooledBuffer;
 pub(crate) use self::format::{
     FileDecoder, FileId, FilePrefix, FileRange, Header, Layout, Pool, ReadError,
 };
+pub(crate) use self::replication_output::ReplicationOutput;
 
 /// Work that blocks on the disk, or takes milliseconds of CPU time.
 pub struct Job {
@@ -46,18 +48,7 @@ pub struct JobOutput {
 }
 
 pub(crate) enum Output {
-    JournalAppended {
-        prefix: FilePrefix,
-        result: io::Result<()>,
-    },
-    SegmentBuilt {
-        id: FileId,
-        result: Result<segment::Segment, (FileId, ReadError)>,
-    },
-    SegmentWritten {
-        id: FileId,
-        result: io::Result<()>,
-    },
+    Replication(ReplicationOutput),
     FileReloaded {
         id: FileId,
         result: Result<directory::LoadedFile, ReadError>,
@@ -65,17 +56,6 @@ pub(crate) enum Output {
     SegmentVerified {
         id: FileId,
         result: Result<(), ReadError>,
-    },
-    CopyRead {
-        id: FileId,
-        peer_index: usize,
-        result: Result<Bytes, ReadError>,
-    },
-    CopyWritten {
-        request_id: u64,
-        prefix: FilePrefix,
-        size_bytes: u64,
-        result: io::Result<()>,
     },
     BatchesRead {
         epoch: Epoch,

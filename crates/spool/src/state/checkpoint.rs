@@ -4,10 +4,11 @@ use std::io;
 
 use super::context::Context;
 use super::files::File;
-use super::{notices, polls, witnesses};
+use super::{polls, witnesses};
 use crate::data::Output;
 use crate::data::directory::sync_directory;
 use crate::data::record::Record;
+use crate::replication::notices;
 
 const SAVE_INTERVAL_MS: i64 = 1000;
 

@@ -7,11 +7,11 @@ use asterism_envelope::RelayRole;
 use super::checkpoint::Checkpoint;
 use super::context::Context;
 use super::files::{File, FileState};
-use super::notices::may_erase;
 use crate::data::directory::{erase_spool_file, ignore_missing_directory, sync_directory};
 use crate::data::record::Record;
 use crate::data::segment::{BLOCK_SIZE_BYTES, trim_segment};
 use crate::data::{FileId, FilePrefix, Output};
+use crate::replication::notices::may_erase;
 
 /// Limit on the files of one job, which stay locked until it ends.
 const MAX_JOB_FILE_COUNT: usize = 16;

@@ -17,8 +17,9 @@ use super::receipts::Receipts;
 use super::sources::Sources;
 use super::witnesses::UncheckedStart;
 use crate::data::record::Record;
-use crate::data::{FileId, FilePrefix, FileRange, Header, Layout, Output, Pool, ReadError};
+use crate::data::{FileId, FileRange, Header, Layout, Output, Pool, ReadError};
 use crate::message::{FileStatus, Operation, Request, encode_message};
+use crate::replication::ReplicationCall;
 use crate::window::Window;
 use crate::{Action, Job, Now, Refusal, SpoolSettings};
 
@@ -27,7 +28,7 @@ const UNREADABLE_TIMEOUT_FACTOR: i64 = 20;
 /// The same for a file that fails a checksum, which a later read is unlikely to change.
 const DAMAGED_TIMEOUT_FACTOR: i64 = 3;
 
-pub(super) struct Context {
+pub(crate) struct Context {
     pub settings: SpoolSettings,
     /// The time of the current event.
     pub now: Now,
@@ -58,19 +59,16 @@ pub(super) struct Context {
 }
 
 /// A request to a peer that has not ended.
-pub(super) struct Call {
+pub(crate) struct Call {
     pub peer_index: usize,
     pub sent_ms: i64,
     pub purpose: Purpose,
 }
 
-pub(super) enum Purpose {
+pub(crate) enum Purpose {
     Poll(Vec<FileId>),
-    Append(FilePrefix),
-    NewSegment(FileId),
-    Repair(FileId),
     Release,
-    Notice,
+    Replication(ReplicationCall),
 }
 
 impl Context {
@@ -318,14 +316,18 @@ impl Context {
         self.last_action_id
     }
 
-    pub fn run_job(&mut self, work: impl FnOnce(&dyn Disk) -> Output + Send + 'static) {
-        let (id, work) = (self.allocate_action_id(), Box::new(work));
+    pub fn run_job<T: Into<Output>>(&mut self, work: impl FnOnce(&dyn Disk) -> T + Send + 'static) {
+        let id = self.allocate_action_id();
+        let work = Box::new(|disk: &dyn Disk| work(disk).into());
         self.disk.start_job(id, self.now_ms());
         self.actions.push_back(Action::RunJob(Job { id, work }));
     }
 
     /// Like [`Self::run_job`], for a small write whose duration shows the health of the disk.
-    pub fn run_timed_job(&mut self, work: impl FnOnce(&dyn Disk) -> Output + Send + 'static) {
+    pub fn run_timed_job<T: Into<Output>>(
+        &mut self,
+        work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+    ) {
         self.run_job(work);
         self.disk.mark_small_write(self.last_action_id);
     }
@@ -333,7 +335,7 @@ impl Context {
     pub fn call_peer(
         &mut self,
         peer_index: usize,
-        purpose: Purpose,
+        purpose: impl Into<Purpose>,
         operation: Operation,
         payload: &[Bytes],
     ) {
@@ -354,7 +356,7 @@ impl Context {
             Call {
                 peer_index,
                 sent_ms: self.now_ms(),
-                purpose,
+                purpose: purpose.into(),
             },
         );
         self.actions

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 /// A small write with its fsync is slow from this duration on.
-pub(super) const SLOW_WRITE_MS: i64 = 150;
+pub(crate) const SLOW_WRITE_MS: i64 = 150;
 /// A shorter stall, which the disks of all relays may share, is no reason to refuse uploads.
 const SUSTAINED_SLOWNESS_MS: i64 = 3000;
 const WRITE_TIMEOUT_MS: i64 = 2000;
@@ -14,7 +14,7 @@ const JOB_TIMEOUT_MS: i64 = 20_000;
 const RETRY_DELAY_MS: i64 = 1000;
 
 #[derive(Default)]
-pub(super) struct DiskHealth {
+pub(crate) struct DiskHealth {
     pub available_bytes: u64,
     /// By job ID.
     running_jobs: BTreeMap<u64, RunningJob>,

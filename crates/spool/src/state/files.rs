@@ -17,10 +17,10 @@ const MAX_TOMBSTONE_COUNT: usize = 1 << 16;
 /// Bounds the time for which a copy may be on its way to a peer.
 const TOMBSTONE_MARGIN_MS: i64 = 60_000;
 /// By this time after a transfer, its receiver has published a later disk version, which shows a rollback.
-pub(super) const DISCARD_DELAY_MS: i64 = 3000;
+pub(crate) const DISCARD_DELAY_MS: i64 = 3000;
 
 #[derive(Default)]
-pub(super) struct Files {
+pub(crate) struct Files {
     entries: BTreeMap<FileId, File>,
     /// Files that this relay no longer holds, but a peer may.
     tombstones: BTreeMap<FileId, Tombstone>,
@@ -33,7 +33,7 @@ pub(super) struct Files {
     pub damaged_file_total: u64,
 }
 
-pub(super) struct File {
+pub(crate) struct File {
     pub is_segment: bool,
     pub is_repeat: bool,
     /// Whether the start could not read its header, so that its layout, window and replicas are unknown.
@@ -75,7 +75,7 @@ pub(super) struct File {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FileState {
+pub(crate) enum FileState {
     /// A journal that takes appends.
     Open,
     /// A segment that is not durable yet.
@@ -95,7 +95,7 @@ pub(super) enum FileState {
 
 /// What one peer holds of a file.
 #[derive(Clone, Copy)]
-pub(super) struct View {
+pub(crate) struct View {
     pub peer_index: usize,
     /// `None` if it may hold anything.
     pub status: Option<FileStatus>,
@@ -311,6 +311,12 @@ impl Files {
         self.size_bytes += file.size_bytes;
         let previous = self.entries.insert(id, file);
         assert!(previous.is_none(), "spool file {id} was added twice");
+    }
+
+    /// Locks the file `id`, unless it is missing, locked or not eligible.
+    pub fn try_lock_file(&mut self, id: FileId, is_eligible: fn(&File) -> bool) -> bool {
+        let file = self.get_mut(id).filter(|file| is_eligible(file));
+        file.is_some_and(|file| !std::mem::replace(&mut file.is_locked, true))
     }
 
     pub fn set_size(&mut self, id: FileId, size_bytes: u64) {

@@ -18,7 +18,7 @@ use crate::SpoolSettings;
 const PARTITION_TIMEOUT_FACTOR: i64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Ownership {
+pub(crate) enum Ownership {
     Backup,
     Claimed { since_ms: i64 },
     Owner,
@@ -26,7 +26,7 @@ pub(super) enum Ownership {
 
 /// The period in which collectors have answered this relay's reports without a gap.
 #[derive(Clone, Copy)]
-pub(super) struct ClusterLease {
+pub(crate) struct ClusterLease {
     pub start_ms: i64,
     /// When the last answered report was sent.
     pub renewed_ms: i64,
@@ -69,7 +69,7 @@ enum Contact {
 }
 
 /// The inputs of an ownership decision that are equal for all files at one time.
-pub(super) struct Arbiter<'a> {
+pub(crate) struct Arbiter<'a> {
     peers: &'a Peers,
     contacts: Vec<(usize, Contact)>,
     can_deliver: bool,
@@ -80,7 +80,7 @@ pub(super) struct Arbiter<'a> {
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum UnseenDelivery {
+pub(crate) enum UnseenDelivery {
     Partial,
     Complete,
 }

@@ -4,26 +4,21 @@ mod checkpoint;
 mod cleanup;
 mod clock;
 mod congestion;
-mod context;
-mod copies;
-mod disk_health;
+pub(crate) mod context;
+pub(crate) mod disk_health;
 mod epochs;
-mod files;
-mod intake;
-mod journal;
+pub(crate) mod files;
 mod lag;
-mod lease;
-mod mixer;
-mod notices;
-mod parts;
-mod peers;
+pub(crate) mod lease;
+pub(crate) mod merge;
+pub(crate) mod peers;
 mod polls;
 mod receipts;
-mod repair;
 mod report;
 mod sender;
 mod sources;
 mod startup;
+mod verification;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -39,19 +34,21 @@ use self::lease::{Arbiter, ClusterLease, Ownership};
 use self::peers::OWN_INDEX;
 pub use self::report::SpoolStatus;
 use crate::data::Output;
-use crate::message::{Operation, Request, decode_message, decode_poll_response, encode_message};
+use crate::message::{
+    Operation, PollExtension, Request, decode_message, decode_poll_response, encode_message,
+    encode_poll_response,
+};
+use crate::replication::{Answer, Replication, notices};
 use crate::{Action, Event, Now, PeerError, SpoolSettings};
 
-const POLL_TIMEOUT_MS: i64 = 2000;
+pub(crate) const POLL_TIMEOUT_MS: i64 = 2000;
 
 /// The state machine of one relay's spool. After [`Self::open`] it does no I/O.
 pub struct SpoolState {
     context: Context,
-    intake: intake::Intake,
-    mixer: mixer::Mixer,
+    replication: Replication,
     sender: sender::Sender,
-    repair: repair::Repair,
-    parts: parts::PartialSegments,
+    verifier: verification::Verifier,
     cleanup: cleanup::Cleanup,
     checkpoint: checkpoint::Checkpoint,
     summary: report::Summary,
@@ -74,11 +71,9 @@ impl SpoolState {
         Ok(Self {
             checkpoint: checkpoint::Checkpoint::new(&context.record),
             context,
-            intake: Default::default(),
-            mixer: Default::default(),
+            replication: Default::default(),
             sender: Default::default(),
-            repair: Default::default(),
-            parts: Default::default(),
+            verifier: Default::default(),
             cleanup: Default::default(),
             summary: Default::default(),
             clock: clock::SlewedClock::new(now),
@@ -101,7 +96,7 @@ impl SpoolState {
                 directive,
                 requested_ms,
             } => self.handle_directive(*directive, requested_ms as i64),
-            Event::Upload { id, upload } => self.intake.handle_upload(context, id, upload),
+            Event::Upload { id, upload } => self.replication.handle_upload(context, id, upload),
             Event::PeerRequest { id, request } => {
                 let result = self.handle_peer_request(id, &request).transpose();
                 self.context
@@ -126,9 +121,7 @@ impl SpoolState {
         if self.context.now_ms() >= self.next_tick_ms {
             self.handle_tick();
         }
-        self.intake
-            .advance_writers(&mut self.context, &mut self.mixer);
-        notices::send_notices(&mut self.context);
+        self.replication.advance_commits(&mut self.context);
     }
 
     /// Takes the next action.
@@ -138,7 +131,7 @@ impl SpoolState {
 
     /// Returns the monotonic time at which [`Event::Timeout`] is due.
     pub fn get_timeout_ms(&self) -> u64 {
-        let intake_ms = self.intake.find_timeout_ms(self.context.now_ms());
+        let intake_ms = self.replication.find_timeout_ms(self.context.now_ms());
         self.next_tick_ms.min(intake_ms.unwrap_or(i64::MAX)) as u64
     }
 
@@ -171,7 +164,7 @@ impl SpoolState {
                 context.files.has_files(epoch) || context.receipts.stored_epochs.contains(&epoch)
             });
         context.receipts.expire_receipts(now_ms);
-        self.parts.expire_segments(context);
+        self.replication.expire_requests(context);
         witnesses::check_witnesses(context);
         cleanup::discard_finished_files(context);
         self.update_windows();
@@ -186,12 +179,12 @@ impl SpoolState {
 
         let context = &mut self.context;
         polls::send_polls(context);
-        self.mixer.resume_mixes(context);
-        self.mixer.start_mixes(context);
+        self.replication.advance_mixes(context);
         self.sender.advance_steps(context);
         if now_ms >= self.next_repair_ms {
             self.next_repair_ms = now_ms + context.settings.get_poll_interval_ms();
-            self.repair.plan_repairs(context);
+            self.replication.plan_repairs(context);
+            self.verifier.plan_verifications(context);
         }
         self.checkpoint.start_save(context);
         self.cleanup.start_job(context, &self.checkpoint);
@@ -201,12 +194,10 @@ impl SpoolState {
         let (now_ms, peers) = (self.context.now_ms(), &self.context.peers);
         let expired_calls = self.context.calls.extract_if(.., |_, call| {
             let timeout_ms = match call.purpose {
-                Purpose::Poll(_) | Purpose::Release | Purpose::Notice => POLL_TIMEOUT_MS,
-                Purpose::Append(_) => journal::COMMIT_TIMEOUT_MS,
-                _ if peers[call.peer_index].is_reachable() => {
-                    self.context.settings.get_copy_timeout_ms()
+                Purpose::Poll(_) | Purpose::Release => POLL_TIMEOUT_MS,
+                Purpose::Replication(purpose) => {
+                    purpose.get_timeout_ms(&self.context.settings, &peers[call.peer_index])
                 }
-                _ => 0,
             };
             now_ms - call.sent_ms >= timeout_ms
         });
@@ -361,7 +352,7 @@ impl SpoolState {
         }
     }
 
-    fn handle_peer_request(&mut self, id: u64, request: &Bytes) -> copies::Answer {
+    fn handle_peer_request(&mut self, id: u64, request: &Bytes) -> Answer {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
         let (
             Request {
@@ -392,17 +383,10 @@ impl SpoolState {
                 let response = polls::answer_poll(context, sender_index, &ids);
                 let neighbors = context.peers.iterate_neighbors();
                 let notices = Vec::from_iter(neighbors.filter_map(|peer| peer.received_notice));
-                Ok(Some(
-                    [encode_message(&response), encode_message(&notices)]
-                        .concat()
-                        .into(),
-                ))
-            }
-            Operation::RecordCommit(notice) => {
-                if let Some(index) = sender_index {
-                    context.peers[index].received_notice = Some(notice);
-                }
-                Ok(Some(encode_message(&())))
+                let extension = PollExtension {
+                    confirmation_ms: None,
+                };
+                Ok(Some(encode_poll_response(&response, &notices, &extension)))
             }
             Operation::Release(prefixes) => {
                 for prefix in prefixes {
@@ -410,103 +394,44 @@ impl SpoolState {
                 }
                 Ok(Some(encode_message(&())))
             }
-            Operation::AppendJournal { prefix, offset } => {
-                copies::check_sender(context, sender_index, prefix.id)?;
-                copies::receive_journal(context, id, prefix, offset, payload)
-            }
-            Operation::WriteSegment {
-                id: file_id,
-                is_new,
-            } => {
-                copies::check_sender(context, sender_index, file_id)?;
-                copies::receive_segment(context, id, file_id, is_new, payload)
-            }
-            Operation::WriteSegmentPart {
-                id: file_id,
-                offset,
-                size_bytes,
-            } => {
-                copies::check_sender(context, sender_index, file_id)?;
-                let key = (sender, file_id);
-                match self
-                    .parts
-                    .add_part(key, offset, size_bytes, &payload, now_ms)?
-                {
-                    Some(pages) => copies::receive_segment(context, id, file_id, false, pages),
-                    None => Ok(Some(encode_message(&()))),
-                }
+            operation => {
+                (self.replication).handle_request(context, id, sender_index, operation, payload)
             }
         }
     }
 
     fn finish_call(&mut self, call: Call, response: Option<Bytes>) {
-        let (now_ms, context) = (self.context.now_ms(), &mut self.context);
+        let context = &mut self.context;
         let Call {
             peer_index,
             sent_ms,
             purpose,
         } = call;
-        let is_stored = response == Some(encode_message(&()));
         match purpose {
             Purpose::Poll(ids) => {
-                let (response, notices) = response.as_ref().and_then(decode_poll_response).unzip();
-                polls::handle_response(context, peer_index, sent_ms, &ids, response);
-                notices::check_notices(context, &notices.unwrap_or_default());
+                let Some((response, notices, extension)) =
+                    response.as_ref().and_then(decode_poll_response)
+                else {
+                    return polls::handle_response(context, peer_index, sent_ms, &ids, None);
+                };
+                context.peers[peer_index].extension = extension;
+                polls::handle_response(context, peer_index, sent_ms, &ids, Some(response));
+                notices::check_notices(context, &notices);
             }
-            Purpose::Append(prefix) => {
-                if is_stored && let Some(file) = context.files.get_mut(prefix.id) {
-                    file.record_copy(peer_index, prefix.envelope_count, now_ms);
-                }
-                if let Some(journal) = self.intake.find_journal(prefix.id) {
-                    journal.handle_peer_write(peer_index, is_stored);
-                }
-            }
-            Purpose::NewSegment(id) => {
-                context
-                    .files
-                    .record_transfer(id, peer_index, is_stored, now_ms);
-                self.mixer.handle_peer_write(context, id, is_stored);
-            }
-            Purpose::Repair(id) => self.repair.handle_peer_write(context, id, is_stored),
             Purpose::Release => {}
-            Purpose::Notice => context.peers[peer_index].is_notice_in_flight = false,
+            Purpose::Replication(purpose) => self
+                .replication
+                .finish_call(context, peer_index, purpose, response),
         }
     }
 
     fn finish_job(&mut self, output: Output) {
         let context = &mut self.context;
         match output {
-            Output::JournalAppended { prefix, result } => {
-                let journal = self.intake.find_journal(prefix.id);
-                journal
-                    .expect("a journal outlives its write")
-                    .handle_local_write(context, result);
-            }
-            Output::SegmentBuilt { id, result } => {
-                self.mixer.handle_segment_built(context, id, result)
-            }
-            Output::SegmentWritten { id, result } => {
-                self.mixer.handle_local_write(context, id, result)
-            }
-            Output::FileReloaded { id, result } => self.repair.handle_reload(context, id, result),
+            Output::Replication(output) => self.replication.finish_job(context, output),
+            Output::FileReloaded { id, result } => self.verifier.handle_reload(context, id, result),
             Output::SegmentVerified { id, result } => {
-                self.repair.handle_verification(context, id, result)
-            }
-            Output::CopyRead {
-                id,
-                peer_index,
-                result,
-            } => self
-                .repair
-                .handle_copy_read(context, id, peer_index, result),
-            Output::CopyWritten {
-                request_id: id,
-                prefix,
-                size_bytes,
-                result,
-            } => {
-                let result = copies::finish_write(context, prefix, size_bytes, result);
-                context.actions.push_back(Action::AnswerPeer { id, result });
+                self.verifier.handle_verification(context, id, result)
             }
             Output::BatchesRead {
                 epoch,

@@ -5,12 +5,12 @@ use asterism_protocol::Epoch;
 
 use crate::SpoolSettings;
 use crate::data::record::Membership;
-use crate::message::{CommitNotice, PeerStatus, PollResponse};
+use crate::message::{CommitNotice, PeerStatus, PollExtension, PollResponse};
 
 /// The index of this relay's own name.
-pub(super) const OWN_INDEX: usize = 0;
+pub(crate) const OWN_INDEX: usize = 0;
 
-pub(super) struct Peers {
+pub(crate) struct Peers {
     /// Every name that a directive or a file has mentioned. An index is valid for the whole process.
     relays: Vec<Peer>,
     /// The indexes of the relays with which this one may share files.
@@ -21,10 +21,12 @@ pub(super) struct Peers {
 }
 
 #[derive(Default)]
-pub(super) struct Peer {
+pub(crate) struct Peer {
     pub name: String,
     /// From its last answer.
     pub status: PeerStatus,
+    /// From its last answer. `None` for release 0.3, which knows no later operation.
+    pub extension: Option<PollExtension>,
     /// Whether it answered its last poll. `None` until the first has ended.
     pub is_responsive: Option<bool>,
     /// When its last answered poll was sent, or else when it became a neighbor.

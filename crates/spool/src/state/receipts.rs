@@ -19,7 +19,7 @@ const MAX_BUCKET_LENGTH: usize = 512;
 /// Two bytes of a receipt select its bucket, and the next seven are its entry. So a new upload is
 /// mistaken for a confirmed one with a probability of at most 2^-47.
 #[derive(Default)]
-pub(super) struct Receipts {
+pub(crate) struct Receipts {
     /// The low byte of each entry is the hour of its insertion. Those of release 0.3 have no epoch.
     buckets: BTreeMap<(Option<Epoch>, u16), VecDeque<u64>>,
     hour: u8,

@@ -69,7 +69,7 @@ impl SpoolState {
 
     /// Returns the reason why a new upload of `epoch` would be refused now, if there is one.
     pub fn check_admission(&self, epoch: Epoch, now: Now) -> Result<(), Refusal> {
-        self.context.check_admission(epoch, now)
+        self.replication.check_admission(&self.context, epoch, now)
     }
 
     /// Returns the reason why every new upload would be refused now, if there is one.
@@ -179,7 +179,7 @@ impl SpoolState {
             can_deliver: context.peers[OWN_INDEX].status.can_deliver,
             is_below_min_sources: self.summary.is_below_min_sources,
             is_disk_slow: context.disk.is_persistently_slow(),
-            stored_envelope_total: self.intake.requests.stored_envelope_total,
+            stored_envelope_total: self.replication.get_stored_envelope_total(),
             delivered_envelope_total: self.sender.delivered_envelope_total,
             damaged_file_total: context.files.damaged_file_total,
             lost_epoch_count: self.list_lost_epochs().len() as u64,

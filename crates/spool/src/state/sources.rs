@@ -8,7 +8,7 @@ use crate::SpoolSettings;
 
 /// Each epoch counts by itself, because a collector sees the epoch of an envelope.
 #[derive(Default)]
-pub(super) struct Sources(BTreeMap<Epoch, RecentSources>);
+pub(crate) struct Sources(BTreeMap<Epoch, RecentSources>);
 
 /// The latest `min_source_count` sources, with the times of their last uploads.
 #[derive(Default)]

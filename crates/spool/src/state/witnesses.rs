@@ -18,7 +18,7 @@ const WITNESS_TIMEOUT_MS: i64 = 3000;
 const MAX_COLLECTOR_VERSION_LAG: u64 = 3;
 
 /// A start that the first directive has yet to classify.
-pub(super) struct UncheckedStart {
+pub(crate) struct UncheckedStart {
     version: u64,
     /// The known peers that have not answered with the same disk, or as witnesses.
     pending_names: BTreeSet<String>,
@@ -28,13 +28,13 @@ pub(super) struct UncheckedStart {
 }
 
 /// Lists the outage IDs in `record` and in its last directive.
-pub(super) fn list_outage_ids(record: &Record) -> BTreeSet<u32> {
+pub(crate) fn list_outage_ids(record: &Record) -> BTreeSet<u32> {
     let memberships = record.membership.iter();
     let committed_ids = memberships.flat_map(|membership| membership.outage_ids.values());
     BTreeSet::from_iter(committed_ids.chain(record.outage_ids.values()).copied())
 }
 
-pub(super) fn record_start(context: &mut Context, known_outage_ids: BTreeSet<u32>) {
+pub(crate) fn record_start(context: &mut Context, known_outage_ids: BTreeSet<u32>) {
     let record = &context.record;
     context.unchecked_start = Some(UncheckedStart {
         version: record.disk.version,
@@ -64,7 +64,7 @@ fn require_witness(context: &mut Context, outage_ids: &BTreeMap<String, u32>) {
 
 /// Applies a directive whose membership is in the record, and whose collector has seen `known_disk`
 /// and saved `checked_version`.
-pub(super) fn handle_directive(
+pub(crate) fn handle_directive(
     context: &mut Context,
     known_disk: Option<DiskVersion>,
     checked_version: u64,
@@ -94,7 +94,7 @@ pub(super) fn handle_directive(
 
 /// A required witness that this disk has never met counts as unchanged if it answers with its entry
 /// in `intact_disk_ids`, because that disk has every copy that they have shared.
-pub(super) fn adopt_unknown_disks(context: &mut Context, intact_disk_ids: BTreeMap<String, u64>) {
+pub(crate) fn adopt_unknown_disks(context: &mut Context, intact_disk_ids: BTreeMap<String, u64>) {
     let record = &mut context.record;
     for (name, disk_id) in intact_disk_ids {
         if record.unwitnessed_versions.contains_key(&name) {
@@ -107,7 +107,7 @@ pub(super) fn adopt_unknown_disks(context: &mut Context, intact_disk_ids: BTreeM
 }
 
 /// Applies what the neighbor at `peer_index` has answered about its own disk and this relay's.
-pub(super) fn handle_response(context: &mut Context, peer_index: usize, response: &PollResponse) {
+pub(crate) fn handle_response(context: &mut Context, peer_index: usize, response: &PollResponse) {
     let (record, name) = (&mut context.record, &context.peers[peer_index].name);
     let (disk_id, peer_disk) = (record.disk.disk_id, response.status.disk);
     let known_disk = record.peer_disks.get(name).copied();
@@ -141,7 +141,7 @@ fn is_witness(known_disk: Option<DiskVersion>, disk: DiskVersion, max_lag: u64) 
 }
 
 /// Returns false if a peer or a collector that learned `version` would then count as a witness.
-pub(super) fn may_publish_version(context: &Context, version: u64) -> bool {
+pub(crate) fn may_publish_version(context: &Context, version: u64) -> bool {
     let start_versions = context.unchecked_start.iter().map(|start| &start.version);
     (start_versions.chain(context.record.unwitnessed_versions.values()))
         .all(|&unwitnessed_version| unwitnessed_version < version)
@@ -149,7 +149,7 @@ pub(super) fn may_publish_version(context: &Context, version: u64) -> bool {
 
 /// Returns true while a new version would replace the one by which a collector can be a witness. Any
 /// other neighbor that is reachable takes copies, so it needs new versions.
-pub(super) fn awaits_collectors(context: &Context) -> bool {
+pub(crate) fn awaits_collectors(context: &Context) -> bool {
     let is_pending = |name| {
         context.record.unwitnessed_versions.contains_key(name)
             || (context.unchecked_start.iter()).any(|start| start.pending_names.contains(name))
@@ -162,7 +162,7 @@ pub(super) fn awaits_collectors(context: &Context) -> bool {
 
 /// Returns whether `peer` has lost its disk, and no collector has checked this one since the start.
 /// If `peer` counted as restored by then, the cluster would see two separate losses.
-pub(super) fn delays_restoration(context: &Context, peer: &Peer) -> bool {
+pub(crate) fn delays_restoration(context: &Context, peer: &Peer) -> bool {
     let start = context.unchecked_start.as_ref();
     (start.and_then(|start| start.peer_disks.get(&peer.name)))
         .is_some_and(|disk| disk.disk_id != peer.status.disk.disk_id)
@@ -173,7 +173,7 @@ fn have_collectors_answered(context: &Context) -> bool {
 }
 
 /// Returns whether the only neighbor that could witness a start has returned with another disk.
-pub(super) fn lacks_witness(context: &Context) -> bool {
+pub(crate) fn lacks_witness(context: &Context) -> bool {
     let Context { record, peers, .. } = context;
     peers.iterate_neighbors().any(|peer| {
         let known_id = record.peer_disks.get(&peer.name).map(|disk| disk.disk_id);
@@ -184,7 +184,7 @@ pub(super) fn lacks_witness(context: &Context) -> bool {
 }
 
 /// Counts such a disk as old once every running collector has had the time to answer.
-pub(super) fn check_witnesses(context: &mut Context) {
+pub(crate) fn check_witnesses(context: &mut Context) {
     if lacks_witness(context) && have_collectors_answered(context) {
         tracing::error!("no peer or collector can show that the spool is not an old copy");
         context.replace_disk_id();

@@ -4,29 +4,28 @@ use std::io;
 
 use bytes::Bytes;
 
-use super::context::Context;
-use super::files::FileState;
-use super::lease::Ownership;
 use crate::data::directory::create_file;
 use crate::data::journal::append_journal;
 use crate::data::segment::read_trim_mark;
-use crate::data::{FileDecoder, FileId, FilePrefix, Layout, Output, ReadError};
+use crate::data::{FileDecoder, FileId, FilePrefix, Layout, ReadError, ReplicationOutput};
 use crate::message::encode_message;
+use crate::state::context::Context;
+use crate::state::files::FileState;
+use crate::state::lease::Ownership;
 use crate::{PeerError, Refusal};
 
 /// The response to a request, or `None` if [`finish_write`] provides it.
-pub(super) type Answer = Result<Option<Bytes>, PeerError>;
+pub(crate) type Answer = Result<Option<Bytes>, PeerError>;
 
+/// Returns the index of the sender, if this relay takes its copy of the file `id`.
 pub(super) fn check_sender(
     context: &Context,
     sender_index: Option<usize>,
     id: FileId,
-) -> Result<(), PeerError> {
+) -> Result<usize, PeerError> {
     context.record.check_copy(id.epoch)?;
     let message = "the cluster does not list the sender as a peer of this relay";
-    sender_index
-        .map(drop)
-        .ok_or_else(|| PeerError::Write(message.into()))
+    sender_index.ok_or_else(|| PeerError::Write(message.into()))
 }
 
 /// Starts to write `pages` at `offset` of a journal, which then holds `prefix`.
@@ -59,7 +58,7 @@ pub(super) fn receive_journal(
     context.run_timed_job(move |disk| {
         let new_pages = &pages[(stored_bytes - offset) as usize..];
         let result = append_journal(disk, prefix.id, stored_bytes, new_pages);
-        Output::CopyWritten {
+        ReplicationOutput::CopyWritten {
             request_id,
             prefix,
             size_bytes,
@@ -126,7 +125,7 @@ pub(super) fn receive_segment(
     );
     context.run_job(move |disk| {
         let (size_bytes, result) = (pages.len() as u64, create_file(disk, id, &pages));
-        Output::CopyWritten {
+        ReplicationOutput::CopyWritten {
             request_id,
             prefix,
             size_bytes,

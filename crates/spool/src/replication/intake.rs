@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use asterism_envelope::Receipt;
 
-use super::context::Context;
 use super::journal::Journal;
 use super::mixer::Mixer;
 use crate::data::{FileId, Pool};
+use crate::state::context::Context;
 use crate::{Action, PreparedUpload, Refusal, UploadFailure};
 
 const MIN_COMMIT_INTERVAL_MS: i64 = 15;

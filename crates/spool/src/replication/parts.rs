@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::context::Context;
 use crate::data::FileId;
+use crate::state::context::Context;
 use crate::{MAX_PEER_REQUEST_BYTES, PeerError};
 
 #[derive(Default)]
 pub(super) struct PartialSegments {
     /// By sender too, because each holder truncates its own copy.
-    segments: BTreeMap<(String, FileId), PartialSegment>,
+    segments: BTreeMap<(usize, FileId), PartialSegment>,
 }
 
 struct PartialSegment {
@@ -25,7 +25,7 @@ impl PartialSegments {
     /// Returns the whole segment if `part` is its last.
     pub fn add_part(
         &mut self,
-        key: (String, FileId),
+        key: (usize, FileId),
         offset: usize,
         size_bytes: usize,
         part: &[u8],

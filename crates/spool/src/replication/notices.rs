@@ -4,11 +4,12 @@
 //! the last one in memory, and adds it to its answers to polls. A holder that neither has the commit
 //! nor has erased its journal is an old copy.
 
-use super::context::{Context, Purpose};
-use super::files::{File, FileState};
+use super::ReplicationCall;
 use crate::data::FileId;
 use crate::data::record::{ErasedJournal, Record};
 use crate::message::{CommitNotice, Operation};
+use crate::state::context::Context;
+use crate::state::files::{File, FileState};
 
 /// A disk compares a notice, and remembers an erased journal, for this many versions.
 const NOTICE_VERSION_COUNT: u64 = 16;
@@ -20,13 +21,18 @@ pub(super) fn send_notices(context: &mut Context) {
         let peer = &mut context.peers[index];
         if let Some(notice) = peer.unsent_notice.take_if(|_| !peer.is_notice_in_flight) {
             peer.is_notice_in_flight = true;
-            context.call_peer(index, Purpose::Notice, Operation::RecordCommit(notice), &[]);
+            context.call_peer(
+                index,
+                ReplicationCall::Notice,
+                Operation::RecordCommit(notice),
+                &[],
+            );
         }
     }
 }
 
 /// Counts the disk as old if it lacks the commit of a notice that names it.
-pub(super) fn check_notices(context: &mut Context, notices: &[CommitNotice]) {
+pub(crate) fn check_notices(context: &mut Context, notices: &[CommitNotice]) {
     let Context { record, files, .. } = &*context;
     let is_lost = |CommitNotice { prefix, disks }: &CommitNotice| {
         let is_comparable = disks.iter().any(|disk| {
@@ -43,7 +49,7 @@ pub(super) fn check_notices(context: &mut Context, notices: &[CommitNotice]) {
 }
 
 /// Adds the journals that wait for their erasure to the record, and removes the expired ones.
-pub(super) fn record_erasures(context: &mut Context) {
+pub(crate) fn record_erasures(context: &mut Context) {
     let Context { record, files, .. } = context;
     let version = record.disk.version;
     (record.erased_journals).retain(|_, journal| version <= journal.version + NOTICE_VERSION_COUNT);
@@ -60,7 +66,7 @@ pub(super) fn record_erasures(context: &mut Context) {
 }
 
 /// Returns whether `record` would tell the erasure of `file` from a rollback.
-pub(super) fn may_erase(record: &Record, id: FileId, file: &File) -> bool {
+pub(crate) fn may_erase(record: &Record, id: FileId, file: &File) -> bool {
     file.is_segment || file.envelope_count <= count_erased(record, id)
 }
 

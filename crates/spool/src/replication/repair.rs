@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::context::{Context, Purpose};
-use super::files::{DISCARD_DELAY_MS, File, FileState};
-use super::lease::Ownership;
-use super::peers::{OWN_INDEX, Peers};
-use crate::data::directory::{LoadedFile, reload_file};
-use crate::data::segment::{read_segment, verify_journal};
-use crate::data::{FileId, FileRange, Output, ReadError};
+use super::ReplicationCall;
+use crate::data::segment::read_segment;
+use crate::data::{FileId, ReadError, ReplicationOutput};
 use crate::message::Operation;
+use crate::state::context::Context;
+use crate::state::files::{DISCARD_DELAY_MS, File, FileState};
+use crate::state::lease::Ownership;
+use crate::state::peers::{OWN_INDEX, Peers};
 
 const MAX_TRANSFER_COUNT: usize = 2;
 /// Small enough that polls on the same slow link do not time out.
@@ -27,8 +27,6 @@ pub(super) struct Repair {
     /// Segments and the peers that lack them, the most urgent last.
     transfers: Vec<(FileId, usize)>,
     running_transfer_count: usize,
-    unverified_files: Vec<FileId>,
-    is_verifying: bool,
     /// The running transfers whose segment has been read.
     outgoing_segments: BTreeMap<FileId, OutgoingSegment>,
     /// The peers that get segments in parts, each with its own timeout.
@@ -67,12 +65,6 @@ impl Repair {
         (self.transfers)
             .sort_by_cached_key(|&(id, _)| context.files[id].lacks_copy(&context.peers));
         self.start_transfers(context);
-        if !self.is_verifying {
-            let files = (context.files.iter())
-                .filter(|(_, file)| needs_verification(file) && context.now_ms() >= file.retry_ms);
-            self.unverified_files = files.map(|(id, _)| id).collect();
-            self.verify_next_file(context);
-        }
     }
 
     /// A transfer keeps its segment locked until [`Self::finish_transfer`].
@@ -80,10 +72,10 @@ impl Repair {
         while self.running_transfer_count < MAX_TRANSFER_COUNT
             && let Some((id, peer_index)) = self.transfers.pop()
         {
-            if try_lock_file(context, id, |file| file.state == FileState::Complete) {
+            if (context.files).try_lock_file(id, |file| file.state == FileState::Complete) {
                 context.files[id].is_transferring = true;
                 self.running_transfer_count += 1;
-                context.run_job(move |disk| Output::CopyRead {
+                context.run_job(move |disk| ReplicationOutput::CopyRead {
                     id,
                     peer_index,
                     result: read_segment(disk, id),
@@ -130,7 +122,12 @@ impl Repair {
             None => (Operation::WriteSegment { id, is_new: false }, 0..size_bytes),
         };
         let payload = [segment.pages.slice(range)];
-        context.call_peer(segment.peer_index, Purpose::Repair(id), operation, &payload);
+        context.call_peer(
+            segment.peer_index,
+            ReplicationCall::Repair(id),
+            operation,
+            &payload,
+        );
         self.outgoing_segments.insert(id, segment);
     }
 
@@ -186,95 +183,6 @@ impl Repair {
         self.running_transfer_count -= 1;
         self.start_transfers(context);
     }
-
-    fn verify_next_file(&mut self, context: &mut Context) {
-        while !self.is_verifying
-            && let Some(id) = self.unverified_files.pop()
-        {
-            if try_lock_file(context, id, needs_verification) {
-                self.is_verifying = true;
-                let file = &context.files[id];
-                if file.lacks_header {
-                    return context.run_job(move |disk| Output::FileReloaded {
-                        id,
-                        result: reload_file(disk, id),
-                    });
-                }
-                let (is_segment, indexes) = (file.is_segment, 0..file.envelope_count);
-                context.run_job(move |disk| Output::SegmentVerified {
-                    id,
-                    result: match is_segment {
-                        true => read_segment(disk, id).map(drop),
-                        false => verify_journal(disk, FileRange { id, indexes }),
-                    },
-                });
-            }
-        }
-    }
-
-    /// Gives a file its header. It stays unreadable until the next verification has read its blocks.
-    pub fn handle_reload(
-        &mut self,
-        context: &mut Context,
-        id: FileId,
-        result: Result<LoadedFile, ReadError>,
-    ) {
-        (context.files[id].is_locked, self.is_verifying) = (false, false);
-        let File {
-            state,
-            save_number,
-            envelope_count,
-            stored_ms,
-            ..
-        } = context.files[id];
-        match result {
-            Ok(loaded) if loaded.envelope_count == envelope_count => {
-                context.files.remove_file(id, context.now_ms());
-                let file = context.add_file(id, loaded.header, state);
-                (file.save_number, file.stored_ms) = (save_number, stored_ms);
-                (file.envelope_count, file.trimmed_count) = (envelope_count, loaded.trimmed_count);
-                file.released_count = file.released_count.max(loaded.trimmed_count);
-                // Another segment may have replaced them meanwhile.
-                file.inputs.clear();
-                context.files.set_size(id, loaded.size_bytes);
-            }
-            Ok(_) => context.handle_read_error(id, &ReadError::Damaged),
-            Err(error) => context.handle_read_error(id, &error),
-        }
-        self.verify_next_file(context);
-    }
-
-    pub fn handle_verification(
-        &mut self,
-        context: &mut Context,
-        id: FileId,
-        result: Result<(), ReadError>,
-    ) {
-        (context.files[id].is_locked, self.is_verifying) = (false, false);
-        match result {
-            Ok(()) => {
-                let (now_ms, file) = (context.now_ms(), &mut context.files[id]);
-                if file.is_unreadable() {
-                    // The other copy may have become readable too since the last poll.
-                    for index in file.replicas.clone() {
-                        file.set_view(index, None, now_ms);
-                    }
-                }
-                context.files.complete_segment(id, now_ms)
-            }
-            Err(error) => context.handle_read_error(id, &error),
-        }
-        self.verify_next_file(context);
-    }
-}
-
-fn needs_verification(file: &File) -> bool {
-    file.state == FileState::Unverified || file.is_unreadable()
-}
-
-fn try_lock_file(context: &mut Context, id: FileId, is_eligible: fn(&File) -> bool) -> bool {
-    let file = context.files.get_mut(id).filter(|file| is_eligible(file));
-    file.is_some_and(|file| !std::mem::replace(&mut file.is_locked, true))
 }
 
 fn find_change(context: &Context, id: FileId, file: &File) -> Option<Change> {

@@ -7,13 +7,14 @@ use asterism_envelope::DiskVersion;
 use bytes::Bytes;
 use rand::RngExt;
 
-use super::context::{Context, Purpose};
-use super::disk_health::SLOW_WRITE_MS;
-use super::files::FileState;
+use super::ReplicationCall;
 use super::mixer::Mixer;
 use crate::data::journal::{JournalEncoder, append_journal};
-use crate::data::{FileId, FilePrefix, Output, Pool};
+use crate::data::{FileId, FilePrefix, Pool, ReplicationOutput};
 use crate::message::{CommitNotice, Operation};
+use crate::state::context::Context;
+use crate::state::disk_health::SLOW_WRITE_MS;
+use crate::state::files::FileState;
 use crate::window::Window;
 use crate::{PreparedUpload, UploadFailure};
 
@@ -125,7 +126,7 @@ impl Journal {
         let prefix = self.prefix;
         context.run_timed_job(move |disk| {
             let result = append_journal(disk, prefix.id, offset, &pages);
-            Output::JournalAppended { prefix, result }
+            ReplicationOutput::JournalAppended { prefix, result }
         });
         self.send_to_next_successor(context);
     }
@@ -263,7 +264,7 @@ impl Journal {
         let operation = Operation::AppendJournal { prefix, offset };
         context.call_peer(
             successor.peer_index,
-            Purpose::Append(prefix),
+            ReplicationCall::Append(prefix),
             operation,
             missing_parts,
         );

@@ -11,14 +11,15 @@ use std::io;
 
 use bytes::Bytes;
 
-use super::context::{Context, Purpose};
-use super::files::{File, FileState};
-use super::lease::Ownership;
+use super::ReplicationCall;
 use crate::data::directory::create_file;
 use crate::data::segment::{MixInput, Segment, SkipPolicy, build_segment};
-use crate::data::{FileId, FilePrefix, FileRange, Output, Pool, ReadError};
+use crate::data::{FileId, FilePrefix, FileRange, Pool, ReadError, ReplicationOutput};
 use crate::message::Operation;
-use crate::window::Window;
+use crate::state::context::Context;
+use crate::state::files::{File, FileState};
+use crate::state::lease::Ownership;
+use crate::state::merge::merge_windows;
 
 const MAX_MIX_COUNT: usize = 4;
 /// Limit on the journals that wait in memory. Others are read from the disk.
@@ -174,7 +175,7 @@ impl Mixer {
         let mut rng = context.fork_rng();
         context.run_job(move |disk| {
             let result = build_segment(disk, header, &inputs, &mut rng);
-            Output::SegmentBuilt { id, result }
+            ReplicationOutput::SegmentBuilt { id, result }
         });
     }
 
@@ -316,7 +317,7 @@ impl Mix {
             Operation::WriteSegment { id, is_new: true },
             self.pages.clone(),
         );
-        context.call_peer(index, Purpose::NewSegment(id), operation, &[pages]);
+        context.call_peer(index, ReplicationCall::NewSegment(id), operation, &[pages]);
     }
 
     fn write_segment(&mut self, context: &mut Context, id: FileId) {
@@ -324,40 +325,7 @@ impl Mix {
         let pages = self.pages.clone();
         context.run_job(move |disk| {
             let result = create_file(disk, id, &pages);
-            Output::SegmentWritten { id, result }
+            ReplicationOutput::SegmentWritten { id, result }
         });
     }
-}
-
-/// Returns a window that keeps the deadline of the oldest of the files `ids`.
-fn merge_windows(context: &Context, pool: Pool, ids: &[FileId]) -> Window {
-    let files = ids.iter().map(|&id| &context.files[id]);
-    let received_ms = files
-        .clone()
-        .map(|file| file.window.received_ms)
-        .fold(i64::MAX, i64::min);
-    let is_deferred = files.clone().all(|file| file.window.is_deferred);
-    let mut window = Window::new(&context.settings, received_ms, pool.is_repeat, is_deferred);
-    if context
-        .sources
-        .are_sufficient(&context.settings, pool.epoch)
-    {
-        window.end_deferral(&context.settings, pool.is_repeat, 0.0, context.now_ms());
-    }
-    // A takeover may have moved the window of a journal.
-    if files
-        .clone()
-        .all(|file| file.window.is_deferred == window.is_deferred)
-    {
-        let start_times_ms = files.clone().map(|file| file.window.start_ms);
-        window.start_ms = window.start_ms.max(start_times_ms.fold(i64::MAX, i64::min));
-        let end_times_ms = files.clone().map(|file| file.window.end_ms);
-        window.end_ms = window.end_ms.max(end_times_ms.fold(i64::MAX, i64::min));
-    }
-    // A large segment is not worth a rewrite, so it need not wait for further journals.
-    let size_bytes: u64 = files.map(|file| file.size_bytes).sum();
-    if !window.is_deferred && !context.settings.is_small_segment(size_bytes) {
-        window.start_ms = window.start_ms.min(context.now_ms());
-    }
-    window
 }

@@ -1,0 +1,193 @@
+//! Takes an upload from its arrival until it is in a segment on two relays, and keeps it on two.
+
+mod copies;
+mod intake;
+mod journal;
+mod mixer;
+pub(crate) mod notices;
+mod parts;
+mod repair;
+
+use asterism_protocol::Epoch;
+use bytes::Bytes;
+
+pub(crate) use self::copies::Answer;
+use crate::data::{FileId, FilePrefix, ReplicationOutput};
+use crate::message::{Operation, encode_message};
+use crate::state::POLL_TIMEOUT_MS;
+use crate::state::context::{Context, Purpose};
+use crate::state::peers::Peer;
+use crate::{Action, Now, PreparedUpload, Refusal, SpoolSettings};
+
+#[derive(Default)]
+pub(crate) struct Replication {
+    intake: intake::Intake,
+    mixer: mixer::Mixer,
+    repair: repair::Repair,
+    parts: parts::PartialSegments,
+}
+
+/// The purpose of a request to a peer.
+#[derive(Clone, Copy)]
+pub(crate) enum ReplicationCall {
+    Append(FilePrefix),
+    NewSegment(FileId),
+    Repair(FileId),
+    Notice,
+}
+
+impl Replication {
+    pub fn get_stored_envelope_total(&self) -> u64 {
+        self.intake.requests.stored_envelope_total
+    }
+
+    pub fn check_admission(
+        &self,
+        context: &Context,
+        epoch: Epoch,
+        now: Now,
+    ) -> Result<(), Refusal> {
+        context.check_admission(epoch, now)
+    }
+
+    pub fn handle_upload(&mut self, context: &mut Context, id: u64, upload: PreparedUpload) {
+        self.intake.handle_upload(context, id, upload);
+    }
+
+    /// Runs after every event.
+    pub fn advance_commits(&mut self, context: &mut Context) {
+        self.intake.advance_writers(context, &mut self.mixer);
+        notices::send_notices(context);
+    }
+
+    /// Returns the next time after `now_ms` at which [`Self::advance_commits`] has work.
+    pub fn find_timeout_ms(&self, now_ms: i64) -> Option<i64> {
+        self.intake.find_timeout_ms(now_ms)
+    }
+
+    /// Drops what peers have sent of files that they will not complete.
+    pub fn expire_requests(&mut self, context: &mut Context) {
+        self.parts.expire_segments(context);
+    }
+
+    pub fn advance_mixes(&mut self, context: &mut Context) {
+        self.mixer.resume_mixes(context);
+        self.mixer.start_mixes(context);
+    }
+
+    pub fn plan_repairs(&mut self, context: &mut Context) {
+        self.repair.plan_repairs(context);
+    }
+
+    /// Handles a peer's `operation` that stores a copy or a notice.
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        request_id: u64,
+        sender_index: Option<usize>,
+        operation: Operation,
+        payload: Bytes,
+    ) -> Answer {
+        match operation {
+            Operation::RecordCommit(notice) => {
+                if let Some(index) = sender_index {
+                    context.peers[index].received_notice = Some(notice);
+                }
+                Ok(Some(encode_message(&())))
+            }
+            Operation::AppendJournal { prefix, offset } => {
+                copies::check_sender(context, sender_index, prefix.id)?;
+                copies::receive_journal(context, request_id, prefix, offset, payload)
+            }
+            Operation::WriteSegment { id, is_new } => {
+                copies::check_sender(context, sender_index, id)?;
+                copies::receive_segment(context, request_id, id, is_new, payload)
+            }
+            Operation::WriteSegmentPart {
+                id,
+                offset,
+                size_bytes,
+            } => {
+                let key = (copies::check_sender(context, sender_index, id)?, id);
+                match (self.parts).add_part(key, offset, size_bytes, &payload, context.now_ms())? {
+                    Some(pages) => copies::receive_segment(context, request_id, id, false, pages),
+                    None => Ok(Some(encode_message(&()))),
+                }
+            }
+            _ => unreachable!("the caller handles the other operations"),
+        }
+    }
+
+    pub fn finish_call(
+        &mut self,
+        context: &mut Context,
+        peer_index: usize,
+        call: ReplicationCall,
+        response: Option<Bytes>,
+    ) {
+        let (now_ms, is_stored) = (context.now_ms(), response == Some(encode_message(&())));
+        match call {
+            ReplicationCall::Append(prefix) => {
+                if is_stored && let Some(file) = context.files.get_mut(prefix.id) {
+                    file.record_copy(peer_index, prefix.envelope_count, now_ms);
+                }
+                if let Some(journal) = self.intake.find_journal(prefix.id) {
+                    journal.handle_peer_write(peer_index, is_stored);
+                }
+            }
+            ReplicationCall::NewSegment(id) => {
+                (context.files).record_transfer(id, peer_index, is_stored, now_ms);
+                self.mixer.handle_peer_write(context, id, is_stored);
+            }
+            ReplicationCall::Repair(id) => self.repair.handle_peer_write(context, id, is_stored),
+            ReplicationCall::Notice => context.peers[peer_index].is_notice_in_flight = false,
+        }
+    }
+
+    pub fn finish_job(&mut self, context: &mut Context, output: ReplicationOutput) {
+        match output {
+            ReplicationOutput::JournalAppended { prefix, result } => {
+                let journal = self.intake.find_journal(prefix.id);
+                (journal.expect("a journal outlives its write"))
+                    .handle_local_write(context, result);
+            }
+            ReplicationOutput::SegmentBuilt { id, result } => {
+                self.mixer.handle_segment_built(context, id, result)
+            }
+            ReplicationOutput::SegmentWritten { id, result } => {
+                self.mixer.handle_local_write(context, id, result)
+            }
+            ReplicationOutput::CopyRead {
+                id,
+                peer_index,
+                result,
+            } => (self.repair).handle_copy_read(context, id, peer_index, result),
+            ReplicationOutput::CopyWritten {
+                request_id: id,
+                prefix,
+                size_bytes,
+                result,
+            } => {
+                let result = copies::finish_write(context, prefix, size_bytes, result);
+                context.actions.push_back(Action::AnswerPeer { id, result });
+            }
+        }
+    }
+}
+
+impl ReplicationCall {
+    pub fn get_timeout_ms(self, settings: &SpoolSettings, peer: &Peer) -> i64 {
+        match self {
+            Self::Notice => POLL_TIMEOUT_MS,
+            Self::Append(_) => journal::COMMIT_TIMEOUT_MS,
+            _ if peer.is_reachable() => settings.get_copy_timeout_ms(),
+            _ => 0,
+        }
+    }
+}
+
+impl From<ReplicationCall> for Purpose {
+    fn from(call: ReplicationCall) -> Self {
+        Self::Replication(call)
+    }
+}

@@ -1,0 +1,108 @@
+//! Reads the files of an earlier process, and those whose last read has failed.
+
+use super::context::Context;
+use super::files::{File, FileState};
+use crate::data::directory::{LoadedFile, reload_file};
+use crate::data::segment::{read_segment, verify_journal};
+use crate::data::{FileId, FileRange, Output, ReadError};
+
+#[derive(Default)]
+pub(super) struct Verifier {
+    unverified_files: Vec<FileId>,
+    is_verifying: bool,
+}
+
+impl Verifier {
+    pub fn plan_verifications(&mut self, context: &mut Context) {
+        if !self.is_verifying {
+            let files = (context.files.iter())
+                .filter(|(_, file)| needs_verification(file) && context.now_ms() >= file.retry_ms);
+            self.unverified_files = files.map(|(id, _)| id).collect();
+            self.verify_next_file(context);
+        }
+    }
+
+    fn verify_next_file(&mut self, context: &mut Context) {
+        while !self.is_verifying
+            && let Some(id) = self.unverified_files.pop()
+        {
+            if context.files.try_lock_file(id, needs_verification) {
+                self.is_verifying = true;
+                let file = &context.files[id];
+                if file.lacks_header {
+                    return context.run_job(move |disk| Output::FileReloaded {
+                        id,
+                        result: reload_file(disk, id),
+                    });
+                }
+                let (is_segment, indexes) = (file.is_segment, 0..file.envelope_count);
+                context.run_job(move |disk| Output::SegmentVerified {
+                    id,
+                    result: match is_segment {
+                        true => read_segment(disk, id).map(drop),
+                        false => verify_journal(disk, FileRange { id, indexes }),
+                    },
+                });
+            }
+        }
+    }
+
+    /// Gives a file its header. It stays unreadable until the next verification has read its blocks.
+    pub fn handle_reload(
+        &mut self,
+        context: &mut Context,
+        id: FileId,
+        result: Result<LoadedFile, ReadError>,
+    ) {
+        (context.files[id].is_locked, self.is_verifying) = (false, false);
+        let File {
+            state,
+            save_number,
+            envelope_count,
+            stored_ms,
+            ..
+        } = context.files[id];
+        match result {
+            Ok(loaded) if loaded.envelope_count == envelope_count => {
+                context.files.remove_file(id, context.now_ms());
+                let file = context.add_file(id, loaded.header, state);
+                (file.save_number, file.stored_ms) = (save_number, stored_ms);
+                (file.envelope_count, file.trimmed_count) = (envelope_count, loaded.trimmed_count);
+                file.released_count = file.released_count.max(loaded.trimmed_count);
+                // Another segment may have replaced them meanwhile.
+                file.inputs.clear();
+                context.files.set_size(id, loaded.size_bytes);
+            }
+            Ok(_) => context.handle_read_error(id, &ReadError::Damaged),
+            Err(error) => context.handle_read_error(id, &error),
+        }
+        self.verify_next_file(context);
+    }
+
+    pub fn handle_verification(
+        &mut self,
+        context: &mut Context,
+        id: FileId,
+        result: Result<(), ReadError>,
+    ) {
+        (context.files[id].is_locked, self.is_verifying) = (false, false);
+        match result {
+            Ok(()) => {
+                let (now_ms, file) = (context.now_ms(), &mut context.files[id]);
+                if file.is_unreadable() {
+                    // The other copy may have become readable too since the last poll.
+                    for index in file.replicas.clone() {
+                        file.set_view(index, None, now_ms);
+                    }
+                }
+                context.files.complete_segment(id, now_ms)
+            }
+            Err(error) => context.handle_read_error(id, &error),
+        }
+        self.verify_next_file(context);
+    }
+}
+
+fn needs_verification(file: &File) -> bool {
+    file.state == FileState::Unverified || file.is_unreadable()
+}
