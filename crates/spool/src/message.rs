@@ -9,12 +9,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::PeerError;
+use crate::data::mix::Recipe;
 use crate::data::{FileId, FilePrefix};
 
 /// Limit on a request: a segment that was nearly complete, with a journal that exceeded its size.
 pub const MAX_PEER_REQUEST_BYTES: usize = 32 << 20;
 
 pub(crate) const VERSION: u8 = 2;
+/// The answer to an [`Operation::BuildSegment`] whose receiver cannot build the same bytes.
+pub(crate) const NEEDS_PAGES: Bytes = Bytes::from_static(&[VERSION, 1]);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Request {
@@ -44,6 +47,9 @@ pub(crate) enum Operation {
     },
     /// For the successor without a copy of the commit.
     RecordCommit(CommitNotice),
+    /// Like [`Self::WriteSegment`] for a new segment, with only its header as the file bytes. The peer
+    /// builds the rest from its own files, or answers [`NEEDS_PAGES`].
+    BuildSegment { id: FileId, recipe: Recipe },
 }
 
 /// Says that `prefix` of a journal was durable on two disks.

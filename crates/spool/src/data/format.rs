@@ -15,7 +15,7 @@ use std::{fmt, io};
 
 use asterism_protocol::{Epoch, parse_batch};
 use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, File};
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, Tag, UnboundKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -227,8 +227,8 @@ impl<'a> PageEncoder<'a> {
         }
     }
 
-    /// Appends a block whose plaintext `write_batch` appends to the vector.
-    pub fn append_block(&mut self, write_batch: impl FnOnce(&mut Vec<u8>)) {
+    /// Appends a block whose plaintext `write_batch` appends to the vector, and returns its tag.
+    pub fn append_block(&mut self, write_batch: impl FnOnce(&mut Vec<u8>)) -> Tag {
         let nonce = build_nonce(self.file_offset + self.buffer.as_ref().len() as u64);
         let memory = &mut self.buffer.memory;
         let index = memory.len();
@@ -240,6 +240,7 @@ impl<'a> PageEncoder<'a> {
         memory.extend(tag.as_ref());
         let length = (memory.len() - index - 4) as u32;
         memory[index..index + 4].copy_from_slice(&length.to_le_bytes());
+        tag
     }
 
     /// Pads the last page with `padding_byte`, and ends it with `suffix`.
@@ -285,9 +286,22 @@ impl Source for [u8] {
     }
 }
 
+/// Consecutive parts of a file. A range must lie within one.
+impl Source for [Bytes] {
+    fn read_range(&self, mut offset: u64, size_bytes: usize) -> Result<Cow<'_, [u8]>, ReadError> {
+        for part in self {
+            match offset.checked_sub(part.len() as u64) {
+                Some(later_offset) => offset = later_offset,
+                None => return <[u8]>::read_range(part, offset, size_bytes),
+            }
+        }
+        Err(ReadError::Damaged)
+    }
+}
+
 /// Decrypts the blocks of a file. It holds no descriptor, because thousands exist at once.
 pub(crate) struct FileDecoder {
-    cipher: LessSafeKey,
+    pub(super) cipher: LessSafeKey,
     pub header: Header,
     pub body_offset: u64,
 }
@@ -315,18 +329,26 @@ impl FileDecoder {
         offset: u64,
     ) -> Result<Bytes, ReadError> {
         let length = source.read_u32(offset)? as usize;
-        self.decrypt_block(offset, source.read_range(offset + 4, length)?.into_owned())
+        let ciphertext = source.read_range(offset + 4, length)?;
+        let mut buffer = PooledBuffer::new(length, 0);
+        buffer.extend_from_slice(&ciphertext);
+        let start_index = buffer.memory.len() - length;
+        let length = self.decrypt_in_place(offset, &mut buffer.memory[start_index..])?;
+        Ok(Bytes::from(buffer).slice(..length))
     }
 
     /// Like [`Self::read_block`], for the `ciphertext` that follows the length prefix at `offset`.
     pub fn decrypt_block(&self, offset: u64, mut ciphertext: Vec<u8>) -> Result<Bytes, ReadError> {
-        let result = self
-            .cipher
-            .open_in_place(build_nonce(offset), Aad::empty(), &mut ciphertext);
+        let length = self.decrypt_in_place(offset, &mut ciphertext)?;
+        Ok(Bytes::from(ciphertext).slice(..length))
+    }
+
+    /// Returns the length of the plaintext, which replaces the start of `block`.
+    fn decrypt_in_place(&self, offset: u64, block: &mut [u8]) -> Result<usize, ReadError> {
+        let result = (self.cipher).open_in_place(build_nonce(offset), Aad::empty(), block);
         let plaintext = result.map_err(|_| ReadError::Damaged)?;
         parse_batch(plaintext).map_err(|_| ReadError::Damaged)?;
-        let length = plaintext.len();
-        Ok(Bytes::from(ciphertext).slice(..length))
+        Ok(plaintext.len())
     }
 }
 

@@ -6,6 +6,7 @@
 //! ```
 //!
 //! Release 0.3.0 has padding instead of the footer, and so does a commit that has no space for it.
+//! Of several commits that a peer writes at once, only the last keeps its end marker.
 
 use std::io;
 use std::ops::Range;
@@ -16,9 +17,9 @@ use bytes::Bytes;
 
 use super::directory::{create_file, write_uncached};
 use super::format::{BLOCK_OVERHEAD_BYTES, PageEncoder, Source, create_cipher};
-use super::{FileDecoder, FileId, FilePrefix, Header, Layout, ReadError};
+use super::{FileDecoder, FileId, FilePrefix, Header, Layout, PooledBuffer, ReadError};
 
-/// The last bytes of each commit. With nonzero padding, they show that all of it was written.
+/// The last bytes of each write. With nonzero padding, they show that all of it was written.
 const END_MARKER: &[u8] = b"ASTS-END";
 const FOOTER_BYTES: usize = 8;
 /// The smallest unit that a disk writes atomically.
@@ -68,7 +69,7 @@ impl JournalEncoder {
             &header,
             block_bytes + END_MARKER.len(),
         );
-        encoder.append_block(|block| batches.for_each(|batch| block.extend_from_slice(batch)));
+        _ = encoder.append_block(|block| batches.for_each(|batch| block.extend_from_slice(batch)));
         let used_bytes = header.len() + block_bytes + END_MARKER.len();
         let commit_bytes = used_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES);
         self.size_bytes += commit_bytes as u64;
@@ -99,19 +100,39 @@ pub(crate) fn read_envelope_count(disk: &dyn Disk, id: FileId) -> Option<u32> {
     (suffix == encode_suffix(prefix, size_bytes)).then_some(envelope_count)
 }
 
-/// Makes `pages` durable at `offset`, which is the size of the journal.
+/// Makes the commits in `parts` durable at `offset`, which is the size of the journal.
 pub(crate) fn append_journal(
     disk: &dyn Disk,
     id: FileId,
     offset: u64,
-    pages: &[u8],
+    parts: &[Bytes],
 ) -> io::Result<()> {
+    let pages = &join_commits(parts);
     if offset == 0 {
         return create_file(disk, id, pages);
     }
     let file = disk.open_file(&id.to_path())?;
     write_uncached(&*file, offset, pages)?;
     file.sync()
+}
+
+/// Returns the concatenation of `parts` with only its last end marker. A power loss can keep any of the
+/// pages of one write, and a marker after a missing page would make that look like damage.
+fn join_commits(parts: &[Bytes]) -> Bytes {
+    let has_marker = |page: &[u8]| page.ends_with(END_MARKER);
+    if let [pages] = parts
+        && !(pages.chunks(DIRECT_IO_ALIGNMENT_BYTES).rev().skip(1)).any(has_marker)
+    {
+        return pages.clone();
+    }
+    let mut buffer = PooledBuffer::new(parts.iter().map(Bytes::len).sum(), 0);
+    let start_index = buffer.memory.len();
+    parts.iter().for_each(|part| buffer.extend_from_slice(part));
+    let pages = buffer.memory[start_index..].chunks_mut(DIRECT_IO_ALIGNMENT_BYTES);
+    for page in pages.rev().skip(1).filter(|page| has_marker(page)) {
+        page[DIRECT_IO_ALIGNMENT_BYTES - END_MARKER.len()..].fill(0xff);
+    }
+    buffer.into()
 }
 
 /// Appends the batches before the first invalid block to `batches`, and returns the offset of that block.
@@ -146,7 +167,7 @@ pub(super) fn classify_tail(
     }
     let start_offset = offsets.start - offsets.start % DIRECT_IO_ALIGNMENT_BYTES as u64;
     let bytes = source.read_range(start_offset, (offsets.end - start_offset) as usize)?;
-    // A commit starts only after the previous one is durable, so only the last one can be torn.
+    // A write starts only after the previous one is durable, so only the last one can be torn.
     let mut pages = bytes.chunks(DIRECT_IO_ALIGNMENT_BYTES).rev();
     let is_complete = pages.next().is_some_and(|page| page.ends_with(END_MARKER))
         && !bytes.as_chunks().0.contains(&[0; SECTOR_BYTES]);

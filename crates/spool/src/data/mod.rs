@@ -5,6 +5,7 @@ pub(crate) mod delivery;
 pub(crate) mod directory;
 mod format;
 pub(crate) mod journal;
+pub(crate) mod mix;
 pub(crate) mod receipts;
 pub(crate) mod record;
 mod replication_output;

@@ -4,7 +4,8 @@ use std::io;
 
 use bytes::Bytes;
 
-use super::{FileId, FilePrefix, Output, ReadError, segment};
+use super::mix::Segment;
+use super::{FileId, FilePrefix, Output, ReadError};
 
 pub(crate) enum ReplicationOutput {
     JournalAppended {
@@ -13,7 +14,7 @@ pub(crate) enum ReplicationOutput {
     },
     SegmentBuilt {
         id: FileId,
-        result: Result<segment::Segment, (FileId, ReadError)>,
+        result: Result<Box<Segment>, (FileId, ReadError)>,
     },
     SegmentWritten {
         id: FileId,
@@ -23,6 +24,17 @@ pub(crate) enum ReplicationOutput {
         id: FileId,
         peer_index: usize,
         result: Result<Bytes, ReadError>,
+    },
+    CopyBuilt {
+        request_id: u64,
+        id: FileId,
+        result: Result<Bytes, ReadError>,
+    },
+    JournalCopied {
+        prefix: FilePrefix,
+        /// What it has appended.
+        parts: Vec<Bytes>,
+        result: io::Result<()>,
     },
     CopyWritten {
         request_id: u64,

@@ -7,18 +7,11 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
-use asterism_protocol::append_to_batch;
 use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File};
 use bytes::Bytes;
-use rand::RngExt;
-use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 
-use super::format::{
-    BLOCK_OVERHEAD_BYTES, BlockSize, PageEncoder, Source, create_cipher, read_exactly, split_batch,
-};
-use super::journal::read_journal;
-use super::{FileDecoder, FileId, FilePrefix, FileRange, Header, Layout, PooledBuffer, ReadError};
+use super::format::{BLOCK_OVERHEAD_BYTES, BlockSize, Source, read_exactly, split_batch};
+use super::{FileDecoder, FileId, FilePrefix, Layout, PooledBuffer, ReadError};
 
 /// The unit of decryption and of damage.
 pub(crate) const BLOCK_SIZE_BYTES: u32 = 16 << 10;
@@ -26,14 +19,6 @@ pub(crate) const BLOCK_SIZE_BYTES: u32 = 16 << 10;
 const READ_SIZE_BYTES: u64 = (128 << 10) - PAGE_BYTES;
 const PAGE_BYTES: u64 = DIRECT_IO_ALIGNMENT_BYTES as u64;
 const TRIM_MARK_BYTES: usize = 8;
-
-pub(crate) struct MixInput {
-    pub range: FileRange,
-    /// The confirmed uploads of a journal, if they are still in memory.
-    pub batches: Option<Vec<Bytes>>,
-    /// An input that may skip envelopes is not released.
-    pub skip_policy: SkipPolicy,
-}
 
 /// The errors for which a read leaves out envelopes instead of failing.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,7 +29,7 @@ pub(crate) enum SkipPolicy {
 }
 
 impl SkipPolicy {
-    fn skips_error(self, error: &ReadError) -> bool {
+    pub(super) fn skips_error(self, error: &ReadError) -> bool {
         match error {
             ReadError::Damaged => self != Self::Never,
             ReadError::Unreadable(_) => self == Self::DamagedOrUnreadable,
@@ -53,108 +38,7 @@ impl SkipPolicy {
     }
 }
 
-pub(crate) struct Segment {
-    pub header: Header,
-    pub pages: Bytes,
-}
-
-/// Shuffles `inputs` into a segment with `header`, whose layout it sets. An error names its input.
-pub(crate) fn build_segment(
-    disk: &dyn Disk,
-    mut header: Header,
-    inputs: &[MixInput],
-    rng: &mut StdRng,
-) -> Result<Segment, (FileId, ReadError)> {
-    let mut loaded_envelopes = Vec::new();
-    for input in inputs.iter().filter(|input| input.batches.is_none()) {
-        match load_input(disk, input, &mut loaded_envelopes) {
-            Err(error) if input.skip_policy.skips_error(&error) => {}
-            result => result.map_err(|error| (input.range.id, error))?,
-        }
-    }
-    let mut envelopes =
-        Vec::with_capacity(inputs.iter().map(|input| input.range.indexes.len()).sum());
-    envelopes.extend(loaded_envelopes.iter().map(Bytes::as_ref));
-    for input in inputs {
-        let cached_envelopes = input.batches.iter().flatten().flat_map(split_batch);
-        envelopes.extend(cached_envelopes.skip(input.range.indexes.start as usize));
-    }
-    envelopes.shuffle(rng);
-
-    let blocks = plan_blocks(&envelopes);
-    header.layout = Layout::Segment {
-        blocks: blocks.clone(),
-        inputs: inputs
-            .iter()
-            .filter(|input| input.skip_policy == SkipPolicy::Never)
-            .map(|input| input.range.clone())
-            .collect(),
-    };
-    let key: [u8; 16] = rng.random();
-    let (cipher, prefix) = (
-        create_cipher(&key),
-        [header.encode(&key), encode_trim_mark(0)].concat(),
-    );
-    let capacity_bytes = blocks.iter().map(get_stored_bytes).sum();
-    let mut encoder = PageEncoder::new(&cipher, 0, &prefix, capacity_bytes);
-    for block in blocks.iter().rev() {
-        let envelopes = envelopes.drain(envelopes.len() - usize::from(block.envelope_count)..);
-        encoder.append_block(|batch| envelopes.for_each(|bytes| append_to_batch(batch, bytes)));
-    }
-    Ok(Segment {
-        header,
-        pages: encoder.into_pages(0, &[]),
-    })
-}
-
-/// Appends the envelopes of `input` to `output`, up to any damage.
-fn load_input(disk: &dyn Disk, input: &MixInput, output: &mut Vec<Bytes>) -> Result<(), ReadError> {
-    let FileRange { id, indexes } = input.range.clone();
-    let file = disk.open_file(&id.to_path())?;
-    let decoder = FileDecoder::open(&*file)?;
-    if let Layout::Segment { .. } = decoder.header.layout {
-        return SegmentReader::new(decoder).read_envelopes(
-            &*file,
-            indexes,
-            input.skip_policy,
-            output,
-        );
-    }
-    let mut batches = Vec::new();
-    let result = read_journal(&decoder, &*file, &mut batches);
-    let expected_length = output.len() + indexes.len();
-    let envelopes =
-        (batches.iter()).flat_map(|batch| split_batch(batch).map(|bytes| batch.slice_ref(bytes)));
-    output.extend(envelopes.skip(indexes.start as usize).take(indexes.len()));
-    match output.len() == expected_length {
-        true => Ok(()),
-        false => result.and(Err(ReadError::Damaged)),
-    }
-}
-
-/// Checks that a journal has the envelopes of `range`.
-pub(crate) fn verify_journal(disk: &dyn Disk, range: FileRange) -> Result<(), ReadError> {
-    let input = MixInput {
-        range,
-        batches: None,
-        skip_policy: SkipPolicy::Never,
-    };
-    load_input(disk, &input, &mut Vec::new())
-}
-
-fn plan_blocks(envelopes: &[&[u8]]) -> Vec<BlockSize> {
-    let mut blocks: Vec<BlockSize> = Vec::new();
-    for envelope in envelopes {
-        let open_block = blocks.pop_if(|block| block.plaintext_bytes < BLOCK_SIZE_BYTES);
-        let mut block = open_block.unwrap_or_default();
-        block.envelope_count += 1;
-        block.plaintext_bytes += 2 + envelope.len() as u32;
-        blocks.push(block);
-    }
-    blocks
-}
-
-fn get_stored_bytes(block: &BlockSize) -> usize {
+pub(super) fn get_stored_bytes(block: &BlockSize) -> usize {
     BLOCK_OVERHEAD_BYTES + block.plaintext_bytes as usize
 }
 
@@ -201,7 +85,7 @@ pub(crate) fn read_trim_mark(
     })
 }
 
-fn encode_trim_mark(count: u32) -> Vec<u8> {
+pub(super) fn encode_trim_mark(count: u32) -> Vec<u8> {
     [count, crc32fast::hash(&count.to_le_bytes())]
         .map(u32::to_le_bytes)
         .concat()

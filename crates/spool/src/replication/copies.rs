@@ -1,20 +1,21 @@
-//! Stores the journals and segments that peers send.
+//! Stores the segments that peers send.
 
 use std::io;
 
 use bytes::Bytes;
 
+use super::incoming::IncomingJournals;
 use crate::data::directory::create_file;
-use crate::data::journal::append_journal;
-use crate::data::segment::read_trim_mark;
+use crate::data::mix::{InputLocation, MixInput, Recipe, rebuild_segment};
+use crate::data::segment::{SkipPolicy, read_trim_mark};
 use crate::data::{FileDecoder, FileId, FilePrefix, Layout, ReadError, ReplicationOutput};
-use crate::message::encode_message;
+use crate::message::{NEEDS_PAGES, encode_message};
 use crate::state::context::Context;
 use crate::state::files::FileState;
 use crate::state::lease::Ownership;
-use crate::{PeerError, Refusal};
+use crate::{MAX_PEER_REQUEST_BYTES, PeerError, Refusal};
 
-/// The response to a request, or `None` if [`finish_write`] provides it.
+/// The response to a request, or `None` if it follows the end of a job.
 pub(crate) type Answer = Result<Option<Bytes>, PeerError>;
 
 /// Returns the index of the sender, if this relay takes its copy of the file `id`.
@@ -28,44 +29,53 @@ pub(super) fn check_sender(
     sender_index.ok_or_else(|| PeerError::Write(message.into()))
 }
 
-/// Starts to write `pages` at `offset` of a journal, which then holds `prefix`.
-pub(super) fn receive_journal(
+/// Starts to build the segment of `recipe`. The result is then treated like pages from the peer.
+pub(super) fn build_copy(
     context: &mut Context,
+    journals: &IncomingJournals,
     request_id: u64,
-    prefix: FilePrefix,
-    offset: u64,
-    pages: Bytes,
+    id: FileId,
+    recipe: Recipe,
+    header_bytes: Bytes,
 ) -> Answer {
-    if offset == 0 && context.files.get(prefix.id).is_none() {
-        context.add_file(
-            prefix.id,
-            FileDecoder::open(&*pages)?.header,
-            FileState::Open,
-        );
+    let sources = recipe.sources.iter();
+    let sizes_bytes = sources
+        .clone()
+        .map(|range| Some(context.files.get(range.id)?.size_bytes));
+    if (sizes_bytes.sum::<Option<u64>>()).is_none_or(|bytes| bytes > MAX_PEER_REQUEST_BYTES as u64)
+    {
+        return Ok(Some(NEEDS_PAGES));
     }
-    let file = context.files.get_mut(prefix.id);
-    let file = file
-        .filter(|file| {
-            file.state == FileState::Open && !file.is_locked && offset <= file.size_bytes
-        })
-        .ok_or_else(create_conflict)?;
-    // After a lost response, the sender repeats pages that are stored.
-    let (stored_bytes, size_bytes) = (file.size_bytes, offset + pages.len() as u64);
-    if size_bytes <= stored_bytes {
-        return Ok(Some(encode_message(&())));
-    }
-    file.is_locked = true;
-    context.run_timed_job(move |disk| {
-        let new_pages = &pages[(stored_bytes - offset) as usize..];
-        let result = append_journal(disk, prefix.id, stored_bytes, new_pages);
-        ReplicationOutput::CopyWritten {
-            request_id,
-            prefix,
-            size_bytes,
-            result,
-        }
+    // The inputs need no lock, because the digest shows any change.
+    let inputs = Vec::from_iter(sources.map(|range| MixInput {
+        range: range.clone(),
+        location: (journals.get_pages(range.id)).map_or(InputLocation::Disk, InputLocation::Pages),
+        skip_policy: SkipPolicy::Never,
+    }));
+    context.run_job(move |disk| ReplicationOutput::CopyBuilt {
+        request_id,
+        id,
+        result: rebuild_segment(disk, &header_bytes, &inputs, &recipe),
     });
     Ok(None)
+}
+
+pub(super) fn finish_build(
+    context: &mut Context,
+    request_id: u64,
+    id: FileId,
+    result: Result<Bytes, ReadError>,
+) -> Answer {
+    match result {
+        Ok(pages) => {
+            context.record.check_copy(id.epoch)?;
+            receive_segment(context, request_id, id, true, pages)
+        }
+        Err(error) => {
+            tracing::info!(file = %id, %error, "cannot build a peer's segment; the peer sends all of it");
+            Ok(Some(NEEDS_PAGES))
+        }
+    }
 }
 
 /// Starts to write the segment `pages`, unless an intact copy is here.
@@ -166,7 +176,7 @@ pub(super) fn finish_write(
     Ok(encode_message(&()))
 }
 
-fn create_conflict() -> PeerError {
+pub(super) fn create_conflict() -> PeerError {
     PeerError::Write(
         "the file is in use, taken over or released, or its preceding bytes are missing".into(),
     )

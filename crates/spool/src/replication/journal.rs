@@ -125,7 +125,7 @@ impl Journal {
         self.local_write = WriteState::Running;
         let prefix = self.prefix;
         context.run_timed_job(move |disk| {
-            let result = append_journal(disk, prefix.id, offset, &pages);
+            let result = append_journal(disk, prefix.id, offset, &[pages]);
             ReplicationOutput::JournalAppended { prefix, result }
         });
         self.send_to_next_successor(context);

@@ -5,6 +5,8 @@
 //! A relay that stops in between therefore holds no segment of which its peers know nothing, and
 //! whose uploads they would deliver again from the journal. For the same reason, a segment that no
 //! successor takes is written only after a peer or a collector has answered again.
+//!
+//! A successor that holds the inputs gets only a [`Recipe`], so each envelope crosses the network once.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,7 +15,8 @@ use bytes::Bytes;
 
 use super::ReplicationCall;
 use crate::data::directory::create_file;
-use crate::data::segment::{MixInput, Segment, SkipPolicy, build_segment};
+use crate::data::mix::{InputLocation, MixInput, Recipe, Segment, build_segment};
+use crate::data::segment::SkipPolicy;
 use crate::data::{FileId, FilePrefix, FileRange, Pool, ReadError, ReplicationOutput};
 use crate::message::Operation;
 use crate::state::context::Context;
@@ -42,6 +45,8 @@ struct Mix {
     inputs: Vec<FileRange>,
     /// Empty until the segment is built.
     pages: Bytes,
+    /// With the header, all that a successor needs if it holds the inputs.
+    recipe: Option<(Recipe, Bytes)>,
     /// The successors that were not asked yet, the best one last.
     candidates: Vec<usize>,
     /// When the last candidate failed, until the local write starts.
@@ -155,7 +160,9 @@ impl Mixer {
                     id,
                     indexes: file.released_count..end_index,
                 },
-                batches: cache.map(|(_, batches)| batches.clone()),
+                location: cache.map_or(InputLocation::Disk, |(_, batches)| {
+                    InputLocation::Uploads(batches.clone())
+                }),
                 // Until the close, an unreadable block may become readable again.
                 skip_policy: match (file.state, is_draining) {
                     (FileState::Damaged, true) => SkipPolicy::DamagedOrUnreadable,
@@ -168,13 +175,14 @@ impl Mixer {
             pool,
             inputs: inputs.iter().map(|input| input.range.clone()).collect(),
             pages: Bytes::new(),
+            recipe: None,
             candidates: context.peers.successors().to_vec(),
             failed_ms: None,
         };
         self.mixes.insert(id, mix);
         let mut rng = context.fork_rng();
         context.run_job(move |disk| {
-            let result = build_segment(disk, header, &inputs, &mut rng);
+            let result = build_segment(disk, header, &inputs, &mut rng).map(Box::new);
             ReplicationOutput::SegmentBuilt { id, result }
         });
     }
@@ -183,7 +191,7 @@ impl Mixer {
         &mut self,
         context: &mut Context,
         id: FileId,
-        result: Result<Segment, (FileId, ReadError)>,
+        result: Result<Box<Segment>, (FileId, ReadError)>,
     ) {
         let mix = self.mixes.get_mut(&id).expect("a mix outlives its job");
         match result {
@@ -201,6 +209,7 @@ impl Mixer {
             Ok(segment) => {
                 context.add_own_file(id, segment.header, FileState::Creating);
                 mix.pages = segment.pages;
+                mix.recipe = segment.recipe.zip(Some(segment.header_bytes));
                 // A full successor still takes a segment that replaces its copy of a journal.
                 mix.candidates
                     .retain(|&index| context.peers[index].accepts_epoch(id.epoch));
@@ -225,6 +234,14 @@ impl Mixer {
             }
             _ => self.abandon_segment(context, id),
         }
+    }
+
+    /// Sends all of the segment `id` to a successor that could not build it.
+    pub fn handle_page_request(&mut self, context: &mut Context, id: FileId, peer_index: usize) {
+        let mix = self.mixes.get_mut(&id).expect("a mix outlives its call");
+        mix.recipe = None;
+        mix.candidates.push(peer_index);
+        self.handle_peer_write(context, id, false);
     }
 
     /// Writes or abandons the segments that no successor has taken.
@@ -313,10 +330,22 @@ impl Mix {
             self.failed_ms = Some(context.now_ms());
             return;
         };
-        let (operation, pages) = (
-            Operation::WriteSegment { id, is_new: true },
-            self.pages.clone(),
-        );
+        let is_held = |range: &FileRange| {
+            let status = context.files[range.id].get_view(index).status;
+            status.is_some_and(|status| status.held_count >= range.indexes.end)
+        };
+        let (operation, pages) = match self.recipe.clone() {
+            Some((recipe, header_bytes))
+                if context.peers[index].extension.is_some()
+                    && recipe.sources.iter().all(is_held) =>
+            {
+                (Operation::BuildSegment { id, recipe }, header_bytes)
+            }
+            _ => (
+                Operation::WriteSegment { id, is_new: true },
+                self.pages.clone(),
+            ),
+        };
         context.call_peer(index, ReplicationCall::NewSegment(id), operation, &[pages]);
     }
 

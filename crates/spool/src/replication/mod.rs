@@ -1,6 +1,7 @@
 //! Takes an upload from its arrival until it is in a segment on two relays, and keeps it on two.
 
 mod copies;
+mod incoming;
 mod intake;
 mod journal;
 mod mixer;
@@ -13,7 +14,7 @@ use bytes::Bytes;
 
 pub(crate) use self::copies::Answer;
 use crate::data::{FileId, FilePrefix, ReplicationOutput};
-use crate::message::{Operation, encode_message};
+use crate::message::{NEEDS_PAGES, Operation, encode_message};
 use crate::state::POLL_TIMEOUT_MS;
 use crate::state::context::{Context, Purpose};
 use crate::state::peers::Peer;
@@ -22,6 +23,7 @@ use crate::{Action, Now, PreparedUpload, Refusal, SpoolSettings};
 #[derive(Default)]
 pub(crate) struct Replication {
     intake: intake::Intake,
+    incoming: incoming::IncomingJournals,
     mixer: mixer::Mixer,
     repair: repair::Repair,
     parts: parts::PartialSegments,
@@ -67,6 +69,7 @@ impl Replication {
 
     /// Drops what peers have sent of files that they will not complete.
     pub fn expire_requests(&mut self, context: &mut Context) {
+        self.incoming.expire_journals(context);
         self.parts.expire_segments(context);
     }
 
@@ -97,7 +100,11 @@ impl Replication {
             }
             Operation::AppendJournal { prefix, offset } => {
                 copies::check_sender(context, sender_index, prefix.id)?;
-                copies::receive_journal(context, request_id, prefix, offset, payload)
+                (self.incoming).receive_commits(context, request_id, prefix, offset, payload)
+            }
+            Operation::BuildSegment { id, recipe } => {
+                copies::check_sender(context, sender_index, id)?;
+                copies::build_copy(context, &self.incoming, request_id, id, recipe, payload)
             }
             Operation::WriteSegment { id, is_new } => {
                 copies::check_sender(context, sender_index, id)?;
@@ -135,6 +142,9 @@ impl Replication {
                     journal.handle_peer_write(peer_index, is_stored);
                 }
             }
+            ReplicationCall::NewSegment(id) if response == Some(NEEDS_PAGES) => {
+                self.mixer.handle_page_request(context, id, peer_index)
+            }
             ReplicationCall::NewSegment(id) => {
                 (context.files).record_transfer(id, peer_index, is_stored, now_ms);
                 self.mixer.handle_peer_write(context, id, is_stored);
@@ -162,6 +172,25 @@ impl Replication {
                 peer_index,
                 result,
             } => (self.repair).handle_copy_read(context, id, peer_index, result),
+            ReplicationOutput::JournalCopied {
+                prefix,
+                parts,
+                result,
+            } => self.incoming.finish_append(context, prefix, parts, result),
+            ReplicationOutput::CopyBuilt {
+                request_id,
+                id,
+                result,
+            } => {
+                if let Some(result) =
+                    copies::finish_build(context, request_id, id, result).transpose()
+                {
+                    (context.actions).push_back(Action::AnswerPeer {
+                        id: request_id,
+                        result,
+                    });
+                }
+            }
             ReplicationOutput::CopyWritten {
                 request_id: id,
                 prefix,

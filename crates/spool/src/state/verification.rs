@@ -3,7 +3,8 @@
 use super::context::Context;
 use super::files::{File, FileState};
 use crate::data::directory::{LoadedFile, reload_file};
-use crate::data::segment::{read_segment, verify_journal};
+use crate::data::mix::verify_journal;
+use crate::data::segment::read_segment;
 use crate::data::{FileId, FileRange, Output, ReadError};
 
 #[derive(Default)]
