@@ -7,20 +7,34 @@ import pytest
 import rbcl
 
 from asterism_check.client import voprf
-from asterism_check.client.sealing import ClientState, Metric, derive_layers, seal_report
+from asterism_check.client.sealing import ClientState, Domain, Metric, derive_layers, seal_report
 
 pytestmark = pytest.mark.short
 
-VECTORS = json.loads(
-    (Path(__file__).parents[2] / "crates/protocol/tests/data/protocol-vectors.json").read_text()
+VECTORS, COMPACT_VECTORS = (
+    json.loads((Path(__file__).parents[2] / f"crates/protocol/tests/data/{name}-vectors.json").read_text())
+    for name in ("protocol", "compact")
 )
 PRIVATE_KEY = bytes.fromhex(VECTORS["oprf_private_key"])
 PUBLIC_KEY = bytes.fromhex(VECTORS["oprf_public_key"])
-METRIC = Metric(
-    VECTORS["metric"]["name"],
-    tuple((attribute["name"], attribute["max_bytes"]) for attribute in VECTORS["metric"]["attributes"]),
-    VECTORS["metric"]["threshold"],
-)
+
+
+def parse_metric(definition):
+    attributes = definition["attributes"]
+    domains = tuple(
+        Domain(tuple(each.get("values", ())), each.get("fallback"), tuple(each.get("boundaries", ())))
+        for each in attributes
+    )
+    return Metric(
+        definition["name"],
+        tuple((each["name"], each["max_bytes"]) for each in attributes),
+        definition["threshold"],
+        domains if definition.get("compact") else (),
+        definition.get("schedule", ""),
+    )
+
+
+METRIC = parse_metric(VECTORS["metric"])
 
 
 def evaluate_element(blinded, private_key=PRIVATE_KEY):
@@ -36,17 +50,19 @@ def evaluate_element(blinded, private_key=PRIVATE_KEY):
     return evaluated + challenge + rbcl.crypto_core_ristretto255_scalar_sub(nonce, product)
 
 
-def test_reports_match_the_vectors():
-    epoch, client = VECTORS["epoch"], ClientState(bytes.fromhex(VECTORS["client_secret"]))
-    assert METRIC.compute_digest().hex() == VECTORS["metric_digest"]
-    assert len(VECTORS["reports"]) == 3
-    for vector in VECTORS["reports"]:
+@pytest.mark.parametrize("vectors", [VECTORS, COMPACT_VECTORS], ids=["standard", "compact"])
+def test_reports_match_the_vectors(vectors):
+    epoch, client = vectors["epoch"], ClientState(bytes.fromhex(vectors["client_secret"]))
+    metric = parse_metric(vectors["metric"])
+    assert metric.compute_digest().hex() == vectors["metric_digest"]
+    assert len(vectors["reports"]) == 3
+    for vector in vectors["reports"]:
         values = tuple(vector["values"])
-        inputs = [METRIC.encode_input(epoch, values[:depth]) for depth in (1, 2, 3)]
+        inputs = [metric.encode_input(epoch, values[: index + 1]) for index in range(len(values))]
         outputs = [voprf.evaluate_inputs([data], PUBLIC_KEY, evaluate_element)[0] for data in inputs]
         assert [output.hex() for output in outputs] == [layer["randomness"] for layer in vector["layers"]]
-        layers = client.attach_shares(derive_layers(METRIC, epoch, values, outputs))
-        report = seal_report(METRIC, epoch, vector["slot"], bytes.fromhex(vector["nonce"]), layers)
+        layers = client.attach_shares(derive_layers(metric, epoch, values, outputs))
+        report = seal_report(metric, epoch, vector["slot"], bytes.fromhex(vector["nonce"]), layers)
         assert report.hex() == vector["report"]
 
 

@@ -2,8 +2,10 @@
 
 import hashlib
 import hmac
+import json
 import os
 from dataclasses import dataclass, field, replace
+from itertools import pairwise
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -17,27 +19,75 @@ Values = tuple[str, ...]
 
 
 @dataclass(frozen=True)
+class Domain:
+    """The enumeration or the explicit boundaries of an attribute of a compact metric. Text has neither."""
+
+    values: Values = ()
+    fallback: str | None = None
+    boundaries: tuple[int, ...] = ()
+
+    def list_labels(self) -> Values:
+        if not self.boundaries:
+            return self.values
+        inner_labels = (f"[{start},{end})" for start, end in pairwise(self.boundaries))
+        return (f"<{self.boundaries[0]}", *inner_labels, f">={self.boundaries[-1]}")
+
+    def encode_definition(self) -> bytes:
+        fallback_number = 0 if self.fallback is None else self.values.index(self.fallback) + 1
+        encoding = len(self.values).to_bytes(2) + prefix_length(*map(encode_value, self.values))
+        encoding += fallback_number.to_bytes(2) + len(self.boundaries).to_bytes(2)
+        return encoding + b"".join(boundary.to_bytes(4, signed=True) for boundary in self.boundaries)
+
+
+@dataclass(frozen=True)
 class Metric:
     name: str
     attributes: tuple[tuple[str, int], ...]
     threshold: int = 50
+    # One per attribute if the metric is compact, and otherwise none.
+    domains: tuple[Domain, ...] = ()
+    schedule: str = ""
+
+    def get_domain(self, layer_index: int) -> Domain:
+        return self.domains[layer_index] if self.domains else Domain()
 
     def compute_digest(self) -> bytes:
         encoding = prefix_length(self.name.encode()) + self.threshold.to_bytes(2)
         encoding += bytes([len(self.attributes)])
         for name, max_bytes in self.attributes:
             encoding += prefix_length(name.encode()) + max_bytes.to_bytes(2)
-        return hashlib.sha256(b"asterism-v1 metric" + encoding).digest()
+        base_digest = hashlib.sha256(b"asterism-v1 metric" + encoding).digest()
+        if not self.domains and not self.schedule:
+            return base_digest
+        encoding = base_digest + prefix_length(self.schedule.encode()) + bytes([bool(self.domains)])
+        for layer_index in range(len(self.attributes)):
+            encoding += self.get_domain(layer_index).encode_definition()
+        return hashlib.sha256(b"asterism-v2 metric" + encoding).digest()
+
+    def encode_field(self, layer_index: int, text: str) -> bytes:
+        """Returns the value field of a layer."""
+        (name, max_bytes), value = self.attributes[layer_index], encode_value(text)
+        if labels := self.get_domain(layer_index).list_labels():
+            return labels.index(text).to_bytes(1 if len(labels) <= 256 else 2)
+        if len(value) > max_bytes:
+            raise ValueError(f"value of {name} has {len(value)} bytes, max_bytes is {max_bytes}")
+        length_size = 1 if self.domains and max_bytes <= 255 else 2
+        return len(value).to_bytes(length_size) + value.ljust(max_bytes, b"\0")
 
     def encode_input(self, epoch: int, prefix: Values = ()) -> bytes:
         """Returns the OPRF input of `prefix`. That of the empty prefix is the protocol's `context`."""
         return self.compute_digest() + epoch.to_bytes(4) + prefix_length(*map(encode_value, prefix))
 
     def format_toml(self) -> str:
-        attributes = ", ".join(f'{{ name = "{name}", max_bytes = {size} }}' for name, size in self.attributes)
-        return (
-            f'[[metric]]\nname = "{self.name}"\nthreshold = {self.threshold}\nattributes = [{attributes}]\n'
-        )
+        attributes = []
+        for layer_index, (name, max_bytes) in enumerate(self.attributes):
+            fields = {"name": name, "max_bytes": max_bytes} | vars(self.get_domain(layer_index))
+            pairs = (f"{key} = {json.dumps(each)}" for key, each in fields.items() if each not in (None, ()))
+            attributes.append(f"{{ {', '.join(pairs)} }}")
+        text = f'[[metric]]\nname = "{self.name}"\nthreshold = {self.threshold}\n'
+        text += "compact = true\n" if self.domains else ""
+        text += f'schedule = "{self.schedule}"\n' if self.schedule else ""
+        return text + f"attributes = [{', '.join(attributes)}]\n"
 
 
 @dataclass(frozen=True)
@@ -47,6 +97,7 @@ class Layer:
     coefficients: tuple[int, ...]
     padded_value: bytes
     share: bytes = NO_SHARE
+    x_size: int = 16
 
 
 @dataclass
@@ -62,11 +113,11 @@ class ClientState:
             return layer
         self.shared_tags.add(layer.tag)
         mac = hmac.digest(self.secret, b"asterism-v1 x" + layer.tag, "sha256")
-        x = int.from_bytes(mac[:16]) % (PRIME - 1) + 1
+        x = int.from_bytes(mac[: layer.x_size]) % (min(256**layer.x_size, PRIME) - 1) + 1
         y = 0
         for coefficient in reversed(layer.coefficients):
             y = (y * x + coefficient) % PRIME
-        return replace(layer, share=x.to_bytes(16) + y.to_bytes(16))
+        return replace(layer, share=x.to_bytes(layer.x_size) + y.to_bytes(16))
 
     def attach_shares(self, layers: list[Layer]) -> list[Layer]:
         return [self.attach_share(layer) for layer in layers]
@@ -77,16 +128,17 @@ def derive_layers(metric: Metric, epoch: int, values: Values, randomness: list[b
     layers = []
     tag = bytes(16)
     context = metric.encode_input(epoch)
-    for (name, max_bytes), text, output in zip(metric.attributes, values, randomness, strict=True):
+    x_size = 6 if metric.domains else 16
+    for index, text, output in zip(range(len(metric.attributes)), values, randomness, strict=True):
         value = encode_value(text)
-        if len(value) > max_bytes:
-            raise ValueError(f"value of {name} has {len(value)} bytes, max_bytes is {max_bytes}")
         stream = hashlib.shake_128(b"asterism-v1 polynomial" + output).digest(16 * metric.threshold)
         coefficients = tuple(int.from_bytes(stream[i : i + 16]) % PRIME for i in range(0, len(stream), 16))
         secret = coefficients[0].to_bytes(16)
         tag = hash_truncated(b"asterism-v1 tag" + context + tag + secret + prefix_length(value))
         key = hash_truncated(b"asterism-v1 key" + secret)
-        layers.append(Layer(tag, key, coefficients, prefix_length(value).ljust(2 + max_bytes, b"\0")))
+        layers.append(
+            Layer(tag, key, coefficients, metric.encode_field(index, text), bytes(x_size + 16), x_size)
+        )
     return layers
 
 

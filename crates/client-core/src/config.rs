@@ -126,6 +126,9 @@ impl ClientConfig {
                     "threshold of metric {name} is {threshold}, below minimum_threshold {minimum}"
                 ));
             }
+            if metric.schedule().is_some() {
+                return refuse(format!("metric {name} has a schedule, expected none"));
+            }
             if !names.insert(name) {
                 return refuse(format!("metric {name} is defined twice"));
             }

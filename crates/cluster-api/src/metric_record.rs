@@ -101,7 +101,7 @@ impl MetricAnnotations {
             }
         }
         for name in &self.integer_attributes {
-            if find_attribute(name).is_none_or(|attribute| attribute.buckets.is_none()) {
+            if find_attribute(name).is_none_or(|attribute| !attribute.is_numeric()) {
                 return Err(format!(
                     "integer_attributes has {name:?}, expected an attribute with buckets"
                 ));

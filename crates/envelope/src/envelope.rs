@@ -1,6 +1,6 @@
 //! One report, padded and encrypted to the collectors with HPKE (RFC 9180).
 
-use asterism_protocol::{Epoch, MAX_REPORT_SIZE_BYTES, append_to_batch};
+use asterism_protocol::{Epoch, Layout, MAX_REPORT_SIZE_BYTES, append_to_batch};
 use hpke::aead::AesGcm128;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
@@ -16,9 +16,11 @@ pub const ENCAPSULATED_KEY_SIZE_BYTES: usize = 32;
 
 const AEAD_OVERHEAD_BYTES: usize = ENCAPSULATED_KEY_SIZE_BYTES + 16;
 pub(crate) const LENGTH_PREFIX_BYTES: usize = 2;
-const SIZE_UNIT_BYTES: usize = 128;
+/// Relays of release 0.3.1 accept only its multiples. It is also the smallest size.
+const STANDARD_UNIT_BYTES: usize = 128;
+const COMPACT_UNIT_BYTES: usize = 8;
 
-/// The size of an envelope: a multiple of 128 bytes.
+/// The size of an envelope: a multiple of 8 bytes, and at least 128.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EnvelopeSize(u16);
 
@@ -26,15 +28,28 @@ impl EnvelopeSize {
     /// The size that holds any report.
     pub const MAX: Self = Self::for_report_size(MAX_REPORT_SIZE_BYTES);
 
-    /// Returns the smallest size that holds a report of `report_size_bytes`.
+    /// Returns the smallest multiple of 128 that holds a report of `report_size_bytes`.
     ///
     /// # Panics
     ///
     /// If no metric allows such a report.
     pub const fn for_report_size(report_size_bytes: usize) -> Self {
+        Self::for_layout(report_size_bytes, Layout::Standard)
+    }
+
+    /// Returns the size that a metric with `layout` and `report_size_bytes` needs.
+    pub(crate) const fn for_layout(report_size_bytes: usize, layout: Layout) -> Self {
         assert!(report_size_bytes <= MAX_REPORT_SIZE_BYTES);
+        let unit_bytes = match layout {
+            Layout::Standard => STANDARD_UNIT_BYTES,
+            Layout::Compact => COMPACT_UNIT_BYTES,
+        };
         let size_bytes = report_size_bytes + LENGTH_PREFIX_BYTES + AEAD_OVERHEAD_BYTES;
-        Self(size_bytes.next_multiple_of(SIZE_UNIT_BYTES) as u16)
+        Self(size_bytes.next_multiple_of(unit_bytes) as u16)
+    }
+
+    pub(crate) fn holds_report(self, report_size_bytes: usize) -> bool {
+        report_size_bytes + LENGTH_PREFIX_BYTES + AEAD_OVERHEAD_BYTES <= self.as_bytes()
     }
 
     /// The size in bytes.
@@ -44,7 +59,8 @@ impl EnvelopeSize {
 
     pub(crate) fn parse(size_bytes: u16) -> Result<Self, UploadError> {
         let size = Self(size_bytes);
-        (size_bytes > 0 && size <= Self::MAX && size.as_bytes().is_multiple_of(SIZE_UNIT_BYTES))
+        let is_in_range = (STANDARD_UNIT_BYTES..=Self::MAX.as_bytes()).contains(&size.as_bytes());
+        (is_in_range && size.as_bytes().is_multiple_of(COMPACT_UNIT_BYTES))
             .then_some(size)
             .ok_or(UploadError::EnvelopeSize(size_bytes))
     }
@@ -66,7 +82,7 @@ impl EnvelopeKey {
         output: &mut Vec<u8>,
     ) -> Result<(), UploadError> {
         let plaintext_size_bytes = size.as_bytes() - AEAD_OVERHEAD_BYTES;
-        assert!(LENGTH_PREFIX_BYTES + report.len() <= plaintext_size_bytes);
+        assert!(size.holds_report(report.len()));
         let mut plaintext = Vec::with_capacity(plaintext_size_bytes);
         append_to_batch(&mut plaintext, report);
         plaintext.resize(plaintext_size_bytes, 0);

@@ -3,7 +3,7 @@
 //! The sizes follow from the metrics that the application ships, and the counts from one padded
 //! number, so an upload's shape does not list the metrics that it holds.
 
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Metric};
 use rand_core::CryptoRng;
 
 use crate::envelope::LENGTH_PREFIX_BYTES;
@@ -23,10 +23,20 @@ pub struct UploadLayout {
 }
 
 impl UploadLayout {
-    /// Returns the layout for an application whose metrics have these report sizes.
+    /// Returns the layout for an application that ships `metrics`.
+    pub fn for_metrics(metrics: &[Metric]) -> Self {
+        let get_size =
+            |metric: &Metric| EnvelopeSize::for_layout(metric.report_size_bytes(), metric.layout());
+        Self::from_sizes(metrics.iter().map(get_size))
+    }
+
+    /// Like [`Self::for_metrics`], for metrics in the standard layout with these report sizes.
     pub fn new(report_sizes_bytes: impl IntoIterator<Item = usize>) -> Self {
-        let sizes = report_sizes_bytes.into_iter();
-        let mut sizes = Vec::from_iter(sizes.map(EnvelopeSize::for_report_size));
+        Self::from_sizes((report_sizes_bytes.into_iter()).map(EnvelopeSize::for_report_size))
+    }
+
+    fn from_sizes(sizes: impl Iterator<Item = EnvelopeSize>) -> Self {
+        let mut sizes = Vec::from_iter(sizes);
         sizes.sort();
         let median_bytes =
             (sizes.get(sizes.len().saturating_sub(1) / 2)).map_or(0, |size| size.as_bytes());
@@ -109,8 +119,7 @@ impl UploadLayout {
     }
 
     fn find_class(&self, report_size_bytes: usize) -> Option<usize> {
-        let min_size = EnvelopeSize::for_report_size(report_size_bytes);
-        self.class_sizes.iter().position(|&size| size >= min_size)
+        (self.class_sizes.iter()).position(|size| size.holds_report(report_size_bytes))
     }
 
     /// Returns the size and the envelope count of each class.

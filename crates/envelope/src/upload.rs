@@ -106,7 +106,7 @@ pub enum UploadError {
     RepeatFlag(u8),
     /// An envelope has an invalid size.
     #[error(
-        "envelope size is {0} bytes, expected a multiple of 128 up to {max_bytes}",
+        "envelope size is {0} bytes, expected a multiple of 8 from 128 to {max_bytes}",
         max_bytes = EnvelopeSize::MAX.as_bytes()
     )]
     EnvelopeSize(u16),

@@ -6,9 +6,7 @@ use std::rc::Rc;
 
 use asterism_cluster::Event;
 use asterism_cluster_api::{EpochView, IntakeOutcome, REQUEST_TIMEOUT, Submission, Unavailable};
-use asterism_protocol::{
-    Epoch, Header, append_to_batch, has_share, parse_batch, read_tag, split_report,
-};
+use asterism_protocol::{Epoch, Header, append_to_batch, parse_batch, read_tag, split_report};
 use asterism_shard::{IntakeBuilder, ReportIdHasher};
 use bytes::Bytes;
 use rand::RngExt;
@@ -197,21 +195,21 @@ impl Simulation {
             let mut encoder = builder.begin_report(hasher.hash_report(&bytes), header.slot);
             let (mut context, mut layer) =
                 split_report(&mut bytes).expect("the workload seals whole reports");
-            let mut attributes = self.workload.metrics[metric_index].attributes().iter();
-            while let Some((tag, attribute)) = read_tag(layer).zip(attributes.next()) {
+            let mut formats = self.workload.metrics[metric_index].layer_formats().iter();
+            while let Some((tag, format)) = read_tag(layer).zip(formats.next()) {
                 let Some(key) = self
                     .workload
                     .revealed_keys
                     .get(&(view.generation, tag))
                     .filter(|_| self.rng.random_ratio(3, 4))
                 else {
-                    encoder.finish_sealed(metric_index as u32, &context, layer);
+                    encoder.finish_sealed(metric_index as u32, format.layout(), &context, layer);
                     continue 'reports;
                 };
-                encoder.push_opened_layer(key.row, has_share(layer), &key.value);
+                encoder.push_opened_layer(key.row, format.layout().has_share(layer), &key.value);
                 layer = key
                     .cipher
-                    .open_layer(&mut context, layer, &key.value, attribute.max_bytes)
+                    .open_layer(&mut context, layer, &key.value, format)
                     .expect("the key feed returned a wrong key");
             }
             encoder.finish_opened();

@@ -72,9 +72,9 @@ fn measure_reports(metric: &Metric, header: &Header, layers: &[LayerSecrets]) {
     measure_operation("open all layers", 50_000, || {
         buffer.copy_from_slice(&report);
         let (mut context, mut layer) = split_report(&mut buffer).unwrap();
-        for cipher in &ciphers {
+        for (cipher, format) in ciphers.iter().zip(metric.layer_formats()) {
             layer = cipher
-                .open_layer(&mut context, layer, VALUE.as_bytes(), DEFAULT_MAX_BYTES)
+                .open_layer(&mut context, layer, VALUE.as_bytes(), format)
                 .unwrap();
         }
     });

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// Maximum number of buckets between `min` and `max`.
 const MAX_BUCKET_COUNT: usize = 200;
+const MAX_BOUNDARY_COUNT: usize = MAX_BUCKET_COUNT + 1;
 
 /// Divides the numbers from `min` up to `max`. Two more buckets hold those below and the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub enum Scale {
     Exponential,
 }
 
-/// The ascending boundaries of [`Buckets`]. Bucket `i` ends before boundary `i`.
+/// The ascending boundaries of a numeric attribute. Bucket `i` ends before boundary `i`.
 pub struct Boundaries(Vec<i64>);
 
 impl Buckets {
@@ -61,9 +62,25 @@ impl Buckets {
 }
 
 impl Boundaries {
+    /// Validates explicit boundaries.
+    pub(crate) fn from_list(boundaries: &[i32]) -> Result<Self, BucketsError> {
+        if !(1..=MAX_BOUNDARY_COUNT).contains(&boundaries.len()) {
+            return Err(BucketsError::BoundaryCount(boundaries.len()));
+        }
+        match boundaries.windows(2).find(|pair| pair[0] >= pair[1]) {
+            Some(pair) => Err(BucketsError::Order(pair[0], pair[1])),
+            None => Ok(Self(boundaries.iter().copied().map(i64::from).collect())),
+        }
+    }
+
     /// Returns the number of buckets, including the two unbounded ones.
     pub fn bucket_count(&self) -> usize {
         self.0.len() + 1
+    }
+
+    /// Returns the first and the last boundary.
+    pub fn get_extremes(&self) -> (i64, i64) {
+        (self.0[0], self.0[self.0.len() - 1])
     }
 
     /// Returns the inclusive start and the exclusive end of a bucket. `None` is unbounded.
@@ -90,7 +107,7 @@ impl Boundaries {
     }
 }
 
-/// Reason why [`Buckets`] are invalid.
+/// Reason why [`Buckets`] or explicit boundaries are invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BucketsError {
     /// `min` is not below `max`.
@@ -105,7 +122,10 @@ pub enum BucketsError {
     /// There are too many buckets.
     #[error("step {0} gives more than {MAX_BUCKET_COUNT} buckets between min and max")]
     Count(u32),
-    /// A label does not fit in its attribute.
-    #[error("label {0:?} exceeds max_bytes {1}")]
-    LabelSize(String, u16),
+    /// There are no or too many explicit boundaries.
+    #[error("boundaries has {0} numbers, expected 1 to {MAX_BOUNDARY_COUNT}")]
+    BoundaryCount(usize),
+    /// The explicit boundaries do not ascend.
+    #[error("boundary {1} follows {0}, expected ascending order")]
+    Order(i32, i32),
 }

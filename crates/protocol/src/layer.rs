@@ -6,12 +6,11 @@ use std::fmt;
 
 use sha2::{Digest, Sha256};
 
-use crate::batch::split_frame;
 use crate::gcm::{GcmTag, KeySchedule, Nonce};
-use crate::report::{LENGTH_PREFIX_SIZE_BYTES, copy_prefix};
+use crate::layout::MIN_LAYER_SIZE_BYTES;
+use crate::report::copy_prefix;
 use crate::{
-    HEADER_SIZE_BYTES, LAYER_OVERHEAD_BYTES, LayerKey, NONCE_SIZE_BYTES, SHARE_SIZE_BYTES, Share,
-    TAG_SIZE_BYTES, Tag,
+    HEADER_SIZE_BYTES, LayerFormat, LayerKey, Layout, NONCE_SIZE_BYTES, TAG_SIZE_BYTES, Tag,
 };
 
 /// Size of a [`LayerContext`].
@@ -19,7 +18,6 @@ pub const LAYER_CONTEXT_SIZE_BYTES: usize = SHARE_DIGEST_OFFSET + SHARE_DIGEST_S
 
 const SHARE_DIGEST_SIZE_BYTES: usize = 16;
 const SHARE_DIGEST_OFFSET: usize = HEADER_SIZE_BYTES + TAG_SIZE_BYTES;
-const CIPHERTEXT_OFFSET: usize = TAG_SIZE_BYTES + SHARE_SIZE_BYTES;
 const AAD_SIZE_BYTES: usize = LAYER_CONTEXT_SIZE_BYTES + TAG_SIZE_BYTES;
 
 /// Splits `report` into the context of its first layer and that layer. Returns `None` if it is too
@@ -27,7 +25,7 @@ const AAD_SIZE_BYTES: usize = LAYER_CONTEXT_SIZE_BYTES + TAG_SIZE_BYTES;
 #[inline]
 pub fn split_report(report: &mut [u8]) -> Option<(LayerContext, &mut [u8])> {
     let (header, layer) = report.split_first_chunk_mut()?;
-    (layer.len() >= LAYER_OVERHEAD_BYTES).then_some((LayerContext::from_header(header), layer))
+    (layer.len() >= MIN_LAYER_SIZE_BYTES).then_some((LayerContext::from_header(header), layer))
 }
 
 /// Splits `record` into its context and its layer. Returns `None` if it is too short to contain a
@@ -35,7 +33,7 @@ pub fn split_report(report: &mut [u8]) -> Option<(LayerContext, &mut [u8])> {
 #[inline]
 pub fn split_record(record: &mut [u8]) -> Option<(LayerContext, &mut [u8])> {
     let (context, layer) = record.split_first_chunk_mut()?;
-    (layer.len() >= LAYER_OVERHEAD_BYTES).then_some((LayerContext(*context), layer))
+    (layer.len() >= MIN_LAYER_SIZE_BYTES).then_some((LayerContext(*context), layer))
 }
 
 /// Returns the tag of `layer`, or `None` if it is too short, like the empty remainder of an
@@ -43,22 +41,6 @@ pub fn split_record(record: &mut [u8]) -> Option<(LayerContext, &mut [u8])> {
 #[inline]
 pub fn read_tag(layer: &[u8]) -> Option<Tag> {
     layer.first_chunk().copied().map(Tag)
-}
-
-/// Returns whether `layer` carries a share.
-#[inline]
-pub fn has_share(layer: &[u8]) -> bool {
-    read_share(layer).is_some()
-}
-
-#[inline]
-pub(crate) fn read_share(layer: &[u8]) -> Option<Share> {
-    layer
-        .get(TAG_SIZE_BYTES..)?
-        .first_chunk()
-        .copied()
-        .map(Share)
-        .filter(Share::is_present)
 }
 
 /// The data outside a layer that it authenticates: `header || parent_tag || parent_share_digest`.
@@ -81,10 +63,10 @@ impl LayerContext {
     }
 
     #[inline]
-    pub(crate) fn build_aad(&self, layer: &[u8]) -> LayerAad {
+    pub(crate) fn build_aad(&self, layer: &[u8], layout: Layout) -> LayerAad {
         let mut hasher = Sha256::new();
         hasher.update(&self.0[SHARE_DIGEST_OFFSET..]);
-        hasher.update(&layer[TAG_SIZE_BYTES..CIPHERTEXT_OFFSET]);
+        hasher.update(&layer[TAG_SIZE_BYTES..layout.ciphertext_offset()]);
         let share_digest: [u8; SHARE_DIGEST_SIZE_BYTES] = copy_prefix(&hasher.finalize());
 
         let mut aad = [0; AAD_SIZE_BYTES];
@@ -121,7 +103,7 @@ impl LayerAad {
 #[derive(Debug)]
 pub struct LayerCipher(KeySchedule);
 
-/// The layer fails authentication, or its plaintext does not start with the group's padded value.
+/// The layer fails authentication, or its plaintext does not start with the group's value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("layer fails authentication or does not contain its group's value")]
 pub struct InvalidLayer;
@@ -139,7 +121,7 @@ impl LayerCipher {
         self.0.as_memory()
     }
 
-    /// Decrypts `layer` in place and checks that it contains `value`, padded to `max_bytes`.
+    /// Decrypts `layer` in place and checks that it contains `value`, encoded in `format`.
     ///
     /// On success, returns the inner layer, which is empty at the last depth, and sets `context` to
     /// the inner layer's context. On failure, `context` is unchanged and the ciphertext is lost.
@@ -149,11 +131,9 @@ impl LayerCipher {
         context: &mut LayerContext,
         layer: &'a mut [u8],
         value: &[u8],
-        max_bytes: u16,
+        format: &LayerFormat,
     ) -> Result<&'a mut [u8], InvalidLayer> {
-        self.open_layer_if(context, layer, max_bytes, |actual_value| {
-            actual_value == value
-        })
+        self.open_layer_if(context, layer, format, |actual_value| actual_value == value)
     }
 
     /// Like [`Self::open_layer`], with a predicate instead of a known value.
@@ -162,25 +142,22 @@ impl LayerCipher {
         &self,
         context: &mut LayerContext,
         layer: &'a mut [u8],
-        max_bytes: u16,
+        format: &LayerFormat,
         is_expected_value: impl FnOnce(&[u8]) -> bool,
     ) -> Result<&'a mut [u8], InvalidLayer> {
-        let max_bytes = usize::from(max_bytes);
-        if layer.len() < LAYER_OVERHEAD_BYTES + max_bytes {
+        if layer.len() < format.own_size_bytes() {
             return Err(InvalidLayer);
         }
-        let aad = context.build_aad(layer);
-        let (payload, gcm_tag) = split_payload(layer);
+        let aad = context.build_aad(layer, format.layout());
+        let (payload, gcm_tag) = split_payload(layer, format.layout());
         if !self
             .0
             .decrypt_payload(&aad.nonce(), &aad.0, payload, gcm_tag)
         {
             return Err(InvalidLayer);
         }
-        let (padded_value, inner_layer) =
-            payload.split_at_mut(LENGTH_PREFIX_SIZE_BYTES + max_bytes);
-        let (value, padding) = split_frame(padded_value).ok_or(InvalidLayer)?;
-        if padding.iter().fold(0, |bits, byte| bits | byte) != 0 || !is_expected_value(value) {
+        let (field, inner_layer) = payload.split_at_mut(format.value_size_bytes());
+        if !format.decode_value(field).is_some_and(is_expected_value) {
             return Err(InvalidLayer);
         }
         context.enter_layer(&aad);
@@ -189,16 +166,16 @@ impl LayerCipher {
 
     /// Encrypts the plaintext in `layer` and overwrites its last bytes with the GCM tag.
     #[inline]
-    pub(crate) fn encrypt_layer(&self, aad: &LayerAad, layer: &mut [u8]) {
-        let (payload, gcm_tag) = split_payload(layer);
+    pub(crate) fn encrypt_layer(&self, aad: &LayerAad, layer: &mut [u8], layout: Layout) {
+        let (payload, gcm_tag) = split_payload(layer, layout);
         *gcm_tag = self.0.encrypt_payload(&aad.nonce(), &aad.0, payload);
     }
 }
 
 /// Returns the encrypted part of `layer` and its GCM tag.
 #[inline]
-fn split_payload(layer: &mut [u8]) -> (&mut [u8], &mut GcmTag) {
-    layer[CIPHERTEXT_OFFSET..]
+fn split_payload(layer: &mut [u8], layout: Layout) -> (&mut [u8], &mut GcmTag) {
+    layer[layout.ciphertext_offset()..]
         .split_last_chunk_mut()
-        .expect("a layer has at least LAYER_OVERHEAD_BYTES")
+        .expect("the caller checked the layer's size")
 }

@@ -2,6 +2,7 @@
 
 #![cfg_attr(not(feature = "aws-lc"), forbid(unsafe_code))]
 
+mod attribute;
 mod batch;
 mod buckets;
 mod calendar;
@@ -11,6 +12,7 @@ mod field;
 mod gcm;
 mod hop;
 mod layer;
+mod layout;
 mod metric;
 mod mode;
 mod problem;
@@ -21,6 +23,9 @@ mod seal;
 mod secret;
 mod share;
 
+pub use attribute::{
+    Attribute, DEFAULT_MAX_BYTES, LabelsError, MAX_LABEL_COUNT, MAX_VALUE_SIZE_BYTES,
+};
 pub use batch::{
     BatchError, BatchReports, MAX_BATCH_SIZE_BYTES, ReportStatus, append_to_batch, decode_statuses,
     encode_statuses, parse_batch,
@@ -30,12 +35,13 @@ pub use documents::{CollectorConfigDocument, KeysDocument, PublicKeyBytes};
 pub use epoch::{Epoch, InvalidScheduleId, SLOTS_PER_EPOCH, ScheduleId, Slot};
 pub use hop::is_confidential_hop;
 pub use layer::{
-    InvalidLayer, LAYER_CONTEXT_SIZE_BYTES, LayerCipher, LayerContext, has_share, read_tag,
-    split_record, split_report,
+    InvalidLayer, LAYER_CONTEXT_SIZE_BYTES, LayerCipher, LayerContext, read_tag, split_record,
+    split_report,
 };
+pub use layout::{LayerFormat, Layout};
 pub use metric::{
-    Attribute, DEFAULT_MAX_BYTES, DEFAULT_THRESHOLD, MAX_ATTRIBUTE_COUNT, MAX_REPORT_SIZE_BYTES,
-    MAX_THRESHOLD, MAX_VALUE_SIZE_BYTES, MIN_THRESHOLD, Metric, MetricError, MetricId, ValueError,
+    DEFAULT_THRESHOLD, MAX_ATTRIBUTE_COUNT, MAX_REPORT_SIZE_BYTES, MAX_THRESHOLD, MIN_THRESHOLD,
+    Metric, MetricError, MetricId, ValueError,
 };
 pub use mode::{Estimate, MIN_PRIVATE_THRESHOLD, Mode, SAMPLING_RATE};
 pub use problem::ProblemType;
@@ -44,8 +50,8 @@ pub use recovery::{
     RecoveryHint, RecoveryRetry, RepeatedAttempt,
 };
 pub use report::{
-    HEADER_SIZE_BYTES, Header, HeaderError, LAYER_OVERHEAD_BYTES, NONCE_SIZE_BYTES,
-    PROTOCOL_VERSION, SHARE_SIZE_BYTES, TAG_SIZE_BYTES, Tag,
+    HEADER_SIZE_BYTES, Header, HeaderError, NONCE_SIZE_BYTES, PROTOCOL_VERSION, SHARE_SIZE_BYTES,
+    TAG_SIZE_BYTES, Tag,
 };
 pub use schedule::{EpochSchedule, Schedule};
 pub use seal::{LayerSecrets, RANDOMNESS_SIZE_BYTES, build_oprf_input, seal_report};

@@ -14,13 +14,10 @@ pub const HEADER_SIZE_BYTES: usize = 27;
 pub const NONCE_SIZE_BYTES: usize = 12;
 /// Size of a [`Tag`].
 pub const TAG_SIZE_BYTES: usize = 16;
-/// Size of the share field of a layer.
+/// Size of a [`Share`](crate::Share), and of the share field in the standard layout.
 pub const SHARE_SIZE_BYTES: usize = 32;
-/// Size of a layer without its padded value and its inner layers.
-pub const LAYER_OVERHEAD_BYTES: usize =
-    TAG_SIZE_BYTES + SHARE_SIZE_BYTES + LENGTH_PREFIX_SIZE_BYTES + GCM_TAG_SIZE_BYTES;
 
-pub(crate) const LENGTH_PREFIX_SIZE_BYTES: usize = 2;
+const LENGTH_PREFIX_SIZE_BYTES: usize = 2;
 pub(crate) const GCM_TAG_SIZE_BYTES: usize = 16;
 
 /// Commitment to a layer's secret, value and parent. Equal prefixes have equal tags.

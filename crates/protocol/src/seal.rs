@@ -9,7 +9,7 @@ use crate::field::{FieldElement, evaluate_polynomial};
 use crate::report::{GCM_TAG_SIZE_BYTES, encode_length};
 use crate::secret::{derive_key, derive_tag};
 use crate::{
-    ClientSecret, Epoch, Header, LayerCipher, LayerContext, LayerKey, Metric, Share, Tag,
+    ClientSecret, Epoch, Header, LayerCipher, LayerContext, LayerKey, Layout, Metric, Share, Tag,
     ValueError,
 };
 
@@ -63,31 +63,26 @@ fn append_layers<'a>(
     };
     let layer_offset = output.len();
     output.extend_from_slice(&secrets.tag.0);
-    output.extend_from_slice(&share.0);
-    output.extend_from_slice(&encode_length(&secrets.value));
-    output.extend_from_slice(&secrets.value);
-    output.resize(
-        output.len() + usize::from(secrets.max_bytes) - secrets.value.len(),
-        0,
-    );
-    let aad = context.build_aad(&output[layer_offset..]);
+    output.extend_from_slice(secrets.layout.encode_share(&share));
+    output.extend_from_slice(&secrets.value_field);
+    let aad = context.build_aad(&output[layer_offset..], secrets.layout);
     context.enter_layer(&aad);
     append_layers(context, layers, output);
     output.extend_from_slice(&[0; GCM_TAG_SIZE_BYTES]);
     secrets
         .cipher
-        .encrypt_layer(&aad, &mut output[layer_offset..]);
+        .encrypt_layer(&aad, &mut output[layer_offset..], secrets.layout);
 }
 
 /// The polynomial, tag and key schedule of one prefix in one epoch.
 ///
 /// It is the same for every client and report, so it can be cached. It owns about
-/// `600 + 16 * threshold` bytes of heap, which are zeroized on drop.
+/// `600 + 16 * threshold + max_bytes` bytes of heap, which are zeroized on drop.
 pub struct LayerSecrets {
     tag: Tag,
     cipher: LayerCipher,
-    value: Zeroizing<Box<[u8]>>,
-    max_bytes: u16,
+    value_field: Zeroizing<Box<[u8]>>,
+    layout: Layout,
     coefficients: Zeroizing<Box<[FieldElement]>>,
 }
 
@@ -127,14 +122,15 @@ impl LayerSecrets {
         mut next_coefficient: impl FnMut() -> u128,
     ) -> Result<Self, ValueError> {
         metric.validate_value(layer_index, value)?;
+        let value_field = metric.layer_formats()[layer_index].encode_value(value);
         let coefficients =
             (0..metric.threshold()).map(|_| FieldElement::from_integer(next_coefficient()));
         let coefficients = Zeroizing::<Box<[_]>>::new(coefficients.collect());
         Ok(Self {
             tag: derive_tag(metric, epoch, parent_tag, coefficients[0], value.as_bytes()),
             cipher: LayerCipher::new(&derive_key(coefficients[0])),
-            value: Zeroizing::new(value.as_bytes().into()),
-            max_bytes: metric.attributes()[layer_index].max_bytes,
+            value_field: Zeroizing::new(value_field.expect("the value is valid")),
+            layout: metric.layout(),
             coefficients,
         })
     }
@@ -152,7 +148,7 @@ impl LayerSecrets {
 
     /// Returns the only share that the client with `client_secret` has for this tag.
     pub fn compute_share(&self, client_secret: &ClientSecret) -> Share {
-        let x = client_secret.derive_x(self.tag);
+        let x = client_secret.derive_x(self.tag, self.layout);
         Share::from_point(x, evaluate_polynomial(&self.coefficients, x))
     }
 }

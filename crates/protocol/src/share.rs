@@ -9,11 +9,11 @@ use sha2::Sha256;
 use crate::field::{FieldElement, MODULUS, reduce_once};
 use crate::mode::SAMPLING_LIMIT;
 use crate::report::copy_prefix;
-use crate::{Metric, SHARE_SIZE_BYTES, Tag};
+use crate::{Layout, Metric, SHARE_SIZE_BYTES, Tag};
 
 const COORDINATE_SIZE_BYTES: usize = SHARE_SIZE_BYTES / 2;
 
-/// The share field of a layer: `x || y`.
+/// `u128(x) || u128(y)`. A layer's share field omits the bytes of `x` that its [`Layout`] keeps zero.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share(pub [u8; SHARE_SIZE_BYTES]);
 
@@ -70,12 +70,14 @@ impl ClientSecret {
         u32::from_be_bytes(copy_prefix(mac.finalize().as_bytes())) < SAMPLING_LIMIT
     }
 
-    pub(crate) fn derive_x(&self, tag: Tag) -> FieldElement {
+    pub(crate) fn derive_x(&self, tag: Tag, layout: Layout) -> FieldElement {
         let mut mac = self.0.clone();
         mac.update(b"asterism-v1 x");
         mac.update(&tag.0);
         let integer = u128::from_be_bytes(copy_prefix(mac.finalize().as_bytes()));
-        FieldElement::ONE + FieldElement::from_integer(reduce_once(integer, MODULUS - 1))
+        let omitted_bits = 8 * (COORDINATE_SIZE_BYTES - layout.x_size_bytes());
+        let max_x = (u128::MAX >> omitted_bits).min(MODULUS - 1);
+        FieldElement::ONE + FieldElement::from_integer(reduce_once(integer >> omitted_bits, max_x))
     }
 }
 

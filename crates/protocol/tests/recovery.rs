@@ -167,9 +167,9 @@ impl Fixture {
             };
             let mut record = record.clone();
             let (mut context, layer) = split_record(&mut record).unwrap();
-            let max_bytes = group.metric.attributes()[group.layer_index].max_bytes;
+            let format = &group.metric.layer_formats()[group.layer_index];
             let inner_layer = LayerCipher::new(&self.key)
-                .open_layer(&mut context, layer, VALUE.as_bytes(), max_bytes)
+                .open_layer(&mut context, layer, VALUE.as_bytes(), format)
                 .unwrap();
             assert_eq!(opened, (context, &*inner_layer));
             opened_count += 1;

@@ -38,25 +38,39 @@ struct LayerVector {
     #[serde(with = "hex")]
     tag: [u8; 16],
     #[serde(with = "hex")]
-    share: [u8; 32],
+    share: Vec<u8>,
 }
 
-fn load_vectors() -> Vectors {
-    let vectors: Vectors =
-        serde_json::from_str(include_str!("data/protocol-vectors.json")).unwrap();
-    assert_eq!(vectors.reports.len(), 3);
-    vectors
+const STANDARD_VECTORS: &str = include_str!("data/protocol-vectors.json");
+const COMPACT_VECTORS: &str = include_str!("data/compact-vectors.json");
+
+fn load_vectors() -> [Vectors; 2] {
+    [STANDARD_VECTORS, COMPACT_VECTORS].map(|text| {
+        let vectors: Vectors = serde_json::from_str(text).unwrap();
+        assert_eq!(vectors.reports.len(), 3);
+        vectors
+    })
+}
+
+/// Iterates over the reports of both layouts, each with its metric.
+fn iterate_reports() -> impl Iterator<Item = (Metric, ReportVector)> {
+    (load_vectors().into_iter())
+        .flat_map(|vectors| std::iter::repeat(vectors.metric).zip(vectors.reports))
 }
 
 #[test]
 fn sealing_reproduces_vectors() {
+    load_vectors().into_iter().for_each(check_sealing);
+}
+
+fn check_sealing(vectors: Vectors) {
     let Vectors {
         metric,
         metric_digest,
         epoch,
         client_secret,
         reports,
-    } = load_vectors();
+    } = vectors;
     assert_eq!(*metric.digest(), metric_digest);
     let client_secret = ClientSecret::new(&client_secret);
     let mut shared_tags = HashSet::new();
@@ -82,7 +96,7 @@ fn sealing_reproduces_vectors() {
             } else {
                 Share::ABSENT
             };
-            assert_eq!(share.0, expected.share);
+            assert_eq!(metric.layout().encode_share(&share), expected.share);
             parent_tag = secrets.tag();
             layers.push((secrets, share));
         }
@@ -110,15 +124,10 @@ fn open_report(metric: &Metric, vector: &ReportVector, mut report: Vec<u8>) -> V
     let Some((mut context, mut layer)) = split_report(&mut report) else {
         return share_flags;
     };
-    for (index, attribute) in metric.attributes().iter().enumerate() {
-        let share_flag = has_share(layer);
+    for (index, format) in metric.layer_formats().iter().enumerate() {
+        let share_flag = metric.layout().has_share(layer);
         let cipher = LayerCipher::new(&LayerKey(vector.layers[index].key));
-        match cipher.open_layer(
-            &mut context,
-            layer,
-            vector.values[index].as_bytes(),
-            attribute.max_bytes,
-        ) {
+        match cipher.open_layer(&mut context, layer, vector.values[index].as_bytes(), format) {
             Ok(inner_layer) => layer = inner_layer,
             Err(InvalidLayer) => return share_flags,
         }
@@ -131,15 +140,14 @@ fn open_report(metric: &Metric, vector: &ReportVector, mut report: Vec<u8>) -> V
 
 #[test]
 fn every_layer_of_vectors_opens() {
-    let vectors = load_vectors();
-    for vector in &vectors.reports {
+    for (metric, vector) in iterate_reports() {
         let expected: Vec<_> = vector
             .layers
             .iter()
-            .map(|layer| layer.share != [0; 32])
+            .map(|layer| layer.share.iter().any(|&byte| byte != 0))
             .collect();
         assert_eq!(
-            open_report(&vectors.metric, vector, vector.report.clone()),
+            open_report(&metric, &vector, vector.report.clone()),
             expected
         );
     }
@@ -147,21 +155,20 @@ fn every_layer_of_vectors_opens() {
 
 #[test]
 fn every_bit_flip_and_truncation_invalidates_first_layer() {
-    let vectors = load_vectors();
-    for vector in &vectors.reports {
+    for (metric, vector) in iterate_reports() {
         for offset in 0..vector.report.len() {
             let truncated = vector.report[..offset].to_vec();
             assert_eq!(
                 Header::parse(&truncated).is_ok(),
                 offset >= HEADER_SIZE_BYTES
             );
-            assert!(open_report(&vectors.metric, vector, truncated).is_empty());
+            assert!(open_report(&metric, &vector, truncated).is_empty());
             for bit in 0..8 {
                 let mut report = vector.report.clone();
                 report[offset] ^= 1 << bit;
                 assert_eq!(Header::parse(&report).is_ok(), offset != 0);
                 assert!(
-                    open_report(&vectors.metric, vector, report).is_empty(),
+                    open_report(&metric, &vector, report).is_empty(),
                     "offset={offset}"
                 );
             }

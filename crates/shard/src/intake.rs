@@ -7,7 +7,7 @@
 //!          || varint(metric index), if its ending is invalid; release 0.1 omits and ignores it
 //! ```
 
-use asterism_protocol::{LayerContext, MAX_ATTRIBUTE_COUNT, Slot};
+use asterism_protocol::{LayerContext, Layout, MAX_ATTRIBUTE_COUNT, Slot};
 use bytes::Bytes;
 
 use crate::codec::{Reader, write_varint};
@@ -121,11 +121,18 @@ impl ReportEncoder<'_> {
 
     /// Ends a report with the unopened `layer`, whose key the collector does not have.
     #[inline]
-    pub fn finish_sealed(mut self, metric_index: u32, context: &LayerContext, layer: &[u8]) {
+    pub fn finish_sealed(
+        mut self,
+        metric_index: u32,
+        layout: Layout,
+        context: &LayerContext,
+        layer: &[u8],
+    ) {
         self.finish(ENDING_SEALED);
         let IntakeBuilder { encoded, prefix } = &mut *self.builder;
         UnopenedLayer {
             metric_index,
+            layout,
             layer_index: self.opened_count,
             prefix,
             context,

@@ -12,8 +12,8 @@
 use std::ops::Range;
 
 use asterism_protocol::{
-    GroupDescriptor, HEADER_SIZE_BYTES, Header, LAYER_CONTEXT_SIZE_BYTES, LayerContext,
-    NONCE_SIZE_BYTES, SHARE_SIZE_BYTES, Share, Slot, TAG_SIZE_BYTES, Tag, read_tag,
+    GroupDescriptor, HEADER_SIZE_BYTES, Header, LAYER_CONTEXT_SIZE_BYTES, LayerContext, Layout,
+    NONCE_SIZE_BYTES, Share, Slot, TAG_SIZE_BYTES, Tag, read_tag,
 };
 use asterism_storage::prefetch_value;
 
@@ -34,6 +34,7 @@ const PACKED_SHARE_OFFSET: usize =
 /// The input of a [`LayerMessage`].
 pub(crate) struct UnopenedLayer<'a> {
     pub metric_index: u32,
+    pub layout: Layout,
     pub layer_index: u8,
     pub prefix: &'a [u8],
     pub context: &'a LayerContext,
@@ -54,7 +55,8 @@ impl UnopenedLayer<'_> {
     #[inline]
     pub fn write_message(&self, output: &mut Vec<u8>) {
         let (tag, body) = self.layer.split_at(TAG_SIZE_BYTES);
-        let body = body.strip_prefix(&Share::ABSENT.0).unwrap_or(body);
+        let absent_share = self.layout.encode_share(&Share::ABSENT);
+        let body = body.strip_prefix(absent_share).unwrap_or(body);
         write_varint(output, self.metric_index.into());
         output.push(self.layer_index);
         output.extend_from_slice(&self.context.0[PARENT_TAG]);
@@ -99,12 +101,11 @@ impl<'a> LayerMessage<'a> {
 
     /// Returns the layer's share, or `None` if the layer's size is not `layer_bytes`.
     #[inline]
-    pub fn read_share(&self, layer_bytes: usize) -> Option<Share> {
+    pub fn read_share(&self, layout: Layout, layer_bytes: usize) -> Option<Share> {
         let body = self.packed.get(PACKED_SHARE_OFFSET..)?;
         match layer_bytes.checked_sub(TAG_SIZE_BYTES + body.len())? {
-            0 => body.first_chunk().copied().map(Share),
-            SHARE_SIZE_BYTES => Some(Share::ABSENT),
-            _ => None,
+            0 => layout.parse_share(body),
+            omitted_bytes => (omitted_bytes == layout.share_size_bytes()).then_some(Share::ABSENT),
         }
     }
 }
@@ -113,6 +114,7 @@ impl<'a> LayerMessage<'a> {
 pub(crate) struct RecordUnpacker {
     template: [u8; SHARE_OFFSET],
     record_bytes: usize,
+    layout: Layout,
 }
 
 impl RecordUnpacker {
@@ -129,6 +131,7 @@ impl RecordUnpacker {
         template[LAYER_CONTEXT_SIZE_BYTES..].copy_from_slice(&group.tag.0);
         Self {
             template,
+            layout: group.metric.layout(),
             record_bytes: LAYER_CONTEXT_SIZE_BYTES
                 + group.metric.layer_size_bytes(group.layer_index),
         }
@@ -143,8 +146,9 @@ impl RecordUnpacker {
         record.extend_from_slice(&self.template);
         record[SLOT_AND_NONCE].copy_from_slice(slot_and_nonce);
         record[PARENT_SHARE_DIGEST].copy_from_slice(digest);
-        if SHARE_OFFSET + SHARE_SIZE_BYTES + body.len() == self.record_bytes {
-            record.extend_from_slice(&Share::ABSENT.0);
+        let absent_share = self.layout.encode_share(&Share::ABSENT);
+        if SHARE_OFFSET + absent_share.len() + body.len() == self.record_bytes {
+            record.extend_from_slice(absent_share);
         }
         record.extend_from_slice(body);
         (record.len() == self.record_bytes).then_some(())

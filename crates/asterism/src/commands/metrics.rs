@@ -58,14 +58,16 @@ async fn apply_metrics(directory: &Path, path: &Path) -> Result<()> {
     // A file without annotations also applies during an upgrade.
     list.annotations
         .retain(|name, entry| !entry.is_empty() || known.annotations.contains_key(name));
-    // A node of release 0.2 refuses PATCH, whereas it would ignore the new fields of a POST.
-    if list.annotations.is_empty() && !list.metrics.iter().any(Metric::has_buckets) {
-        client.send_json(Method::POST, "/v1/metrics", &list).await?;
+    // A node of an earlier release refuses PATCH or an unknown field of a definition in `metrics`,
+    // whereas it would ignore the further members of a POST.
+    let is_plain = list.annotations.is_empty() && !list.metrics.iter().any(Metric::has_buckets);
+    let method = if is_plain {
+        Method::POST
     } else {
-        client
-            .send_json(Method::PATCH, "/v1/metrics", &list)
-            .await?;
-    }
+        Method::PATCH
+    };
+    let body = serde_json::json!({ "metrics": list.metrics, "annotations": list.annotations });
+    client.send_json(method, "/v1/metrics", &body).await?;
     list.retired = known.retired;
     print_metrics(&list)?;
     let (mut registered_count, mut updated_count, mut unchanged_count) = (0, 0, 0);
@@ -140,12 +142,16 @@ fn print_metrics(list: &MetricList) -> Result<()> {
 }
 
 fn describe_attribute(attribute: &Attribute) -> String {
-    let range = attribute
-        .buckets
-        .map(|buckets| format!(", numeric {} to {}", buckets.min, buckets.max));
+    let name = &attribute.name;
+    if let Some(labels) = &attribute.values {
+        return format!("{name} (one of {} values)", labels.len());
+    }
+    let range = (attribute.compute_boundaries()).map(|boundaries| {
+        let (min, max) = boundaries.get_extremes();
+        format!(", numeric {min} to {max}")
+    });
     format!(
-        "{} ({}{})",
-        attribute.name,
+        "{name} ({}{})",
         attribute.max_bytes,
         range.unwrap_or_default()
     )

@@ -50,7 +50,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             .await?;
         let name = arguments.attribute.as_ref();
         ensure!(
-            (metric.attributes().iter()).any(|attribute| attribute.buckets.is_some()
+            (metric.attributes().iter()).any(|attribute| attribute.is_numeric()
                 && name.is_none_or(|name| *name == attribute.name)),
             "--statistics needs an attribute with buckets; select one with --attribute"
         );

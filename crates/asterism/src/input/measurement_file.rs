@@ -70,7 +70,7 @@ impl MeasurementFile {
         let names = Vec::from_iter(metric.attributes().iter().map(|attribute| &*attribute.name));
         let mut file = Self::open(path, &names, delimiter)?;
         file.numeric_indexes = (metric.attributes().iter().zip(&file.attribute_indexes))
-            .filter_map(|(attribute, &index)| attribute.buckets.map(|_| index))
+            .filter_map(|(attribute, &index)| attribute.is_numeric().then_some(index))
             .collect();
         Ok(file)
     }

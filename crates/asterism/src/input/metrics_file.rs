@@ -5,19 +5,23 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use asterism_cluster_api::MetricAnnotations;
-use asterism_protocol::{Attribute, DEFAULT_THRESHOLD, Metric, Mode};
+use asterism_protocol::{DEFAULT_THRESHOLD, Metric, Mode};
 use asterism_query::documents::MetricList;
 use chrono::DateTime;
 use serde::{Deserialize, Deserializer};
 use toml::{Spanned, Value};
 
+use super::attribute_sets::{AttributeEntry, AttributeSets};
 use super::toml_file::{parse_toml, read_text};
 
 /// Reads the `[[metric]]` tables of `path`. Each metric gets an entry in `annotations`.
 pub fn read_metrics(path: &Path) -> Result<MetricList> {
     let text = read_text(path)?;
     let path = path.display();
-    let MetricsFile { tables } = parse_toml(&text).with_context(|| format!("{path} is invalid"))?;
+    let MetricsFile {
+        tables,
+        attribute_sets,
+    } = parse_toml(&text).with_context(|| format!("{path} is invalid"))?;
     ensure!(!tables.is_empty(), "{path} has no [[metric]] table");
     let find_line = |offset: usize| text[..offset].matches('\n').count() + 1;
     let (mut list, mut offsets) = (MetricList::default(), HashMap::new());
@@ -29,12 +33,15 @@ pub fn read_metrics(path: &Path) -> Result<MetricList> {
                 "{path} defines metric {name:?} more than once, at line {first_line} and at line {line}"
             );
         }
-        let (metric, annotations) = table.into_inner().into_metric().with_context(|| {
-            format!(
-                "{path} is invalid at line {}, in metric {name:?}",
-                find_line(offset)
-            )
-        })?;
+        let (metric, annotations) = table
+            .into_inner()
+            .into_metric(&attribute_sets)
+            .with_context(|| {
+                format!(
+                    "{path} is invalid at line {}, in metric {name:?}",
+                    find_line(offset)
+                )
+            })?;
         list.metrics.push(metric);
         list.annotations.insert(name, annotations);
     }
@@ -46,6 +53,8 @@ pub fn read_metrics(path: &Path) -> Result<MetricList> {
 struct MetricsFile {
     #[serde(default, rename = "metric", alias = "metrics")]
     tables: Vec<Spanned<MetricTable>>,
+    #[serde(default)]
+    attribute_sets: AttributeSets,
 }
 
 /// Repeats the fields of [`Metric`], because `#[serde(flatten)]` loses the line of an error.
@@ -56,7 +65,10 @@ struct MetricTable {
     threshold: Option<u16>,
     #[serde(default)]
     mode: Mode,
-    attributes: Vec<Attribute>,
+    schedule: Option<String>,
+    #[serde(default)]
+    compact: bool,
+    attributes: Vec<AttributeEntry>,
     #[serde(default)]
     description: String,
     #[serde(default)]
@@ -70,9 +82,16 @@ struct MetricTable {
 }
 
 impl MetricTable {
-    fn into_metric(self) -> Result<(Metric, MetricAnnotations)> {
+    fn into_metric(self, sets: &AttributeSets) -> Result<(Metric, MetricAnnotations)> {
         let threshold = self.threshold.unwrap_or(DEFAULT_THRESHOLD);
-        let metric = Metric::new(self.name, threshold, self.attributes)?.with_mode(self.mode)?;
+        let attributes = sets.expand_entries(&self.attributes)?;
+        let mut metric = Metric::new(self.name, threshold, attributes)?.with_mode(self.mode)?;
+        if let Some(schedule) = self.schedule {
+            metric = metric.with_schedule(schedule)?;
+        }
+        if self.compact {
+            metric = metric.with_compact_layout()?;
+        }
         let annotations = MetricAnnotations {
             description: self.description.trim().replace("\r\n", "\n"),
             owner: self.owner,
@@ -107,7 +126,48 @@ fn parse_expiry_ms<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<
 
 #[cfg(test)]
 mod tests {
-    use super::read_metrics;
+    use super::*;
+
+    fn parse_metrics(text: &str) -> Result<Vec<Metric>, String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        (read_metrics(file.path()).map(|list| list.metrics)).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn attribute_set_gives_the_digest_of_its_expansion() {
+        let (channel, locale) = (
+            "{ name = 'channel', values = ['beta'] }",
+            "{ name = 'locale' }",
+        );
+        let shared = format!(
+            "metric = [{{ name = 'm', attributes = [{{ name = 'a' }}, 'common'] }}]\n\
+             [attribute_sets]\ncommon = ['build', {locale}]\nbuild = [{channel}]"
+        );
+        let expanded =
+            format!("[[metric]]\nname = 'm'\nattributes = [{{ name = 'a' }}, {channel}, {locale}]");
+        assert_eq!(
+            parse_metrics(&shared).unwrap(),
+            parse_metrics(&expanded).unwrap()
+        );
+    }
+
+    #[test]
+    fn invalid_attribute_set_is_refused_with_its_cause() {
+        for (sets, expected) in [
+            ("", "no entry \"a\""),
+            ("a = ['b']\nb = ['a']", "\"a\" contains itself"),
+            ("a = []", "has 0 attributes"),
+            ("a = [{ name = 'x', valeus = [] }]", "line 3,"),
+            ("a = [7]", "expected an attribute, or the name"),
+        ] {
+            let text = format!(
+                "metric = [{{ name = 'm', attributes = ['a'] }}]\n[attribute_sets]\n{sets}"
+            );
+            let message = parse_metrics(&text).unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
 
     #[test]
     fn error_in_third_table_cites_its_line() {
@@ -134,10 +194,8 @@ mod tests {
             ),
             ("B", "", "at line 5 and at line 9"),
         ] {
-            let file = tempfile::NamedTempFile::new().unwrap();
             let text = build_table("a", "") + &build_table("b", "") + &build_table(name, line);
-            std::fs::write(&file, text).unwrap();
-            let message = format!("{:#}", read_metrics(file.path()).unwrap_err());
+            let message = parse_metrics(&text).unwrap_err();
             assert!(message.contains(expected), "{message}");
         }
     }

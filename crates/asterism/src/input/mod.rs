@@ -1,5 +1,6 @@
 //! Readers of the files that users write.
 
+mod attribute_sets;
 mod client_id;
 mod csv_file;
 mod duration;

@@ -179,7 +179,7 @@ impl BulkSubmitter {
     ) -> Result<Epoch> {
         let metric = self.config.find_metric(metric_name)?.clone();
         let mut measurements = std::borrow::Cow::Borrowed(measurements);
-        if metric.has_buckets() {
+        if metric.replaces_values() {
             for measurement in measurements.to_mut() {
                 measurement.values = metric.encode_values(&measurement.values)?;
             }

@@ -167,11 +167,18 @@ impl Mock {
                     &randomness,
                 )
                 .unwrap();
-                *share =
-                    has_share(layer).then(|| layer[TAG_SIZE_BYTES..][..SHARE_SIZE_BYTES].to_vec());
+                *share = metric
+                    .layout()
+                    .has_share(layer)
+                    .then(|| layer[TAG_SIZE_BYTES..][..SHARE_SIZE_BYTES].to_vec());
                 let cipher = LayerCipher::new(&secrets.derive_key());
                 layer = cipher
-                    .open_layer(&mut context, layer, values[index].as_bytes(), 8)
+                    .open_layer(
+                        &mut context,
+                        layer,
+                        values[index].as_bytes(),
+                        &metric.layer_formats()[index],
+                    )
                     .ok()?;
             }
             Some(shares)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use asterism_client::*;
 use asterism_envelope::UPLOAD_PATH;
-use asterism_protocol::{SHARE_SIZE_BYTES, TAG_SIZE_BYTES, has_share, split_report};
+use asterism_protocol::{Layout, SHARE_SIZE_BYTES, TAG_SIZE_BYTES, split_report};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -214,7 +214,9 @@ impl Profile {
         let (relays, mock) = (&self.relays, &self.relays.mock);
         let extract_share = |mut report: Vec<u8>| {
             let (_, layer) = split_report(&mut report).unwrap();
-            has_share(layer).then(|| layer[TAG_SIZE_BYTES..][..SHARE_SIZE_BYTES].to_vec())
+            Layout::Standard
+                .has_share(layer)
+                .then(|| layer[TAG_SIZE_BYTES..][..SHARE_SIZE_BYTES].to_vec())
         };
         let shares = Vec::from_iter(mock.lock().reports.iter().cloned().map(extract_share));
         let epochs = mock.list_epochs().into_iter().zip(&shares);

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use asterism_cluster::{Action, Event, Node, Reply, TICK_INTERVAL_MS, Timestamp, execute_job};
 use asterism_cluster_api::{EpochState, IntakeOutcome, Submission};
 use asterism_protocol::{
-    Attribute, ClientSecret, Epoch, Header, LayerSecrets, Metric, Slot, Tag, seal_report,
+    Attribute, ClientSecret, Epoch, Header, LayerSecrets, Layout, Metric, Slot, Tag, seal_report,
     split_report,
 };
 use asterism_shard::{IntakeBuilder, ReportIdHasher, ShardId, ShardQuery, ShardResponse, row_key};
@@ -308,7 +308,7 @@ impl Driver {
             );
             let encoder = builder.begin_report(hasher.hash_report(&report), header.slot);
             let (context, layer) = split_report(&mut report).unwrap();
-            encoder.finish_sealed(0, &context, layer);
+            encoder.finish_sealed(0, Layout::Standard, &context, layer);
         }
         let outcome = self.wait_for_reply(|reply| {
             Event::SubmitIntake(

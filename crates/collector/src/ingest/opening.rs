@@ -3,9 +3,7 @@
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use asterism_protocol::{
-    InvalidLayer, LayerContext, Tag, append_to_batch, has_share, read_tag, split_report,
-};
+use asterism_protocol::{InvalidLayer, LayerContext, Tag, append_to_batch, read_tag, split_report};
 use asterism_shard::IntakeBuilder;
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -198,9 +196,9 @@ impl<'a> OpeningState<'a> {
 
     fn open_layer(&mut self, key: &'a CachedKey, keys: &KeyCache) {
         let layer = std::mem::take(&mut self.layer);
-        let has_share = has_share(layer);
-        let max_bytes = self.report.metric.attributes()[self.opened_layers.len()].max_bytes;
-        match keys.open_layer(key, &mut self.context, layer, max_bytes) {
+        let format = &self.report.metric.layer_formats()[self.opened_layers.len()];
+        let has_share = format.layout().has_share(layer);
+        match keys.open_layer(key, &mut self.context, layer, format) {
             Ok(inner_layer) => {
                 self.opened_layers.push((key, has_share));
                 self.layer = inner_layer;
@@ -212,7 +210,7 @@ impl<'a> OpeningState<'a> {
     fn get_miss(&self) -> Option<CacheMiss> {
         read_tag(self.layer).map(|tag| CacheMiss {
             tag,
-            has_share: has_share(self.layer),
+            has_share: self.report.metric.layout().has_share(self.layer),
             threshold: self.report.metric.threshold(),
         })
     }
@@ -234,7 +232,8 @@ impl<'a> OpeningState<'a> {
         } else if self.layer.is_empty() {
             encoder.finish_opened();
         } else {
-            encoder.finish_sealed(report.metric_index, &self.context, self.layer);
+            let layout = report.metric.layout();
+            encoder.finish_sealed(report.metric_index, layout, &self.context, self.layer);
         }
     }
 }

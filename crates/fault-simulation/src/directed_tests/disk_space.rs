@@ -7,7 +7,7 @@ use asterism_cluster_api::{
     AdminCommand, EpochState, IntakeOutcome, NodeId, REQUEST_TIMEOUT, ScarceResource, Submission,
     Unavailable,
 };
-use asterism_protocol::{Attribute, Epoch, Metric, split_report};
+use asterism_protocol::{Attribute, Epoch, Layout, Metric, split_report};
 use asterism_shard::{IntakeBuilder, ReportIdHasher, ShardId, ShardQuery};
 use asterism_storage::Disk;
 use rand::RngExt;
@@ -438,7 +438,7 @@ fn submit_client_reports(
         let mut report = workload.seal_measurement(EPOCH, client, row, &mut simulation.rng);
         let encoder = builder.begin_report(hasher.hash_report(&report.bytes), report.slot);
         let (context, layer) = split_report(&mut report.bytes).unwrap();
-        encoder.finish_sealed(metric_index as u32, &context, layer);
+        encoder.finish_sealed(metric_index as u32, Layout::Standard, &context, layer);
     }
     let event = Event::SubmitIntake(
         Submission {

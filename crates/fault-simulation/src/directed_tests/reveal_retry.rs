@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use asterism_cluster::Event;
 use asterism_cluster_api::{IntakeOutcome, Submission};
-use asterism_protocol::{Epoch, split_report};
+use asterism_protocol::{Epoch, Layout, split_report};
 use asterism_shard::{
     IntakeBuilder, ReportIdHasher, ShardCounters, ShardId, ShardQuery, ShardResponse,
 };
@@ -36,7 +36,7 @@ fn send_reports(simulation: &mut Simulation, clients: impl Iterator<Item = u32>,
         }
         let encoder = builder.begin_report(hasher.hash_report(&report.bytes), report.slot);
         let (context, layer) = split_report(&mut report.bytes).unwrap();
-        encoder.finish_sealed(0, &context, layer);
+        encoder.finish_sealed(0, Layout::Standard, &context, layer);
     }
     let intake = builder.take_payload();
     simulation.schedule_input(

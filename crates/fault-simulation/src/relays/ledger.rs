@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use asterism_envelope::{EnvelopeKey, EnvelopeSecret, Receipt, Upload};
 use asterism_oprf::ServerKey;
 use asterism_protocol::{
-    Epoch, Header, LayerCipher, LayerSecrets, PublicKeyBytes, Tag, build_oprf_input, has_share,
-    parse_batch, read_tag, split_report,
+    Epoch, Header, LayerCipher, LayerSecrets, PublicKeyBytes, Tag, build_oprf_input, parse_batch,
+    read_tag, split_report,
 };
 use asterism_spool::UploadFailure;
 
@@ -195,7 +195,7 @@ impl Simulation {
             .expect("a client has the workload's metrics");
         let (mut context, mut layer) = split_report(&mut buffer).expect("the header is valid");
         let (mut values, mut has_shares) = (Vec::new(), Vec::new());
-        for index in 0..metric.attributes().len() {
+        for (index, format) in metric.layer_formats().iter().enumerate() {
             let tag = read_tag(layer).expect("a report has a layer for each attribute");
             for value in VALUES {
                 if ledger.layers.contains_key(&tag) {
@@ -213,14 +213,14 @@ impl Simulation {
                 ledger.layers.insert(secrets.tag(), (value, cipher));
             }
             let (value, cipher) = &ledger.layers[&tag];
+            let has_share = format.layout().has_share(layer);
             assert!(
-                !has_share(layer) || ledger.shared_tags.insert((client, tag)),
+                !has_share || ledger.shared_tags.insert((client, tag)),
                 "P2: client {client} has two shares of one tag"
             );
             values.push(*value);
-            has_shares.push(has_share(layer));
-            let max_bytes = metric.attributes()[index].max_bytes;
-            layer = (cipher.open_layer(&mut context, layer, value.as_bytes(), max_bytes))
+            has_shares.push(has_share);
+            layer = (cipher.open_layer(&mut context, layer, value.as_bytes(), format))
                 .expect("the tag identifies the key");
         }
         Report {

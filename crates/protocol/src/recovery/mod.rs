@@ -22,7 +22,6 @@ use self::interpolation::{Decoding, MAX_EXCLUDED_COUNT};
 pub use self::opened_layers::OpenedLayers;
 pub use self::repeated::{RecoveryHint, RepeatedAttempt};
 use self::solver::Solver;
-use crate::layer::read_share;
 use crate::{Epoch, LAYER_CONTEXT_SIZE_BYTES, LayerKey, Metric, Share, Tag};
 
 /// Up to this many invalid shares cannot block a reveal once the valid shares outnumber them by the
@@ -186,7 +185,7 @@ impl RecoveryAttempt {
         let record_index = self.next_record_index;
         self.next_record_index += 1;
         self.work_ns += RECORD_SCAN_NS;
-        let share = read_share(record.get(LAYER_CONTEXT_SIZE_BYTES..)?)?;
+        let share = (group.metric.layout()).read_share(record.get(LAYER_CONTEXT_SIZE_BYTES..)?)?;
         if may_repeat && let Some(index) = self.window.iter().position(|entry| entry.share == share)
         {
             let repeats = &mut self.window[index].repeats;

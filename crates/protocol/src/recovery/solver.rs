@@ -157,7 +157,7 @@ impl<'a> Solver<'a> {
             parent_tag,
             tag,
         } = *self.group;
-        let Some(attribute) = metric.attributes().get(layer_index) else {
+        let Some(format) = metric.layer_formats().get(layer_index) else {
             return false;
         };
         [&entry.record]
@@ -181,12 +181,9 @@ impl<'a> Solver<'a> {
                 let Some((mut context, layer)) = split_record(&mut self.plaintext) else {
                     return false;
                 };
-                let Ok(inner_layer) = cipher.open_layer_if(
-                    &mut context,
-                    layer,
-                    attribute.max_bytes,
-                    is_committed_value,
-                ) else {
+                let Ok(inner_layer) =
+                    cipher.open_layer_if(&mut context, layer, format, is_committed_value)
+                else {
                     return false;
                 };
                 if *range == entry.record {

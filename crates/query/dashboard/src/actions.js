@@ -1,6 +1,7 @@
 // Shares a view as a link or as a file.
 
 import { describeError, sendRequest } from "./api.js";
+import { isNumeric } from "./catalog.js";
 import { createElement, getElement } from "./dom.js";
 import { formatBytes } from "./format.js";
 import { buildLink, buildSelection, readRoute } from "./route.js";
@@ -88,7 +89,7 @@ async function downloadRows(view, signal, handleProgress) {
     {
       format: String(form.get("format")),
       bom: true,
-      bucket_bounds: form.has("labels") && metric.attributes.some(({ buckets }) => buckets),
+      bucket_bounds: form.has("labels") && metric.attributes.some(isNumeric),
       labels: form.has("labels"),
       // The page, the file name and each row say "incomplete".
       allow_incomplete: epoch.is_incomplete,

@@ -27,19 +27,25 @@ export async function refreshCatalog(expectedName, signal) {
   if (hasMetric && performance.now() < catalog.expiryMs) return;
   // A node without a majority still answers this request, but not the next.
   catalog.scope = await fetchDocument("token", signal);
-  /** @type {{metrics: Metric[], numeric_metrics?: Metric[], retired?: Record<string, number>, annotations?: Record<string, Annotations>}} */
+  /** @type {{metrics: Metric[], numeric_metrics?: Metric[], extended_metrics?: Metric[], retired?: Record<string, number>, annotations?: Record<string, Annotations>}} */
   const {
     metrics,
     numeric_metrics = [],
+    extended_metrics = [],
     retired = {},
     annotations = {},
   } = await fetchDocument("metrics", signal);
   const lastEpochs = new Map(Object.entries(retired));
   const annotationsByName = new Map(Object.entries(annotations));
-  catalog.metrics = [...metrics, ...numeric_metrics].map((metric) => ({
+  catalog.metrics = [...metrics, ...numeric_metrics, ...extended_metrics].map((metric) => ({
     ...metric,
     lastEpoch: lastEpochs.get(metric.name),
     annotations: annotationsByName.get(metric.name),
   }));
   catalog.expiryMs = performance.now() + LIFETIME_MS;
+}
+
+/** @param {import("./types.js").Attribute | undefined} attribute */
+export function isNumeric(attribute) {
+  return Boolean(attribute?.buckets ?? attribute?.boundaries);
 }

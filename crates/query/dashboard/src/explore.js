@@ -2,7 +2,7 @@
 
 import { bindActions, resetActions } from "./actions.js";
 import { ApiError, fetchDocument } from "./api.js";
-import { isTokenUnlimited } from "./catalog.js";
+import { isNumeric, isTokenUnlimited } from "./catalog.js";
 import { bindComparison, refreshComparison, updateComparisonForm } from "./comparison.js";
 import { createElement, getElement, updateContent } from "./dom.js";
 import { bindFilters, updateFilters } from "./filters.js";
@@ -246,7 +246,7 @@ function displayPage(view, page, newValues, timeMs) {
 
 /** @param {View | undefined} view */
 function getPageSize(view) {
-  return view?.metric.attributes[view.attributeIndex].buckets ? NUMERIC_PAGE_SIZE : PAGE_SIZE;
+  return isNumeric(view?.metric.attributes[view.attributeIndex]) ? NUMERIC_PAGE_SIZE : PAGE_SIZE;
 }
 
 /** @param {number} direction 1 for the next page, -1 for the previous one. */

@@ -1,6 +1,7 @@
 // Compares a few values across epochs. The legend has the counts of one selectable epoch.
 
 import { encodeParameters, fetchDocument } from "./api.js";
+import { isNumeric } from "./catalog.js";
 import { findColumnIndex, renderLineChart } from "./chart.js";
 import { renderNote, renderSwatch } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
@@ -94,7 +95,7 @@ export function clearTrend() {
 export async function refreshTrend({ view, trendValues }, signal) {
   if (!trendValues.length) {
     updateContent("trend", createElement("p", { class: "empty" }, "No value to compare."));
-    if (!view.metric.attributes[view.attributeIndex].buckets) return;
+    if (!isNumeric(view.metric.attributes[view.attributeIndex])) return;
   }
   /** @type {(values: string[]) => Promise<Trend>} */
   const fetchTrend = (values) =>

@@ -1,7 +1,8 @@
 // The documents of the operator API. Only the type checker reads this file.
 
 /** @typedef {"open" | "grace" | "closing" | "closed"} EpochState */
-/** @typedef {{name: string, threshold: number, mode?: string, attributes: {name: string, buckets?: object}[], lastEpoch?: number, annotations?: Annotations}} Metric */
+/** @typedef {{name: string, buckets?: object, boundaries?: number[]}} Attribute */
+/** @typedef {{name: string, threshold: number, mode?: string, attributes: Attribute[], lastEpoch?: number, annotations?: Annotations}} Metric */
 /** @typedef {{clients: number, reports: number}} Counts */
 /** @typedef {{min: number | null, max: number | null}} Interval */
 /** @typedef {{min: number, max: number | null}} ClientBounds */

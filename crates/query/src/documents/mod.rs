@@ -224,7 +224,7 @@ pub fn validate_definitions_size<'a>(
 }
 
 /// Every command of release 0.2 fails if `metrics` has a definition with buckets, so those
-/// definitions are in `numeric_metrics`.
+/// definitions are in `numeric_metrics`. Those that release 0.3.1 cannot parse are in `extended_metrics`.
 mod metric_lists {
     use asterism_protocol::Metric;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -234,13 +234,18 @@ mod metric_lists {
         metrics: Vec<Metric>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         numeric_metrics: Vec<Metric>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        extended_metrics: Vec<Metric>,
     }
 
     pub fn serialize<S: Serializer>(metrics: &[Metric], serializer: S) -> Result<S::Ok, S::Error> {
-        let (numeric_metrics, metrics) = metrics.iter().cloned().partition(Metric::has_buckets);
+        let (metrics, extended_metrics): (Vec<_>, _) =
+            metrics.iter().cloned().partition(Metric::is_in_v4);
+        let (numeric_metrics, metrics) = metrics.into_iter().partition(Metric::has_buckets);
         MetricLists {
             metrics,
             numeric_metrics,
+            extended_metrics,
         }
         .serialize(serializer)
     }
@@ -249,7 +254,7 @@ mod metric_lists {
         deserializer: D,
     ) -> Result<Vec<Metric>, D::Error> {
         let lists = MetricLists::deserialize(deserializer)?;
-        Ok([lists.metrics, lists.numeric_metrics].concat())
+        Ok([lists.metrics, lists.numeric_metrics, lists.extended_metrics].concat())
     }
 }
 

@@ -25,11 +25,14 @@ pub struct Estimate {
 
 #[derive(JsonSchema)]
 pub struct MetricLists {
-    /// The definitions without buckets. A request may have any.
+    /// The definitions that are in no other list. A request may have any.
     metrics: Vec<Metric>,
     /// The definitions with buckets.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     numeric_metrics: Vec<Metric>,
+    /// The definitions with a schedule or the compact layout.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    extended_metrics: Vec<Metric>,
 }
 
 /// The immutable definition of a metric.
@@ -40,6 +43,10 @@ struct Metric {
     threshold: Option<u16>,
     #[serde(skip_serializing_if = "Option::is_none")]
     mode: Option<Mode>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    schedule: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    compact: Option<bool>,
     attributes: Vec<Attribute>,
 }
 
@@ -58,6 +65,12 @@ struct Attribute {
     max_bytes: Option<u16>,
     #[serde(skip_serializing_if = "Option::is_none")]
     buckets: Option<Buckets>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    boundaries: Option<Vec<i32>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    values: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fallback: Option<String>,
 }
 
 #[derive(JsonSchema)]

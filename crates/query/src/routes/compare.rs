@@ -78,7 +78,7 @@ pub async fn get_comparison(
     };
     let groups = tokio::try_join!(read_group(&baseline), read_group(&treatment))?;
     let groups = [groups.0, groups.1];
-    if values.is_empty() && attribute.buckets.is_none() {
+    if values.is_empty() && !attribute.is_numeric() {
         let snapshots = groups.each_ref().map(|group| group.snapshot.clone());
         let task = tokio::task::spawn_blocking(move || list_common_values(&snapshots));
         values = task.await.map_err(QueryError::from)??;

@@ -77,19 +77,21 @@ async fn is_published(
     Ok(false)
 }
 
-/// A numeric attribute's values are bucket labels, so any other text would look like an unpublished value.
+/// A numeric or enumerated attribute's values are labels, so any other text would look like an
+/// unpublished value.
 pub fn validate_value(name: &str, attribute: &Attribute, value: &str) -> Result<(), Problem> {
-    if let Some(boundaries) = attribute.compute_boundaries()
-        && (0..boundaries.bucket_count()).all(|index| boundaries.format_label(index) != value)
-    {
-        let index = boundaries.find_bucket(value).unwrap_or(1);
-        return Err(build_bad_request(format!(
-            "parameter {name} is {value:?}, expected a bucket label of attribute {}, such as {:?}",
-            attribute.name,
-            boundaries.format_label(index)
-        )));
-    }
-    Ok(())
+    let labels = attribute.list_labels();
+    let Some(labels) = labels.filter(|labels| labels.iter().all(|label| label != value)) else {
+        return Ok(());
+    };
+    let (kind, example_index) = match attribute.compute_boundaries() {
+        Some(boundaries) => ("bucket label", boundaries.find_bucket(value).unwrap_or(1)),
+        None => ("declared value", 0),
+    };
+    Err(build_bad_request(format!(
+        "parameter {name} is {value:?}, expected a {kind} of attribute {}, such as {:?}",
+        attribute.name, labels[example_index]
+    )))
 }
 
 /// The query parameters that the handler has not taken yet.

@@ -43,7 +43,7 @@ pub async fn get_trend(
     validate_prefix(&services, &source, &scope, &selection.prefix).await?;
     let attribute = &source.metric().attributes()[selection.depth - 1];
     // A numeric attribute has statistics, which need no value.
-    let min_value_count = usize::from(attribute.buckets.is_none());
+    let min_value_count = usize::from(!attribute.is_numeric());
     if !(min_value_count..=MAX_TREND_VALUE_COUNT).contains(&values.len()) {
         return Err(build_bad_request(format!(
             "parameter value has {} values, expected {min_value_count} to {MAX_TREND_VALUE_COUNT} for attribute {}",

@@ -8,7 +8,7 @@ mod retry_queue;
 mod reveal;
 mod schedule;
 
-use asterism_protocol::{Epoch, MAX_ATTRIBUTE_COUNT, Metric};
+use asterism_protocol::{Epoch, Layout, MAX_ATTRIBUTE_COUNT, Metric};
 use asterism_sealed_store::{GroupKey, RecordBuffer, SealedStore};
 use asterism_storage::Result;
 
@@ -36,7 +36,7 @@ pub(crate) struct Tally {
     router: Router,
     opener: LayerOpener,
     /// By metric index.
-    layouts: Vec<MetricLayout>,
+    summaries: Vec<MetricSummary>,
     /// The chunk of stored records that a reveal is processing.
     stored_records: RecordBuffer,
     /// Scratch space for one record.
@@ -44,13 +44,14 @@ pub(crate) struct Tally {
 }
 
 /// What every layer needs of its [`Metric`], which takes three dependent cache misses to read.
-struct MetricLayout {
+struct MetricSummary {
     threshold: u16,
+    layout: Layout,
     /// By layer index. It is 0 past the last layer, which matches no message.
     layer_bytes: [u16; MAX_ATTRIBUTE_COUNT],
 }
 
-impl MetricLayout {
+impl MetricSummary {
     fn new(metric: &Metric) -> Self {
         let mut layer_bytes = [0; MAX_ATTRIBUTE_COUNT];
         for (index, size_bytes) in layer_bytes[..metric.attributes().len()]
@@ -64,6 +65,7 @@ impl MetricLayout {
         }
         Self {
             threshold: metric.threshold(),
+            layout: metric.layout(),
             layer_bytes,
         }
     }
@@ -84,7 +86,7 @@ impl Tally {
             has_bounded_reveals: identity.has_bounded_reveals(),
             router,
             opener: LayerOpener::new(router),
-            layouts: Vec::new(),
+            summaries: Vec::new(),
             stored_records: RecordBuffer::default(),
             record: Vec::new(),
         }
@@ -96,9 +98,9 @@ impl Tally {
         sections: impl Iterator<Item = &'a [u8]>,
         state: &mut ShardState,
     ) -> Result<()> {
-        let new_metrics = &state.metrics[self.layouts.len()..];
-        self.layouts
-            .extend(new_metrics.iter().map(MetricLayout::new));
+        let new_metrics = &state.metrics[self.summaries.len()..];
+        self.summaries
+            .extend(new_metrics.iter().map(MetricSummary::new));
         let malformed_count = process_in_batches(sections, LayerMessage::read, |messages| {
             let mut keys = [GroupKey([0; 16]); PREFETCH_BATCH_COUNT];
             let keys = &mut keys[..messages.len()];
@@ -157,10 +159,14 @@ impl Tally {
         state: &mut ShardState,
     ) -> Result<()> {
         let layer_index = usize::from(message.group.layer_index);
-        let layout = self.layouts.get(message.group.metric_index as usize);
-        let share = layout
-            .and_then(|layout| message.read_share((*layout.layer_bytes.get(layer_index)?).into()));
-        let Some((&MetricLayout { threshold, .. }, share)) = layout.zip(share) else {
+        let summary = self.summaries.get(message.group.metric_index as usize);
+        let share = summary.and_then(|summary| {
+            message.read_share(
+                summary.layout,
+                (*summary.layer_bytes.get(layer_index)?).into(),
+            )
+        });
+        let Some((&MetricSummary { threshold, .. }, share)) = summary.zip(share) else {
             state.counters.malformed_messages += 1;
             return Ok(());
         };

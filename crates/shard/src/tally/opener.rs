@@ -1,6 +1,6 @@
 //! Opens and counts the layers of revealed groups.
 
-use asterism_protocol::{LayerCipher, LayerContext, LayerKey, has_share, split_record};
+use asterism_protocol::{LayerCipher, LayerContext, LayerKey, split_record};
 use asterism_storage::Result;
 
 use crate::layer_message::UnopenedLayer;
@@ -41,17 +41,17 @@ impl LayerOpener {
         let (mut context, layer) =
             split_record(record).expect("the layer's size was checked on arrival");
 
-        let counts = Counts::from_layer(has_share(layer));
+        let formats = state.metrics[row.group.metric_index as usize].layer_formats();
+        let format = &formats[usize::from(row.group.layer_index)];
+        let counts = Counts::from_layer(format.layout().has_share(layer));
         let is_first_layer = row.group.layer_index == 0;
         let opened = opened.or_else(|| {
             let cached = &mut self.ciphers[row_index % CACHED_CIPHER_COUNT];
             cached.take_if(|(cached_index, _)| *cached_index != row_index);
             let (_, cipher) =
                 cached.get_or_insert_with(|| (row_index, LayerCipher::new(&LayerKey(*row.key))));
-            let attributes = state.metrics[row.group.metric_index as usize].attributes();
-            let max_bytes = attributes[usize::from(row.group.layer_index)].max_bytes;
             let inner_layer = cipher
-                .open_layer(&mut context, layer, row.value, max_bytes)
+                .open_layer(&mut context, layer, row.value, format)
                 .ok()?;
             Some((context, &*inner_layer))
         });
@@ -66,6 +66,7 @@ impl LayerOpener {
         if !inner_layer.is_empty() {
             let inner = UnopenedLayer {
                 metric_index: row.group.metric_index,
+                layout: format.layout(),
                 layer_index: row.group.layer_index + 1,
                 prefix: row.encoded_values,
                 context: &context,

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use asterism_protocol::{Header, LayerCipher, Metric, Tag, has_share, read_tag, split_report};
+use asterism_protocol::{Header, LayerCipher, Metric, Tag, read_tag, split_report};
 use asterism_shard::{IntakeBuilder, ReportIdHasher, RowNumber, Shard, ShardQuery, ShardResponse};
 
 pub const HASH_KEY: [u8; 32] = [7; 32];
@@ -61,17 +61,22 @@ impl Collector {
             .begin_report(self.hasher.hash_report(report), header.slot);
         let mut report = report.to_vec();
         let (mut context, mut layer) = split_report(&mut report).unwrap();
-        for attribute in self.metrics[metric_index].attributes() {
+        for format in self.metrics[metric_index].layer_formats() {
             let group = (
                 metric_index as u32,
                 context.parent_tag(),
                 read_tag(layer).unwrap(),
             );
             let Some((cipher, value, row)) = self.keys.get(&group) else {
-                return encoder.finish_sealed(metric_index as u32, &context, layer);
+                return encoder.finish_sealed(
+                    metric_index as u32,
+                    format.layout(),
+                    &context,
+                    layer,
+                );
             };
-            let has_share = has_share(layer);
-            match cipher.open_layer(&mut context, layer, value, attribute.max_bytes) {
+            let has_share = format.layout().has_share(layer);
+            match cipher.open_layer(&mut context, layer, value, format) {
                 Ok(inner_layer) => layer = inner_layer,
                 Err(_) => return encoder.finish_invalid(metric_index as u32),
             }

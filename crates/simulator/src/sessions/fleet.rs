@@ -12,7 +12,7 @@ use asterism_envelope::{
     UploadLayout,
 };
 use asterism_oprf::PublicKey;
-use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Metric, Slot};
+use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Slot};
 
 use super::real_client::RealClients;
 use super::service::Service;
@@ -102,12 +102,10 @@ impl Fleet {
                     .await?;
                     envelope_keys.push(read_envelope_key(cluster, &document, epoch)?);
                 }
-                let report_sizes = workload
-                    .schema
-                    .metrics
-                    .iter()
-                    .map(Metric::report_size_bytes);
-                Route::Mixing(envelope_keys, UploadLayout::new(report_sizes))
+                Route::Mixing(
+                    envelope_keys,
+                    UploadLayout::for_metrics(&workload.schema.metrics),
+                )
             }
         } else {
             let gateway_keys = fetch(ListenerKind::Collector, GATEWAY_PATH).await?;

@@ -79,8 +79,7 @@ impl ClientCore {
         let envelope_key = partition.get_envelope_key(epoch)?;
         let is_accepted = |metric: &&Metric| has_ended || self.preparation.is_registered(metric);
         // It depends on the application's metrics, and not on those that a client has recorded.
-        let report_sizes = config.metrics.iter().map(Metric::report_size_bytes);
-        let layout = UploadLayout::new(report_sizes);
+        let layout = UploadLayout::for_metrics(&config.metrics);
         let slot = if has_ended {
             Slot(SLOTS_PER_EPOCH)
         } else {

@@ -10,7 +10,9 @@ mod table;
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use asterism_protocol::{InvalidLayer, LayerCipher, LayerContext, MAX_ATTRIBUTE_COUNT, Tag};
+use asterism_protocol::{
+    InvalidLayer, LayerCipher, LayerContext, LayerFormat, MAX_ATTRIBUTE_COUNT, Tag,
+};
 use asterism_shard::RevealedKey;
 use prometheus_client::metrics::gauge::Gauge;
 
@@ -74,13 +76,13 @@ impl KeyCache {
         key: &CachedKey,
         context: &mut LayerContext,
         layer: &'a mut [u8],
-        max_bytes: u16,
+        format: &LayerFormat,
     ) -> Result<&'a mut [u8], InvalidLayer> {
         if let Some(cipher) = key.cipher.get() {
-            return cipher.open_layer(context, layer, &key.value, max_bytes);
+            return cipher.open_layer(context, layer, &key.value, format);
         }
         let cipher = LayerCipher::new(&key.key);
-        let inner_layer = cipher.open_layer(context, layer, &key.value, max_bytes)?;
+        let inner_layer = cipher.open_layer(context, layer, &key.value, format)?;
         if !self.is_hot_set_full()
             && key.use_count.fetch_add(1, Relaxed) >= HOT_USE_COUNT
             && key.cipher.set(cipher).is_ok()

@@ -44,7 +44,7 @@ fn insert_value(cache: &mut KeyCache, depth: u8, value: &str, use_count: u8) -> 
                 find_key(cache, depth, tag).unwrap(),
                 &mut context,
                 layer,
-                500,
+                &metric.layer_formats()[0],
             )
             .unwrap();
     }

@@ -1,15 +1,19 @@
 //! Metric definitions, their limits and their digests.
 
+mod encoding;
+
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use serde::de::{SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::buckets::{Boundaries, Buckets, BucketsError};
 use crate::report::{copy_prefix, encode_length};
-use crate::{HEADER_SIZE_BYTES, LAYER_OVERHEAD_BYTES, MIN_PRIVATE_THRESHOLD, Mode};
+use crate::{
+    Attribute, BucketsError, HEADER_SIZE_BYTES, LabelsError, LayerFormat, Layout,
+    MAX_VALUE_SIZE_BYTES, MIN_PRIVATE_THRESHOLD, Mode,
+};
 
 /// Threshold of a definition that omits it, and the default minimum of clients and clusters.
 pub const DEFAULT_THRESHOLD: u16 = 50;
@@ -17,10 +21,6 @@ pub const DEFAULT_THRESHOLD: u16 = 50;
 pub const MIN_THRESHOLD: u16 = 2;
 /// Highest threshold that the protocol allows.
 pub const MAX_THRESHOLD: u16 = 1024;
-/// `max_bytes` of an attribute that omits it.
-pub const DEFAULT_MAX_BYTES: u16 = 30;
-/// Highest `max_bytes` of an attribute.
-pub const MAX_VALUE_SIZE_BYTES: u16 = 8192;
 /// Maximum number of attributes of a metric, and so of layers of a report.
 pub const MAX_ATTRIBUTE_COUNT: usize = 16;
 /// Maximum size of a report.
@@ -40,83 +40,31 @@ impl fmt::Display for MetricId {
     }
 }
 
-/// One attribute of a metric, which is one layer of its reports.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Attribute {
-    /// Name that matches `[A-Za-z][A-Za-z0-9_.-]{0,127}`.
-    pub name: String,
-    /// Maximum size of a value in UTF-8. Every value is padded to this size.
-    #[serde(default = "get_default::<DEFAULT_MAX_BYTES>")]
-    pub max_bytes: u16,
-    /// Makes the attribute numeric: a client reports the label of a number's bucket.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub buckets: Option<Buckets>,
-}
-
-impl Attribute {
-    /// Creates an attribute. [`Metric::new`] validates it.
-    pub fn new(name: impl Into<String>, max_bytes: u16) -> Self {
-        Self {
-            name: name.into(),
-            max_bytes,
-            buckets: None,
-        }
-    }
-
-    /// Returns the boundaries of a numeric attribute.
-    pub fn compute_boundaries(&self) -> Option<Boundaries> {
-        self.buckets?.compute_boundaries().ok()
-    }
-
-    fn encode_value(&self, value: &str) -> Result<String, ValueError> {
-        let Some(boundaries) = self.compute_boundaries() else {
-            return Ok(value.to_owned());
-        };
-        let index = boundaries.find_bucket(value);
-        let index = index.ok_or_else(|| ValueError::NotNumeric(self.name.clone()))?;
-        Ok(boundaries.format_label(index))
-    }
-
-    fn validate_buckets(&self) -> Result<(), BucketsError> {
-        let Some(buckets) = self.buckets else {
-            return Ok(());
-        };
-        let boundaries = buckets.compute_boundaries()?;
-        let mut labels = (0..boundaries.bucket_count()).map(|index| boundaries.format_label(index));
-        match labels.find(|label| label.len() > usize::from(self.max_bytes)) {
-            Some(label) => Err(BucketsError::LabelSize(label, self.max_bytes)),
-            None => Ok(()),
-        }
-    }
-}
-
 /// A validated, immutable metric definition. Cloning does not allocate.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub struct Metric {
     digest: [u8; 32],
     report_size_bytes: usize,
     definition: Arc<Definition>,
+    /// One per attribute.
+    layer_formats: Arc<[LayerFormat]>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a metric definition")]
 struct Definition {
     name: String,
-    #[serde(default = "get_default::<DEFAULT_THRESHOLD>")]
+    #[serde(default = "get_default_threshold")]
     threshold: u16,
     #[serde(default, skip_serializing_if = "is_default")]
     mode: Mode,
+    #[serde(default, skip_serializing_if = "is_default")]
+    schedule: Option<String>,
+    /// An attribute with `values` or `boundaries` implies it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    compact: bool,
     attributes: Vec<Attribute>,
 }
-
-/// Reads a format that is not self-describing: the name, the threshold with the mode and
-/// [`BUCKETS_FLAG`] in its upper bits, each attribute's name and size, and with that flag each
-/// attribute's buckets. So a definition of an earlier release keeps its bytes.
-struct PackedDefinitionVisitor;
-
-const BUCKETS_FLAG: u16 = 1 << 15;
-const MODE_SHIFT: u32 = 12;
 
 impl Metric {
     /// Validates a definition and computes its digest.
@@ -129,6 +77,8 @@ impl Metric {
             name: name.into(),
             threshold,
             mode: Mode::default(),
+            schedule: None,
+            compact: false,
             attributes,
         })
     }
@@ -141,9 +91,35 @@ impl Metric {
         })
     }
 
-    fn from_definition(definition: Definition) -> Result<Self, MetricError> {
+    /// Returns the definition on the schedule `name`, which is another metric with another digest.
+    pub fn with_schedule(self, name: impl Into<String>) -> Result<Self, MetricError> {
+        Self::from_definition(Definition {
+            schedule: Some(name.into()),
+            ..Arc::unwrap_or_clone(self.definition)
+        })
+    }
+
+    /// Returns the definition with [`Layout::Compact`]. An attribute with `values` or `boundaries`
+    /// implies that layout. Otherwise the result is another metric with another digest.
+    pub fn with_compact_layout(self) -> Result<Self, MetricError> {
+        Self::from_definition(Definition {
+            compact: true,
+            ..Arc::unwrap_or_clone(self.definition)
+        })
+    }
+
+    fn from_definition(mut definition: Definition) -> Result<Self, MetricError> {
         definition.validate_fields()?;
-        let report_size_bytes = HEADER_SIZE_BYTES + sum_layer_sizes(&definition.attributes);
+        definition.compact |= (definition.attributes.iter())
+            .any(|attribute| attribute.values.is_some() || attribute.boundaries.is_some());
+        let layout = match definition.compact {
+            true => Layout::Compact,
+            false => Layout::Standard,
+        };
+        let layer_formats: Arc<[_]> = (definition.attributes.iter())
+            .map(|attribute| LayerFormat::new(layout, attribute))
+            .collect();
+        let report_size_bytes = HEADER_SIZE_BYTES + sum_layer_sizes(&layer_formats);
         if report_size_bytes > MAX_REPORT_SIZE_BYTES {
             return Err(MetricError::ReportSize(report_size_bytes));
         }
@@ -151,6 +127,7 @@ impl Metric {
             digest: definition.compute_digest(),
             report_size_bytes,
             definition: Arc::new(definition),
+            layer_formats,
         })
     }
 
@@ -167,6 +144,23 @@ impl Metric {
     /// Returns which measurements a client reports.
     pub fn mode(&self) -> Mode {
         self.definition.mode
+    }
+
+    /// Returns the name of the metric's schedule, or `None` for the cluster's default schedule.
+    pub fn schedule(&self) -> Option<&str> {
+        self.definition.schedule.as_deref()
+    }
+
+    /// Returns how the metric's layers are encoded.
+    #[inline]
+    pub fn layout(&self) -> Layout {
+        self.layer_formats[0].layout()
+    }
+
+    /// Returns the encoding of each attribute's layers, outermost first.
+    #[inline]
+    pub fn layer_formats(&self) -> &[LayerFormat] {
+        &self.layer_formats
     }
 
     /// Returns the attributes, outermost layer first.
@@ -192,6 +186,7 @@ impl Metric {
                 && !name.contains(|symbol: char| symbol.is_ascii_uppercase() || symbol == '-')
         };
         is_v1_name(self.name())
+            && self.is_in_v4()
             && self.mode() == Mode::AllValues
             && !self.has_buckets()
             && self.attributes().iter().all(|attribute| {
@@ -199,7 +194,18 @@ impl Metric {
             })
     }
 
-    /// Returns whether an attribute is numeric, which release 0.2 cannot decode.
+    /// Returns whether release 0.3.1, whose cluster format has version 4, accepts the definition.
+    pub fn is_in_v4(&self) -> bool {
+        self.definition.is_in_v4()
+    }
+
+    /// Returns whether [`Self::encode_values`] may replace a value.
+    pub fn replaces_values(&self) -> bool {
+        (self.attributes().iter())
+            .any(|attribute| attribute.is_numeric() || attribute.fallback.is_some())
+    }
+
+    /// Returns whether an attribute has `buckets`, which release 0.2 cannot decode.
     pub fn has_buckets(&self) -> bool {
         (self.attributes().iter()).any(|attribute| attribute.buckets.is_some())
     }
@@ -212,12 +218,13 @@ impl Metric {
     /// Returns the size of the layer at `layer_index` (from 0) including its inner layers, or 0 if
     /// the metric has no such layer.
     pub fn layer_size_bytes(&self, layer_index: usize) -> usize {
-        self.attributes()
+        self.layer_formats
             .get(layer_index..)
             .map_or(0, sum_layer_sizes)
     }
 
-    /// Validates a measurement, and replaces each number with the label of its bucket.
+    /// Validates a measurement. Replaces each number with the label of its bucket, and each value
+    /// outside an enumeration with its fallback.
     pub fn encode_values(&self, values: &[impl AsRef<str>]) -> Result<Vec<String>, ValueError> {
         if values.len() != self.attributes().len() {
             return Err(self.build_count_error(values.len()));
@@ -229,7 +236,7 @@ impl Metric {
         Ok(encoded)
     }
 
-    /// Checks that `values` has one value per attribute and that each fits in its `max_bytes`.
+    /// Checks that `values` has one value per attribute and that a report can carry each.
     pub fn validate_values(&self, values: &[impl AsRef<str>]) -> Result<(), ValueError> {
         if values.len() != self.attributes().len() {
             return Err(self.build_count_error(values.len()));
@@ -244,14 +251,20 @@ impl Metric {
         let Some(attribute) = self.attributes().get(layer_index) else {
             return Err(self.build_count_error(layer_index.saturating_add(1)));
         };
-        if value.len() > usize::from(attribute.max_bytes) {
-            return Err(ValueError::TooLong {
-                attribute: attribute.name.clone(),
-                size_bytes: value.len(),
-                max_bytes: attribute.max_bytes,
-            });
+        if self.layer_formats[layer_index]
+            .find_encoding(value)
+            .is_some()
+        {
+            return Ok(());
         }
-        Ok(())
+        if self.layout() == Layout::Compact && attribute.list_labels().is_some() {
+            return Err(ValueError::NotListed(attribute.name.clone()));
+        }
+        Err(ValueError::TooLong {
+            attribute: attribute.name.clone(),
+            size_bytes: value.len(),
+            max_bytes: attribute.max_bytes,
+        })
     }
 
     fn build_count_error(&self, value_count: usize) -> ValueError {
@@ -262,70 +275,25 @@ impl Metric {
     }
 }
 
-impl Serialize for Metric {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            return self.definition.serialize(serializer);
-        }
-        let bits = (self.mode() as u16) << MODE_SHIFT | self.threshold();
-        let (sizes, buckets): (Vec<_>, Vec<_>) = (self.attributes().iter())
-            .map(|attribute| ((&attribute.name, attribute.max_bytes), attribute.buckets))
-            .unzip();
-        match self.has_buckets() {
-            true => (self.name(), bits | BUCKETS_FLAG, sizes, buckets).serialize(serializer),
-            false => (self.name(), bits, sizes).serialize(serializer),
-        }
+/// The digest covers every field of the definition.
+impl PartialEq for Metric {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
     }
 }
 
-impl<'de> Deserialize<'de> for Metric {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let definition = if deserializer.is_human_readable() {
-            Definition::deserialize(deserializer)?
-        } else {
-            deserializer.deserialize_tuple(4, PackedDefinitionVisitor)?
-        };
-        let name = definition.name.clone();
-        Self::from_definition(definition)
-            .map_err(|error| serde::de::Error::custom(format_args!("metric {name:?}: {error}")))
-    }
-}
+impl Eq for Metric {}
 
-impl<'de> Visitor<'de> for PackedDefinitionVisitor {
-    type Value = Definition;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a metric definition")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Definition, A::Error> {
-        let build_error =
-            || serde::de::Error::custom("the metric is truncated or has an unknown mode");
-        let (name, bits, sizes): (_, u16, Vec<(String, u16)>) =
-            fields.next_element()?.ok_or_else(build_error)?;
-        let buckets: Vec<Option<Buckets>> = match bits & BUCKETS_FLAG {
-            0 => Vec::new(),
-            _ => fields.next_element()?.ok_or_else(build_error)?,
-        };
-        let mut buckets = buckets.into_iter();
-        let attributes = sizes.into_iter().map(|(name, max_bytes)| Attribute {
-            name,
-            max_bytes,
-            buckets: buckets.next().flatten(),
-        });
-        let mode = Mode::ALL.get(usize::from((bits & !BUCKETS_FLAG) >> MODE_SHIFT));
-        Ok(Definition {
-            name,
-            threshold: bits % (1 << MODE_SHIFT),
-            mode: *mode.ok_or_else(build_error)?,
-            attributes: attributes.collect(),
-        })
+impl Hash for Metric {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.digest.hash(hasher);
     }
 }
 
 impl Definition {
     fn validate_fields(&self) -> Result<(), MetricError> {
         validate_name(&self.name)?;
+        self.schedule.as_deref().map_or(Ok(()), validate_name)?;
         if !(MIN_THRESHOLD..=MAX_THRESHOLD).contains(&self.threshold) {
             return Err(MetricError::Threshold(self.threshold));
         }
@@ -336,18 +304,9 @@ impl Definition {
             return Err(MetricError::AttributeCount(self.attributes.len()));
         }
         for (index, attribute) in self.attributes.iter().enumerate() {
-            let Attribute {
-                name, max_bytes, ..
-            } = attribute;
+            let name = &attribute.name;
             validate_name(name)?;
-            if !(1..=MAX_VALUE_SIZE_BYTES).contains(max_bytes) {
-                return Err(MetricError::MaxBytes {
-                    attribute: name.clone(),
-                    max_bytes: *max_bytes,
-                });
-            }
-            (attribute.validate_buckets())
-                .map_err(|error| MetricError::Buckets(name.clone(), error))?;
+            attribute.validate_fields()?;
             // Attribute names become column names, which SQL engines and CSV input match in any case.
             if self.attributes[..index]
                 .iter()
@@ -359,15 +318,41 @@ impl Definition {
         Ok(())
     }
 
+    fn is_in_v4(&self) -> bool {
+        self.schedule.is_none() && !self.compact
+    }
+
     fn compute_digest(&self) -> [u8; 32] {
+        let base_digest = self.compute_base_digest();
+        if self.is_in_v4() {
+            return base_digest;
+        }
+        let mut hasher = Sha256::new_with_prefix(b"asterism-v2 metric");
+        hasher.update(base_digest);
+        hash_text(&mut hasher, self.schedule.as_deref().unwrap_or_default());
+        hasher.update([u8::from(self.compact)]);
+        for attribute in &self.attributes {
+            let labels = attribute.values.as_deref().unwrap_or_default();
+            hasher.update((labels.len() as u16).to_be_bytes());
+            (labels.iter()).for_each(|label| hash_text(&mut hasher, label));
+            let is_fallback = |label| Some(label) == attribute.fallback.as_ref();
+            let fallback_number =
+                (labels.iter().position(is_fallback)).map_or(0, |index| index + 1);
+            hasher.update((fallback_number as u16).to_be_bytes());
+            let boundaries = attribute.boundaries.as_deref().unwrap_or_default();
+            hasher.update((boundaries.len() as u16).to_be_bytes());
+            (boundaries.iter()).for_each(|boundary| hasher.update(boundary.to_be_bytes()));
+        }
+        hasher.finalize().into()
+    }
+
+    fn compute_base_digest(&self) -> [u8; 32] {
         let mut hasher = Sha256::new_with_prefix(b"asterism-v1 metric");
-        hasher.update(encode_length(self.name.as_bytes()));
-        hasher.update(&self.name);
+        hash_text(&mut hasher, &self.name);
         hasher.update(self.threshold.to_be_bytes());
         hasher.update([self.attributes.len() as u8]);
         for attribute in &self.attributes {
-            hasher.update(encode_length(attribute.name.as_bytes()));
-            hasher.update(&attribute.name);
+            hash_text(&mut hasher, &attribute.name);
             hasher.update(attribute.max_bytes.to_be_bytes());
         }
         if self.mode != Mode::AllValues {
@@ -398,25 +383,27 @@ fn validate_name(name: &str) -> Result<(), MetricError> {
     }
 }
 
-fn sum_layer_sizes(attributes: &[Attribute]) -> usize {
-    attributes
-        .iter()
-        .map(|attribute| LAYER_OVERHEAD_BYTES + usize::from(attribute.max_bytes))
-        .sum()
+fn hash_text(hasher: &mut Sha256, text: &str) {
+    hasher.update(encode_length(text.as_bytes()));
+    hasher.update(text);
 }
 
-fn is_default(mode: &Mode) -> bool {
-    *mode == Mode::default()
+fn sum_layer_sizes(formats: &[LayerFormat]) -> usize {
+    formats.iter().map(LayerFormat::own_size_bytes).sum()
 }
 
-fn get_default<const VALUE: u16>() -> u16 {
-    VALUE
+fn is_default<T: Default + PartialEq>(field: &T) -> bool {
+    *field == T::default()
+}
+
+fn get_default_threshold() -> u16 {
+    DEFAULT_THRESHOLD
 }
 
 /// Reason why a metric definition is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MetricError {
-    /// A metric name or attribute name has the wrong syntax.
+    /// The name of a metric, an attribute or a schedule has the wrong syntax.
     #[error("name {0:?} does not match [A-Za-z][A-Za-z0-9_.-]{{0,127}}")]
     Name(String),
     /// The threshold is out of range.
@@ -443,9 +430,12 @@ pub enum MetricError {
         /// The rejected limit.
         max_bytes: u16,
     },
-    /// An attribute's `buckets` are invalid.
+    /// An attribute's `buckets` or `boundaries` are invalid.
     #[error("buckets of attribute {0:?}: {1}")]
     Buckets(String, BucketsError),
+    /// An attribute's labels are invalid.
+    #[error("attribute {0:?}: {1}")]
+    Labels(String, LabelsError),
     /// The reports would be too large.
     #[error("report size is {0} bytes, expected at most {MAX_REPORT_SIZE_BYTES}")]
     ReportSize(usize),
@@ -465,6 +455,9 @@ pub enum ValueError {
     /// The value of a numeric attribute is not a number.
     #[error("value of attribute {0:?} is not a decimal number such as 12 or -0.5")]
     NotNumeric(String),
+    /// A value is not a label of its attribute, which has no fallback.
+    #[error("value of attribute {0:?} is not one of its declared values")]
+    NotListed(String),
     /// A value exceeds its attribute's `max_bytes`.
     #[error("value of attribute {attribute:?} has {size_bytes} bytes, max_bytes is {max_bytes}")]
     TooLong {
