@@ -87,7 +87,8 @@ class Budget:
         self.epoch = epoch
         self.session_count += 1
         is_last_visit = (
-            self.previous_visit_count <= min(self.visit_count, 7) and EPOCH - time % EPOCH < 3 * self.visit_interval
+            self.previous_visit_count <= min(self.visit_count, 7)
+            and EPOCH - time % EPOCH < 3 * self.visit_interval
         )
         reserved_count = {
             "all": 7 - window,
@@ -151,7 +152,7 @@ def simulate_client(runs, schedule, deferred_epoch_count, generator, totals):
 
 
 def simulate_pattern(pattern, create_schedule, deferred_epoch_count):
-    """Returns the percentages delivered, delivered in their epoch, and of single values; and sessions per epoch."""
+    """Returns the percentages delivered (all, in their epoch, single values), and sessions per epoch."""
     totals = Counter()
     for seed in range(CLIENT_COUNT):
         runs = generate_runs(*pattern, random.Random(seed))
@@ -179,7 +180,10 @@ OPTIONS = {
 }
 
 if __name__ == "__main__":
-    patterns = [("all day", "", "throughout"), *product(USAGE_DAYS, DURATIONS, ("start", "throughout", "exit"))]
+    patterns = [
+        ("all day", "", "throughout"),
+        *product(USAGE_DAYS, DURATIONS, ("start", "throughout", "exit")),
+    ]
     baseline = {pattern: simulate_pattern(pattern, *OPTIONS["0.2"]) for pattern in patterns}
     for name, option in OPTIONS.items():
         results = {pattern: simulate_pattern(pattern, *option) for pattern in patterns}

@@ -4,3 +4,58 @@
 
 At 450,000 reports/s in three regions, up to 150 ms apart, which phase is furthest from the hardware's limit, and do its machines compute, send, write or wait?
 One machine cannot answer that: the servers need about 30 cores, the clients as many, and the report log a store at a distance.
+
+## Method
+
+46 VMs with AMD EPYC processors (family 25, AVX-512 IFMA) were in three regions, with round trips of 80 ms (a to b), 120 ms (a to c) and 150 ms (b to c). Each region had 5 relays, 3 nodes,
+2 randomness replicas and 5 simulators, each on 4 cores. The report log was in SeaweedFS, on 8 cores in region a. The network ran through user-space tunnels on the same cores.
+The settings were those of `init --hosts … --zones a,b,c --relay-zones a,b,c --replication-factor 3`, with `max_delay_ms = 16000` and the [address header](../docs/simulator.md#several-machines).
+The workload is `girasol`, for 60 s from a cold epoch. Each client picks a random relay in any region.
+
+```sh
+asterism simulate --directory cluster --path mixing --reports 27000000 --seed $SEED --partition $I/15 --rate 30000 --threads 4 \
+    --start-at $UNIX_TIME --address-header x-forwarded-for --verify --json > simulator.json
+python3 experiments/time_profile/sample.py relay $PROCESS_ID http://127.0.0.1:7401/metrics > samples.jsonl   # on each machine
+python3 experiments/time_profile/summarize.py */samples.jsonl */simulator.json
+```
+
+A machine has finished a phase at 99% of its work. The shares of time come from the kernel's counters, from the start until 90% of a role's machines have finished.
+*Computing* is the server's user time. *Sending* is its kernel time, which includes its file system calls, plus the machine's other work, which is mostly the tunnels.
+*Stolen* is the time that a runnable core waited for its host.
+
+## The limit
+
+| Bound | Count | Result |
+|---|---|---|
+| The job | 60 s of arrivals, 16 s of mixing delay, and 0.5 s for the log and a commit across regions | **76.5 s** |
+| Processors | 27 million reports at the floor of 19 µs, on 120 server cores | 4.3 s |
+| A confirmation | 4 round trips to a relay (TCP, TLS, configuration, upload), and one from it to the nearest other region | **400 ms** at the median, 720 ms at most |
+
+## Before the work: commit c0162eac
+
+One run, which verified. **99% of the reports were counted after 120 s, and all within 256 s, against the limit of 76.5 s.**
+
+| Phase | Machines | Half, 90%, last, in s | Limit | Computing | Sending | Disk | Stolen | Waiting | Waiting for | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Evaluate | 6 replicas | 59, 60, 60 | 60 | 11% | 6% | 0% | 14% | 69% | Arrivals | No tail |
+| Store | 15 relays | 61, 62, 62 | 60.5 | | | | | | The peer's answer to the one commit in flight | Refusals; see below |
+| Deliver | 15 relays | 116, 122, 123 | 76 | 8% | 19% | 1% | 11% | 62% | The collectors' verdicts | It had 10% more work |
+| Log and commit | 9 nodes | 120, 120, 120 | 76.5 | 9% | 12% | 1% | 12% | 66% | The store's answer to the one write in flight | All waited for region c |
+| | The store | | | 10% | 9% | 0% | 5% | 76% | The nodes | |
+
+The relays' shares cover both of their phases.
+
+| Request | Median | Slowest 1% | Limit |
+|---|---|---|---|
+| Confirmation | 792 ms | 36 s | 400 and 720 ms |
+| Evaluation | 154 ms | 554 ms | 82 and 152 ms |
+
+Half of the reports were confirmed after 32 s, 90% after 56 s, 99% after 62 s and the last after 203 s. The servers used 58.6 µs per report: relays 31.9, replicas 7.2 and nodes 19.5.
+
+**The machines mostly waited, so their coordination has to change.**
+
+- Each collector committed 29,700 reports/s and logged 9.4 MB/s, in every region. Its batches took 0.34 s in region a, 0.70 s in b and 0.95 s in c. Relays use the collectors in turn and wait for a
+  whole step, so region c set everybody's rate. A second test with direct batches isolated the cause: with a backlog of 600 MB, a node in region b or c wrote 10 MB/s to the store, and one in region a 26 MB/s.
+  The log's one write at a time therefore capped the cluster at 270,000 reports/s. No earlier profile showed that, because all had the log on a local disk.
+- The relays refused 3.3% of the requests while their cores were mostly idle. A client that three relays refuse waits 30 to 150 s, which is the whole tail. The two relays with the most stolen time refused the most.
+- 1.7% of the reports arrived at a second shard as duplicates, because a collector hedges a batch that is slow by the standard of one region.
