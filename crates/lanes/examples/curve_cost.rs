@@ -1,4 +1,5 @@
-//! CPU time of X25519 and of the OPRF on each backend of this processor. Every result is checked.
+//! CPU time of X25519, of a key exchange and of the OPRF on each backend of this processor. The products
+//! are checked.
 //!
 //! `cargo run --release -p asterism-lanes --example curve_cost -- [BATCH_SIZE]...`
 //!
@@ -8,9 +9,11 @@ use std::error::Error;
 use std::hint::black_box;
 
 use asterism_lanes::{
-    BACKEND_VARIABLE, Backend, X25519Key, check_backend, get_backend, has_disagreed,
+    BACKEND_VARIABLE, Backend, X25519Exchange, X25519Key, check_backend, exchange_x25519_keys_with,
+    get_backend, has_disagreed,
 };
 use asterism_oprf::{BlindedBatch, ServerKey};
+use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use cpu_time::ThreadTime;
 
 const DEFAULT_BATCH_SIZES: [usize; 5] = [8, 18, 40, 75, 200];
@@ -34,6 +37,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             assert_eq!(multiply(backend), expected, "backend={backend}");
         }
         print_costs("X25519", batch_size, multiply);
+        let exchange = |backend| exchange_keys(backend, &points);
+        print_costs("Key exchange", batch_size, exchange);
     }
 
     let key = ServerKey::derive(&rand::random(), b"");
@@ -56,6 +61,25 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     assert!(!has_disagreed(), "the lanes disagreed with the library");
     Ok(())
+}
+
+/// Returns the public key and the shared secret of an ephemeral exchange with each of `points`.
+fn exchange_keys(backend: Backend, points: &[[u8; 32]]) -> Vec<([u8; 32], [u8; 32])> {
+    if let Some(exchanges) = exchange_x25519_keys_with(backend, points) {
+        let get_result = |exchange: &X25519Exchange| (exchange.public_key, *exchange.shared_secret);
+        return exchanges.iter().map(get_result).collect();
+    }
+    let exchange_with_library = |point| {
+        let key = PrivateKey::generate(&X25519).ok()?;
+        let public_key = key.compute_public_key().ok()?.as_ref().try_into().ok()?;
+        let point = UnparsedPublicKey::new(&X25519, point);
+        let secret = agree(&key, point, (), |secret| secret.try_into().map_err(drop));
+        Some((public_key, secret.ok()?))
+    };
+    let results = points.iter().map(exchange_with_library);
+    results
+        .map(|result| result.expect("a random point has no low order"))
+        .collect()
 }
 
 /// The backends alternate, so that each sees the same load on the machine.

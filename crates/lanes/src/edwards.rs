@@ -6,7 +6,7 @@
 use crate::field::{Element, Multiplier};
 use crate::vector::{MAX_LANE_COUNT, Vector};
 
-/// Extended coordinates: x = X/Z, y = Y/Z and xy = T/Z. Each is a product or carried.
+/// Extended coordinates: x = X/Z, y = Y/Z and xy = T/Z. Each is carried.
 #[derive(Clone, Copy)]
 pub(crate) struct Point<M: Multiplier> {
     pub x: Element<M>,
@@ -33,9 +33,9 @@ impl<M: Multiplier> Point<M> {
             #[inline(always)]
             || {
                 let sum = (self.x + self.y).carry();
-                let xx = self.x.carry().square();
-                let yy = self.y.carry().square();
-                let zz = self.z.carry().square();
+                let xx = self.x.square();
+                let yy = self.y.square();
+                let zz = self.z.square();
                 let sum_squared = sum.square();
                 let (g, h) = ((yy - xx).carry(), (yy + xx).carry());
                 let f = (zz + zz + xx - yy).carry();
@@ -59,8 +59,8 @@ impl<M: Multiplier> Point<M> {
                 let [sum, difference, z_2, t_2d] = &addend.0;
                 let a = (self.y - self.x).carry() * Element::select(is_negative, sum, difference);
                 let b = (self.y + self.x).carry() * Element::select(is_negative, difference, sum);
-                let c = self.t.carry() * *t_2d;
-                let d = self.z.carry() * *z_2;
+                let c = self.t * *t_2d;
+                let d = self.z * *z_2;
                 let (e, h) = ((b - a).carry(), (b + a).carry());
                 let (f, g) = ((d - c).carry(), (d + c).carry());
                 self.x = e * Element::select(is_negative, &g, &f);
@@ -90,7 +90,7 @@ impl<M: Multiplier> Point<M> {
             (self.y + self.x).carry(),
             (self.y - self.x).carry(),
             (self.z + self.z).carry(),
-            (self.t.carry() * d_2).carry(),
+            (self.t * d_2),
         ])
     }
 

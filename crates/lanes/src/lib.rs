@@ -1,15 +1,16 @@
-//! Multiplies many Curve25519 points by one secret scalar, one point per SIMD lane.
+//! Multiplies many Curve25519 points by secret scalars, one point per SIMD lane.
 //!
-//! This is the project's only curve arithmetic that does not come from a library. Only servers link
-//! it. It computes [`X25519Key::multiply_points`] for envelopes, and a [`Backend`] is the
-//! [`Accelerator`](asterism_oprf::Accelerator) of the OPRF. [`get_backend`] chooses at run time.
+//! This is the project's only curve arithmetic that does not come from a library. Only servers run
+//! it. It computes [`X25519Key::multiply_points`] for envelopes and [`exchange_x25519_keys`] for TLS
+//! handshakes, and a [`Backend`] is the [`Accelerator`](asterism_oprf::Accelerator) of the OPRF.
+//! [`get_backend`] chooses at run time.
 //!
 //! | Layer | Modules |
 //! |---|---|
 //! | Instructions | `vector` |
 //! | Field | `field`, with one multiplier per instruction set |
-//! | Curve, written once for all lane types | `montgomery`; `edwards`, `table`, `multiplication`, `weighted_sum`, `random_sum`, `ristretto` |
-//! | Operations | `x25519`, `oprf`; [`sha256`] for the key schedule of HPKE |
+//! | Curve, written once for all lane types | `montgomery`; `edwards`, `table`, `fixed_base`, `multiplication`, `weighted_sum`, `random_sum`, `ristretto` |
+//! | Operations | `x25519`, `key_exchange`, `oprf`; [`sha256`] for the key schedule of HPKE |
 //!
 //! An arithmetic defect must not become an oracle for a key:
 //!
@@ -33,6 +34,8 @@ macro_rules! unroll {
 mod backend;
 mod edwards;
 mod field;
+mod fixed_base;
+mod key_exchange;
 mod montgomery;
 mod multiplication;
 mod oprf;
@@ -50,4 +53,5 @@ mod x25519;
 pub use backend::{
     BACKEND_VARIABLE, Backend, BackendError, check_backend, get_backend, has_disagreed,
 };
+pub use key_exchange::{X25519Exchange, exchange_x25519_keys, exchange_x25519_keys_with};
 pub use x25519::X25519Key;

@@ -3,11 +3,12 @@
 use zeroize::Zeroizing;
 
 use crate::backend::Kernel;
-use crate::field::{Element, Multiplier, invert_batch};
-use crate::secret_buffer::SecretBuffer;
-use crate::vector::Vector;
+use crate::field::lazy::{Factor, Product};
+use crate::field::{Element, Fractions, Multiplier};
+use crate::vector::{MAX_LANE_COUNT, Vector, Words};
 
-const A24: u64 = 121_665;
+const A24: u32 = 121_665;
+pub(crate) const X25519_SCALAR_BITS: usize = 255;
 
 /// X25519 of each of `points`.
 pub(crate) struct X25519Kernel<'a> {
@@ -23,22 +24,55 @@ impl Kernel for X25519Kernel<'_> {
             #[inline(always)]
             || {
                 let groups = self.points.chunks(Element::<M>::LANE_COUNT);
-                let mut numerators = SecretBuffer::with_capacity(groups.len());
-                let mut denominators = SecretBuffer::with_capacity(groups.len());
+                let mut fractions = Fractions::<M>::with_capacity(groups.len());
+                let scalars = Scalars::splat(self.clamped_scalar);
                 for group in groups {
-                    let [x, z, ..] =
-                        run_ladder::<M>(self.clamped_scalar, 255, &Element::from_bytes(group));
-                    numerators.push(x);
-                    denominators.push(z);
+                    let u = Element::from_bytes(group);
+                    let [x, z, ..] = run_ladder(&scalars, X25519_SCALAR_BITS, &u);
+                    fractions.push(x, z);
                 }
-                invert_batch(&mut denominators);
-                let mut products = Zeroizing::new(vec![[0; 32]; self.points.len()]);
-                for (index, group) in products.chunks_mut(Element::<M>::LANE_COUNT).enumerate() {
-                    (numerators[index] * denominators[index]).write_bytes(group);
-                }
+                let mut products = fractions.encode_quotients();
+                products.truncate(self.points.len());
                 products
             },
         )
+    }
+}
+
+/// `decodeScalar25519` of the RFC.
+pub(crate) fn clamp_scalar(scalar: &mut [u8; 32]) {
+    scalar[0] &= 0xf8;
+    scalar[31] = scalar[31] & 0x7f | 0x40;
+}
+
+/// One secret integer of 256 bits per lane.
+pub(crate) struct Scalars<V>([V; 4]);
+
+impl<V: Vector> Scalars<V> {
+    #[inline(always)]
+    pub fn splat(scalar: &[u8; 32]) -> Self {
+        Self::from_bytes(&[*scalar; MAX_LANE_COUNT])
+    }
+
+    /// Lanes beyond `scalars` are zero.
+    #[inline(always)]
+    pub fn from_bytes(scalars: &[[u8; 32]]) -> Self {
+        let mut vectors = [V::splat(0); 4];
+        for (index, vector) in vectors.iter_mut().enumerate() {
+            let mut words = Words::default();
+            for (word, scalar) in words.iter_mut().zip(scalars) {
+                *word = u64::from_le_bytes(scalar.as_chunks().0[index]);
+            }
+            *vector = V::from_words(&words);
+        }
+        Self(vectors)
+    }
+
+    /// Returns `bit_count` bits from bit `index` on, which must be in one word.
+    #[inline(always)]
+    pub fn get_bits(&self, index: usize, bit_count: u32) -> V {
+        let word = self.0[index / 64].shift_right(index as u32 % 64);
+        word.and(V::splat((1 << bit_count) - 1))
     }
 }
 
@@ -46,41 +80,50 @@ impl Kernel for X25519Kernel<'_> {
 /// names are the RFC's.
 #[inline(always)]
 pub(crate) fn run_ladder<M: Multiplier>(
-    scalar: &[u8; 32],
+    scalars: &Scalars<M::Vector>,
     bit_count: usize,
     x_1: &Element<M>,
 ) -> [Element<M>; 4] {
     M::Vector::call(
         #[inline(always)]
         || {
-            let (mut x_2, mut z_2) = (Element::one(), Element::zero());
-            let (mut x_3, mut z_3) = (*x_1, Element::one());
-            let mut previous_bit = 0;
+            let (mut x_2, mut z_2) = (
+                Product::<M, true>::new(&Element::one()),
+                Product::new(&Element::zero()),
+            );
+            let (mut x_3, mut z_3) = (Product::<M, true>::new(x_1), Product::new(&Element::one()));
+            let mut previous_bit = M::Vector::splat(0);
             for index in (0..bit_count).rev() {
-                let bit = (scalar[index / 8] >> (index % 8)) & 1;
-                let swap = std::hint::black_box(M::Vector::splat((bit ^ previous_bit).into()))
-                    .mask_equal(1);
+                let bit = scalars.get_bits(index, 1);
+                let swap = bit.add(previous_bit).mask_equal(1);
                 previous_bit = bit;
 
-                let (a, b) = ((x_2 + z_2).carry(), (x_2 - z_2).carry());
-                let (c, d) = ((x_3 + z_3).carry(), (x_3 - z_3).carry());
+                let (a, b) = (x_2.add(&z_2), x_2.subtract(&z_2));
+                let (c, d) = (x_3.add(&z_3), x_3.subtract(&z_3));
                 // The addition is symmetric in its two points, so only the doubling needs the swap.
-                let aa = Element::select(swap, &c, &a).square();
-                let bb = Element::select(swap, &d, &b).square();
-                let (da, cb) = (d * a, c * b);
-                let e = (aa - bb).carry();
-                x_2 = aa.carry() * bb.carry();
-                let difference_squared = (da - cb).carry().square();
-                x_3 = (da + cb).carry().square();
-                z_2 = e * (aa + e.multiply_small(A24)).carry();
-                z_3 = difference_squared.carry() * *x_1;
+                let aa = Factor::select(swap, &c, &a).square::<true>();
+                let bb = Factor::select(swap, &d, &b).square();
+                let da = d.multiply::<true>(&a);
+                let e = aa.subtract(&bb);
+                let cb = c.multiply(&b);
+                let f = aa.add_multiple(&e, A24);
+                let (aa, bb) = (aa.to_factor(), bb.to_factor());
+                let (sum, difference) = (da.add(&cb), da.subtract(&cb));
+                x_2 = aa.multiply(&bb);
+                let difference_squared = difference.square::<false>();
+                z_2 = e.multiply(&f);
+                let difference_squared = difference_squared.to_factor();
+                x_3 = sum.square();
+                z_3 = difference_squared.multiply(&Factor::new(x_1));
             }
-            let swap = std::hint::black_box(M::Vector::splat(previous_bit.into())).mask_equal(1);
+            let swap = previous_bit.mask_equal(1);
+            let (x_2, z_2) = (x_2.to_element(), z_2.to_element());
+            let (x_3, z_3) = (x_3.to_element(), z_3.to_element());
             [
-                Element::select(swap, &x_3, &x_2).carry(),
-                Element::select(swap, &z_3, &z_2).carry(),
-                Element::select(swap, &x_2, &x_3).carry(),
-                Element::select(swap, &z_2, &z_3).carry(),
+                Element::select(swap, &x_3, &x_2),
+                Element::select(swap, &z_3, &z_2),
+                Element::select(swap, &x_2, &x_3),
+                Element::select(swap, &z_2, &z_3),
             ]
         },
     )

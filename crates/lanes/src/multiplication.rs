@@ -5,7 +5,7 @@
 
 use crate::edwards::Point;
 use crate::field::{Element, Multiplier};
-use crate::montgomery::run_ladder;
+use crate::montgomery::{Scalars, run_ladder};
 use crate::ristretto::DecodedPoints;
 use crate::secret_buffer::SecretBuffer;
 use crate::vector::Vector;
@@ -22,7 +22,7 @@ pub(crate) fn multiply_points<M: Multiplier>(
 ) -> SecretBuffer<Point<M>> {
     let mut products = SecretBuffer::with_capacity(inputs.points.len());
     for (point, u) in inputs.points.iter().zip(&inputs.squared_encodings) {
-        let multiples = run_ladder(scalar, SCALAR_BITS, u);
+        let multiples = run_ladder(&Scalars::splat(scalar), SCALAR_BITS, u);
         products.push(recover_point(&point.x, u, &multiples));
     }
     products
@@ -41,12 +41,12 @@ fn recover_point<M: Multiplier>(
             // The addition law for kP + P, solved for the v of kP.
             let [u_1, z_1, u_2, z_2] = *multiples;
             let (uz, az) = (*u * z_1, z_1 * Element::splat(&[2 * A, 0, 0, 0]));
-            let sum = (u_1 + uz + az).carry() * (*u * u_1 + z_1).carry() - az.carry() * z_1;
-            let v_numerator = sum.carry() * z_2 - (u_1 - uz).carry().square().carry() * u_2;
+            let sum = (u_1 + uz + az).carry() * (*u * u_1 + z_1).carry() - az * z_1;
+            let v_numerator = sum.carry() * z_2 - (u_1 - uz).carry().square() * u_2;
 
-            let x_numerator = (uz.carry() * (u_1 * z_2).carry()).carry();
-            let x_numerator = (x_numerator * Element::splat(&[2 * (A + 2), 0, 0, 0])).carry();
-            let x_denominator = (*x * v_numerator.carry()).carry();
+            let x_numerator = uz * (u_1 * z_2);
+            let x_numerator = x_numerator * Element::splat(&[2 * (A + 2), 0, 0, 0]);
+            let x_denominator = *x * v_numerator.carry();
             let (y_numerator, y_denominator) = ((u_1 - z_1).carry(), (u_1 + z_1).carry());
             Point {
                 x: x_numerator * y_denominator,

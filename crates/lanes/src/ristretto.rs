@@ -39,8 +39,8 @@ pub(crate) fn decode_points<M: Multiplier>(encodings: &[[u8; 32]]) -> DecodedPoi
                 let ss = s.square();
                 let (u1, u2) = ((Element::one() - ss).carry(), (Element::one() + ss).carry());
                 let u2_squared = u2.square();
-                let v = (-(u1.square().carry() * Element::splat(&D)) - u2_squared).carry();
-                radicands.push((v * u2_squared.carry()).carry());
+                let v = (-(u1.square() * Element::splat(&D)) - u2_squared).carry();
+                radicands.push(v * u2_squared);
                 partial_results.push(([s, ss, u1, u2, v], is_canonical));
             }
             let roots = compute_inverse_square_roots(&radicands);
@@ -51,10 +51,10 @@ pub(crate) fn decode_points<M: Multiplier>(encodings: &[[u8; 32]]) -> DecodedPoi
             };
             for (index, (root, was_square)) in roots.into_iter().enumerate() {
                 let ([s, ss, u1, u2, v], is_canonical) = partial_results[index];
-                let den_x = (root * u2).carry();
-                let den_y = ((root * den_x).carry() * v).carry();
+                let den_x = root * u2;
+                let den_y = root * den_x * v;
                 let x = ((s + s).carry() * den_x).to_absolute();
-                let y = (u1 * den_y).carry();
+                let y = u1 * den_y;
                 let t = x * y;
                 let is_rejected = t.mask_negative().or(y.mask_zero());
                 let is_valid =
@@ -63,7 +63,7 @@ pub(crate) fn decode_points<M: Multiplier>(encodings: &[[u8; 32]]) -> DecodedPoi
                 let (zero, one) = (Element::zero(), Element::one());
                 decoded
                     .squared_encodings
-                    .push(Element::select(is_valid, &ss.carry(), &zero));
+                    .push(Element::select(is_valid, &ss, &zero));
                 decoded.points.push(Point {
                     x: Element::select(is_valid, &x, &zero),
                     y: Element::select(is_valid, &y, &one),
@@ -91,7 +91,7 @@ pub(crate) fn verify_coordinates<M: Multiplier>(
                 let (s, is_canonical) = parse_encodings::<M>(group);
                 let ([x, y], z, ss) = (coordinates[index], Element::one(), s.square());
                 let t = x * y;
-                let dtt = t.carry().square().carry() * Element::splat(&D);
+                let dtt = t.square() * Element::splat(&D);
                 // The encoding determines y, the curve determines x up to its sign.
                 let is_valid = is_canonical
                     .and((y * (z + ss).carry() + ss - z).mask_zero())
@@ -123,14 +123,14 @@ pub(crate) fn encode_doubles<M: Multiplier>(
             let mut partial_results = SecretBuffer::with_capacity(points.len());
             let mut inverses = SecretBuffer::with_capacity(points.len());
             for point in points {
-                let (x, y) = (point.x.carry(), point.y.carry());
-                let zz = point.z.carry().square();
-                let dtt = point.t.carry().square().carry() * Element::splat(&D);
-                let e = (x * (y + y).carry()).carry();
+                let (x, y) = (point.x, point.y);
+                let zz = point.z.square();
+                let dtt = point.t.square() * Element::splat(&D);
+                let e = x * (y + y).carry();
                 let (f, h) = ((zz + dtt).carry(), (zz - dtt).carry());
                 let g = (y.square() + x.square()).carry();
-                let (eg, fh) = ((e * g).carry(), (f * h).carry());
-                inverses.push((eg * fh).carry());
+                let (eg, fh) = (e * g, f * h);
+                inverses.push(eg * fh);
                 partial_results.push([e, f, g, h, eg, fh]);
             }
             invert_batch(&mut inverses);
@@ -139,8 +139,8 @@ pub(crate) fn encode_doubles<M: Multiplier>(
             let mut coordinates = Vec::with_capacity(points.len());
             for (index, group) in encodings.chunks_mut(Element::<M>::LANE_COUNT).enumerate() {
                 let [e, f, g, h, eg, fh] = partial_results[index];
-                let z_inverse = (eg * inverses[index]).carry();
-                let t_inverse = (fh * inverses[index]).carry();
+                let z_inverse = eg * inverses[index];
+                let t_inverse = fh * inverses[index];
                 // Of the four points that represent the element, choose the one whose xy and x are
                 // not negative.
                 let rotate = (eg * z_inverse).mask_negative();
@@ -148,17 +148,17 @@ pub(crate) fn encode_doubles<M: Multiplier>(
                 let h_inverse = Element::select(rotate, &(-(h * i)).carry(), &f) * z_inverse;
                 let (e, g, h) = (
                     Element::select(rotate, &g, &e),
-                    Element::select(rotate, &-e, &g),
-                    Element::select(rotate, &(f * i).carry(), &h),
+                    Element::select(rotate, &(-e).carry(), &g),
+                    Element::select(rotate, &(f * i), &h),
                 );
-                let x = (h * e).carry() * z_inverse;
+                let x = h * e * z_inverse;
                 let is_negative = x.mask_negative();
                 let g = g.negate_lanes(is_negative);
                 // The inverses are zero for the identity.
-                let y = Element::select(x.mask_zero(), &Element::one(), &(g * h_inverse.carry()));
-                coordinates.push([x.negate_lanes(is_negative), y.carry()]);
+                let y = Element::select(x.mask_zero(), &Element::one(), &(g * h_inverse));
+                coordinates.push([x.negate_lanes(is_negative), y]);
                 let scale = Element::select(rotate, &i, &Element::splat(&INVSQRT_A_MINUS_D));
-                let factor = (scale * (g * t_inverse).carry()).carry();
+                let factor = scale * (g * t_inverse);
                 ((h - g).carry() * factor).to_absolute().write_bytes(group);
             }
             (encodings, coordinates)

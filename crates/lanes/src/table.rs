@@ -5,10 +5,10 @@ use crate::field::{Element, LIMB_COUNT, Multiplier};
 use crate::vector::{MAX_LANE_COUNT, Vector, Words};
 
 /// Multiples of a point in a table, besides the identity.
-const MULTIPLE_COUNT: usize = 8;
+pub(crate) const MULTIPLE_COUNT: usize = 8;
 
 /// The identity, followed by multiples of a point.
-pub(crate) struct Table<M: Multiplier>([Addend<M>; MULTIPLE_COUNT + 1]);
+pub(crate) struct Table<M: Multiplier>(pub [Addend<M>; MULTIPLE_COUNT + 1]);
 
 impl<M: Multiplier> Table<M> {
     /// The multiples are `point`, `point + step`, `point + 2 * step` and so on.

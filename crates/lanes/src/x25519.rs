@@ -5,7 +5,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use zeroize::Zeroizing;
 
 use crate::backend::{Backend, get_backend, report_disagreement};
-use crate::montgomery::X25519Kernel;
+use crate::montgomery::{X25519Kernel, clamp_scalar};
 
 /// An X25519 private key. Erased on drop.
 pub struct X25519Key {
@@ -21,8 +21,7 @@ impl X25519Key {
             .expect("any 32 bytes are an X25519 private key");
         let mut clamped_scalar = Box::new(Zeroizing::new([0; 32]));
         clamped_scalar.copy_from_slice(private_key);
-        clamped_scalar[0] &= 0xf8;
-        clamped_scalar[31] = clamped_scalar[31] & 0x7f | 0x40;
+        clamp_scalar(&mut clamped_scalar);
         Self {
             clamped_scalar,
             library_key,

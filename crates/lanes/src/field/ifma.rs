@@ -1,11 +1,23 @@
-//! Multiplication with the 52-bit integer multiply-add of AVX-512 IFMA.
+//! Field elements as five unsigned limbs of 52 bits, for the multiply-add of AVX-512 IFMA.
 //!
-//! The high half of a product of limbs starts at bit 52, so it counts twice in the next column.
+//! A carried element has four limbs below 2^52 and a top limb of about 47 bits. The multiplier
+//! ignores bits 52 to 63 of a factor, so a value that is only multiplied needs no masks.
 
 use std::marker::PhantomData;
 
-use super::{MAX_PRODUCT_LIMB, Multiplier};
+use super::{INTEGER_LIMB_BITS, Multiplier, truncate};
 use crate::vector::Multiply52;
+
+const LIMB_BITS: u32 = 52;
+const TOP_LIMB_BITS: u32 = 47;
+pub(crate) const MAX_TOP_LIMB: u64 = (1 << TOP_LIMB_BITS) + (1 << 8);
+/// 2^260 modulo p: the weight of a sixth limb.
+const FOLD_FACTOR: u64 = 19 << 5;
+/// A multiple of p, each limb of which exceeds that of any product.
+const BIAS: [u64; 5] = {
+    let limb = (1 << 57) - 32;
+    [(1 << 57) - 19 * 1024, limb, limb, limb, limb]
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct IfmaMultiplier<V>(PhantomData<V>);
@@ -13,73 +25,118 @@ pub(crate) struct IfmaMultiplier<V>(PhantomData<V>);
 impl<V: Multiply52> Multiplier for IfmaMultiplier<V> {
     type Vector = V;
 
+    const IS_PRODUCT_CARRIED: bool = false;
+
     #[inline(always)]
-    fn multiply(left: &[V; 5], right: &[V; 5]) -> [V; 5] {
-        let mut columns = [V::splat(0); 10];
-        unroll!(i in [0 1 2 3 4] { unroll!(j in [0 1 2 3 4] {
-            columns[i + j + 1] = columns[i + j + 1].add_product_high(left[i], right[j]);
-        }); });
-        double_columns(&mut columns);
-        unroll!(i in [0 1 2 3 4] { unroll!(j in [0 1 2 3 4] {
-            columns[i + j] = columns[i + j].add_product_low(left[i], right[j]);
-        }); });
-        fold_columns(&columns)
+    fn from_integers(integers: &[V; 5]) -> [V; 5] {
+        let mut limbs = *integers;
+        unroll!(i in [0 1 2 3] {
+            let upper = truncate(integers[i + 1], i as u32 + 1).shift_left(INTEGER_LIMB_BITS - i as u32);
+            limbs[i] = truncate(integers[i].shift_right(i as u32).or(upper), LIMB_BITS);
+        });
+        limbs[4] = integers[4].shift_right(4);
+        limbs
     }
 
     #[inline(always)]
-    fn square(limbs: &[V; 5]) -> [V; 5] {
-        // Horner's rule over the terms that count four times, twice and once.
-        let mut columns = [V::splat(0); 10];
-        unroll!(i in [0 1 2 3 4] { unroll!(j in [0 1 2 3 4] {
-            if i < j {
-                columns[i + j + 1] = columns[i + j + 1].add_product_high(limbs[i], limbs[j]);
-            }
-        }); });
-        double_columns(&mut columns);
-        unroll!(i in [0 1 2 3 4] { unroll!(j in [0 1 2 3 4] {
-            if i < j {
-                columns[i + j] = columns[i + j].add_product_low(limbs[i], limbs[j]);
-            } else if i == j {
-                columns[i + j + 1] = columns[i + j + 1].add_product_high(limbs[i], limbs[j]);
-            }
-        }); });
-        double_columns(&mut columns);
-        unroll!(i in [0 1 2 3 4] {
-            columns[2 * i] = columns[2 * i].add_product_low(limbs[i], limbs[i]);
-        });
-        fold_columns(&columns)
+    fn to_integers(limbs: &[V; 5]) -> [V; 5] {
+        let mut integers = *limbs;
+        unroll!(i in [1 2 3 4] { integers[i] = limbs[i].shift_left(i as u32); });
+        integers
     }
 
     #[inline(always)]
-    fn multiply_small(limbs: &[V; 5], factor: u64) -> [V; 5] {
-        let (zero, factor) = (V::splat(0), V::splat(factor));
-        let mut result = [zero; 5];
-        unroll!(i in [0 1 2 3 4] {
-            let high = zero.add_product_high(limbs[(i + 4) % 5], factor).shift_left(1);
-            let high = if i == 0 { Self::add_top_carry(zero, high) } else { high };
-            result[i] = high.add_product_low(limbs[i], factor).declare_bound(MAX_PRODUCT_LIMB);
-        });
+    fn add(left: V, right: V) -> V {
+        left.add(right)
+    }
+
+    #[inline(always)]
+    fn subtract(minuend: V, subtrahend: V) -> V {
+        minuend.subtract(subtrahend)
+    }
+
+    #[inline(always)]
+    fn add_bias(limbs: &[V; 5]) -> [V; 5] {
+        let mut result = *limbs;
+        unroll!(i in [0 1 2 3 4] { result[i] = limbs[i].add(V::splat(BIAS[i])); });
         result
     }
 
     #[inline(always)]
-    fn add_top_carry(limb: V, carry: V) -> V {
-        limb.add_small_product(carry, V::splat(19))
+    fn carry<const IS_FACTOR_ONLY: bool>(limbs: &[V; 5]) -> [V; 5] {
+        let mut limbs = *limbs;
+        limbs[0] = limbs[0].add_small_product(limbs[4].shift_right(TOP_LIMB_BITS), V::splat(19));
+        limbs[4] = truncate(limbs[4], TOP_LIMB_BITS);
+        unroll!(i in [0 1 2 3] {
+            limbs[i + 1] = limbs[i + 1].add(limbs[i].shift_right(LIMB_BITS));
+            limbs[i] = match IS_FACTOR_ONLY {
+                true => limbs[i].truncate_factor(),
+                false => truncate(limbs[i], LIMB_BITS).declare_bound((1 << LIMB_BITS) - 1),
+            };
+        });
+        limbs[4] = limbs[4].declare_bound(MAX_TOP_LIMB);
+        limbs
+    }
+
+    #[inline(always)]
+    fn multiply<const HAS_BIAS: bool>(left: &[V; 5], right: &[V; 5]) -> [V; 5] {
+        let mut columns = [V::splat(0); 10];
+        if HAS_BIAS {
+            unroll!(i in [0 1 2 3 4] { columns[i] = V::splat(BIAS[i]); });
+        }
+        // The upper columns come first, because the fold waits for them.
+        unroll!(i in [4 3 2 1 0] { unroll!(j in [4 3 2 1 0] {
+            add_product(&mut columns, i + j, left[i], right[j]);
+        }); });
+        fold_columns(columns)
+    }
+
+    #[inline(always)]
+    fn square<const HAS_BIAS: bool>(limbs: &[V; 5]) -> [V; 5] {
+        let mut columns = [V::splat(0); 10];
+        if HAS_BIAS {
+            columns[0] = V::splat(BIAS[0]);
+            unroll!(i in [1 2 3 4] { columns[i] = V::splat(BIAS[i] / 2); });
+        }
+        unroll!(i in [2 1 0] { unroll!(j in [3 2 1] {
+            if i < j {
+                add_product(&mut columns, i + j, limbs[i], limbs[j]);
+            }
+        }); });
+        unroll!(i in [1 2 3 4 5 6] { columns[i] = columns[i].add(columns[i]); });
+        // Only the top limb can be doubled before the multiplication.
+        let doubled_top = limbs[4].add(limbs[4]);
+        unroll!(i in [3 2 1 0] { add_product(&mut columns, i + 4, limbs[i], doubled_top); });
+        unroll!(i in [4 3 2 1 0] { add_product(&mut columns, 2 * i, limbs[i], limbs[i]); });
+        fold_columns(columns)
+    }
+
+    #[inline(always)]
+    fn add_multiple(addend: &[V; 5], limbs: &[V; 5], factor: u32) -> [V; 5] {
+        let (mut sum, factor) = (*addend, V::splat(factor.into()));
+        let sixth_limb = V::splat(0).add_product_high(limbs[4], factor);
+        sum[0] = sum[0].add_small_product(sixth_limb, V::splat(FOLD_FACTOR));
+        unroll!(i in [0 1 2 3 4] { sum[i] = sum[i].add_product_low(limbs[i], factor); });
+        unroll!(i in [0 1 2 3] { sum[i + 1] = sum[i + 1].add_product_high(limbs[i], factor); });
+        sum
     }
 }
 
 #[inline(always)]
-fn double_columns<V: Multiply52>(columns: &mut [V; 10]) {
-    unroll!(i in [0 1 2 3 4 5 6 7 8 9] { columns[i] = columns[i].shift_left(1); });
+fn add_product<V: Multiply52>(columns: &mut [V; 10], index: usize, left: V, right: V) {
+    columns[index + 1] = columns[index + 1].add_product_high(left, right);
+    columns[index] = columns[index].add_product_low(left, right);
 }
 
-/// Adds 19 times the upper five columns to the lower five.
+/// Adds [`FOLD_FACTOR`] times the upper five columns to the lower five.
 #[inline(always)]
-fn fold_columns<V: Multiply52>(columns: &[V; 10]) -> [V; 5] {
-    let mut result = [V::splat(0); 5];
-    unroll!(i in [0 1 2 3 4] {
-        let upper = columns[i + 5].multiply_64(V::splat(19));
-        result[i] = columns[i].add(upper).declare_bound(MAX_PRODUCT_LIMB);
+fn fold_columns<V: Multiply52>(mut columns: [V; 10]) -> [V; 5] {
+    let factor = V::splat(FOLD_FACTOR);
+    unroll!(i in [5 6 7 8] {
+        columns[i + 1] = columns[i + 1].add(columns[i].shift_right(LIMB_BITS));
+        let upper = columns[i].truncate_factor();
+        add_product(&mut columns, i - 5, upper, factor);
     });
-    result
+    let top = columns[4].add_small_product(columns[9], factor);
+    [columns[0], columns[1], columns[2], columns[3], top]
 }

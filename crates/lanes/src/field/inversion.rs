@@ -1,8 +1,45 @@
 //! Inverses and inverse square roots, by exponentiation.
 
+use zeroize::Zeroizing;
+
+use super::lazy::Factor;
 use super::{Element, Multiplier};
 use crate::secret_buffer::SecretBuffer;
 use crate::vector::Vector;
+
+/// Secret quotients whose divisions share one inversion.
+pub(crate) struct Fractions<M: Multiplier> {
+    numerators: SecretBuffer<Element<M>>,
+    denominators: SecretBuffer<Element<M>>,
+}
+
+impl<M: Multiplier> Fractions<M> {
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self {
+            numerators: SecretBuffer::with_capacity(capacity),
+            denominators: SecretBuffer::with_capacity(capacity),
+        }
+    }
+
+    /// The arguments must be carried.
+    #[inline(always)]
+    pub fn push(&mut self, numerator: Element<M>, denominator: Element<M>) {
+        self.numerators.push(numerator);
+        self.denominators.push(denominator);
+    }
+
+    /// Returns the encoding of every lane's quotient, which is zero if its denominator is.
+    #[inline(always)]
+    pub fn encode_quotients(mut self) -> Zeroizing<Vec<[u8; 32]>> {
+        invert_batch(&mut self.denominators);
+        let lane_count = Element::<M>::LANE_COUNT;
+        let mut encodings = Zeroizing::new(vec![[0; 32]; self.numerators.len() * lane_count]);
+        for (index, group) in encodings.chunks_mut(lane_count).enumerate() {
+            (self.numerators[index] * self.denominators[index]).write_bytes(group);
+        }
+        encodings
+    }
+}
 
 /// Inverts every lane of `elements` with one exponentiation. Zero stays zero. Inputs and results
 /// are carried.
@@ -18,7 +55,7 @@ pub(crate) fn invert_batch<M: Multiplier>(elements: &mut [Element<M>]) {
                 let is_zero = element.mask_zero();
                 prefixes.push(Element::select(is_zero, &Element::zero(), &product));
                 *element = Element::select(is_zero, &Element::one(), element);
-                product = (product * *element).carry();
+                product = product * *element;
             }
             // p - 2 = 8 * (p - 5) / 8 + 3
             let mut inverse = raise_to_p58(&[product]);
@@ -26,8 +63,8 @@ pub(crate) fn invert_batch<M: Multiplier>(elements: &mut [Element<M>]) {
             square_and_multiply(&mut inverse, 1, &[product]);
             let mut inverse = inverse[0];
             for (element, prefix) in elements.iter_mut().zip(prefixes.iter()).rev() {
-                let next_inverse = (inverse * *element).carry();
-                *element = (inverse * *prefix).carry();
+                let next_inverse = inverse * *element;
+                *element = inverse * *prefix;
                 inverse = next_inverse;
             }
         },
@@ -43,10 +80,10 @@ pub(crate) fn compute_inverse_square_roots<M: Multiplier>(
     let mut roots = Vec::with_capacity(elements.len());
     for (element, candidate) in elements.iter().zip(raise_to_p58(elements).iter()) {
         // This is element^((p - 1) / 4), which is 1 or -1 exactly if the element is a square.
-        let check = candidate.square().carry() * *element;
+        let check = candidate.square() * *element;
         let is_root = (check - Element::one()).mask_zero();
         let is_rotated_root = (check + Element::one()).mask_zero();
-        let rotated = (*candidate * Element::sqrt_minus_one()).carry();
+        let rotated = *candidate * Element::sqrt_minus_one();
         let root = Element::select(is_root, candidate, &rotated);
         roots.push((root, is_root.or(is_rotated_root)));
     }
@@ -98,11 +135,11 @@ fn square_and_multiply<M: Multiplier>(
             // Each squaring waits for the previous one, so the inner loop is over independent ones.
             for _ in 0..squaring_count {
                 for power in powers.iter_mut() {
-                    *power = power.square().carry();
+                    *power = Factor::new(power).square::<false>().to_element();
                 }
             }
             for (power, factor) in powers.iter_mut().zip(factors) {
-                *power = (*power * *factor).carry();
+                *power = *power * *factor;
             }
         },
     )

@@ -1,51 +1,65 @@
 //! Arithmetic modulo p = 2^255 - 19, on one field element per lane.
 //!
-//! An element has five limbs of 51 bits, which are not normalized after each operation:
+//! An element has five limbs, whose format depends on the [`Multiplier`]. They are not normalized
+//! after each operation:
 //!
-//! - A factor must have passed through [`Element::carry`], since the multipliers take 52 bits.
-//!   Products are left uncarried, since most are added or subtracted first.
-//! - A subtrahend must be a product or carried.
+//! - A factor or a subtrahend must be carried. A product is, and a sum or a difference is after
+//!   [`Element::carry`].
+//! - The ladder takes nearly all of the time, so it uses the cheaper operations of [`lazy`].
 //!
 //! `tests::bounds` proves that every formula in this crate follows these rules.
 
 mod fma;
 mod ifma;
 mod inversion;
+pub(crate) mod lazy;
 
 use std::ops::{Add, Mul, Neg, Sub};
 
 pub(crate) use fma::FmaMultiplier;
 pub(crate) use ifma::IfmaMultiplier;
-pub(crate) use inversion::{compute_inverse_square_roots, invert_batch};
+pub(crate) use inversion::{Fractions, compute_inverse_square_roots, invert_batch};
+#[cfg(test)]
+pub(crate) use {fma::MAX_CARRIED_LIMB as MAX_FLOAT_LIMB, ifma::MAX_TOP_LIMB};
 
 use crate::vector::{MAX_LANE_COUNT, Vector, Words};
 
 pub(crate) const LIMB_COUNT: usize = 5;
-pub(crate) const LIMB_BITS: u32 = 51;
-pub(crate) const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
-pub(crate) const MODULUS: [u64; LIMB_COUNT] =
-    [LIMB_MASK - 18, LIMB_MASK, LIMB_MASK, LIMB_MASK, LIMB_MASK];
-pub(crate) const MAX_CARRIED_LIMB: u64 = (1 << LIMB_BITS) + (1 << 18);
-pub(crate) const MAX_PRODUCT_LIMB: u64 = 1 << 59;
-/// Subtraction adds this multiple of p, each limb of which exceeds that of any product.
-const SUBTRACTION_BIAS: [u64; LIMB_COUNT] = {
-    let mut limbs = MODULUS;
-    unroll!(index in [0 1 2 3 4] { limbs[index] *= 512; });
+/// Elements are encoded and compared as unsigned integer limbs in this radix, on every multiplier.
+const INTEGER_LIMB_BITS: u32 = 51;
+const INTEGER_LIMB_MASK: u64 = (1 << INTEGER_LIMB_BITS) - 1;
+const INTEGER_MODULUS: [u64; LIMB_COUNT] = {
+    let mut limbs = [INTEGER_LIMB_MASK; LIMB_COUNT];
+    limbs[0] -= 18;
     limbs
 };
 
 pub(crate) type Limbs<M> = [<M as Multiplier>::Vector; LIMB_COUNT];
 
-/// The field operations that depend on the processor's multiplication instructions.
+/// The format of the limbs and its operations, which depend on the processor's multiplication
+/// instructions. In every format, limbs whose bits are all zero represent zero.
 pub(crate) trait Multiplier: Copy {
     type Vector: Vector;
 
-    fn multiply(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self>;
-    fn square(limbs: &Limbs<Self>) -> Limbs<Self>;
-    /// Multiplies by a `factor` below 2^17.
-    fn multiply_small(limbs: &Limbs<Self>, factor: u64) -> Limbs<Self>;
-    /// Adds `19 * carry`, since 2^255 is 19 modulo p.
-    fn add_top_carry(limb: Self::Vector, carry: Self::Vector) -> Self::Vector;
+    /// Whether the results of `multiply`, `square` and `add_multiple` need no carry.
+    const IS_PRODUCT_CARRIED: bool;
+
+    /// Converts integer limbs below 2^51. The result is carried.
+    fn from_integers(integers: &Limbs<Self>) -> Limbs<Self>;
+    /// Converts carried limbs to integer limbs in radix 2^51, which may have more bits.
+    fn to_integers(limbs: &Limbs<Self>) -> Limbs<Self>;
+    fn add(left: Self::Vector, right: Self::Vector) -> Self::Vector;
+    /// `minuend` must contain the bias.
+    fn subtract(minuend: Self::Vector, subtrahend: Self::Vector) -> Self::Vector;
+    /// Adds the multiple of p that keeps unsigned limbs from becoming negative in a subtraction.
+    fn add_bias(limbs: &Limbs<Self>) -> Limbs<Self>;
+    /// If `IS_FACTOR_ONLY`, the result may only be selected and multiplied.
+    fn carry<const IS_FACTOR_ONLY: bool>(limbs: &Limbs<Self>) -> Limbs<Self>;
+    /// If `HAS_BIAS`, the result contains the bias, at no cost.
+    fn multiply<const HAS_BIAS: bool>(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self>;
+    fn square<const HAS_BIAS: bool>(limbs: &Limbs<Self>) -> Limbs<Self>;
+    /// Returns `addend + limbs * factor`, for a `factor` below 2^17.
+    fn add_multiple(addend: &Limbs<Self>, limbs: &Limbs<Self>, factor: u32) -> Limbs<Self>;
 }
 
 /// One field element per lane.
@@ -72,7 +86,7 @@ impl<M: Multiplier> Element<M> {
         for index in 0..LIMB_COUNT {
             result.0[index] = M::Vector::splat(extract_limb(words, index));
         }
-        result
+        Self(M::from_integers(&result.0))
     }
 
     /// Decodes at most `LANE_COUNT` integers, ignoring bit 255. The remaining lanes are zero.
@@ -93,7 +107,7 @@ impl<M: Multiplier> Element<M> {
             }
             result.0[index] = M::Vector::from_words(&words);
         }
-        result
+        Self(M::from_integers(&result.0))
     }
 
     /// Writes the canonical encodings of the first `encodings.len()` lanes.
@@ -102,9 +116,9 @@ impl<M: Multiplier> Element<M> {
         assert!(encodings.len() <= Self::LANE_COUNT);
         let canonical = self.canonicalize();
         let mut integers = [[0_u64; 5]; MAX_LANE_COUNT];
-        for index in 0..LIMB_COUNT {
+        for (index, limbs) in canonical.iter().enumerate() {
             let (word_index, shift) = locate_limb(index);
-            for (integer, limb) in integers.iter_mut().zip(canonical.0[index].to_words()) {
+            for (integer, limb) in integers.iter_mut().zip(limbs.to_words()) {
                 let shifted = u128::from(limb) << shift;
                 integer[word_index] |= shifted as u64;
                 integer[word_index + 1] |= (shifted >> 64) as u64;
@@ -119,29 +133,16 @@ impl<M: Multiplier> Element<M> {
 
     #[inline(always)]
     pub fn square(&self) -> Self {
-        Self(M::square(&self.0))
+        M::Vector::call(
+            #[inline(always)]
+            || Self::from_product(&M::square::<false>(&self.0)),
+        )
     }
 
-    #[inline(always)]
-    pub fn multiply_small(&self, factor: u64) -> Self {
-        Self(M::multiply_small(&self.0, factor))
-    }
-
-    /// Moves the excess of every limb to the next limb, all at once.
+    /// Moves the excess of every limb to the next limb.
     #[inline(always)]
     pub fn carry(&self) -> Self {
-        let mut result = *self;
-        for index in 0..LIMB_COUNT {
-            let previous = (index + LIMB_COUNT - 1) % LIMB_COUNT;
-            let carry = self.0[previous].shift_right(LIMB_BITS);
-            let limb = truncate(self.0[index], LIMB_BITS);
-            let limb = match index {
-                0 => M::add_top_carry(limb, carry),
-                _ => limb.add(carry),
-            };
-            result.0[index] = limb.declare_bound(MAX_CARRIED_LIMB);
-        }
-        result
+        Self(M::carry::<false>(&self.0))
     }
 
     #[inline(always)]
@@ -172,9 +173,9 @@ impl<M: Multiplier> Element<M> {
     #[inline(always)]
     pub fn mask_zero(&self) -> M::Vector {
         let canonical = self.canonicalize();
-        let mut bits = canonical.0[0];
-        for index in 1..LIMB_COUNT {
-            bits = bits.or(canonical.0[index]);
+        let mut bits = canonical[0];
+        for limb in &canonical[1..] {
+            bits = bits.or(*limb);
         }
         bits.mask_equal(0)
     }
@@ -182,42 +183,44 @@ impl<M: Multiplier> Element<M> {
     /// `IS_NEGATIVE` of RFC 9496: the lanes whose canonical value is odd.
     #[inline(always)]
     pub fn mask_negative(&self) -> M::Vector {
-        truncate(self.canonicalize().0[0], 1).mask_equal(1)
+        truncate(self.canonicalize()[0], 1).mask_equal(1)
     }
 
-    /// Negates the lanes in `mask`. The result is carried.
+    /// Negates the lanes in `mask`. The input and the result are carried.
     #[inline(always)]
     pub fn negate_lanes(&self, mask: M::Vector) -> Self {
-        let carried = self.carry();
-        Self::select(mask, &-carried, &carried).carry()
+        Self::select(mask, &-*self, self).carry()
     }
 
-    /// `CT_ABS` of RFC 9496. The result is carried.
+    /// `CT_ABS` of RFC 9496. The input and the result are carried.
     #[inline(always)]
     pub fn to_absolute(self) -> Self {
         self.negate_lanes(self.mask_negative())
     }
 
-    /// The representation below p whose limbs have 51 bits.
     #[inline(always)]
-    fn canonicalize(&self) -> Self {
+    fn from_product(product: &Limbs<M>) -> Self {
+        match M::IS_PRODUCT_CARRIED {
+            true => Self(*product),
+            false => Self(*product).carry(),
+        }
+    }
+
+    /// The value below p, as integer limbs of 51 bits.
+    #[inline(always)]
+    fn canonicalize(&self) -> Limbs<M> {
         M::Vector::call(
             #[inline(always)]
             || {
-                // A carried value is below 2p, so the quotient by p is bit 255 of the value plus 19.
-                let mut result = self.carry();
-                let mut quotient = M::Vector::splat(19);
-                for index in 0..LIMB_COUNT {
-                    quotient = result.0[index].add(quotient).shift_right(LIMB_BITS);
-                }
+                let mut limbs = M::to_integers(&self.carry().0);
+                let excess = propagate_carries(&mut limbs, M::Vector::splat(0));
+                // The value is now the limbs plus `19 * excess`, and below 2p. So the quotient by p
+                // is bit 255 of the value plus 19.
+                let addend = multiply_by_19(excess.declare_bound(3).add(M::Vector::splat(1)));
+                let quotient = propagate_carries(&mut { limbs }, addend).declare_bound(1);
                 // Adding 19 and dropping bit 255 subtracts p.
-                let mut carry = M::add_top_carry(M::Vector::splat(0), quotient.declare_bound(1));
-                for index in 0..LIMB_COUNT {
-                    let limb = result.0[index].add(carry);
-                    carry = limb.shift_right(LIMB_BITS);
-                    result.0[index] = truncate(limb, LIMB_BITS);
-                }
-                result
+                propagate_carries(&mut limbs, multiply_by_19(excess.add(quotient)));
+                limbs
             },
         )
     }
@@ -229,7 +232,7 @@ impl<M: Multiplier> Add for Element<M> {
     #[inline(always)]
     fn add(mut self, other: Self) -> Self {
         for index in 0..LIMB_COUNT {
-            self.0[index] = self.0[index].add(other.0[index]);
+            self.0[index] = M::add(self.0[index], other.0[index]);
         }
         self
     }
@@ -240,9 +243,8 @@ impl<M: Multiplier> Sub for Element<M> {
 
     #[inline(always)]
     fn sub(mut self, other: Self) -> Self {
-        for (index, bias_limb) in SUBTRACTION_BIAS.into_iter().enumerate() {
-            let bias = M::Vector::splat(bias_limb);
-            self.0[index] = self.0[index].add(bias).subtract(other.0[index]);
+        for (index, minuend) in M::add_bias(&self.0).into_iter().enumerate() {
+            self.0[index] = M::subtract(minuend, other.0[index]);
         }
         self
     }
@@ -262,8 +264,28 @@ impl<M: Multiplier> Mul for Element<M> {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        Self(M::multiply(&self.0, &other.0))
+        M::Vector::call(
+            #[inline(always)]
+            || Self::from_product(&M::multiply::<false>(&self.0, &other.0)),
+        )
     }
+}
+
+/// Adds `addend` to integer `limbs`, and leaves 51 bits in each. Returns the bits from 255 on.
+#[inline(always)]
+fn propagate_carries<V: Vector>(limbs: &mut [V; LIMB_COUNT], addend: V) -> V {
+    let mut carry = addend;
+    for limb in limbs {
+        let sum = limb.add(carry);
+        carry = sum.shift_right(INTEGER_LIMB_BITS);
+        *limb = truncate(sum, INTEGER_LIMB_BITS);
+    }
+    carry
+}
+
+#[inline(always)]
+fn multiply_by_19<V: Vector>(value: V) -> V {
+    value.add(value.shift_left(1)).add(value.shift_left(4))
 }
 
 #[inline(always)]
@@ -274,7 +296,7 @@ fn truncate<V: Vector>(limb: V, bit_count: u32) -> V {
 /// The 64-bit word in which limb `index` starts, and its bit offset there.
 #[inline(always)]
 fn locate_limb(index: usize) -> (usize, usize) {
-    let offset = LIMB_BITS as usize * index;
+    let offset = INTEGER_LIMB_BITS as usize * index;
     (offset / 64, offset % 64)
 }
 
@@ -283,5 +305,5 @@ fn extract_limb(words: &[u64; 4], index: usize) -> u64 {
     let (word_index, shift) = locate_limb(index);
     let next_word = words.get(word_index + 1).copied().unwrap_or(0);
     let pair = u128::from(words[word_index]) | u128::from(next_word) << 64;
-    (pair >> shift) as u64 & LIMB_MASK
+    (pair >> shift) as u64 & INTEGER_LIMB_MASK
 }

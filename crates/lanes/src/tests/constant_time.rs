@@ -3,6 +3,7 @@
 //! The check applies to the profile that it is built with, so `scripts/test` runs it in release too.
 
 use std::hint::black_box;
+use std::sync::OnceLock;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -11,7 +12,8 @@ use super::tracer::{Trace, record_traces};
 use super::{generate_elements, generate_scalar, list_lane_backends};
 use crate::backend::{ERASED_STACK_BYTES, Kernel};
 use crate::field::Multiplier;
-use crate::montgomery::X25519Kernel;
+use crate::key_exchange::ExchangeKernel;
+use crate::montgomery::{X25519Kernel, clamp_scalar};
 use crate::multiplication::multiply_points;
 use crate::ristretto::{decode_points, encode_doubles};
 
@@ -20,10 +22,7 @@ fn x25519_trace_is_independent_of_the_key() {
     // The second point has low order.
     let points = &[[9; 32], [0; 32]];
     let mut secrets = generate_secrets();
-    for secret in &mut secrets {
-        secret[0] &= 0xf8;
-        secret[31] |= 0x40;
-    }
+    secrets.iter_mut().for_each(clamp_scalar);
     for backend in list_lane_backends() {
         assert_constant_time(&record_traces(secrets, |clamped_scalar| {
             black_box(backend.dispatch_kernel(X25519Kernel {
@@ -31,6 +30,25 @@ fn x25519_trace_is_independent_of_the_key() {
                 points,
             }));
         }));
+    }
+}
+
+#[test]
+fn key_exchange_trace_is_independent_of_the_keys() {
+    let mut secrets = generate_secrets();
+    secrets.iter_mut().for_each(clamp_scalar);
+    for backend in list_lane_backends() {
+        let base_table = &OnceLock::new();
+        // The lanes have equal keys in the first trace, and different keys in the second.
+        let exchange_keys = |secret: &[u8; 32]| {
+            black_box(backend.dispatch_kernel(ExchangeKernel {
+                base_table,
+                clamped_scalars: &[secrets[0], *secret],
+                peer_public_keys: &[[9; 32], [0; 32]],
+            }));
+        };
+        exchange_keys(&secrets[0]);
+        assert_constant_time(&record_traces(secrets, exchange_keys));
     }
 }
 

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use super::{generate_elements, list_lane_backends};
 use crate::Backend;
 use crate::backend::Kernel;
-use crate::field::{Limbs, Multiplier};
+use crate::field::{Element, Limbs, Multiplier};
 use crate::vector::Vector;
 
 thread_local! {
@@ -131,24 +131,38 @@ impl<K: Kernel> Kernel for DefectiveKernel<K> {
     }
 }
 
+macro_rules! delegate_methods {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) -> $output:ty;)*) => {$(
+        #[inline(always)]
+        fn $name($($parameter: $type),*) -> $output {
+            M::$name($($parameter),*)
+        }
+    )*};
+}
+
 #[derive(Clone, Copy)]
 struct DefectiveMultiplier<M>(PhantomData<M>);
 
 impl<M: Multiplier> Multiplier for DefectiveMultiplier<M> {
     type Vector = M::Vector;
 
-    fn multiply(left: &Limbs<M>, right: &Limbs<M>) -> Limbs<M> {
+    const IS_PRODUCT_CARRIED: bool = M::IS_PRODUCT_CARRIED;
+
+    fn multiply<const HAS_BIAS: bool>(left: &Limbs<M>, right: &Limbs<M>) -> Limbs<M> {
         let mut product = M::Vector::call(
             #[inline(always)]
-            || M::multiply(left, right),
+            || M::multiply::<HAS_BIAS>(left, right),
         );
         let index = MULTIPLICATION_COUNT.replace(MULTIPLICATION_COUNT.get() + 1);
+        let zero = [M::Vector::splat(0); 5];
         match DEFECT.get() {
             Defect::ExtraCarry(defect_index) if index == defect_index => {
-                product[3] = product[3].add(M::Vector::from_words(&[0, 1, 0, 0, 0, 0, 0, 0]));
+                let mut error = zero;
+                error[3] = M::Vector::from_words(&[0, 1, 0, 0, 0, 0, 0, 0]);
+                product = (Element::<M>(product) + Element(M::from_integers(&error))).0;
             }
             Defect::ZeroProducts(defect_index) if index >= defect_index => {
-                product.fill(M::Vector::splat(0))
+                product = if HAS_BIAS { M::add_bias(&zero) } else { zero };
             }
             _ => {}
         }
@@ -156,17 +170,21 @@ impl<M: Multiplier> Multiplier for DefectiveMultiplier<M> {
     }
 
     #[inline(always)]
-    fn square(limbs: &Limbs<M>) -> Limbs<M> {
-        M::square(limbs)
+    fn square<const HAS_BIAS: bool>(limbs: &Limbs<M>) -> Limbs<M> {
+        M::square::<HAS_BIAS>(limbs)
     }
 
     #[inline(always)]
-    fn multiply_small(limbs: &Limbs<M>, factor: u64) -> Limbs<M> {
-        M::multiply_small(limbs, factor)
+    fn carry<const IS_FACTOR_ONLY: bool>(limbs: &Limbs<M>) -> Limbs<M> {
+        M::carry::<IS_FACTOR_ONLY>(limbs)
     }
 
-    #[inline(always)]
-    fn add_top_carry(limb: M::Vector, carry: M::Vector) -> M::Vector {
-        M::add_top_carry(limb, carry)
+    delegate_methods! {
+        fn from_integers(integers: &Limbs<M>) -> Limbs<M>;
+        fn to_integers(limbs: &Limbs<M>) -> Limbs<M>;
+        fn add(left: M::Vector, right: M::Vector) -> M::Vector;
+        fn subtract(minuend: M::Vector, subtrahend: M::Vector) -> M::Vector;
+        fn add_bias(limbs: &Limbs<M>) -> Limbs<M>;
+        fn add_multiple(addend: &Limbs<M>, limbs: &Limbs<M>, factor: u32) -> Limbs<M>;
     }
 }

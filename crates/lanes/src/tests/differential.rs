@@ -1,34 +1,38 @@
 //! Compares the lanes with `aws-lc-rs`, `curve25519-dalek` and arbitrary-precision integers.
 
+use std::collections::HashSet;
+use std::sync::OnceLock;
+
 use asterism_oprf::{BatchTask, MAX_BATCH_SIZE, OprfError, ServerKey};
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoPoint};
-use num_bigint::BigUint;
+use num_bigint::{BigInt, BigUint};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::{generate_elements, generate_scalar, list_lane_backends};
 use crate::backend::Kernel;
-use crate::field::{
-    Element, LIMB_BITS, LIMB_MASK, MAX_CARRIED_LIMB, MODULUS, Multiplier, invert_batch,
-};
+use crate::field::{Element, MAX_FLOAT_LIMB, MAX_TOP_LIMB, Multiplier, invert_batch};
+use crate::key_exchange::ExchangeKernel;
+use crate::montgomery::clamp_scalar;
 use crate::random_sum::sum_random_pairs;
 use crate::ristretto::{decode_points, encode_doubles, verify_coordinates};
-use crate::vector::{MAX_LANE_COUNT, Vector, Words};
-use crate::{Backend, X25519Key, has_disagreed};
+use crate::vector::{LIMB_UNIT, MAX_LANE_COUNT, Vector, Words};
+use crate::{Backend, X25519Key, exchange_x25519_keys_with, has_disagreed};
 
 #[test]
 fn field_matches_integers_on_extreme_limbs() {
-    struct FieldCheck(u64);
+    struct FieldCheck(u64, Backend);
 
     impl Kernel for FieldCheck {
         type Output = ();
 
         fn run<M: Multiplier>(self) {
             let (mut rng, p) = (StdRng::seed_from_u64(self.0), &get_modulus());
-            let [a, b, c, d] = [(); 4].map(|()| generate_extreme_element::<M>(&mut rng));
+            let operands = [(); 4].map(|()| generate_extreme_element::<M>(self.1, &mut rng));
+            let [a, b, c, d] = [0, 1, 2, 3].map(|index| operands[index].0);
             let mut inverses = [a, b];
             invert_batch(&mut inverses);
             // The largest factors and the largest sum of products that the formulas contain.
@@ -37,21 +41,25 @@ fn field_matches_integers_on_extreme_limbs() {
                 a,
                 left * right,
                 right.square(),
-                right.multiply_small(121_665),
+                Element(M::add_multiple(&a.0, &b.0, 121_665)),
+                a * b,
+                a.square(),
                 a * b - c * d - a.square(),
                 inverses[0] * a,
                 (inverses[1] * b).to_absolute(),
                 a.to_absolute(),
             ];
             for lane in 0..Element::<M>::LANE_COUNT {
-                let [a, b, c, d] = &[a, b, c, d].map(|element| read_lane(&element, lane) % p);
+                let [a, b, c, d] = operands.each_ref().map(|(_, values)| &values[lane]);
                 let (left, right) = (a + a + b + p - c, c + p - d);
                 let is_nonzero = |value: &BigUint| BigUint::from(*value != BigUint::ZERO);
                 let expected = [
                     a.clone(),
                     left * &right,
                     &right * &right,
-                    &right * 121_665_u32,
+                    a + b * 121_665_u32,
+                    a * b,
+                    a * a,
                     a * b + c * (p - d) + a * (p - a),
                     is_nonzero(a),
                     is_nonzero(b) * (p - 1_u8),
@@ -69,7 +77,7 @@ fn field_matches_integers_on_extreme_limbs() {
 
     for backend in list_lane_backends() {
         for seed in 0..500 {
-            backend.run_kernel(FieldCheck(seed)).unwrap();
+            backend.run_kernel(FieldCheck(seed, backend)).unwrap();
         }
     }
 }
@@ -105,6 +113,57 @@ fn x25519_matches_the_library_on_special_and_random_points() {
                 let products = key.multiply_points_with(backend, &points[..point_count]);
                 assert_eq!(*products, expected[..point_count], "backend={backend}");
             }
+        }
+    }
+}
+
+#[test]
+fn key_exchanges_match_the_library_on_extreme_keys_and_points() {
+    let mut rng = StdRng::seed_from_u64(7);
+    let mut points = list_special_encodings(&mut rng);
+    points.extend((0..100).map(|_| rng.random::<[u8; 32]>()));
+    points.shuffle(&mut rng);
+    // Repeated bytes put every digit in every row, with and without a carry.
+    let mut scalars = Vec::from_iter((0..=255).map(|byte| [byte; 32]));
+    scalars.resize_with(points.len(), || rng.random());
+    scalars.shuffle(&mut rng);
+    let expected = Vec::from_iter(scalars.iter().zip(&points).map(|(scalar, point)| {
+        let key = X25519Key::new(scalar);
+        (
+            key.public_key(),
+            key.multiply_points_with(Backend::Library, &[*point])[0],
+        )
+    }));
+    scalars.iter_mut().for_each(clamp_scalar);
+    for backend in list_lane_backends() {
+        let base_table = &OnceLock::new();
+        for key_count in (0..=17).chain([points.len()]) {
+            let exchanges = backend.run_kernel(ExchangeKernel {
+                base_table,
+                clamped_scalars: &scalars[..key_count],
+                peer_public_keys: &points[..key_count],
+            });
+            let results = exchanges.unwrap().into_iter();
+            let results = results.map(|exchange| (exchange.public_key, *exchange.shared_secret));
+            assert_eq!(
+                Vec::from_iter(results),
+                expected[..key_count],
+                "backend={backend}"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_key_exchange_has_a_new_key_and_agrees_with_its_peer() {
+    let (peer_key, mut public_keys) = (X25519Key::new(&[1; 32]), HashSet::new());
+    for backend in list_lane_backends().repeat(2) {
+        let exchanges = exchange_x25519_keys_with(backend, &[peer_key.public_key(); 11]).unwrap();
+        assert_eq!(exchanges.len(), 11);
+        for exchange in exchanges {
+            let secrets = peer_key.multiply_points_with(Backend::Library, &[exchange.public_key]);
+            assert_eq!(*exchange.shared_secret, secrets[0], "backend={backend}");
+            assert!(public_keys.insert(exchange.public_key), "backend={backend}");
         }
     }
 }
@@ -248,7 +307,7 @@ fn random_sums_are_new_each_time_and_detect_any_exchange_of_two_elements() {
 
     let elements = generate_elements(&mut StdRng::seed_from_u64(5), 20);
     for backend in list_lane_backends() {
-        let mut left_sums = std::collections::HashSet::new();
+        let mut left_sums = HashSet::new();
         for (first, second) in
             (0..20).flat_map(|first| (first..20).map(move |second| (first, second)))
         {
@@ -330,37 +389,72 @@ fn list_special_encodings(rng: &mut StdRng) -> Vec<[u8; 32]> {
     encodings
 }
 
-/// An element whose limbs are at the edges of what a carry leaves, or round to even in `fma`.
-fn generate_extreme_element<M: Multiplier>(rng: &mut StdRng) -> Element<M> {
+/// An element whose limbs are at the edges of what a carry leaves, or make a float round to even. Also
+/// returns the value of each lane.
+fn generate_extreme_element<M: Multiplier>(
+    backend: Backend,
+    rng: &mut StdRng,
+) -> (Element<M>, Vec<BigUint>) {
+    let (has_floats, p) = (backend != Backend::Ifma, BigInt::from(get_modulus()));
     // Within a lane the choice rarely changes, so that carries run through many limbs.
     let mut choices = [0; MAX_LANE_COUNT];
+    let mut values = vec![BigInt::ZERO; MAX_LANE_COUNT];
     let mut element = Element::<M>::zero();
     for (index, limb) in element.0.iter_mut().enumerate() {
-        let words: Words = std::array::from_fn(|lane| {
-            let random_limb = rng.random_range(..=LIMB_MASK);
-            let limbs = [
+        let limbs = if has_floats {
+            let (half, max) = (1 << 50, (MAX_FLOAT_LIMB / LIMB_UNIT) as i64);
+            let modulus = if index == 0 { -19 } else { 0 };
+            [
+                modulus,
+                1,
+                half,
+                -half,
+                half - 1,
+                max,
+                -max,
+                max - 1,
+                1 - max,
+            ]
+        } else {
+            let mask = (1 << [52, 52, 52, 52, 47][index]) - 1;
+            let modulus = if index == 0 { mask - 18 } else { mask };
+            let max = if index == 4 {
+                MAX_TOP_LIMB as i64
+            } else {
+                mask
+            };
+            [
                 0,
                 1,
-                1 << 50,
-                MODULUS[index],
-                LIMB_MASK,
-                LIMB_MASK + 1,
-                MAX_CARRIED_LIMB,
-                random_limb,
-            ];
+                mask / 2,
+                mask / 2 + 1,
+                modulus,
+                mask - 1,
+                mask,
+                max.min(mask + 1),
+                max,
+            ]
+        };
+        let words: Words = std::array::from_fn(|lane| {
             if index == 0 || rng.random_ratio(1, 4) {
-                choices[lane] = rng.random_range(..limbs.len());
+                choices[lane] = rng.random_range(..limbs.len() + 2);
             }
-            limbs[choices[lane]]
+            let (min, max) = (*limbs.iter().min().unwrap(), *limbs.iter().max().unwrap());
+            let limb = match choices[lane].checked_sub(limbs.len()) {
+                None => limbs[choices[lane]],
+                Some(0) => rng.random_range(min..=max),
+                // Large limbs with random low bits give the largest sums and any rounding errors.
+                Some(_) => max - rng.random_range(0..1 << 30),
+            };
+            values[lane] += BigInt::from(limb) << (index * if has_floats { 51 } else { 52 });
+            if has_floats {
+                (limb as f64 * LIMB_UNIT).to_bits()
+            } else {
+                limb as u64
+            }
         });
         *limb = M::Vector::from_words(&words);
     }
-    element
-}
-
-fn read_lane<M: Multiplier>(element: &Element<M>, lane: usize) -> BigUint {
-    let limbs = element.0.iter().rev();
-    limbs.fold(BigUint::ZERO, |value, limb| {
-        (value << LIMB_BITS) + limb.to_words()[lane]
-    })
+    let reduce = |value| BigUint::try_from((value + &p) % &p).unwrap();
+    (element, values.into_iter().map(reduce).collect())
 }

@@ -5,6 +5,7 @@ mod bounds;
 mod constant_time;
 mod defects;
 mod differential;
+mod interval;
 #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
 #[allow(unsafe_code)]
 mod tracer;

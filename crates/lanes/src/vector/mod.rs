@@ -51,31 +51,71 @@ pub(crate) trait Vector: Copy {
     }
 }
 
-/// The bit pattern of 2^103, a float whose last bit has the value 2^51.
-pub(crate) const HIGH_OFFSET: u64 = ((1_u128 << 103) as f64).to_bits();
-/// The bit pattern of 1.5 * 2^52, a float whose last bit has the value 1.
-pub(crate) const LOW_OFFSET: u64 = ((3_u64 << 51) as f64).to_bits();
+/// The value of the last bit of a float between 2 and 4.
+pub(crate) const LIMB_UNIT: f64 = 1.0 / (1_u64 << 51) as f64;
 
-/// The multipliers of AVX2 and FMA.
+/// Operations on lanes that hold double-precision floats. Every result must be exact, unless it is
+/// stated to be rounded.
 pub(crate) trait MultiplyFloat: Vector {
-    /// Returns `LOW_OFFSET + low` and `HIGH_OFFSET + high`, where `high * 2^51 + low` is the product
-    /// and `low` is in -2^50..=2^50. The factors must be below 2^52, and the product below 2^103.
-    fn split_product(self, other: Self) -> (Self, Self);
-    /// The product of factors below 2^32.
-    fn multiply_32(self, other: Self) -> Self;
-    /// Returns `self`, but makes the compiler compute it here. It would otherwise reorder the sums
-    /// of products until most of them spill from the 16 registers.
+    fn add_float(self, other: Self) -> Self;
+    fn subtract_float(self, other: Self) -> Self;
+    /// Returns `self + left * right`, which is rounded once.
+    fn add_rounded_product(self, left: Self, right: Self) -> Self;
+    /// Returns `left * right - self`, which is rounded once.
+    fn subtract_from_product(self, left: Self, right: Self) -> Self;
+    /// Rounds to the nearest integer.
+    fn round(self) -> Self;
+    /// Returns `self`, but makes the compiler compute it here. It would otherwise reorder the
+    /// products until most intermediate values spill from the 16 registers.
     fn pin(self) -> Self;
 
-    /// For sums that contain the offsets, which may wrap.
     #[inline(always)]
-    fn wrapping_add(self, other: Self) -> Self {
-        self.add(other)
+    fn splat_float(value: f64) -> Self {
+        Self::splat(value.to_bits())
     }
 
     #[inline(always)]
-    fn wrapping_shift_left(self, bit_count: u32) -> Self {
-        self.shift_left(bit_count)
+    fn add_exact_product(self, left: Self, right: Self) -> Self {
+        self.add_rounded_product(left, right)
+    }
+
+    /// Returns `self + left * right`, rounded, and what the rounding removed. `self` and the sum must
+    /// be between 2 and 8.
+    #[inline(always)]
+    fn accumulate_product(self, left: Self, right: Self) -> (Self, Self) {
+        let sum = self.add_rounded_product(left, right);
+        (sum, self.subtract_float(sum).add_exact_product(left, right))
+    }
+
+    /// Returns the nearest integer, and the rest.
+    #[inline(always)]
+    fn split_integer(self) -> (Self, Self) {
+        let integer = self.round();
+        (integer, self.subtract_float(integer))
+    }
+
+    /// Returns the nearest multiple of [`LIMB_UNIT`], and the rest. `self` must be between -1 and 1.
+    #[inline(always)]
+    fn split_units(self) -> (Self, Self) {
+        let offset = Self::splat_float(3.0);
+        let units = self.add_float(offset).subtract_float(offset);
+        (units, self.subtract_float(units))
+    }
+
+    /// [`split_integer`](Self::split_integer) of `self + left * right`, which may exceed 53 bits.
+    #[inline(always)]
+    fn add_product_and_split(self, left: Self, right: Self) -> (Self, Self) {
+        let integer = self.add_rounded_product(left, right).round();
+        (
+            integer,
+            integer.subtract_from_product(left, right).add_float(self),
+        )
+    }
+
+    /// States that each lane is a multiple of [`LIMB_UNIT`] whose magnitude does not exceed `bound`.
+    #[inline(always)]
+    fn declare_float_bound(self, _bound: f64) -> Self {
+        self
     }
 }
 
@@ -85,12 +125,17 @@ pub(crate) trait Multiply52: Vector {
     fn add_product_low(self, left: Self, right: Self) -> Self;
     /// Adds bits 52 to 103 of the product of factors below 2^52.
     fn add_product_high(self, left: Self, right: Self) -> Self;
-    /// A product below 2^64.
-    fn multiply_64(self, other: Self) -> Self;
 
     /// Adds a product below 2^52.
     #[inline(always)]
     fn add_small_product(self, left: Self, right: Self) -> Self {
         self.add_product_low(left, right)
+    }
+
+    /// Returns bits 0 to 51, for use as a factor only. The multipliers ignore the other bits, so
+    /// this takes no instruction.
+    #[inline(always)]
+    fn truncate_factor(self) -> Self {
+        self
     }
 }

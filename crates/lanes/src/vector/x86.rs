@@ -7,7 +7,7 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{HIGH_OFFSET, LOW_OFFSET, Multiply52, MultiplyFloat, Vector, Words};
+use super::{Multiply52, MultiplyFloat, Vector, Words};
 use crate::backend::Kernel;
 use crate::field::{FmaMultiplier, IfmaMultiplier};
 
@@ -102,7 +102,6 @@ impl Multiply52 for Avx512 {
         fn add_product_high(self, left: Self, right: Self) {
             _mm512_madd52hi_epu64(self.0, left.0, right.0)
         }
-        fn multiply_64(self, other: Self) { _mm512_mullo_epi64(self.0, other.0) }
     }
 }
 
@@ -152,42 +151,38 @@ impl Vector for Avx2 {
     }
 }
 
-impl MultiplyFloat for Avx2 {
+impl Avx2 {
     #[inline(always)]
-    fn split_product(self, other: Self) -> (Self, Self) {
-        // SAFETY: The processor has the features (see the module).
-        unsafe {
-            let (left, right) = (convert_to_float(self.0), convert_to_float(other.0));
-            let (high_offset, low_offset) =
-                (f64::from_bits(HIGH_OFFSET), f64::from_bits(LOW_OFFSET));
-            // This rounds the product to a multiple of 2^51. The operations after it are exact.
-            let high = _mm256_fmadd_pd(left, right, _mm256_set1_pd(high_offset));
-            let addend = _mm256_sub_pd(_mm256_set1_pd(high_offset + low_offset), high);
-            let low = _mm256_fmadd_pd(left, right, addend);
-            (
-                Self(_mm256_castpd_si256(low)),
-                Self(_mm256_castpd_si256(high)),
-            )
+    fn to_floats(self) -> __m256d {
+        bytemuck::cast(self.0)
+    }
+}
+
+impl MultiplyFloat for Avx2 {
+    define_methods! {
+        fn add_float(self, other: Self) {
+            _mm256_castpd_si256(_mm256_add_pd(self.to_floats(), other.to_floats()))
+        }
+        fn subtract_float(self, other: Self) {
+            _mm256_castpd_si256(_mm256_sub_pd(self.to_floats(), other.to_floats()))
+        }
+        fn add_rounded_product(self, left: Self, right: Self) {
+            _mm256_castpd_si256(_mm256_fmadd_pd(left.to_floats(), right.to_floats(), self.to_floats()))
+        }
+        fn subtract_from_product(self, left: Self, right: Self) {
+            _mm256_castpd_si256(_mm256_fmsub_pd(left.to_floats(), right.to_floats(), self.to_floats()))
+        }
+        fn pin(self) { _mm256_castpd_si256(pin_register(self.to_floats())) }
+        fn round(self) {
+            const MODE: i32 = _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC;
+            _mm256_castpd_si256(_mm256_round_pd::<MODE>(self.to_floats()))
         }
     }
-
-    define_methods! {
-        fn multiply_32(self, other: Self) { _mm256_mul_epu32(self.0, other.0) }
-        fn pin(self) { pin_register(self.0) }
-    }
-}
-
-/// Converts integers below 2^52, by placing them in the mantissa of 2^52.
-#[target_feature(enable = "avx2")]
-#[inline]
-fn convert_to_float(integers: __m256i) -> __m256d {
-    let offset = _mm256_set1_pd((1_u64 << 52) as f64);
-    _mm256_sub_pd(_mm256_or_pd(_mm256_castsi256_pd(integers), offset), offset)
 }
 
 #[target_feature(enable = "avx2")]
 #[inline]
-fn pin_register(mut value: __m256i) -> __m256i {
+fn pin_register(mut value: __m256d) -> __m256d {
     // SAFETY: The assembly is empty.
     unsafe { asm!("/* {} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
     value
