@@ -29,7 +29,7 @@ pub(crate) fn count_prefixes(
     for client in 0..workload.client_count {
         workload.list_reports(client, metric_index, &mut reports);
         reports.retain(|(report_index, _)| report_indexes.contains(report_index));
-        for depth in 1..=workload.schema.depth() {
+        for depth in 1..=workload.schema.get_depth(metric_index) {
             prefixes.clear();
             prefixes.extend(
                 reports

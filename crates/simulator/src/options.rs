@@ -4,12 +4,12 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use asterism_protocol::{Epoch, MAX_BATCH_SIZE_BYTES};
+use asterism_protocol::{Epoch, MAX_BATCH_SIZE_BYTES, Metric};
 use clap::{Args, ValueEnum};
 use reqwest::header::HeaderName;
 use serde::Serialize;
 
-use crate::workload::{MAX_REPORT_COUNT, REPORTS_PER_CLIENT, REPORTS_PER_SESSION};
+use crate::workload::{MAX_REPORT_COUNT, REPORTS_PER_CLIENT, REPORTS_PER_SESSION, Schema};
 use crate::{Partition, WorkloadKind};
 
 const DEFAULT_REPORT_COUNT: u64 = 1_000_000;
@@ -27,6 +27,9 @@ pub struct SimulationOptions {
     /// Distribution of the measurements.
     #[arg(long, value_enum, value_name = "NAME", default_value_t)]
     pub workload: WorkloadKind,
+    /// Use the workload's variant in which each attribute with up to 256 values is an enumeration.
+    #[arg(long = "enumerate")]
+    pub is_enumerated: bool,
     /// Number of distinct reports. They are one week of a fleet of N / 175 clients.
     #[arg(long = "reports", value_name = "N", default_value_t = DEFAULT_REPORT_COUNT)]
     pub report_count: u64,
@@ -133,6 +136,7 @@ impl Default for SimulationOptions {
     fn default() -> Self {
         Self {
             workload: WorkloadKind::default(),
+            is_enumerated: false,
             report_count: DEFAULT_REPORT_COUNT,
             path: None,
             is_first_day: false,
@@ -161,7 +165,7 @@ impl Default for SimulationOptions {
 impl SimulationOptions {
     /// Returns an error that names the first parameter that is out of range.
     pub fn validate(&self) -> Result<()> {
-        let report_size_bytes = self.workload.get_schema().metrics[0].report_size_bytes();
+        let report_size_bytes = self.get_schema().max_report_size_bytes();
         let max_batch_size = MAX_BATCH_SIZE_BYTES / (size_of::<u16>() + report_size_bytes);
         let counts = [
             ("--reports", self.report_count, MAX_REPORT_COUNT),
@@ -251,6 +255,15 @@ impl SimulationOptions {
             .find_map(|(name, is_given)| is_given.then_some(name))
     }
 
+    /// Returns the metrics that a cluster must register to accept the simulation.
+    pub fn get_metrics(&self) -> &'static [Metric] {
+        &self.get_schema().metrics
+    }
+
+    pub(crate) fn get_schema(&self) -> &'static Schema {
+        self.workload.get_schema(self.is_enumerated)
+    }
+
     pub(crate) fn get_day_count(&self) -> u64 {
         if self.is_first_day {
             1
@@ -269,9 +282,10 @@ impl SimulationOptions {
             DeliveryPath::ObliviousUnpooled => 1400.0,
             DeliveryPath::Mixing | DeliveryPath::Direct => 110.0,
         };
-        let has_new_prefixes = self.is_first_day || self.workload == WorkloadKind::Deep;
+        let has_new_prefixes = self.is_first_day
+            || matches!(self.workload, WorkloadKind::Deep | WorkloadKind::Catalog);
         let evaluation_count = if has_new_prefixes {
-            self.workload.get_schema().depth()
+            self.get_schema().max_depth()
         } else {
             1
         };

@@ -45,7 +45,7 @@ impl PipelineSize {
     ) -> Self {
         // At a low rate, reports sealed far ahead would still be queued when their epoch closes.
         let lookahead_s = MAX_LOOKAHEAD_S.min(schedule.grace_period_s as f64 / 4.0);
-        let report_size_bytes = options.workload.get_schema().metrics[0].report_size_bytes();
+        let report_size_bytes = options.get_schema().max_report_size_bytes();
         let lookahead_count = options.rate.map(|rate| {
             ((rate * lookahead_s) as usize).min(MAX_LOOKAHEAD_BYTES / report_size_bytes)
         });

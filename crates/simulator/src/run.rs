@@ -119,7 +119,7 @@ pub async fn run_simulation(
     progress: Arc<Progress>,
 ) -> Result<SimulationRun> {
     let (schedule, epoch) = prepare_run(cluster, options).await?;
-    let schema = options.workload.get_schema();
+    let schema = options.get_schema();
     let operator = ResultReader::new(cluster, options)?;
     let is_whole_fleet = options.partition.is_whole_fleet();
     let (baseline, is_only_sender) = Baseline::read_if_needed(&operator, options, epoch).await?;
@@ -185,10 +185,10 @@ pub(crate) async fn prepare_run(
     let document = (collectors.fetch_document("/v1/config").await)
         .context("no collector returned its configuration; is the cluster running?")?;
     let config: CollectorConfigDocument = serde_json::from_slice(&document)?;
-    for metric in &options.workload.get_schema().metrics {
+    for metric in &options.get_schema().metrics {
         ensure!(
             config.metrics.contains(metric),
-            "the cluster lacks the metric {} of the workload {}; `asterism init` without --metrics registers it",
+            "the cluster lacks the metric {} of the workload {}; `asterism simulate --print-metrics` prints a file for `asterism metrics apply`",
             metric.name(),
             options.workload
         );

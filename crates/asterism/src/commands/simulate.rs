@@ -15,6 +15,7 @@ use clap::Args;
 use serde_json::json;
 
 use super::DirectoryArgument;
+use crate::input::format_metrics;
 use crate::terminal::{create_progress_bar, create_spinner, print_json, print_line};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,6 +46,9 @@ pub struct Arguments {
     #[arg(long = "start-at", value_name = "UNIX_TIME")]
     #[arg(value_parser = clap::value_parser!(u64).range(..=u64::from(u32::MAX)))]
     start_unix_s: Option<u64>,
+    /// Send nothing, and print the workload's metrics as a file for `init --metrics` or `metrics apply`.
+    #[arg(long)]
+    print_metrics: bool,
     /// Print the summary as JSON.
     #[arg(long)]
     json: bool,
@@ -59,6 +63,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ..arguments.options
     };
     options.validate()?;
+    if arguments.print_metrics {
+        return print_line(format_metrics(options.get_metrics())?.trim_end());
+    }
     let cluster = ClusterFile::load(&arguments.cluster.directory)?;
     let run = if arguments.verify_only {
         SimulationRun::from_sent_workload(&cluster, &options).await?

@@ -5,11 +5,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use asterism_cluster_api::MetricAnnotations;
-use asterism_protocol::{DEFAULT_THRESHOLD, Metric, Mode};
+use asterism_protocol::{Attribute, DEFAULT_THRESHOLD, Metric, Mode};
 use asterism_query::documents::MetricList;
 use chrono::DateTime;
 use serde::{Deserialize, Deserializer};
-use toml::{Spanned, Value};
+use toml::{Spanned, Table, Value};
 
 use super::attribute_sets::{AttributeEntry, AttributeSets};
 use super::toml_file::{parse_toml, read_text};
@@ -46,6 +46,37 @@ pub fn read_metrics(path: &Path) -> Result<MetricList> {
         list.annotations.insert(name, annotations);
     }
     Ok(list)
+}
+
+/// Returns a file with one line for each of `metrics`, and one for each distinct attribute.
+pub fn format_metrics(metrics: &[Metric]) -> Result<String> {
+    let (mut text, mut attributes) = (String::from("metric = [\n"), Vec::new());
+    for metric in metrics {
+        let set_names = metric.attributes().iter().map(|attribute| {
+            if !attributes.contains(&attribute) {
+                attributes.push(attribute);
+            }
+            format_set_name(&attributes, attribute)
+        });
+        let mut table = Table::try_from(metric)?;
+        table["attributes"] = Vec::from_iter(set_names).into();
+        text += &format!("  {},\n", Value::Table(table));
+    }
+    text += "]\n\n[attribute_sets]\n";
+    for attribute in &attributes {
+        let name = Value::from(format_set_name(&attributes, attribute));
+        text += &format!("{name} = [{}]\n", Value::try_from(attribute)?);
+    }
+    Ok(text)
+}
+
+/// Numbers the attributes that have the name of an earlier one. No attribute name contains `#`.
+fn format_set_name(attributes: &[&Attribute], attribute: &Attribute) -> String {
+    let earlier = attributes.iter().take_while(|&&other| other != attribute);
+    match earlier.filter(|other| other.name == attribute.name).count() {
+        0 => attribute.name.clone(),
+        count => format!("{}#{}", attribute.name, count + 1),
+    }
 }
 
 #[derive(Deserialize)]
@@ -126,6 +157,8 @@ fn parse_expiry_ms<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<
 
 #[cfg(test)]
 mod tests {
+    use asterism_simulator::WorkloadKind;
+
     use super::*;
 
     fn parse_metrics(text: &str) -> Result<Vec<Metric>, String> {
@@ -150,6 +183,16 @@ mod tests {
             parse_metrics(&shared).unwrap(),
             parse_metrics(&expanded).unwrap()
         );
+    }
+
+    #[test]
+    fn catalog_takes_under_400_lines_and_keeps_its_definitions() {
+        let mut metrics = WorkloadKind::Catalog.get_metrics();
+        // Its attributes have the names of those of the catalog, and other definitions.
+        metrics.push(WorkloadKind::Deep.get_metrics().remove(0));
+        let text = format_metrics(&metrics).unwrap();
+        assert!(text.lines().count() < 400);
+        assert_eq!(parse_metrics(&text).unwrap(), metrics);
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub use csv_file::parse_delimiter;
 pub use duration::parse_duration;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 pub use measurement_file::MeasurementFile;
-pub use metrics_file::read_metrics;
+pub use metrics_file::{format_metrics, read_metrics};
 pub use toml_file::{parse_toml, read_toml};
 
 /// The first bytes of files that are easily passed in place of a CSV or TOML file.

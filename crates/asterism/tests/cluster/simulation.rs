@@ -131,6 +131,18 @@ async fn benchmark_prints_the_cpu_rate_last() {
 }
 
 #[tokio::test]
+async fn benchmark_verifies_compact_reports_of_several_sizes() {
+    let options = "--workload catalog --reports 70000 --batch-size 100 --seed 1 --nodes 1 \
+                   --randomness keyed-hash --json";
+    let results = TestDirectory::new()
+        .run_json_command(BENCHMARK, options)
+        .await;
+    let verification = &results["verification"];
+    assert!(verification["row_count"].as_u64() > Some(200), "{results}");
+    assert!(verification["sealed_tag_count"].as_u64() > Some(0));
+}
+
+#[tokio::test]
 async fn simulated_sessions_have_the_traffic_of_real_clients() {
     compare_with_real_clients("--reports 3500 --rate 1000 --threads 2").await;
 }

@@ -41,7 +41,7 @@ impl RandomnessClient {
         schedule: EpochSchedule,
     ) -> Result<Self> {
         Ok(Self {
-            schema: options.workload.get_schema(),
+            schema: options.get_schema(),
             schedule,
             replicas: Replicas::new(cluster, ListenerKind::Randomness, options.stall_timeout())?,
             pinned_keys: Mutex::default(),

@@ -21,11 +21,11 @@ impl ReferenceFleet {
     /// Returns every report of `clients`. Clients are independent, so any range is a random sample.
     pub fn create_sample(&self, clients: std::ops::Range<u64>) -> Sample {
         let schema = self.workload.schema;
-        let (mut sample, mut reports) = (Sample::new(schema.depth()), Vec::new());
+        let (mut sample, mut reports) = (Sample::new(schema.max_depth()), Vec::new());
         for client in clients {
             self.workload.list_reports(client, 0, &mut reports);
             for &(_, values) in &reports {
-                let prefix = schema.get_prefix(0, values, schema.depth());
+                let prefix = schema.get_prefix(0, values, schema.max_depth());
                 sample.add_report(client, schema.format_prefix(prefix).iter());
             }
         }
@@ -35,7 +35,7 @@ impl ReferenceFleet {
     /// Returns the share of reports that the plaintext model reveals at each depth.
     pub fn compute_revealed_shares(&self) -> Vec<f64> {
         let schema = self.workload.schema;
-        let (mut revealed_counts, mut report_count) = (vec![0; schema.depth()], 0);
+        let (mut revealed_counts, mut report_count) = (vec![0; schema.max_depth()], 0);
         for (prefix, counts) in count_prefixes(&self.workload, 0, &(0..self.workload.report_count))
         {
             if prefix.depth() == 1 {

@@ -166,9 +166,7 @@ impl<'a> Preparer<'a> {
         measurements: &[Measurement],
     ) -> Result<Option<Evaluation>> {
         let workload = &self.fleet.workload;
-        let prefixes = measurements.iter().flat_map(|measurement| {
-            (workload.list_prefixes(measurement)).skip(measurement.repeated_depth)
-        });
+        let prefixes = (measurements.iter()).flat_map(|each| workload.list_new_prefixes(each));
         let prefixes: Vec<_> = prefixes.collect();
         if prefixes.is_empty() {
             return Ok(None);

@@ -57,7 +57,7 @@ impl Baseline {
                 "cannot verify: other clients keep sending reports to epoch {epoch}"
             );
         }
-        let schema = options.workload.get_schema();
+        let schema = options.get_schema();
         let mut baseline = Self {
             epoch,
             counters: document.reports,

@@ -195,7 +195,7 @@ mod tests {
     const MODEL: Table = &[("1", 99, 120), ("1/v140", 50, 70), ("1/v139", 49, 50)];
 
     fn compare_tables(earlier: Table, published: Table) -> Comparison {
-        let schema = WorkloadKind::Deep.get_schema();
+        let schema = WorkloadKind::Deep.get_schema(false);
         let create_rows = |table: Table| -> Vec<Row> {
             let split_values = |values: &str| values.split('/').map(str::to_owned).collect();
             table

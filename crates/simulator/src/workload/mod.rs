@@ -2,8 +2,10 @@
 //!
 //! A run has 175 rounds, and every client reports once per round:
 //! `report_index = round * client_count + client`. A *period* is a sequence of rounds in which
-//! each client reports each metric once: a day with 25 metrics, the week with 175.
+//! each client reports each metric once: a day with 25 metrics, the week with 175. [`catalog`] has
+//! metrics with both periods.
 
+mod catalog;
 mod partition;
 mod random;
 mod schema;
@@ -17,11 +19,12 @@ use clap::ValueEnum;
 use serde::Serialize;
 
 use crate::SimulationOptions;
+use catalog::CatalogClient;
 pub use partition::Partition;
 pub(crate) use partition::SendOrder;
 pub(crate) use random::Seed;
 use random::Zipf;
-use schema::{DEEP_SCHEMA, GIRASOL_SCHEMA};
+use schema::{CATALOG_SCHEMA, DEEP_SCHEMAS, GIRASOL_SCHEMAS};
 pub(crate) use schema::{MAX_DEPTH, PackedValues, Prefix, Schema};
 
 /// The largest run. Each report of `singletons` needs an index in a 40-bit field.
@@ -49,7 +52,7 @@ pub const DEEP_DISTRIBUTIONS: [(u64, f64); 8] = [
     (20, 3.0),
 ];
 
-/// Returns the metrics of all workloads.
+/// Returns the metrics that `init` registers by default: those of `girasol` and `deep`, as text.
 pub fn get_reference_metrics() -> Vec<Metric> {
     [
         WorkloadKind::Girasol.get_metrics(),
@@ -71,18 +74,23 @@ pub enum WorkloadKind {
     Hot,
     /// girasol, with 50% of the reports on values that occur once.
     Singletons,
+    /// 300 enumerated metrics with 2 to 8 layers, whose inner values a client shares between them.
+    Catalog,
 }
 
 impl WorkloadKind {
     /// Returns the metrics that a cluster must register to accept this workload.
     pub fn get_metrics(self) -> Vec<Metric> {
-        self.get_schema().metrics.clone()
+        self.get_schema(false).metrics.clone()
     }
 
-    pub(crate) fn get_schema(self) -> &'static Schema {
+    pub(crate) fn get_schema(self, is_enumerated: bool) -> &'static Schema {
         match self {
-            Self::Deep => &DEEP_SCHEMA,
-            Self::Girasol | Self::Hot | Self::Singletons => &GIRASOL_SCHEMA,
+            Self::Catalog => &CATALOG_SCHEMA,
+            Self::Deep => &DEEP_SCHEMAS[usize::from(is_enumerated)],
+            Self::Girasol | Self::Hot | Self::Singletons => {
+                &GIRASOL_SCHEMAS[usize::from(is_enumerated)]
+            }
         }
     }
 }
@@ -131,11 +139,11 @@ impl Workload {
             .derive_child(kind as u64)
             .derive_child(report_count);
         let parameters = match kind {
-            WorkloadKind::Deep => &DEEP_DISTRIBUTIONS[..],
+            WorkloadKind::Deep | WorkloadKind::Catalog => &DEEP_DISTRIBUTIONS[..],
             _ => &GIRASOL_DISTRIBUTIONS[..],
         };
         Self {
-            schema: kind.get_schema(),
+            schema: kind.get_schema(false),
             report_count,
             client_count: report_count.div_ceil(REPORTS_PER_CLIENT),
             kind,
@@ -160,6 +168,7 @@ impl Workload {
             workload = Self::new(options.workload, options.report_count, !options.seed);
             workload.client_count = options.report_count.div_ceil(REPORTS_PER_SESSION);
         }
+        workload.schema = options.get_schema();
         workload
     }
 
@@ -178,10 +187,13 @@ impl Workload {
             report_index % self.client_count,
         );
         let earlier_round_count = (report_index - epoch_start_index) / self.client_count;
-        let depth = self.schema.depth();
         if self.is_hot_client(client) {
             let values = self.expand_rank(0, 0);
-            let repeated_depth = if earlier_round_count == 0 { 0 } else { depth };
+            let repeated_depth = if earlier_round_count == 0 {
+                0
+            } else {
+                self.schema.get_depth(0)
+            };
             return Measurement {
                 report_index,
                 client,
@@ -190,10 +202,14 @@ impl Workload {
                 repeated_depth,
             };
         }
-        let metric_count = self.metric_count();
-        let metric_index = ((round + client) % metric_count) as usize;
-        let period = (round / metric_count) as usize;
-        let earlier_period_count = (earlier_round_count / metric_count) as usize;
+        let metric_index = match self.get_catalog_client(client) {
+            Some(client) => client.find_metric(round),
+            None => ((round + client) % self.metric_count()) as usize,
+        };
+        let depth = self.schema.get_depth(metric_index);
+        let period_round_count = self.get_period_round_count(metric_index);
+        let period = (round / period_round_count) as usize;
+        let earlier_period_count = (earlier_round_count / period_round_count) as usize;
         let mut history = [PackedValues::default(); MAX_PERIOD_COUNT];
         self.fill_history(client, metric_index, &mut history[..=period]);
         let values = history[period];
@@ -222,9 +238,13 @@ impl Workload {
         reports: &mut Vec<(u64, PackedValues)>,
     ) {
         reports.clear();
+        if self.find_first_round(client, metric_index).is_none() {
+            return;
+        }
         if !self.is_hot_client(client) {
             let mut history = [PackedValues::default(); MAX_PERIOD_COUNT];
-            let history = &mut history[..(REPORTS_PER_CLIENT / self.metric_count()) as usize];
+            let period_count = REPORTS_PER_CLIENT / self.get_period_round_count(metric_index);
+            let history = &mut history[..period_count as usize];
             self.fill_history(client, metric_index, history);
             reports.extend(
                 self.list_report_indexes(client, metric_index)
@@ -249,7 +269,21 @@ impl Workload {
                 ..
             },
         ) = (self.schema, *measurement);
-        (1..=schema.depth()).map(move |depth| schema.get_prefix(metric_index, values, depth))
+        (1..=schema.get_depth(metric_index))
+            .map(move |depth| schema.get_prefix(metric_index, values, depth))
+    }
+
+    /// Returns the prefixes of `measurement` whose randomness the client lacks. A daily metric of
+    /// `catalog` has a new key each day, although a run compresses its days into one epoch.
+    pub fn list_new_prefixes(
+        &self,
+        measurement: &Measurement,
+    ) -> impl Iterator<Item = Prefix> + use<> {
+        let cached_count = match self.kind {
+            WorkloadKind::Catalog => 0,
+            _ => measurement.repeated_depth,
+        };
+        self.list_prefixes(measurement).skip(cached_count)
     }
 
     /// Returns the virtual slot: a run covers a whole week, however long it takes.
@@ -277,12 +311,35 @@ impl Workload {
             && self.variant_seed.derive_child(client).to_fraction() < HOT_CLIENT_FRACTION
     }
 
+    fn get_catalog_client(&self, client: u64) -> Option<CatalogClient> {
+        (self.kind == WorkloadKind::Catalog).then(|| CatalogClient {
+            client,
+            seed: self.variant_seed.derive_child(client),
+        })
+    }
+
+    fn get_period_round_count(&self, metric_index: usize) -> u64 {
+        match self.kind {
+            WorkloadKind::Catalog => catalog::get_period_round_count(metric_index),
+            _ => self.metric_count(),
+        }
+    }
+
+    /// Returns `None` if the client never reports the metric.
+    fn find_first_round(&self, client: u64, metric_index: usize) -> Option<u64> {
+        let count = self.metric_count();
+        match self.get_catalog_client(client) {
+            Some(client) => client.find_first_round(metric_index),
+            None => Some((metric_index as u64 + count - client % count) % count),
+        }
+    }
+
     /// Returns the index of the client's report for a metric in each period.
     fn list_report_indexes(&self, client: u64, metric_index: usize) -> impl Iterator<Item = u64> {
-        let metric_count = self.metric_count();
-        let first_round =
-            (metric_index as u64 + metric_count - client % metric_count) % metric_count;
-        (0..).map(move |period| (period * metric_count + first_round) * self.client_count + client)
+        let period_round_count = self.get_period_round_count(metric_index) as usize;
+        (self.find_first_round(client, metric_index).into_iter())
+            .flat_map(move |first_round| (first_round..).step_by(period_round_count))
+            .map(move |round| round * self.client_count + client)
     }
 
     /// Writes the client's values for a metric in the first `history.len()` periods.
@@ -296,7 +353,7 @@ impl Workload {
         for (period, values) in (0..).zip(history.iter_mut()) {
             let seed = series_seed.derive_child(period);
             if period == 0 || seed.to_fraction() < REDRAW_PROBABILITY {
-                current = self.draw_values(metric_index, seed);
+                current = self.draw_values(client, metric_index, seed);
             }
             *values = current;
         }
@@ -311,13 +368,18 @@ impl Workload {
         }
     }
 
-    fn draw_values(&self, metric_index: usize, seed: Seed) -> PackedValues {
+    fn draw_values(&self, client: u64, metric_index: usize, seed: Seed) -> PackedValues {
+        if let Some(client) = self.get_catalog_client(client) {
+            return self
+                .schema
+                .pack_values(client.draw_indexes(&self.distributions, seed));
+        }
         let draw_index =
             |index: usize| self.distributions[index].sample_index(seed.derive_child(index as u64));
         match self.kind {
             WorkloadKind::Deep => self
                 .schema
-                .pack_values((0..self.schema.depth()).map(draw_index)),
+                .pack_values((0..self.schema.max_depth()).map(draw_index)),
             _ => self.expand_rank(metric_index, draw_index(0)),
         }
     }

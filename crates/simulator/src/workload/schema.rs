@@ -3,7 +3,11 @@
 use std::borrow::Cow;
 use std::sync::LazyLock;
 
-use asterism_protocol::{Attribute, DEFAULT_MAX_BYTES, DEFAULT_THRESHOLD, Metric};
+use asterism_protocol::{
+    Attribute, DEFAULT_MAX_BYTES, DEFAULT_THRESHOLD, Metric, MetricError, Mode,
+};
+
+use super::catalog;
 
 const INSTALL_AGES: &str = "0-1d 2-7d 8-30d 31-90d 91-180d 181-365d 1-2y 2y+";
 const LANGUAGES: &str = "en es pt de fr ja ru it pl nl tr ko zh id vi ar hi sv cs uk";
@@ -11,30 +15,55 @@ const COUNTRIES: &str = "US MX BR DE FR JP IN GB CA ES IT PL NL TR KR ID VN AU A
                          CH AT BE PT CL PE TH MY ZA NG EG RO HU GR DK FI NO NZ";
 
 const DEPTH_SHIFT: u32 = 52;
-const METRIC_SHIFT: u32 = 56;
+const METRIC_SHIFT: u32 = 55;
+/// An attribute with more values stays text in an enumerated schema.
+const MAX_ENUMERATION_COUNT: u64 = 256;
 
 /// The largest number of attributes in a schema.
 pub(crate) const MAX_DEPTH: usize = 8;
 
-pub(super) static GIRASOL_SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
+/// Each array has the schema with text attributes, and then the one with enumerations.
+pub(super) static GIRASOL_SCHEMAS: LazyLock<[Schema; 2]> =
+    LazyLock::new(|| Schema::create_variants("girasol", 25, list_girasol_domains));
+pub(super) static DEEP_SCHEMAS: LazyLock<[Schema; 2]> =
+    LazyLock::new(|| Schema::create_variants("deep", 175, list_deep_domains));
+
+pub(super) static CATALOG_SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
+    let create_metric = |index, attributes: &[Attribute]| {
+        let attributes = attributes[..catalog::get_depth(index)].to_vec();
+        let metric = Metric::new(
+            format!("catalog.m{index:03}"),
+            DEFAULT_THRESHOLD,
+            attributes,
+        )?;
+        match catalog::is_daily(index) {
+            true => Ok(metric),
+            false => metric.with_mode(Mode::SingleValue),
+        }
+    };
+    Schema::new(
+        catalog::METRIC_COUNT,
+        list_deep_domains(),
+        true,
+        create_metric,
+    )
+});
+
+fn list_girasol_domains() -> Vec<(&'static str, Domain)> {
     let locales = COUNTRIES.split(' ').take(10).flat_map(|country| {
         LANGUAGES
             .split(' ')
             .map(move |language| format!("{language}-{country}"))
     });
-    let attributes = [
+    vec![
         ("install_age", Domain::from_words(INSTALL_AGES)),
         ("locale", Domain::Labels(locales.collect())),
         ("value", Domain::Ranks(1 << 41)),
-    ];
-    Schema::new(
-        (0..25).map(|index| format!("girasol.m{index:02}")),
-        attributes.into(),
-    )
-});
+    ]
+}
 
-pub(super) static DEEP_SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
-    let attributes = [
+fn list_deep_domains() -> Vec<(&'static str, Domain)> {
+    vec![
         ("answer", Domain::Ranks(8)),
         (
             "version",
@@ -52,12 +81,8 @@ pub(super) static DEEP_SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
         ("country", Domain::from_words(COUNTRIES)),
         ("install_week", Domain::Ranks(52)),
         ("locale", Domain::from_words(LANGUAGES)),
-    ];
-    Schema::new(
-        (0..175).map(|index| format!("deep.m{index:03}")),
-        attributes.into(),
-    )
-});
+    ]
+}
 
 /// One value index per attribute, as bit fields with the first attribute in the lowest bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -66,11 +91,11 @@ pub(crate) struct PackedValues(u64);
 impl PackedValues {
     /// Returns a key in whose order the measurements with any common prefix are adjacent.
     pub fn to_sort_key(self, metric_index: usize) -> u64 {
-        (self.0 << u8::BITS | metric_index as u64).reverse_bits()
+        (self.0 << (u64::BITS - METRIC_SHIFT) | metric_index as u64).reverse_bits()
     }
 }
 
-/// A metric index, a depth and the values down to that depth.
+/// A metric index, a depth minus 1, and the values down to that depth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Prefix(pub u64);
 
@@ -80,11 +105,11 @@ impl Prefix {
     }
 
     pub fn depth(self) -> usize {
-        (self.0 >> DEPTH_SHIFT) as usize & 0xf
+        (self.0 >> DEPTH_SHIFT) as usize % MAX_DEPTH + 1
     }
 }
 
-/// A family of metrics that have the same attributes.
+/// A family of metrics whose attributes are the leading ones of one list.
 #[derive(Debug)]
 pub(crate) struct Schema {
     pub metrics: Vec<Metric>,
@@ -94,13 +119,37 @@ pub(crate) struct Schema {
 }
 
 impl Schema {
-    fn new(metric_names: impl Iterator<Item = String>, domains: Vec<(&str, Domain)>) -> Self {
+    fn create_variants(
+        name: &str,
+        metric_count: usize,
+        list_domains: fn() -> Vec<(&'static str, Domain)>,
+    ) -> [Self; 2] {
+        let digit_count = metric_count.ilog10() as usize + 1;
+        [("", false), ("_enumerated", true)].map(|(suffix, is_enumerated)| {
+            Self::new(
+                metric_count,
+                list_domains(),
+                is_enumerated,
+                |index, attributes| {
+                    let name = format!("{name}{suffix}.m{index:0digit_count$}");
+                    Metric::new(name, DEFAULT_THRESHOLD, attributes.to_vec())
+                },
+            )
+        })
+    }
+
+    fn new(
+        metric_count: usize,
+        domains: Vec<(&str, Domain)>,
+        is_enumerated: bool,
+        create_metric: impl Fn(usize, &[Attribute]) -> Result<Metric, MetricError>,
+    ) -> Self {
         let (attributes, domains): (Vec<_>, Vec<_>) = domains
             .into_iter()
-            .map(|(name, domain)| (Attribute::new(name, DEFAULT_MAX_BYTES), domain))
+            .map(|(name, domain)| (domain.create_attribute(name, is_enumerated), domain))
             .unzip();
-        let metrics = metric_names
-            .map(|name| Metric::new(name, DEFAULT_THRESHOLD, attributes.clone()))
+        let metrics = (0..metric_count)
+            .map(|index| create_metric(index, &attributes))
             .collect::<Result<_, _>>()
             .expect("the reference metrics are within the protocol's limits");
         let mut bit_offsets = vec![0];
@@ -115,8 +164,19 @@ impl Schema {
         }
     }
 
-    pub fn depth(&self) -> usize {
+    /// Returns the attribute count of the first metric, which no other exceeds.
+    pub fn max_depth(&self) -> usize {
         self.domains.len()
+    }
+
+    #[inline]
+    pub fn get_depth(&self, metric_index: usize) -> usize {
+        self.metrics[metric_index].attributes().len()
+    }
+
+    /// Returns the report size of the first metric, which no other exceeds.
+    pub fn max_report_size_bytes(&self) -> usize {
+        self.metrics[0].report_size_bytes()
     }
 
     #[inline]
@@ -128,7 +188,7 @@ impl Schema {
     #[inline]
     pub fn get_prefix(&self, metric_index: usize, values: PackedValues, depth: usize) -> Prefix {
         let fields = values.0 & ((1 << self.bit_offsets[depth]) - 1);
-        Prefix((metric_index as u64) << METRIC_SHIFT | (depth as u64) << DEPTH_SHIFT | fields)
+        Prefix((metric_index as u64) << METRIC_SHIFT | (depth as u64 - 1) << DEPTH_SHIFT | fields)
     }
 
     /// Returns `prefix` without its last value, or `None` at depth 1.
@@ -156,8 +216,10 @@ impl Schema {
 
     /// Inverts `format_prefix`. Returns `None` for values that no workload generates.
     pub fn parse_prefix(&self, metric_index: usize, values: &[impl AsRef<str>]) -> Option<Prefix> {
-        let domains = self.domains.get(..values.len())?;
-        let indexes = domains.iter().zip(values);
+        if !(1..=self.get_depth(metric_index)).contains(&values.len()) {
+            return None;
+        }
+        let indexes = self.domains.iter().zip(values);
         let indexes: Option<Vec<_>> = indexes
             .map(|(domain, value)| domain.parse_value(value.as_ref()))
             .collect();
@@ -176,6 +238,14 @@ enum Domain {
 impl Domain {
     fn from_words(words: &str) -> Self {
         Self::Labels(words.split(' ').map(str::to_owned).collect())
+    }
+
+    fn create_attribute(&self, name: &str, is_enumerated: bool) -> Attribute {
+        if is_enumerated && self.value_count() <= MAX_ENUMERATION_COUNT {
+            let labels = (0..self.value_count()).map(|index| self.format_value(index));
+            return Attribute::from_values(name, labels);
+        }
+        Attribute::new(name, DEFAULT_MAX_BYTES)
     }
 
     fn value_count(&self) -> u64 {
@@ -216,13 +286,27 @@ mod tests {
                 .map(Domain::value_count)
                 .collect::<Vec<_>>()
         };
-        assert_eq!(list_sizes(&GIRASOL_SCHEMA)[..2], [8, 200]);
-        assert_eq!(list_sizes(&DEEP_SCHEMA), [8, 24, 8, 3, 6, 42, 52, 20]);
+        assert_eq!(list_sizes(&GIRASOL_SCHEMAS[0])[..2], [8, 200]);
+        assert_eq!(list_sizes(&DEEP_SCHEMAS[0]), [8, 24, 8, 3, 6, 42, 52, 20]);
+    }
+
+    #[test]
+    fn text_definitions_keep_their_names_and_enumerations_shrink_the_reports() {
+        let describe =
+            |schema: &'static Schema| (schema.metrics[7].name(), schema.max_report_size_bytes());
+        assert_eq!(
+            GIRASOL_SCHEMAS.each_ref().map(describe),
+            [("girasol.m07", 315), ("girasol_enumerated.m07", 222)]
+        );
+        assert_eq!(
+            DEEP_SCHEMAS.each_ref().map(describe),
+            [("deep.m007", 795), ("deep_enumerated.m007", 467)]
+        );
     }
 
     #[test]
     fn only_canonical_values_parse() {
-        let schema = &*GIRASOL_SCHEMA;
+        let schema = &GIRASOL_SCHEMAS[0];
         let values = ["8-30d", "es-MX", "1099511627776"];
         let prefix = schema.parse_prefix(24, &values).unwrap();
         assert_eq!((prefix.metric_index(), prefix.depth()), (24, 3));

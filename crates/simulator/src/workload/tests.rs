@@ -92,6 +92,30 @@ fn singletons_workload_has_50_percent_unique_values() {
 }
 
 #[test]
+fn catalog_client_has_105_of_290_other_metrics_and_one_set_of_shared_values() {
+    let workload = Workload::new(WorkloadKind::Catalog, 175_000, 5);
+    let (mut client_counts, mut shared_values) = ([0; 300], HashMap::new());
+    for measurement in list_measurements(&workload).filter(|each| each.repeated_depth == 0) {
+        client_counts[measurement.metric_index] += 1;
+        let prefix = workload.schema.get_prefix(0, measurement.values, MAX_DEPTH);
+        let values = workload.schema.format_prefix(prefix).split_off(1);
+        assert_eq!(
+            *shared_values
+                .entry(measurement.client)
+                .or_insert(values.clone()),
+            values
+        );
+    }
+    assert!(client_counts[..10].iter().all(|&count| count >= 1000));
+    assert_eq!(client_counts[10..].iter().sum::<u64>(), 105 * 1000);
+    assert!(
+        client_counts[10..]
+            .iter()
+            .all(|count| (30..800).contains(count))
+    );
+}
+
+#[test]
 fn partitions_send_each_report_once_and_replay_only_sent_reports() {
     let workload = Workload::new(WorkloadKind::Girasol, 10_007, 4);
     let mut originals = HashSet::new();

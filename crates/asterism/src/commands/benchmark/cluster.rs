@@ -1,6 +1,7 @@
 //! The cluster directory of a benchmark. Its configurations are edited as TOML tables, because
 //! `--server-binary` may be of another version.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -8,11 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use asterism_deployment::{ClusterFile, ListenerKind};
 use asterism_envelope::{CONFIGURATION_PATH, FEATURES_QUERY, RelayFeatures};
-use asterism_simulator::{DeliveryPath, HAS_ADDRESS_PER_CLIENT};
+use asterism_simulator::{DeliveryPath, HAS_ADDRESS_PER_CLIENT, get_reference_metrics};
+use tempfile::NamedTempFile;
 use toml::{Table, Value};
 
 use super::arguments::Arguments;
 use crate::files::{create_private_directory, read_file, write_private_file};
+use crate::input::format_metrics;
 use crate::local_cluster::find_free_base_port;
 use crate::setup::{disable_forwarding, layout, save_cluster_file, update_forwarding};
 
@@ -22,10 +25,17 @@ const FORWARDING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Runs the servers' `init`, and gives relays and randomness replicas their production settings.
 pub fn create_cluster(directory: &Path, arguments: &Arguments) -> Result<ClusterFile> {
     let program = arguments.get_server_binary()?;
+    // `init` registers the text metrics by default, and that of an earlier release has only those.
+    let (metrics, mut metrics_file) = (arguments.simulation.get_metrics(), NamedTempFile::new()?);
+    let mut init_arguments = arguments.list_init_arguments()?;
+    if !get_reference_metrics().contains(&metrics[0]) {
+        metrics_file.write_all(format_metrics(metrics)?.as_bytes())?;
+        init_arguments.push(format!("--metrics={}", metrics_file.path().display()));
+    }
     let output = Command::new(&program)
         .args(["init", "--directory"])
         .arg(directory)
-        .args(arguments.list_init_arguments()?)
+        .args(init_arguments)
         .stdin(Stdio::null())
         .output()
         .with_context(|| format!("cannot run {}", program.display()))?;
