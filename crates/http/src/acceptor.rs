@@ -1,22 +1,25 @@
 //! Takes connections from the kernel's backlog, as far as the listener's limits allow.
 
+use std::future::poll_fn;
 use std::io;
-use std::mem::replace;
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::io::unix::AsyncFd;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::task::coop::cooperative;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::Connection;
+use crate::batching::{BatchLimits, BatchedSource};
 use crate::connection::{ConnectionContext, ListenerState};
 
 /// This many handshakes share a wake-up and warm caches (`journal/relay-cost.md`).
-const BATCH_CONNECTION_COUNT: u32 = 8;
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const HANDSHAKE_BATCH_LIMITS: BatchLimits = BatchLimits {
+    event_count: 8,
+    max_interval: Duration::from_millis(20),
+};
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An evicted connection closes as soon as its task runs, unless a request has just arrived.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,9 +28,9 @@ const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) type OverloadCheck = Box<dyn Fn() -> bool + Send + Sync>;
 
 pub(crate) struct Acceptor {
-    /// `None` if the listener neither sheds nor batches its handshakes.
+    /// `None` if the listener sheds no handshakes.
     pub is_overloaded: Option<OverloadCheck>,
-    pub socket: AsyncFd<mio::net::TcpListener>,
+    pub socket: BatchedSource<mio::net::TcpListener>,
     pub local_address: SocketAddr,
     pub tls: Option<watch::Receiver<TlsAcceptor>>,
     pub state: Arc<ListenerState>,
@@ -37,8 +40,6 @@ pub(crate) struct Acceptor {
     pub sequence_number: u32,
     /// The time of the first `accept` since the kernel's backlog was last empty.
     pub backlog_start: Option<Instant>,
-    /// The time and `sequence_number` when the backlog was last empty.
-    pub batch_end: (Instant, u32),
 }
 
 impl Acceptor {
@@ -80,17 +81,17 @@ impl Acceptor {
     /// Unlike Tokio's `accept`, this does not register the new socket with the current runtime.
     async fn accept_socket(&mut self) -> io::Result<(TcpStream, SocketAddr)> {
         loop {
-            let mut guard = tokio::task::coop::cooperative(self.socket.readable()).await?;
-            if let Ok(result) = guard.try_io(|socket| socket.get_ref().accept()) {
-                self.backlog_start.get_or_insert_with(Instant::now);
-                return result.map(|(stream, address)| (stream.into(), address));
-            }
-            self.backlog_start = None;
-            if self.is_overloaded.is_some() && self.tls.is_some() {
-                let (time, number) =
-                    replace(&mut self.batch_end, (Instant::now(), self.sequence_number));
-                let connection_count = self.sequence_number.wrapping_sub(number);
-                tokio::time::sleep(compute_batch_interval(connection_count, time.elapsed())).await;
+            cooperative(poll_fn(|context| self.socket.poll_ready(context))).await;
+            match self.socket.get_mut().accept() {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.backlog_start = None;
+                    self.socket.finish_batch();
+                }
+                result => {
+                    self.backlog_start.get_or_insert_with(Instant::now);
+                    self.socket.count_events(1);
+                    return result.map(|(stream, address)| (stream.into(), address));
+                }
             }
         }
     }
@@ -116,29 +117,16 @@ impl Acceptor {
     }
 }
 
-/// Returns the time in which a batch arrives, if `connection_count` arrived in `duration`.
-fn compute_batch_interval(connection_count: u32, duration: Duration) -> Duration {
-    (duration * BATCH_CONNECTION_COUNT / connection_count.max(1)).min(MAX_BATCH_INTERVAL)
-}
-
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
 
     use futures::FutureExt;
-    use tokio::io::Interest;
     use tokio::time::timeout;
 
     use super::*;
     use crate::TlsFiles;
     use crate::tls::ReloadingAcceptor;
-
-    #[test]
-    fn batch_interval_shrinks_as_the_rate_grows() {
-        let intervals_ms = [0, 1, 400, 800, 8000]
-            .map(|count| compute_batch_interval(count, Duration::from_secs(1)).as_millis());
-        assert_eq!(intervals_ms, [20, 20, 20, 10, 1]);
-    }
 
     #[tokio::test]
     async fn first_connection_after_an_overload_is_accepted() {
@@ -153,12 +141,10 @@ mod tests {
         });
         let socket = mio::net::TcpListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let local_address = socket.local_addr().unwrap();
-        // SAFETY: The listener owns one descriptor until it is dropped.
-        let socket = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) };
         let state = ListenerState::new(Default::default(), Default::default());
         let mut acceptor = Acceptor {
             is_overloaded: Some(Box::new(|| false)),
-            socket: socket.unwrap(),
+            socket: BatchedSource::new(socket, HANDSHAKE_BATCH_LIMITS),
             local_address,
             tls: Some(tls.unwrap().start_reloading(Duration::MAX).unwrap()),
             state: state.clone(),
@@ -166,7 +152,6 @@ mod tests {
             shutdown: CancellationToken::new(),
             sequence_number: 0,
             backlog_start: None,
-            batch_end: (Instant::now(), 0),
         };
 
         let mut handshakes = Vec::new();

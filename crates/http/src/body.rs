@@ -132,9 +132,13 @@ impl From<BodyError> for Problem {
 
 /// A request body. The body timeout runs until it is read to its end or dropped.
 #[derive(Debug)]
-pub struct RequestBody {
-    incoming: Incoming,
-    activity: Arc<Activity>,
+pub struct RequestBody(Source);
+
+#[derive(Debug)]
+enum Source {
+    Hyper(Incoming, Arc<Activity>),
+    /// The part that is not yet returned of a body that the fast path has read.
+    Complete(Bytes, Arc<Registration>),
 }
 
 impl RequestBody {
@@ -146,7 +150,11 @@ impl RequestBody {
         } else {
             Phase::Handling
         });
-        Self { incoming, activity }
+        Self(Source::Hyper(incoming, activity))
+    }
+
+    pub(crate) fn from_bytes(bytes: Bytes, registration: &Arc<Registration>) -> Self {
+        Self(Source::Complete(bytes, registration.clone()))
     }
 
     /// Like [`read_body`], and counts the result toward [`ServerLimits::request_memory_bytes`]
@@ -160,7 +168,10 @@ impl RequestBody {
 
     /// Returns the account for other buffers of this request.
     pub fn get_memory_account(&self) -> MemoryAccount {
-        MemoryAccount(self.activity.registration.clone())
+        MemoryAccount(match &self.0 {
+            Source::Hyper(_, activity) => activity.registration.clone(),
+            Source::Complete(_, registration) => registration.clone(),
+        })
     }
 }
 
@@ -241,28 +252,41 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, hyper::Error>>> {
-        let frame = ready!(Pin::new(&mut self.incoming).poll_frame(context));
-        if frame.is_none() || self.incoming.is_end_stream() {
-            self.activity.has_unread_body.store(false, Relaxed);
-            self.activity
-                .advance_phase(Phase::ReadingBody, Phase::Handling);
+        let (incoming, activity) = match &mut self.0 {
+            Source::Hyper(incoming, activity) => (incoming, activity),
+            Source::Complete(bytes, _) => {
+                let bytes = Some(std::mem::take(bytes)).filter(|bytes| !bytes.is_empty());
+                return Poll::Ready(bytes.map(Frame::data).map(Ok));
+            }
+        };
+        let frame = ready!(Pin::new(&mut *incoming).poll_frame(context));
+        if frame.is_none() || incoming.is_end_stream() {
+            activity.has_unread_body.store(false, Relaxed);
+            activity.advance_phase(Phase::ReadingBody, Phase::Handling);
         }
         Poll::Ready(frame)
     }
 
     fn is_end_stream(&self) -> bool {
-        self.incoming.is_end_stream()
+        match &self.0 {
+            Source::Hyper(incoming, _) => incoming.is_end_stream(),
+            Source::Complete(bytes, _) => bytes.is_empty(),
+        }
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.incoming.size_hint()
+        match &self.0 {
+            Source::Hyper(incoming, _) => incoming.size_hint(),
+            Source::Complete(bytes, _) => SizeHint::with_exact(bytes.len() as u64),
+        }
     }
 }
 
 impl Drop for RequestBody {
     fn drop(&mut self) {
-        self.activity
-            .advance_phase(Phase::ReadingBody, Phase::Handling);
+        if let Source::Hyper(_, activity) = &self.0 {
+            activity.advance_phase(Phase::ReadingBody, Phase::Handling);
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::Either;
+use futures::future::{BoxFuture, Either};
 use futures::{FutureExt, TryFutureExt};
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, HOST, HeaderValue};
@@ -27,13 +27,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::activity::{Activity, HalfCloseGuard, MonitoredStream, Phase};
 use crate::eviction::{EvictionQueue, Registration, WaitState};
-use crate::handshake_queue::HandshakeQueue;
+use crate::handshake_queue::{HandshakeQueue, QueueEntry};
 use crate::metrics::ListenerMetrics;
 use crate::proxy_protocol::{ProxyHeader, read_proxy_header};
 use crate::response::set_default_cache_control;
 use crate::response_memory::CountedBody;
 use crate::socket::MigratingSocket;
-use crate::{BoxError, Problem, Request, RequestBody, ServerLimits};
+use crate::{BoxError, Problem, Request, RequestBody, Response, ServerLimits};
 
 /// Bounds a request head, and the read and write buffers of a connection.
 const MAX_BUFFER_BYTES: usize = 64 * 1024;
@@ -41,10 +41,14 @@ const MAX_BUFFER_BYTES: usize = 64 * 1024;
 const HANDSHAKE_BYTES: usize = 16 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The routes of one connection, which the fast path and hyper both call.
+pub(crate) type ConnectionService =
+    Arc<dyn Fn(Request) -> BoxFuture<'static, Response> + Send + Sync>;
+
 /// An accepted connection that is not yet registered with a runtime, so any runtime can serve it.
 pub struct Connection {
     pub(crate) stream: std::net::TcpStream,
-    /// Present after [`Self::complete_handshake`].
+    /// Present from the first message of the handshake.
     pub(crate) tls_session: Option<Box<ServerConnection>>,
     /// The start of the next request as plaintext, if it was already read from `stream`.
     pub(crate) unread_input: Box<[u8]>,
@@ -52,6 +56,8 @@ pub struct Connection {
     pub(crate) request_count: u8,
     sequence_number: u32,
     supports_fast_path: bool,
+    has_tls: bool,
+    service: Option<ConnectionService>,
     /// Boxed, so that the fields that the fast path uses for each request fit in a cache line.
     details: Box<ConnectionDetails>,
 }
@@ -59,6 +65,8 @@ pub struct Connection {
 struct ConnectionDetails {
     peer_address: SocketAddr,
     tls_acceptor: Option<TlsAcceptor>,
+    /// Selects the thread of a connection that has a service.
+    task_number: usize,
     /// The end of the previous response, already encrypted.
     unwritten_output: Box<[u8]>,
     context: ConnectionContext,
@@ -77,10 +85,13 @@ impl Connection {
             unread_input: Box::default(),
             request_count: 0,
             sequence_number,
-            supports_fast_path: tls_acceptor.is_none(),
+            supports_fast_path: true,
+            has_tls: tls_acceptor.is_some(),
+            service: None,
             details: Box::new(ConnectionDetails {
                 peer_address,
                 tls_acceptor,
+                task_number: 0,
                 unwritten_output: Box::default(),
                 context,
             }),
@@ -102,25 +113,25 @@ impl Connection {
         self.supports_fast_path
     }
 
-    /// Whether the connection would support the fast path after [`Self::complete_handshake`].
+    /// Whether the connection has TLS, and its handshake is incomplete.
     pub fn needs_handshake(&self) -> bool {
-        self.tls_session.is_none() && self.details.tls_acceptor.is_some()
+        self.has_tls && (self.tls_session.as_ref()).is_none_or(|session| session.is_handshaking())
     }
 
-    /// Performs the TLS handshake, if one is needed. Returns `None` if it has closed the connection.
+    /// Completes the TLS handshake without a fast path, or after one has released the connection.
+    /// Returns `None` if it has closed the connection.
     pub async fn complete_handshake(mut self) -> Option<Self> {
-        let (Some(acceptor), None) = (&self.details.tls_acceptor, &self.tls_session) else {
+        let (Some(acceptor), true) = (&self.details.tls_acceptor, self.needs_handshake()) else {
             return Some(self);
         };
         let context = &self.details.context;
         let socket = context.check_socket(MigratingSocket::new(self.stream))?;
         let (socket, session) = context
-            .accept_tls(acceptor, socket, None)
+            .accept_tls(acceptor, socket, self.tls_session)
             .await?
             .into_inner();
         self.stream = context.check_socket(socket.into_std())?;
         self.tls_session = Some(Box::new(session));
-        self.supports_fast_path = true;
         Some(self)
     }
 
@@ -142,9 +153,7 @@ impl Connection {
             return;
         };
         if !unwritten_output.is_empty()
-            && let Err(reason) = context
-                .finish_response(&mut stream, &unwritten_output)
-                .await
+            && let Err(reason) = context.finish_response(&mut stream, unwritten_output).await
         {
             return context.count_drop(reason);
         }
@@ -201,12 +210,54 @@ impl Connection {
         Some(self)
     }
 
+    pub(crate) fn set_service(&mut self, service: ConnectionService, task_number: usize) {
+        (self.service, self.details.task_number) = (Some(service), task_number);
+    }
+
+    pub(crate) fn service(&self) -> Option<&ConnectionService> {
+        self.service.as_ref()
+    }
+
+    pub(crate) fn task_number(&self) -> usize {
+        self.details.task_number
+    }
+
+    /// Creates the TLS session, if the connection needs one and has none.
+    pub(crate) fn start_handshake(&mut self) -> Result<(), rustls::Error> {
+        if let (None, Some(acceptor)) = (&self.tls_session, &self.details.tls_acceptor) {
+            self.tls_session = Some(Box::new(ServerConnection::new(acceptor.config().clone())?));
+        }
+        Ok(())
+    }
+
+    /// Counts the connection as a waiting handshake, if its next input may cost a key exchange.
+    pub(crate) fn join_handshake_queue(&self) -> Option<QueueEntry> {
+        let session = self.tls_session.as_ref();
+        let needs_key_exchange = self.needs_handshake()
+            && session.is_none_or(|session| session.negotiated_key_exchange_group().is_none());
+        needs_key_exchange.then(|| self.details.context.listener.handshakes.add_entry())
+    }
+
+    /// Returns whether the TLS session holds plaintext or `close_notify`, which cause no event.
+    pub(crate) fn has_pending_tls_input(&self) -> bool {
+        (self.tls_session.as_ref()).is_some_and(|session| !session.wants_read())
+    }
+
+    /// `unwritten_output` counts toward the listener's memory until it is written.
     pub(crate) fn leave_fast_path(&mut self, unwritten_output: &[u8]) {
         self.supports_fast_path = false;
         self.details.unwritten_output = unwritten_output.into();
+        if !unwritten_output.is_empty() {
+            let registration = self.registration();
+            let size_bytes = (unwritten_output.len()).min(registration.get_max_response_bytes());
+            registration.set_wait(
+                Some((WaitState::IncompleteRequest, Instant::now())),
+                size_bytes,
+            );
+        }
     }
 
-    pub(crate) fn registration(&self) -> &Registration {
+    pub(crate) fn registration(&self) -> &Arc<Registration> {
         &self.details.context.registration
     }
 
@@ -311,9 +362,8 @@ impl ConnectionContext {
             let input_bytes = counter.load(Relaxed);
             if result.is_pending() && input_bytes > registered_bytes {
                 registered_bytes = input_bytes;
-                // The buffer of rustls doubles while a message arrives.
                 let wait = (WaitState::IncompleteRequest, start_time);
-                (self.registration).set_wait(Some(wait), HANDSHAKE_BYTES + 2 * input_bytes);
+                (self.registration).set_wait(Some(wait), estimate_handshake_memory(input_bytes));
             }
             result
         })
@@ -327,17 +377,23 @@ impl ConnectionContext {
     async fn finish_response(
         &self,
         stream: &mut MigratingSocket,
-        output: &[u8],
+        output: Box<[u8]>,
     ) -> Result<(), &'static str> {
         let limits = &self.listener.limits;
         let drain = async {
             self.shutdown.cancelled().await;
             tokio::time::sleep(limits.drain_period).await;
         };
-        tokio::select! {
-            result = timeout(limits.idle_timeout, stream.write_all(output)) => {
-                result.map_err(|_| "idle_timeout")?.map_err(|_| "socket_error")
+        let write = async {
+            let mut output = &output[..];
+            while !output.is_empty() {
+                let result = timeout(limits.idle_timeout, stream.write_buf(&mut output)).await;
+                (result.map_err(|_| "idle_timeout")?).map_err(|_| "socket_error")?;
             }
+            Ok(())
+        };
+        tokio::select! {
+            result = write => result,
             reason = self.registration.wait_for_eviction() => Err(reason),
             () = drain => Err("shutdown"),
         }
@@ -437,6 +493,12 @@ impl Drop for ConnectionContext {
     fn drop(&mut self) {
         self.listener.metrics.open_connections.dec();
     }
+}
+
+/// Returns the memory of a handshake whose client has sent `input_bytes`.
+pub(crate) fn estimate_handshake_memory(input_bytes: usize) -> usize {
+    // The buffer of rustls doubles while a message arrives.
+    HANDSHAKE_BYTES + 2 * input_bytes
 }
 
 /// Returns whether the client may shut down its write side and still await the response, as `nc`

@@ -1,6 +1,6 @@
 //! Gives established connections priority over TLS handshakes.
 //!
-//! A thread computes one handshake and then serves all other ready connections. Handshakes beyond
+//! A thread computes a few handshakes and then serves all other ready connections. Handshakes beyond
 //! a short queue wait in the kernel's backlog, where they hold no descriptor and evict nobody.
 //! A listener can refuse a backlog that does not drain, whose handshakes would complete after their
 //! clients' timeouts (`journal/load-shedding.md`).
@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The handshakes of one listener that wait for the CPU.
 #[derive(Debug, Default)]
 pub(crate) struct HandshakeQueue {
-    length: AtomicUsize,
+    length: Arc<AtomicUsize>,
 }
 
 impl HandshakeQueue {
@@ -39,23 +39,28 @@ impl HandshakeQueue {
         true
     }
 
+    /// Counts a handshake until the result is dropped.
+    pub fn add_entry(&self) -> QueueEntry {
+        self.length.fetch_add(1, Relaxed);
+        QueueEntry(self.length.clone())
+    }
+
     /// Completes after the earlier handshakes of this thread and one poll of its sockets.
     pub async fn wait_for_cpu(&self) {
         thread_local! {
             static THREAD_LOCK: Arc<Mutex<()>> = Arc::default();
         }
-        self.length.fetch_add(1, Relaxed);
-        let _entry = QueueEntry(self);
+        let _entry = self.add_entry();
         let _guard = THREAD_LOCK.with(Arc::clone).lock_owned().await;
         tokio::task::yield_now().await;
     }
 }
 
-struct QueueEntry<'a>(&'a HandshakeQueue);
+pub(crate) struct QueueEntry(Arc<AtomicUsize>);
 
-impl Drop for QueueEntry<'_> {
+impl Drop for QueueEntry {
     fn drop(&mut self) {
-        self.0.length.fetch_sub(1, Relaxed);
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 

@@ -18,6 +18,7 @@
 
 mod acceptor;
 mod activity;
+mod batching;
 mod body;
 mod client_address;
 mod compression;
@@ -47,9 +48,9 @@ pub use config::{
     DEFAULT_MAX_CONNECTIONS, ListenerConfig, ServerLimits, TlsFiles, count_reserved_descriptors,
 };
 pub use connection::Connection;
-#[cfg(fuzzing)]
-pub use fast_path::parse_fast_path_request;
 pub use fast_path::{FastPath, FastPathHandler, FastPathRequest, SharedResponse};
+#[cfg(fuzzing)]
+pub use fast_path::{parse_fast_path_request, parse_service_request};
 pub use hyper::service::service_fn;
 pub use hyper::{Method, StatusCode};
 pub use hyper_util::service::TowerToHyperService;

@@ -1,26 +1,27 @@
 //! The listening socket and its accept loop.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use hyper::body::Body;
 use hyper::service::Service;
 use prometheus_client::registry::Registry;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use crate::acceptor::{Acceptor, OverloadCheck};
+use crate::acceptor::{Acceptor, HANDSHAKE_BATCH_LIMITS, OverloadCheck};
+use crate::batching::{BatchLimits, BatchedSource};
 use crate::connection::ListenerState;
+use crate::fast_path::ServiceDispatcher;
 use crate::metrics::ListenerMetrics;
 use crate::tls::ReloadingAcceptor;
-use crate::{BoxError, Connection, ListenerConfig, Request, ServerLimits, Workers};
+use crate::{BoxError, Connection, ListenerConfig, Request, Response, ServerLimits, Workers};
 
 /// A bound socket. Clients can connect as soon as it exists.
 pub struct Listener {
@@ -125,29 +126,30 @@ impl Listener {
         self.accept_connections(spawn_connection, shutdown).await
     }
 
-    /// Like [`Listener::serve`], for many short TLS connections. They cost far less on `workers`,
-    /// whose first runtime should be the current one. Each waits up to 20 ms for a batch of handshakes.
+    /// Like [`Listener::serve`], for many short TLS connections. They cost far less on the fast
+    /// paths of `workers`, whose first runtime should be the current one. On a busy listener, each
+    /// waits up to 20 ms for a batch of handshakes, and each request up to 5 ms for a batch of reads.
     ///
     /// The connections of a backlog that has not drained for 250 ms are closed before their handshake.
-    pub async fn serve_on_workers<S, B>(
+    pub async fn serve_on_workers<S>(
         mut self,
         workers: Arc<Workers>,
         mut create_service: impl FnMut(SocketAddr) -> S,
         shutdown: CancellationToken,
     ) -> Result<(), ListenerError>
     where
-        S: Service<Request, Response = hyper::Response<B>> + Send + 'static,
-        S::Error: Into<BoxError>,
-        S::Future: Send,
-        B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
+        S: Service<Request, Response = Response, Error = Infallible> + Send + Sync + 'static,
+        S::Future: Send + 'static,
     {
         self.is_overloaded.get_or_insert_with(|| Box::new(|| false));
-        let assign_connection = move |connection: Connection| {
+        let mut dispatcher = ServiceDispatcher::start(workers, self.limits, &shutdown)
+            .map_err(ListenerError::Thread)?;
+        let dispatch_connection = move |connection: Connection| {
             let service = create_service(connection.peer_address());
-            let number = workers.balance_task_number(connection.sequence_number() as usize);
-            workers.assign_task(number, Box::pin(connection.serve(service)));
+            let service = move |request| service.call(request).map(|Ok(response)| response).boxed();
+            dispatcher.dispatch_connection(connection, Arc::new(service));
         };
-        self.accept_connections(assign_connection, shutdown).await
+        self.accept_connections(dispatch_connection, shutdown).await
     }
 
     /// Like [`Listener::serve`], for a caller that selects the runtime of each connection.
@@ -156,13 +158,11 @@ impl Listener {
         mut dispatch_connection: impl FnMut(Connection),
         shutdown: CancellationToken,
     ) -> Result<(), ListenerError> {
-        let socket = mio::net::TcpListener::from_std(self.socket);
-        // SAFETY: The listener owns one descriptor until it is dropped, and is never replaced here.
-        let socket = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) };
-        let socket = socket.map_err(|cause| ListenerError::Socket {
-            address: self.local_address.to_string(),
-            cause: cause.into(),
-        })?;
+        let batch_limits = match self.is_overloaded.is_some() && self.tls.is_some() {
+            true => HANDSHAKE_BATCH_LIMITS,
+            false => BatchLimits::NONE,
+        };
+        let socket = BatchedSource::new(mio::net::TcpListener::from_std(self.socket), batch_limits);
         let permits = Arc::new(Semaphore::new(self.limits.max_connections as usize));
         let tls = (self.tls).map(|tls| tls.start_reloading(self.limits.tls_reload_interval));
         let acceptor = Acceptor {
@@ -175,7 +175,6 @@ impl Listener {
             shutdown: shutdown.clone(),
             sequence_number: 0,
             backlog_start: None,
-            batch_end: (Instant::now(), 0),
         };
         let accept_loop = async {
             let accepted = stream::unfold(acceptor, async |mut acceptor| {

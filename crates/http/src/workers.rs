@@ -117,12 +117,15 @@ impl Workers {
         task_number % self.active_count.load(Relaxed)
     }
 
-    /// Returns `number` or the next, whichever selects the thread with fewer tasks. A thread that
-    /// falls behind, such as the first with its further work, thus gets fewer connections.
-    pub(crate) fn balance_task_number(&self, number: usize) -> usize {
+    /// Returns `number` or the next, whichever selects the thread with fewer connections. A thread
+    /// that falls behind, such as the first with its further work, thus gets fewer new ones.
+    pub(crate) fn balance_task_number(
+        &self,
+        number: usize,
+        count_connections: impl Fn(usize) -> usize,
+    ) -> usize {
         std::cmp::min_by_key(number, number.wrapping_add(1), |&number| {
-            let runtime = &self.runtimes[self.select_runtime(number)];
-            runtime.metrics().num_alive_tasks()
+            count_connections(self.select_runtime(number))
         })
     }
 
@@ -275,9 +278,8 @@ mod tests {
     }
 
     #[test]
-    fn new_task_avoids_the_active_thread_with_more_tasks() {
+    fn new_task_avoids_the_active_thread_with_more_connections() {
         let runtimes = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
-        runtimes[0].spawn(async {});
         let workers = Workers {
             runtimes: runtimes
                 .iter()
@@ -286,7 +288,7 @@ mod tests {
             active_count: AtomicUsize::new(2),
         };
         assert_eq!(
-            [4, 5].map(|number| workers.balance_task_number(number)),
+            [4, 5].map(|number| workers.balance_task_number(number, |index| [1, 0][index])),
             [5, 5]
         );
     }

@@ -94,7 +94,7 @@ struct ReportHandler {
 }
 
 impl FastPathHandler for ReportHandler {
-    const PATH: &str = REPORT_PATH;
+    const BATCH_PATH: Option<&str> = Some(REPORT_PATH);
 
     fn handle_requests(&mut self, requests: &[FastPathRequest<'_>]) -> Vec<SharedResponse> {
         self.dispatcher.collector.serve_reports(requests)

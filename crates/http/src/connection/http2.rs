@@ -53,7 +53,9 @@ impl Connection {
     pub fn is_http2(&self) -> bool {
         let input = &self.unread_input[..self.unread_input.len().min(PREFACE.len())];
         match &self.tls_session {
-            Some(session) => session.alpn_protocol() == Some(HTTP2_PROTOCOL),
+            Some(session) => {
+                !session.is_handshaking() && session.alpn_protocol() == Some(HTTP2_PROTOCOL)
+            }
             None => self.request_count == 0 && input.len() > 1 && PREFACE.starts_with(input),
         }
     }

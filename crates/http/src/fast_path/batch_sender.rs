@@ -37,6 +37,15 @@ impl BatchSender {
     }
 }
 
+/// Like `write`, for a socket that is closed next. The end of `bytes` shares a packet with the FIN.
+pub(super) fn send_before_close(stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    #[cfg(target_os = "linux")]
+    let flags = libc::MSG_MORE | libc::MSG_NOSIGNAL;
+    #[cfg(not(target_os = "linux"))]
+    let flags = 0;
+    socket2::SockRef::from(stream).send_with_flags(bytes, flags)
+}
+
 #[cfg(target_os = "linux")]
 mod ring {
     use std::io;

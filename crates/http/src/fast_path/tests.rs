@@ -21,7 +21,7 @@ const MAX_RECORD_COUNT: u64 = 8;
 struct EmptyResponseHandler;
 
 impl FastPathHandler for EmptyResponseHandler {
-    const PATH: &str = "/a";
+    const BATCH_PATH: Option<&str> = Some("/a");
 
     fn handle_requests(&mut self, requests: &[FastPathRequest<'_>]) -> Vec<SharedResponse> {
         vec![SharedResponse {

@@ -1,47 +1,28 @@
-//! Decryption and encryption for connections whose TLS handshake is complete.
+//! Passes bytes through a TLS session, which afterwards holds at most an incomplete record.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use rustls::ServerConnection;
 
-/// The result of one read from a socket.
-pub(super) enum ReadOutcome {
-    /// This many bytes arrived, or with 0 the end of the input. Unless they fill the buffer, any
-    /// further input has an event of its own.
-    Complete(usize),
-    /// This many bytes arrived, possibly 0, and further input may have no event.
-    Partial(usize),
-}
-
-/// Reads `stream` at most once, so that records without plaintext cannot occupy the thread.
-pub(super) fn read_plaintext(
+/// Processes all of `input`. Returns the size of the plaintext, for which `buffer` must have space.
+pub(super) fn decrypt_input(
     session: &mut ServerConnection,
-    mut stream: &TcpStream,
+    mut input: &[u8],
     buffer: &mut [u8],
-) -> io::Result<ReadOutcome> {
-    let mut socket = ShortReadDetector {
-        stream,
-        is_drained: true,
-    };
-    let mut state = session.process_new_packets();
-    // The handshake may have left plaintext, and rustls refuses to read while it has too much.
-    if (state.as_ref()).is_ok_and(|state| state.plaintext_bytes_to_read() < buffer.len()) {
-        match session.read_tls(&mut socket) {
-            Ok(_) => state = session.process_new_packets(),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error),
+) -> io::Result<usize> {
+    let mut size_bytes = 0;
+    loop {
+        let state = (session.process_new_packets()).map_err(|_| ErrorKind::InvalidData)?;
+        let end = size_bytes + state.plaintext_bytes_to_read();
+        let unfilled = (buffer.get_mut(size_bytes..end)).ok_or(ErrorKind::OutOfMemory)?;
+        session.reader().read_exact(unfilled)?;
+        size_bytes = end;
+        // Input after `close_notify` is ignored (RFC 8446, section 6.1).
+        if input.is_empty() || state.peer_has_closed() {
+            return Ok(size_bytes);
         }
-    }
-    if state.is_err() {
-        // The connection ends whether or not the alert can be sent.
-        let _ = session.write_tls(&mut stream);
-        return Err(ErrorKind::InvalidData.into());
-    }
-    match session.reader().read(buffer) {
-        Ok(size_bytes @ 1..) if !socket.is_drained => Ok(ReadOutcome::Partial(size_bytes)),
-        Err(_) if !socket.is_drained => Ok(ReadOutcome::Partial(0)),
-        result => result.map(ReadOutcome::Complete),
+        session.read_tls(&mut input)?;
     }
 }
 
@@ -60,21 +41,13 @@ pub(super) fn encrypt_output(
     Ok(())
 }
 
+/// Writes the pending handshake messages or alerts. Returns whether `stream` has taken all of them.
+pub(super) fn send_pending_records(session: &mut ServerConnection, mut stream: &TcpStream) -> bool {
+    !session.wants_write() || session.write_tls(&mut stream).is_ok() && !session.wants_write()
+}
+
 /// Announces the end of the output, if `stream` can take that without blocking.
-pub(super) fn send_close_notify(session: &mut ServerConnection, mut stream: &TcpStream) {
+pub(super) fn send_close_notify(session: &mut ServerConnection, stream: &TcpStream) {
     session.send_close_notify();
-    let _ = session.write_tls(&mut stream);
-}
-
-struct ShortReadDetector<'a> {
-    stream: &'a TcpStream,
-    is_drained: bool,
-}
-
-impl Read for ShortReadDetector<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let size_bytes = self.stream.read(buffer)?;
-        self.is_drained = size_bytes < buffer.len();
-        Ok(size_bytes)
-    }
+    send_pending_records(session, stream);
 }

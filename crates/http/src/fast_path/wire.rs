@@ -1,61 +1,110 @@
 //! The subset of HTTP/1.1 that the fast path reads and writes.
 
-use std::io::Write;
-use std::time::SystemTime;
+use std::mem::MaybeUninit;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use httpdate::HttpDate;
-use hyper::StatusCode;
+use bytes::Bytes;
+use hyper::header::{HeaderName, HeaderValue};
+use hyper::{Method, Request, StatusCode, Uri};
 
 use crate::{FastPathRequest, Response};
 
-/// Limit on the head and body of a request. Larger requests are left to hyper.
-pub(super) const MAX_REQUEST_BYTES: usize = 8 << 10;
+/// Limit on the head and body of a request for the batch path. Larger requests are left to hyper.
+pub(super) const MAX_BATCHED_REQUEST_BYTES: usize = 8 << 10;
+/// The same for a connection's service. It covers a session's upload and a merged evaluation.
+pub(super) const MAX_SERVICE_REQUEST_BYTES: usize = 64 << 10;
+/// An incomplete head is parsed again after each read.
+const MAX_HEAD_BYTES: usize = 8 << 10;
 const MAX_HEADER_COUNT: usize = 32;
 
 /// What the input of a connection contains.
 #[cfg_attr(test, derive(Debug, PartialEq, Eq))]
-pub(super) enum ParsedInput<'a> {
+pub(super) enum ParsedInput<T> {
     /// Exactly one request, whose body extends to the end of the input.
-    Request(FastPathRequest<'a>),
+    Request(T),
     /// The start of a request that may be supported.
     Incomplete,
     /// Anything else, valid or not. The fast path itself never rejects a request.
     Unsupported,
 }
 
-pub(super) fn parse_input<'a>(input: &'a [u8], request_line: &[u8]) -> ParsedInput<'a> {
-    let Some(header_bytes) = input.strip_prefix(request_line) else {
-        return ParsedInput::Unsupported;
-    };
-    // A read that filled its buffer may have left more input in the socket.
-    if input.len() >= MAX_REQUEST_BYTES {
+impl<T> ParsedInput<T> {
+    pub fn split_request(self) -> Result<T, ParsedInput<()>> {
+        match self {
+            Self::Request(request) => Ok(request),
+            Self::Incomplete => Err(ParsedInput::Incomplete),
+            Self::Unsupported => Err(ParsedInput::Unsupported),
+        }
+    }
+}
+
+/// Parses a request for the batch path, which starts with `request_line`.
+pub(super) fn parse_input<'a>(
+    input: &'a [u8],
+    request_line: &[u8],
+) -> ParsedInput<FastPathRequest<'a>> {
+    if !input.starts_with(request_line) {
         return ParsedInput::Unsupported;
     }
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-    let (header_size_bytes, headers) = match httparse::parse_headers(header_bytes, &mut headers) {
-        Ok(httparse::Status::Complete(parsed)) => parsed,
-        Ok(httparse::Status::Partial) => return ParsedInput::Incomplete,
-        Err(_) => return ParsedInput::Unsupported,
-    };
-    let body_offset = request_line.len() + header_size_bytes;
-    let received_bytes = input.len() - body_offset;
-    match find_content_length(headers) {
-        Some(length) if length == received_bytes => ParsedInput::Request(FastPathRequest {
-            authorization: headers
-                .iter()
-                .find(|header| header.name.eq_ignore_ascii_case("authorization"))
-                .map(|header| header.value),
-            body: &input[body_offset..],
-        }),
-        Some(length) if length > received_bytes && length < MAX_REQUEST_BYTES - body_offset => {
-            ParsedInput::Incomplete
+    parse_request(input, MAX_BATCHED_REQUEST_BYTES, |head, body| {
+        let is_authorization = |name: &str| name.eq_ignore_ascii_case("authorization");
+        let header = (head.headers.iter()).find(|header| is_authorization(header.name));
+        Some(FastPathRequest {
+            authorization: header.map(|header| header.value),
+            body,
+        })
+    })
+}
+
+/// Parses a request into the value that hyper would pass to a service.
+pub(super) fn parse_service_input(input: &[u8]) -> ParsedInput<Request<Bytes>> {
+    parse_request(input, MAX_SERVICE_REQUEST_BYTES, |head, body| {
+        let mut request = Request::new(Bytes::copy_from_slice(body));
+        *request.method_mut() = match head.method? {
+            "GET" => Method::GET,
+            "POST" => Method::POST,
+            "OPTIONS" => Method::OPTIONS,
+            _ => return None,
+        };
+        *request.uri_mut() = Uri::try_from(head.path?).ok()?;
+        let headers = request.headers_mut();
+        headers.reserve(head.headers.len());
+        for header in &*head.headers {
+            let name = HeaderName::from_bytes(header.name.as_bytes()).ok()?;
+            headers.append(name, HeaderValue::from_bytes(header.value).ok()?);
         }
+        Some(request)
+    })
+}
+
+/// Calls `convert_request` with the head and the body, if `input` is one request below `max_bytes`.
+fn parse_request<'a, T>(
+    input: &'a [u8],
+    max_bytes: usize,
+    convert_request: impl FnOnce(httparse::Request<'_, 'a>, &'a [u8]) -> Option<T>,
+) -> ParsedInput<T> {
+    let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
+    let mut head = httparse::Request::new(&mut []);
+    let head_input = &input[..input.len().min(MAX_HEAD_BYTES)];
+    let body_offset = match head.parse_with_uninit_headers(head_input, &mut headers) {
+        Ok(httparse::Status::Complete(offset)) if head.version == Some(1) => offset,
+        Ok(httparse::Status::Partial) if input.len() < MAX_HEAD_BYTES => {
+            return ParsedInput::Incomplete;
+        }
+        _ => return ParsedInput::Unsupported,
+    };
+    let body = &input[body_offset..];
+    match find_content_length(head.headers).filter(|&length| length < max_bytes - body_offset) {
+        Some(length) if length == body.len() => {
+            convert_request(head, body).map_or(ParsedInput::Unsupported, ParsedInput::Request)
+        }
+        Some(length) if length > body.len() => ParsedInput::Incomplete,
         _ => ParsedInput::Unsupported,
     }
 }
 
-/// Returns `None` unless there is one `Host`, and one `Content-Length` is the only header that
-/// affects the connection.
+/// Returns `None` unless there is one `Host`, and at most one `Content-Length` is the only header
+/// that affects the connection.
 fn find_content_length(headers: &[httparse::Header<'_>]) -> Option<usize> {
     let (mut length, mut host_count) = (None, 0);
     for header in headers {
@@ -75,30 +124,57 @@ fn find_content_length(headers: &[httparse::Header<'_>]) -> Option<usize> {
             return None;
         }
     }
-    length.filter(|_| host_count == 1)
+    (host_count == 1).then_some(length.unwrap_or(0))
 }
 
-pub(super) fn encode_response(response: Response, is_keep_alive: bool) -> Vec<u8> {
-    const INFALLIBLE: &str = "writing to a Vec cannot fail";
-    let (head, body) = response.into_parts();
-    let body = body.into_inner().unwrap_or_default();
-    let mut output = Vec::with_capacity(256 + body.len());
-    let date = HttpDate::from(SystemTime::now());
-    write!(output, "HTTP/1.1 {}\r\ndate: {date}\r\n", head.status).expect(INFALLIBLE);
-    for (name, value) in &head.headers {
-        for part in [name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"] {
-            output.extend_from_slice(part);
+#[derive(Default)]
+pub(super) struct ResponseEncoder {
+    /// A Unix time in seconds, and the value of its `Date` header.
+    date: (u64, String),
+}
+
+impl ResponseEncoder {
+    /// Appends `response` to `output`.
+    pub fn encode_response(
+        &mut self,
+        response: Response,
+        is_keep_alive: bool,
+        output: &mut Vec<u8>,
+    ) {
+        let now = SystemTime::now();
+        let unix_s = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        if self.date.0 != unix_s {
+            self.date = (unix_s, httpdate::fmt_http_date(now));
         }
+        let (head, body) = response.into_parts();
+        let body = body.into_inner().unwrap_or_default();
+        let reason = head.status.canonical_reason().unwrap_or_default();
+        for part in ["HTTP/1.1 ", head.status.as_str(), " ", reason, "\r\n"] {
+            output.extend_from_slice(part.as_bytes());
+        }
+        let mut append_header = |name: &str, value: &[u8]| {
+            for part in [name.as_bytes(), b": ", value, b"\r\n"] {
+                output.extend_from_slice(part);
+            }
+        };
+        append_header("date", self.date.1.as_bytes());
+        for (name, value) in &head.headers {
+            append_header(name.as_str(), value.as_bytes());
+        }
+        if !is_keep_alive {
+            append_header("connection", b"close");
+        }
+        // A relay passes on a gateway's status, whatever it is.
+        let has_body = ![StatusCode::NO_CONTENT, StatusCode::NOT_MODIFIED].contains(&head.status);
+        if has_body {
+            append_header(
+                "content-length",
+                itoa::Buffer::new().format(body.len()).as_bytes(),
+            );
+        }
+        output.extend_from_slice(b"\r\n");
+        output.extend_from_slice(if has_body { &body } else { &[] });
     }
-    if !is_keep_alive {
-        output.extend_from_slice(b"connection: close\r\n");
-    }
-    if head.status != StatusCode::NO_CONTENT {
-        write!(output, "content-length: {}\r\n", body.len()).expect(INFALLIBLE);
-    }
-    output.extend_from_slice(b"\r\n");
-    output.extend_from_slice(&body);
-    output
 }
 
 #[cfg(test)]

@@ -30,7 +30,7 @@ pub struct Handler {
 }
 
 impl FastPathHandler for Handler {
-    const PATH: &str = "/";
+    const BATCH_PATH: Option<&str> = Some("/");
 
     fn handle_requests(&mut self, requests: &[FastPathRequest<'_>]) -> Vec<SharedResponse> {
         self.request_count

@@ -4,6 +4,7 @@ mod fast_path;
 mod http2;
 mod limits;
 mod response_memory;
+mod service;
 mod tls_fast_path;
 
 use std::convert::Infallible;

@@ -23,9 +23,9 @@ use crate::{SHORT_TIMEOUT, Server};
 
 type TlsStream = tokio_rustls::client::TlsStream<TcpStream>;
 
-pub struct Fixture {
+pub struct Fixture<H = Handler> {
     pub server: Server,
-    handler: Handler,
+    pub handler: H,
     pub connector: TlsConnector,
     _directory: TempDir,
 }
@@ -43,6 +43,17 @@ impl Fixture {
         version: &'static SupportedProtocolVersion,
         kx_groups: Vec<&'static dyn SupportedKxGroup>,
         change_limits: impl FnOnce(&mut ServerLimits),
+    ) -> Self {
+        let start_server = |files| start_server_with_tls(Some(files), change_limits);
+        Self::start_with_server(version, kx_groups, start_server)
+    }
+}
+
+impl<H> Fixture<H> {
+    pub fn start_with_server(
+        version: &'static SupportedProtocolVersion,
+        kx_groups: Vec<&'static dyn SupportedKxGroup>,
+        start_server: impl FnOnce(TlsFiles) -> (Server, H),
     ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let files = TlsFiles {
@@ -67,7 +78,7 @@ impl Fixture {
             .unwrap()
             .with_root_certificates(roots)
             .with_no_client_auth();
-        let (server, handler) = start_server_with_tls(Some(files), change_limits);
+        let (server, handler) = start_server(files);
         Self {
             server,
             handler,
