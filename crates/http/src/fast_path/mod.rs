@@ -33,6 +33,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::batching::{BatchLimits, BatchedSource};
+use crate::tls::prepare_key_exchanges;
 use crate::{Connection, Response, ServerLimits};
 pub(crate) use dispatch::ServiceDispatcher;
 use table::ConnectionTable;
@@ -236,6 +237,7 @@ impl<H: FastPathHandler + 'static> FastPath<H> {
                 Some((key, self.table.read_socket(key, buffer)?))
             })
             .collect::<Vec<_>>();
+        let _exchanges = prepare_key_exchanges(inputs.iter().map(|&(_, input)| input));
         let mut free_space = &mut self.plaintext_buffer[..];
         let requests = (inputs.into_iter())
             .filter_map(|(key, input)| self.table.handle_input(key, input, &mut free_space))

@@ -1,16 +1,21 @@
 //! Server-side TLS with certificate reload.
 
+mod key_exchange;
+mod key_schedule;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use asterism_credentials::{TlsFileError, read_certificate_chain, read_private_key};
-use rustls::pki_types::CertificateDer;
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::NoServerSessionStorage;
-use rustls::{CipherSuite, NamedGroup, ServerConfig};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
+pub(crate) use self::key_exchange::prepare_key_exchanges;
 use crate::{ListenerError, TlsFiles};
 
 type CertificateChain = Vec<CertificateDer<'static>>;
@@ -74,24 +79,48 @@ impl ReloadingAcceptor {
 
 fn build_acceptor(chain: CertificateChain, key_path: &Path) -> Result<TlsAcceptor, ListenerError> {
     let key = read_private_key(key_path)?;
-    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    let config = build_config(chain, key).map_err(|error| TlsFileError {
+        path: key_path.to_owned(),
+        reason: error.to_string(),
+    })?;
+    Ok(Arc::new(config).into())
+}
+
+fn build_config(
+    chain: CertificateChain,
+    key: PrivateKeyDer<'static>,
+) -> Result<ServerConfig, rustls::Error> {
+    let mut provider = default_provider();
     // Common processors accelerate SHA-256, but not the SHA-384 of the default first suite.
-    (provider.cipher_suites)
-        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    let first_suite = key_schedule::get_cipher_suite();
+    (provider.cipher_suites).retain(|suite| suite.suite() != first_suite.suite());
+    provider.cipher_suites.insert(0, first_suite);
     // rustls prefers P-384 to any other classical group, even at the cost of a HelloRetryRequest.
     // Every TLS 1.3 client supports P-256 (RFC 8446, section 9.1).
-    (provider.kx_groups).retain(|group| group.name() != NamedGroup::secp384r1);
+    provider.kx_groups = vec![
+        &key_exchange::X25519_MLKEM768,
+        &key_exchange::X25519,
+        kx_group::SECP256R1,
+    ];
     let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| TlsFileError {
-            path: key_path.to_owned(),
-            reason: error.to_string(),
-        })?;
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
     config.ignore_client_order = true;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
     // Resumption would link a browser's connections, and so its reports.
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
-    Ok(Arc::new(config).into())
+    Ok(config)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::ServerConnection;
+
+    pub fn create_session() -> ServerConnection {
+        let identity = rcgen::generate_simple_self_signed(["a".to_owned()]).unwrap();
+        let config = super::build_config(vec![identity.cert.into()], identity.signing_key.into());
+        ServerConnection::new(config.unwrap().into()).unwrap()
+    }
 }
