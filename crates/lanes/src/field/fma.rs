@@ -11,12 +11,19 @@
 use std::marker::PhantomData;
 
 use super::{INTEGER_MODULUS, Multiplier};
-use crate::vector::{LIMB_UNIT, MultiplyFloat};
+use crate::vector::{FloatConstant, LIMB_UNIT, MultiplyFloat};
 
 /// A carry adds less than 2^22 units to a rounded limb.
 pub(crate) const MAX_CARRIED_LIMB: f64 = 0.5 + (1 << 22) as f64 * LIMB_UNIT;
 /// From this value up to its double, a float's mantissa counts units.
 const MIN_SUM: f64 = 2.0;
+/// When each column of a product is summed. Each step of a sum waits for the previous one, so the
+/// columns of a stage alternate. Larger stages hide more latency, but need more registers.
+const STAGES: [usize; 9] = [1, 1, 1, 1, 0, 0, 0, 0, 0];
+
+static LOW_SCALE: FloatConstant = FloatConstant::new(1.0 / LIMB_UNIT);
+static CARRY_WEIGHT: FloatConstant = FloatConstant::new(LIMB_UNIT);
+static TOP_CARRY_WEIGHT: FloatConstant = FloatConstant::new(19.0 * LIMB_UNIT);
 
 #[derive(Clone, Copy)]
 pub(crate) struct FmaMultiplier<V>(PhantomData<V>);
@@ -90,69 +97,91 @@ fn multiply_limbs<V: MultiplyFloat, const IS_SQUARE: bool>(
     left: &[V; 5],
     right: &[V; 5],
 ) -> [V; 5] {
-    let mut halves = [(left[0], left[0]); 9];
+    let mut factors = *left;
+    unroll!(i in [0 1 2 3 4] {
+        let limb = left[i].load();
+        factors[i] = if IS_SQUARE { limb.add_float(limb) } else { limb };
+    });
+    let mut columns = [Column::<V>::new(0); 9];
     let mut parts = [(left[0], left[0]); 5];
-    // Column `i + 5` counts 19 times in limb `i`. Each limb is finished as early as possible, so
-    // that few halves occupy registers.
-    halves[4] = sum_column::<V, IS_SQUARE>(left, right, 4);
-    unroll!(i in [0 1 2 3 4] {
-        if i < 4 {
-            halves[i + 5] = sum_column::<V, IS_SQUARE>(left, right, i + 5);
-            halves[i] = sum_column::<V, IS_SQUARE>(left, right, i);
-        }
-        let (lower, upper) = (join_halves(&halves, i), join_halves(&halves, i + 5));
-        parts[i] = lower.add_product_and_split(upper, V::splat_float(19.0));
-        parts[i].1 = parts[i].1.pin();
+    unroll!(stage in [0 1 2 3 4] {
+        unroll!(step in [0 1 2 3 4] { unroll!(index in [4 5 6 7 8 0 1 2 3] {
+            let i = step + index.saturating_sub(4);
+            let j = index.wrapping_sub(i);
+            if STAGES[index] == stage && i < 5 && j < 5 && (i <= j || !IS_SQUARE) {
+                let factor = if IS_SQUARE && i == j { left[i].load() } else { factors[i] };
+                let column = if step == 0 { Column::new(index) } else { columns[index] };
+                let (high, error) = column.high.accumulate_product(factor, &right[j]);
+                let low = if step == 0 { error } else { column.low.add_float(error) }.pin();
+                columns[index] = Column { high, low };
+            }
+        }); });
+        unroll!(index in [4 5 6 7 8 0 1 2 3] {
+            if STAGES[index] == stage {
+                columns[index].remove_offset(index);
+            }
+        });
+        // Column `i + 5` counts 19 times in limb `i`.
+        unroll!(i in [0 1 2 3 4] {
+            if STAGES[i.min(3)] == stage {
+                let (lower, upper) = (join_halves(&columns, i), join_halves(&columns, i + 5));
+                parts[i] = lower.add_product_and_split(upper, V::splat_float(19.0));
+                if i > 0 {
+                    parts[i].1 = add_carry(&parts, i);
+                }
+            }
+        });
     });
-    add_carries(&parts)
+    [
+        add_carry(&parts, 0),
+        parts[1].1,
+        parts[2].1,
+        parts[3].1,
+        parts[4].1,
+    ]
 }
 
-/// Returns the high and the low half of the sum of the products whose limb indices add up to `column`.
-#[inline(always)]
-fn sum_column<V: MultiplyFloat, const IS_SQUARE: bool>(
-    left: &[V; 5],
-    right: &[V; 5],
-    column: usize,
-) -> (V, V) {
-    // A product is at most about 1/4. The errors double from 4 on, so the offset is as low as possible.
-    let product_count = (column + 1).min(9 - column);
-    let offset = V::splat_float(MIN_SUM + product_count as f64 / 4.0 + 1.0 / 1024.0);
-    let (mut sum, mut low) = (offset, None::<V>);
-    unroll!(i in [0 1 2 3 4] {
-        let j = column.wrapping_sub(i);
-        if j < 5 && (i <= j || !IS_SQUARE) {
-            let factor = if IS_SQUARE && i < j { left[i].add_float(left[i]) } else { left[i] };
-            let error;
-            (sum, error) = sum.accumulate_product(factor, right[j]);
-            low = Some(match low {
-                Some(low) => low.add_float(error),
-                None => error,
-            }.pin());
+/// The two halves of the sum of the products whose limb indices add up to the column's index.
+#[derive(Clone, Copy)]
+struct Column<V> {
+    high: V,
+    low: V,
+}
+
+impl<V: MultiplyFloat> Column<V> {
+    #[inline(always)]
+    fn new(index: usize) -> Self {
+        // A product is at most about 1/4. The errors double from 4 on, so the offset is kept low.
+        let max_product_count = if index == 4 { 5.0 } else { 4.0 };
+        Self {
+            high: V::splat_float(MIN_SUM + max_product_count / 4.0 + 1.0 / 1024.0),
+            low: V::splat(0),
         }
-    });
-    let (mut high, mut low) = (
-        sum.subtract_float(offset),
-        low.expect("a column has a product"),
-    );
-    if product_count == 5 {
-        // Together with the previous column's high half, this low half would exceed 53 bits.
-        let excess;
-        (excess, low) = low.split_units();
-        high = high.add_float(excess);
     }
-    (high, low)
+
+    #[inline(always)]
+    fn remove_offset(&mut self, index: usize) {
+        self.high = self.high.subtract_float(Self::new(index).high);
+        if index == 4 {
+            // Together with the previous column's high half, this low half would exceed 53 bits.
+            let excess;
+            (excess, self.low) = self.low.split_units(Self::new(0).high);
+            self.high = self.high.add_float(excess);
+        }
+    }
 }
 
-/// Returns the low half of `column` plus the high half of the previous column, as a limb.
+/// Returns the low half of column `index` plus the high half of the previous column, as a limb.
 #[inline(always)]
-fn join_halves<V: MultiplyFloat>(halves: &[(V, V); 9], column: usize) -> V {
-    let scale = V::splat_float(1.0 / LIMB_UNIT);
-    match column {
-        0 => V::splat(0).add_exact_product(halves[0].1, scale),
-        9 => halves[8].0,
-        _ => halves[column - 1]
-            .0
-            .add_exact_product(halves[column].1, scale),
+fn join_halves<V: MultiplyFloat>(columns: &[Column<V>; 9], index: usize) -> V {
+    let previous_high = if index == 0 {
+        V::splat(0)
+    } else {
+        columns[index - 1].high
+    };
+    match columns.get(index) {
+        Some(column) => previous_high.add_exact_product(column.low, V::load_constant(&LOW_SCALE)),
+        None => previous_high,
     }
 }
 
@@ -160,10 +189,19 @@ fn join_halves<V: MultiplyFloat>(halves: &[(V, V); 9], column: usize) -> V {
 #[inline(always)]
 fn add_carries<V: MultiplyFloat>(parts: &[(V, V); 5]) -> [V; 5] {
     let mut limbs = [parts[0].1; 5];
-    unroll!(i in [0 1 2 3 4] {
-        let weight = V::splat_float(if i == 0 { 19.0 * LIMB_UNIT } else { LIMB_UNIT });
-        let limb = parts[i].1.add_exact_product(parts[(i + 4) % 5].0, weight);
-        limbs[i] = limb.pin().declare_float_bound(MAX_CARRIED_LIMB);
-    });
+    unroll!(i in [1 2 3 4 0] { limbs[i] = add_carry(parts, i); });
     limbs
+}
+
+#[inline(always)]
+fn add_carry<V: MultiplyFloat>(parts: &[(V, V); 5], index: usize) -> V {
+    let weight = V::load_constant(if index == 0 {
+        &TOP_CARRY_WEIGHT
+    } else {
+        &CARRY_WEIGHT
+    });
+    let limb = parts[index]
+        .1
+        .add_exact_product(parts[(index + 4) % 5].0, weight);
+    limb.pin().declare_float_bound(MAX_CARRIED_LIMB)
 }

@@ -1,7 +1,7 @@
 //! A vector whose lanes are intervals. An operation panics if any values in its operands' intervals
 //! could wrap, exceed the input of a multiplier, or be rounded where the result must be exact.
 
-use crate::vector::{LIMB_UNIT, Multiply52, MultiplyFloat, Vector, Words};
+use crate::vector::{FloatConstant, LIMB_UNIT, Multiply52, MultiplyFloat, Vector, Words};
 
 /// The values that any lane can hold.
 ///
@@ -194,7 +194,7 @@ impl<const N: usize> MultiplyFloat for Interval<N> {
         Self::from_floats(self.compute_sum_range(left, right), unit)
     }
 
-    fn accumulate_product(self, left: Self, right: Self) -> (Self, Self) {
+    fn accumulate_product(self, left: Self, &right: &Self) -> (Self, Self) {
         // Rounding is monotonic, and the ends of the range are floats.
         let (min, max) = self.compute_sum_range(left, right);
         assert!(
@@ -213,8 +213,12 @@ impl<const N: usize> MultiplyFloat for Interval<N> {
         (integer, Self::from_magnitude(0.5, self.unit))
     }
 
-    fn split_units(self) -> (Self, Self) {
-        assert!(self.get_magnitude() < 1.0, "{self:?} exceeds 1");
+    fn split_units(self, offset: Self) -> (Self, Self) {
+        let (min, max) = add_ranges(self.get_float_range(), offset.get_float_range());
+        assert!(
+            min >= 2.0 && max < 4.0,
+            "the range is {min} to {max}, expected a sum from 2 to 4"
+        );
         let units = Self::from_magnitude(self.get_magnitude() + LIMB_UNIT, LIMB_UNIT);
         (units, Self::from_magnitude(LIMB_UNIT / 2.0, self.unit))
     }
@@ -233,6 +237,14 @@ impl<const N: usize> MultiplyFloat for Interval<N> {
     fn declare_float_bound(self, bound: f64) -> Self {
         assert!(self.unit >= LIMB_UNIT, "{self:?} is not a limb");
         self.declare_bound(bound.to_bits())
+    }
+
+    fn load(&self) -> Self {
+        *self
+    }
+
+    fn load_constant(constant: &FloatConstant) -> Self {
+        Self::splat_float(constant.0[0])
     }
 
     fn pin(self) -> Self {

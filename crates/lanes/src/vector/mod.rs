@@ -54,6 +54,16 @@ pub(crate) trait Vector: Copy {
 /// The value of the last bit of a float between 2 and 4.
 pub(crate) const LIMB_UNIT: f64 = 1.0 / (1_u64 << 51) as f64;
 
+/// One float in every lane, in memory.
+#[repr(C, align(64))]
+pub(crate) struct FloatConstant(pub [f64; MAX_LANE_COUNT]);
+
+impl FloatConstant {
+    pub const fn new(value: f64) -> Self {
+        Self([value; MAX_LANE_COUNT])
+    }
+}
+
 /// Operations on lanes that hold double-precision floats. Every result must be exact, unless it is
 /// stated to be rounded.
 pub(crate) trait MultiplyFloat: Vector {
@@ -68,6 +78,11 @@ pub(crate) trait MultiplyFloat: Vector {
     /// Returns `self`, but makes the compiler compute it here. It would otherwise reorder the
     /// products until most intermediate values spill from the 16 registers.
     fn pin(self) -> Self;
+    /// Returns `*self`, but makes the compiler read it here. It then becomes a memory operand, which
+    /// takes neither an instruction nor a register.
+    fn load(&self) -> Self;
+    /// [`load`](Self::load) of a constant, which the compiler would otherwise broadcast before each use.
+    fn load_constant(constant: &FloatConstant) -> Self;
 
     #[inline(always)]
     fn splat_float(value: f64) -> Self {
@@ -82,9 +97,13 @@ pub(crate) trait MultiplyFloat: Vector {
     /// Returns `self + left * right`, rounded, and what the rounding removed. `self` and the sum must
     /// be between 2 and 8.
     #[inline(always)]
-    fn accumulate_product(self, left: Self, right: Self) -> (Self, Self) {
-        let sum = self.add_rounded_product(left, right);
-        (sum, self.subtract_float(sum).add_exact_product(left, right))
+    fn accumulate_product(self, left: Self, right: &Self) -> (Self, Self) {
+        let sum = self.add_rounded_product(left, right.load());
+        (
+            sum,
+            self.subtract_float(sum)
+                .add_exact_product(left, right.load()),
+        )
     }
 
     /// Returns the nearest integer, and the rest.
@@ -94,10 +113,10 @@ pub(crate) trait MultiplyFloat: Vector {
         (integer, self.subtract_float(integer))
     }
 
-    /// Returns the nearest multiple of [`LIMB_UNIT`], and the rest. `self` must be between -1 and 1.
+    /// Returns the nearest multiple of [`LIMB_UNIT`], and the rest. `offset`, and its sum with `self`,
+    /// must be between 2 and 4.
     #[inline(always)]
-    fn split_units(self) -> (Self, Self) {
-        let offset = Self::splat_float(3.0);
+    fn split_units(self, offset: Self) -> (Self, Self) {
         let units = self.add_float(offset).subtract_float(offset);
         (units, self.subtract_float(units))
     }

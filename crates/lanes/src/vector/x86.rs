@@ -7,7 +7,7 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{Multiply52, MultiplyFloat, Vector, Words};
+use super::{FloatConstant, Multiply52, MultiplyFloat, Vector, Words};
 use crate::backend::Kernel;
 use crate::field::{FmaMultiplier, IfmaMultiplier};
 
@@ -159,6 +159,22 @@ impl Avx2 {
 }
 
 impl MultiplyFloat for Avx2 {
+    #[inline(always)]
+    fn load_constant(constant: &FloatConstant) -> Self {
+        // SAFETY: The constant is at least as large and as aligned as the vector.
+        Self(bytemuck::cast(unsafe {
+            (&raw const *constant).cast::<__m256d>().read_volatile()
+        }))
+    }
+
+    #[inline(always)]
+    fn load(&self) -> Self {
+        // SAFETY: A reference is valid and aligned, and the two vector types have the same layout.
+        Self(bytemuck::cast(unsafe {
+            (&raw const self.0).cast::<__m256d>().read_volatile()
+        }))
+    }
+
     define_methods! {
         fn add_float(self, other: Self) {
             _mm256_castpd_si256(_mm256_add_pd(self.to_floats(), other.to_floats()))
