@@ -28,6 +28,8 @@ enum State {
     Removed,
     /// Passes its health checks, but fails each other request after a delay.
     Stalled,
+    /// Answers each request after the round trip to another region.
+    Distant,
     /// Answers nothing.
     Hung,
 }
@@ -90,6 +92,9 @@ impl MockGateway {
             .await
             .unwrap();
         let mut response = build_response(RESPONSE_MEDIA_TYPE, text);
+        if state == State::Distant {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
         let is_stalled = state == State::Stalled && is_forwarded;
         if is_stalled {
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -293,4 +298,16 @@ async fn relay_avoids_a_healthy_collector_whose_requests_stall_unless_it_is_the_
     second.state.send_replace(State::Removed);
     relay.wait_for_healthy_count(1).await;
     assert_eq!(relay.post_requests(2).await, ["first HTTP/1.1"; 2]);
+}
+
+#[tokio::test]
+async fn relay_uses_a_distant_collector_only_without_a_near_one() {
+    let [near, distant] = ["near", "distant"].map(MockGateway::start);
+    distant.state.send_replace(State::Distant);
+    let relay = TestRelay::start(&[&distant.url, &near.url], None).await;
+    assert_eq!(relay.post_requests(4).await, ["near HTTP/1.1"; 4]);
+
+    near.state.send_replace(State::Removed);
+    relay.wait_for_healthy_count(1).await;
+    assert_eq!(relay.post_requests(2).await, ["distant HTTP/1.1"; 2]);
 }
