@@ -113,6 +113,11 @@ impl Spool {
         });
     }
 
+    /// Records the reading of a collector's clock in an answer that has just arrived.
+    pub fn handle_collector_time(&self, unix_ms: u64) {
+        self.0.handle_event(Event::CollectorTime { unix_ms });
+    }
+
     /// Records a configuration that the relay has fetched, or starts to give to its clients.
     pub fn handle_configuration(&self, configuration: EpochConfiguration) {
         self.0.handle_event(Event::Configuration(configuration));

@@ -18,6 +18,13 @@ pub struct Now {
     pub unix_ms: u64,
 }
 
+impl Now {
+    /// Returns the Unix time minus the monotonic time.
+    pub(crate) fn get_offset_ms(self) -> i64 {
+        self.unix_ms as i64 - self.monotonic_ms as i64
+    }
+}
+
 /// An input. The caller chooses the `id` of a request, and repeats that of an [`Action`].
 #[expect(missing_docs, reason = "the variants describe their fields")]
 pub enum Event {
@@ -30,6 +37,8 @@ pub enum Event {
         directive: Box<RelayDirective>,
         requested_ms: u64,
     },
+    /// A collector's answer has just arrived with this reading of its clock.
+    CollectorTime { unix_ms: u64 },
     /// A client asks to store `upload`.
     Upload { id: u64, upload: PreparedUpload },
     /// The [`Action::CallPeer`] of another relay has arrived.

@@ -36,7 +36,12 @@ pub fn check_file(input: &[u8]) {
         let file = disk.open_file(&loaded.id.to_path()).expect("it was loaded");
         let mut reader = SegmentReader::new(FileDecoder::open(&*file).expect("it was loaded"));
         let indexes = loaded.trimmed_count..loaded.envelope_count;
-        let result = reader.read_envelopes(&*file, indexes, SkipPolicy::Never, &mut Vec::new());
+        let result = reader.read_envelopes(
+            || Ok(file.clone()),
+            indexes,
+            SkipPolicy::Never,
+            &mut Vec::new(),
+        );
         let is_verified = read_segment(&disk, loaded.id).is_ok();
         assert!(
             result.is_ok() || !is_verified,

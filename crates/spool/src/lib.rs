@@ -20,6 +20,7 @@
 #![forbid(unsafe_code)]
 
 mod data;
+mod delivery;
 mod driver;
 mod error;
 mod event;

@@ -76,6 +76,8 @@ pub(crate) struct PollResponse {
 pub(crate) struct PollExtension {
     /// How long its uploads wait for their confirmation. `None` while it takes none.
     pub confirmation_ms: Option<u32>,
+    /// The reading of its system clock.
+    pub unix_ms: u64,
 }
 
 /// What a relay tells another about itself.

@@ -10,6 +10,7 @@ use crate::SpoolSettings;
 pub(crate) struct Window {
     /// When the file's first envelope arrived, or stopped waiting for sources.
     pub received_ms: i64,
+    /// After a move, the envelopes that had already left fill a part from here that never passed.
     pub start_ms: i64,
     pub end_ms: i64,
     /// Whether it starts late because the relay had too few sources.
@@ -44,25 +45,6 @@ impl Window {
         }
     }
 
-    /// Returns the rest of the window that a repeat would have had, but at least `max_delay`.
-    pub fn convert_to_repeat(self, settings: &SpoolSettings, now_ms: i64) -> Self {
-        let window = Self::new(settings, self.received_ms, true, false);
-        let offset_ms = (now_ms + settings.get_max_delay_ms() - window.end_ms).max(0);
-        Self {
-            start_ms: now_ms,
-            ..window.shift_by(offset_ms)
-        }
-    }
-
-    /// Returns the part from `now_ms` on, but at least a merge period, so that nothing is overdue.
-    pub fn restart_at(self, settings: &SpoolSettings, now_ms: i64) -> Self {
-        Self {
-            start_ms: self.start_ms.max(now_ms),
-            end_ms: self.end_ms.max(now_ms + settings.get_merge_period_ms()),
-            ..self
-        }
-    }
-
     /// A receipt after `latest_ms` shows a wrong clock, which must not delay the envelopes.
     pub fn limit_receipt_time(self, latest_ms: i64) -> Self {
         self.shift_by(latest_ms.saturating_sub(self.received_ms).min(0))
@@ -77,40 +59,51 @@ impl Window {
         }
     }
 
+    pub fn is_waiting_for_sources(&self, now_ms: i64) -> bool {
+        self.is_deferred && now_ms < self.start_ms
+    }
+
+    /// Returns the time at `fraction` of the window.
+    pub fn to_time_ms(self, fraction: f64) -> f64 {
+        self.start_ms as f64 + fraction * self.get_length_ms()
+    }
+
+    /// Returns the part of the window that has passed at `time_ms`.
+    pub fn to_fraction(self, time_ms: f64) -> f64 {
+        ((time_ms - self.start_ms as f64) / self.get_length_ms()).clamp(0.0, 1.0)
+    }
+
+    /// Moves the part after `fraction` to the period from `from_ms` to `end_ms`.
+    pub fn move_rest(&mut self, fraction: f64, from_ms: i64, end_ms: i64) {
+        // The limit keeps `start_ms` within range.
+        let passed_ratio = (fraction / (1.0 - fraction)).min(1e6);
+        let passed_ms = passed_ratio * (end_ms as f64 - from_ms as f64);
+        (self.start_ms, self.end_ms) = (from_ms.saturating_sub(passed_ms as i64), end_ms);
+    }
+
     /// Lets envelopes that still wait for sources leave within `max_delay` from `now_ms`.
     ///
     /// The header of a large segment is never rewritten, so it is deferred again after a restart.
-    /// The `released_share` of its envelopes then shows how much of the delay has passed.
+    /// The departure `fraction` of its last released envelope then shows how much of the delay has passed.
     pub fn end_deferral(
         &mut self,
         settings: &SpoolSettings,
         is_repeat: bool,
-        released_share: f64,
+        fraction: f64,
         now_ms: i64,
     ) {
-        let elapsed_ms = Self::new(settings, 0, is_repeat, false).estimate_time_ms(released_share);
-        // At least half of a merge period counts. The other half lets a rewrite store the new window.
-        let elapsed_ms = elapsed_ms.max(settings.get_merge_period_ms() / 2);
+        let elapsed_ms = match fraction > 0.0 {
+            true => Self::new(settings, 0, is_repeat, false).to_time_ms(fraction) as i64,
+            // The other half lets a rewrite store the new window.
+            false => settings.get_merge_period_ms() / 2,
+        };
         let received_ms = self.received_ms.max(now_ms - elapsed_ms);
         if self.is_deferred && received_ms + settings.get_merge_period_ms() < self.start_ms {
             *self = Self::new(settings, received_ms, is_repeat, false);
         }
     }
 
-    /// Returns the expected time by which `share` of the envelopes have left.
-    pub fn estimate_time_ms(&self, share: f64) -> i64 {
-        match share > 0.0 {
-            true => self.start_ms + ((self.end_ms - self.start_ms) as f64 * share) as i64,
-            false => self.received_ms,
-        }
-    }
-
-    /// Makes it end by `deadline_ms`. The wait before its start shrinks before its length does.
-    pub fn apply_deadline(&mut self, settings: &SpoolSettings, deadline_ms: i64) {
-        if deadline_ms < self.end_ms {
-            self.end_ms = deadline_ms.max(self.received_ms);
-            let latest_start_ms = self.end_ms - settings.get_max_delay_ms();
-            self.start_ms = self.start_ms.min(latest_start_ms).max(self.received_ms);
-        }
+    fn get_length_ms(self) -> f64 {
+        (self.end_ms as f64 - self.start_ms as f64).max(1.0)
     }
 }

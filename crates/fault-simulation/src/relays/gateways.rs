@@ -136,6 +136,7 @@ impl Simulation {
                 move |simulation, respond| simulation.serve_configuration(node, query, respond),
                 move |simulation, response| {
                     if let Some((unix_ms, document)) = response {
+                        simulation.drive_spool(id, Event::CollectorTime { unix_ms });
                         simulation.offer_document(id, unix_ms, document);
                     }
                 },

@@ -43,7 +43,8 @@ impl Distances {
         let available = distances.filter(|distance| now_ms >= distance.busy_until_ms);
         if let Some(nearest_ms) = available.map(Distance::round_trip_ms).min() {
             urls.retain(|&url| {
-                (self.0.get(url)).is_some_and(|each| each.round_trip_ms() <= nearest_ms + TOLERANCE_MS)
+                (self.0.get(url))
+                    .is_some_and(|each| each.round_trip_ms() <= nearest_ms + TOLERANCE_MS)
             });
         }
     }

@@ -51,19 +51,20 @@ impl ConfigurationStore {
         self.cache.lock().has_current_document(read_clocks())
     }
 
-    /// Offers the documents of the collector at `url` to the cache.
+    /// Offers the documents of the collector at `url` to the cache. Returns its Unix time in the last answer.
     pub async fn fetch_documents(
         self: &Arc<Self>,
         upstream: &Upstream,
         url: &str,
-    ) -> Result<(), Failure> {
+    ) -> Result<u64, Failure> {
         let queries = self.cache.lock().list_queries(read_clocks());
         let mut results = Vec::new();
         for query in queries {
             results.push(self.fetch_document(upstream, url, query).await);
         }
         // The next epoch's document need not exist yet.
-        results.swap_remove(0)
+        let first_ms = results.remove(0)?;
+        Ok(results.into_iter().flatten().fold(first_ms, u64::max))
     }
 
     async fn fetch_document(
@@ -71,7 +72,7 @@ impl ConfigurationStore {
         upstream: &Upstream,
         url: &str,
         (epoch, max_slot): (Option<Epoch>, Option<Slot>),
-    ) -> Result<(), Failure> {
+    ) -> Result<u64, Failure> {
         let request = upstream
             .build_request(HttpVersion::Http1, Method::GET, url, CONFIGURATION_PATH)
             .query(&[("epoch", epoch)])
@@ -88,7 +89,7 @@ impl ConfigurationStore {
             let store = self.clone();
             tokio::task::spawn_blocking(move || store.save_documents());
         }
-        Ok(())
+        Ok(time_ms)
     }
 
     fn save_documents(&self) {

@@ -82,7 +82,9 @@ impl Mixing {
             *state = (*state).max(Some((directive.version, directive.is_synchronized)));
         }
         self.spool.handle_directive(directive, request_time);
-        self.configurations.fetch_documents(upstream, url).await
+        let unix_ms = self.configurations.fetch_documents(upstream, url).await?;
+        self.spool.handle_collector_time(unix_ms);
+        Ok(())
     }
 
     fn build_sync(&self, status: &SpoolStatus, times: &mut ConditionTimes) -> RelaySync {

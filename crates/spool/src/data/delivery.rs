@@ -27,14 +27,16 @@ pub(crate) fn read_batches(
     reads: &mut [SegmentRead],
     rng: &mut StdRng,
 ) -> Vec<Bytes> {
-    let mut envelopes = Vec::with_capacity(reads.iter().map(|read| read.range.indexes.len()).sum());
-    for read in reads {
-        let length = envelopes.len();
-        if let Err(error) = read.append_envelopes(disk, &mut envelopes) {
-            envelopes.truncate(length);
+    let mut runs = Vec::new();
+    for read in reads.iter_mut() {
+        let length = runs.len();
+        if let Err(error) = read.append_envelopes(disk, &mut runs) {
+            runs.truncate(length);
             read.error = Some(error);
         }
     }
+    let mut envelopes = Vec::with_capacity(reads.iter().map(|read| read.range.indexes.len()).sum());
+    envelopes.extend(runs.iter().flat_map(split_batch));
     envelopes.shuffle(rng);
     let mut remaining_bytes: usize = envelopes.iter().map(|envelope| 2 + envelope.len()).sum();
     let mut batches: Vec<PooledBuffer> = Vec::new();
@@ -42,7 +44,7 @@ pub(crate) fn read_batches(
         let mut batch = batches
             .pop_if(|batch| batch.as_ref().len() + 2 + envelope.len() <= BATCH_SIZE_BYTES)
             .unwrap_or_else(|| PooledBuffer::new(remaining_bytes.min(BATCH_SIZE_BYTES), 0));
-        append_to_batch(&mut batch.memory, &envelope);
+        append_to_batch(&mut batch.memory, envelope);
         remaining_bytes -= 2 + envelope.len();
         batches.push(batch);
     }
@@ -68,15 +70,13 @@ impl SegmentRead {
         disk: &dyn Disk,
         output: &mut Vec<Bytes>,
     ) -> Result<(), ReadError> {
-        let file = disk.open_file(&self.range.id.to_path())?;
+        let open_file = || disk.open_file(&self.range.id.to_path());
         let reader = match &mut self.reader {
             Some(reader) => reader,
-            None => self
-                .reader
-                .insert(SegmentReader::new(FileDecoder::open(&*file)?)),
+            None => (self.reader).insert(SegmentReader::new(FileDecoder::open(&*open_file()?)?)),
         };
         reader.read_envelopes(
-            &*file,
+            open_file,
             self.range.indexes.clone(),
             SkipPolicy::Never,
             output,

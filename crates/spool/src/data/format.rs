@@ -16,6 +16,7 @@ use std::{fmt, io};
 use asterism_protocol::{Epoch, parse_batch};
 use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, File};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, Tag, UnboundKey};
+use aws_lc_rs::hmac;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -97,6 +98,9 @@ pub(crate) struct Header {
     /// The relays that may hold the file: its writer, and that one's successors. Empty in version 1.
     pub replicas: Vec<String>,
     pub layout: Layout,
+    /// A hash of the file's key, so that it needs no bytes of its own and is erased with the key.
+    #[serde(skip)]
+    pub departure_seed: [u8; 32],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,6 +160,7 @@ impl Header {
                 window: None,
                 replicas: Vec::new(),
                 layout: Layout::Version1 { envelope_count },
+                departure_seed: [0; 32],
             }),
             _ => return Err(ReadError::Version(version)),
         };
@@ -315,9 +320,13 @@ impl FileDecoder {
             return Err(ReadError::Damaged);
         }
         let version = content.read_u32(MAGIC.len() as u64)?;
+        let key = &content[KEY_OFFSET..KEY_END_OFFSET];
         Ok(Self {
-            cipher: create_cipher(&content[KEY_OFFSET..KEY_END_OFFSET]),
-            header: Header::decode(version, &content[HEADER_OFFSET..])?,
+            cipher: create_cipher(key),
+            header: Header {
+                departure_seed: derive_departure_seed(key),
+                ..Header::decode(version, &content[HEADER_OFFSET..])?
+            },
             body_offset: size_bytes as u64,
         })
     }
@@ -359,6 +368,11 @@ pub(super) fn split_batch(batch: &Bytes) -> impl Iterator<Item = &[u8]> {
 
 pub(super) fn create_cipher(key: &[u8]) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key has 16 bytes"))
+}
+
+pub(super) fn derive_departure_seed(key: &[u8]) -> [u8; 32] {
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), b"departures");
+    tag.as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
 fn build_nonce(offset: u64) -> Nonce {

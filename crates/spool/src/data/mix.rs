@@ -12,7 +12,9 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::format::{BlockSize, PageEncoder, Source, create_cipher, split_batch};
+use super::format::{
+    BlockSize, PageEncoder, Source, create_cipher, derive_departure_seed, split_batch,
+};
 use super::journal::read_journal;
 use super::segment::{
     BLOCK_SIZE_BYTES, SegmentReader, SkipPolicy, encode_trim_mark, get_stored_bytes,
@@ -71,6 +73,7 @@ pub(crate) fn build_segment(
         blocks: blocks.clone(),
         inputs: complete_ranges,
     };
+    header.departure_seed = derive_departure_seed(&key);
     let header_bytes = [header.encode(&key), encode_trim_mark(0)].concat();
     let (pages, digest) = encode_pages(&create_cipher(&key), &header_bytes, &blocks, envelopes);
     Ok(Segment {
@@ -116,19 +119,17 @@ pub(crate) fn verify_journal(disk: &dyn Disk, range: FileRange) -> Result<(), Re
 /// The plaintext of an input, up to any damage.
 struct LoadedInput {
     range: FileRange,
-    /// Those of a journal, from its first envelope on.
     batches: Vec<Bytes>,
-    /// Those of a segment, within `range`.
-    envelopes: Vec<Bytes>,
+    /// The index of the first envelope of `batches`.
+    first_index: u32,
 }
 
 impl LoadedInput {
     fn iterate_envelopes(&self) -> impl Iterator<Item = &[u8]> {
         let indexes = &self.range.indexes;
         (self.batches.iter().flat_map(split_batch))
-            .skip(indexes.start as usize)
+            .skip((indexes.start - self.first_index) as usize)
             .take(indexes.len())
-            .chain(self.envelopes.iter().map(Bytes::as_ref))
     }
 
     fn read_file(&mut self, disk: &dyn Disk, skip_policy: SkipPolicy) -> Result<(), ReadError> {
@@ -138,11 +139,13 @@ impl LoadedInput {
             return self.read_batches(&decoder, &*file);
         };
         let indexes = self.range.indexes.clone();
+        self.first_index = indexes.start;
+        let open_file = || Ok(file.clone());
         SegmentReader::new(decoder).read_envelopes(
-            &*file,
+            open_file,
             indexes,
             skip_policy,
-            &mut self.envelopes,
+            &mut self.batches,
         )
     }
 
@@ -167,7 +170,7 @@ fn load_inputs(
         let mut loaded = LoadedInput {
             range: input.range.clone(),
             batches: Vec::new(),
-            envelopes: Vec::new(),
+            first_index: 0,
         };
         let result = match &input.location {
             InputLocation::Disk => loaded.read_file(disk, input.skip_policy),

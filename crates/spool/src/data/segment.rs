@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File};
 use bytes::Bytes;
@@ -96,8 +97,8 @@ pub(crate) struct SegmentReader {
     decoder: FileDecoder,
     /// The blocks from the current one on.
     blocks: VecDeque<Block>,
-    /// The plaintext of the current block.
-    batch: Option<Bytes>,
+    /// The unread plaintext of the current block, and the index of its first envelope.
+    remainder: Option<(Bytes, u32)>,
     buffer: ReadBuffer,
 }
 
@@ -135,15 +136,16 @@ impl SegmentReader {
         Self {
             decoder,
             blocks,
-            batch: None,
+            remainder: None,
             buffer: ReadBuffer::default(),
         }
     }
 
-    /// Appends the envelopes at `indexes`, which must follow those of the last call, to `output`.
+    /// Appends batches with the envelopes at `indexes`, which must follow those of the last call, to
+    /// `output`. Most calls find them in memory, and do not call `open_file`.
     pub fn read_envelopes(
         &mut self,
-        file: &dyn File,
+        open_file: impl Fn() -> io::Result<Arc<dyn File>>,
         mut indexes: Range<u32>,
         skip_policy: SkipPolicy,
         output: &mut Vec<Bytes>,
@@ -151,31 +153,28 @@ impl SegmentReader {
         while !indexes.is_empty() {
             let block = self.blocks.front().ok_or(ReadError::Damaged)?;
             if block.indexes.end <= indexes.start {
-                (_, self.batch) = (self.blocks.pop_front(), None);
+                (_, self.remainder) = (self.blocks.pop_front(), None);
                 continue;
             }
-            let skipped_count = (indexes.start.checked_sub(block.indexes.start))
-                .expect("a reader is dropped when its envelopes are not released");
-            let read_batch = || {
-                let ciphertext =
-                    self.buffer
-                        .read_range(file, block.offset + 4, block.size_bytes - 4)?;
-                self.decoder
-                    .decrypt_block(block.offset, ciphertext.to_vec())
+            let mut read_batch = || {
+                let (offset, size_bytes) = (block.offset + 4, block.size_bytes - 4);
+                let ciphertext = self.buffer.read_range(&open_file, offset, size_bytes)?;
+                (self.decoder).decrypt_block(block.offset, ciphertext.to_vec())
             };
-            let batch = self
-                .batch
-                .insert(match self.batch.clone().map_or_else(read_batch, Ok) {
-                    Err(error) if skip_policy.skips_error(&error) => Bytes::new(),
-                    result => result?,
-                });
-            let envelopes = split_batch(batch).skip(skipped_count as usize);
-            output.extend(
-                envelopes
-                    .take(indexes.len())
-                    .map(|bytes| batch.slice_ref(bytes)),
-            );
-            indexes.start = block.indexes.end;
+            let (mut batch, first_index) = match self.remainder.take() {
+                Some(remainder) => remainder,
+                None => match read_batch() {
+                    Err(error) if skip_policy.skips_error(&error) => (Bytes::new(), indexes.start),
+                    result => (result?, block.indexes.start),
+                },
+            };
+            let skipped_count = (indexes.start.checked_sub(first_index))
+                .expect("a reader is dropped when its envelopes are not released");
+            let end_index = indexes.end.min(block.indexes.end);
+            split_off_count(&mut batch, skipped_count);
+            output.push(split_off_count(&mut batch, end_index - indexes.start));
+            self.remainder = (end_index < block.indexes.end).then_some((batch, end_index));
+            indexes.start = end_index;
         }
         Ok(())
     }
@@ -191,11 +190,21 @@ impl SegmentReader {
     }
 }
 
+/// Removes and returns the first `envelope_count` envelopes of `batch`.
+fn split_off_count(batch: &mut Bytes, envelope_count: u32) -> Bytes {
+    if envelope_count == 0 {
+        return Bytes::new();
+    }
+    let envelopes = split_batch(batch).take(envelope_count as usize);
+    let size_bytes = envelopes.map(|envelope| 2 + envelope.len()).sum();
+    batch.split_to(size_bytes)
+}
+
 impl ReadBuffer {
     /// Also reads the preceding pages, because the next blocks are there.
     fn read_range(
         &mut self,
-        file: &dyn File,
+        open_file: impl Fn() -> io::Result<Arc<dyn File>>,
         offset: u64,
         size_bytes: usize,
     ) -> Result<&[u8], ReadError> {
@@ -209,8 +218,9 @@ impl ReadBuffer {
                 (offset - offset % PAGE_BYTES).min(end_offset.saturating_sub(READ_SIZE_BYTES));
             let read_bytes = (end_offset - start_offset) as usize;
             let mut buffer = PooledBuffer::new(read_bytes, 0);
+            let file = open_file()?;
             file.enable_direct_io();
-            read_exactly(file, start_offset, buffer.append_zeros(read_bytes))?;
+            read_exactly(&*file, start_offset, buffer.append_zeros(read_bytes))?;
             (self.offset, self.pages) = (start_offset, buffer.into());
         }
         Ok(&self.pages[(offset - self.offset) as usize..][..size_bytes])

@@ -18,6 +18,7 @@ use super::sources::Sources;
 use super::witnesses::UncheckedStart;
 use crate::data::record::Record;
 use crate::data::{FileId, FileRange, Header, Layout, Output, Pool, ReadError};
+use crate::delivery::clock::Clock;
 use crate::message::{FileStatus, Operation, Request, encode_message};
 use crate::replication::ReplicationCall;
 use crate::window::Window;
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub settings: SpoolSettings,
     /// The time of the current event.
     pub now: Now,
+    pub clock: Clock,
     pub record: Record,
     /// The highest version of the disk that this process has made durable and may publish.
     pub saved_disk_version: u64,
@@ -78,6 +80,7 @@ impl Context {
             peers: Peers::new(&settings.name),
             settings,
             now,
+            clock: Clock::new(now),
             record,
             saved_disk_version: 0,
             durable_disk_version: 0,
@@ -101,11 +104,6 @@ impl Context {
     /// The monotonic time. It is signed, because a window may have started before the process.
     pub fn now_ms(&self) -> i64 {
         self.now.monotonic_ms as i64
-    }
-
-    /// Returns the Unix time minus the monotonic time.
-    pub fn get_clock_offset_ms(&self) -> i64 {
-        self.now.unix_ms as i64 - self.now_ms()
     }
 
     /// Returns the disk with the version that peers may learn.
@@ -200,9 +198,10 @@ impl Context {
         };
         let header = Header {
             pool,
-            window: Some(window.shift_by(self.get_clock_offset_ms())),
+            window: Some(window.shift_by(self.clock.get_median_offset_ms(self.now))),
             replicas: self.peers.list_replicas(),
             layout: Layout::Journal,
+            departure_seed: [0; 32],
         };
         (id, header)
     }
@@ -210,13 +209,7 @@ impl Context {
     /// Adds a backup with `header` to the table.
     pub fn add_file(&mut self, id: FileId, header: Header, state: FileState) -> &mut File {
         let (now_ms, is_repeat) = (self.now_ms(), header.pool.is_repeat);
-        let window = match header.window {
-            Some(window) => {
-                (window.shift_by(-self.get_clock_offset_ms())).limit_receipt_time(now_ms)
-            }
-            None => Window::new(&self.settings, now_ms, is_repeat, false),
-        };
-        let file = File {
+        let mut file = File {
             is_segment: matches!(header.layout, Layout::Segment { .. }),
             is_repeat,
             lacks_header: false,
@@ -224,12 +217,12 @@ impl Context {
             ownership: Ownership::Backup,
             is_locked: false,
             is_transferring: false,
-            has_partial_step: false,
             save_number: None,
             retry_ms: i64::MIN,
-            window,
+            window: Window::new(&self.settings, now_ms, is_repeat, false),
+            stored_window: header.window,
             is_extended: false,
-            drawn_ms: i64::MIN,
+            departure_seed: header.departure_seed,
             stored_ms: now_ms,
             previous_age_ms: 0,
             envelope_count: header.count_envelopes().unwrap_or(0),
@@ -248,6 +241,7 @@ impl Context {
             },
             views: Vec::new(),
         };
+        file.load_window(self.clock.get_median_offset_ms(self.now));
         self.record.pin_key(id.epoch);
         self.files.insert_file(id, file);
         &mut self.files[id]

@@ -14,7 +14,7 @@ use crate::data::record::{EpochRecord, Membership, Record};
 use crate::{Refusal, SpoolSettings};
 
 /// Unix times before the close of an epoch.
-pub(super) struct Deadlines {
+pub(crate) struct Deadlines {
     /// Later uploads are refused.
     pub cutoff_ms: u64,
     /// Every window ends.

@@ -6,7 +6,6 @@ use asterism_protocol::Epoch;
 
 use super::lease::Ownership;
 use super::peers::Peers;
-use crate::SpoolSettings;
 use crate::data::record::{FileDetails, Progress};
 use crate::data::{FileId, FilePrefix, FileRange};
 use crate::message::FileStatus;
@@ -44,17 +43,16 @@ pub(crate) struct File {
     pub is_locked: bool,
     /// Whether a transfer to a peer holds the lock. It only reads, so delivery and takeovers continue.
     pub is_transferring: bool,
-    /// Whether the cluster has committed a part of its current step, which a new owner would repeat.
-    pub has_partial_step: bool,
     /// The number of the last save that has listed it in [`Progress::stored`].
     pub save_number: Option<u64>,
     /// After a failed read, it is not read again before this time.
     pub retry_ms: i64,
     pub window: Window,
-    /// Whether [`Self::spread_overdue_envelopes`] has moved the end of `window`.
+    /// The window in its header, in Unix time.
+    pub stored_window: Option<Window>,
+    /// Whether a takeover has moved the end of `window`.
     pub is_extended: bool,
-    /// The time up to which due envelopes were drawn.
-    pub drawn_ms: i64,
+    pub departure_seed: [u8; 32],
     /// When its oldest envelopes reached this process.
     pub stored_ms: i64,
     /// For how long earlier processes have held it.
@@ -119,11 +117,6 @@ impl File {
         }
     }
 
-    /// The last of `n` random times in a window is expected at `n / (n + 1)` of it.
-    pub fn get_released_share(&self) -> f64 {
-        f64::from(self.released_count) / (f64::from(self.envelope_count) + 1.0)
-    }
-
     pub fn is_unreadable(&self) -> bool {
         matches!(self.state, FileState::Unreadable { .. })
     }
@@ -134,24 +127,10 @@ impl File {
             .min(now_ms.saturating_sub(self.window.received_ms))
     }
 
-    /// Spreads the pending envelopes over the rest of the window, which a clock ahead may have
-    /// shortened. So it extends that rest to a merge period, as far as the file's measured age allows.
-    /// A backlog has no such rest, and keeps its order.
-    pub fn spread_overdue_envelopes(&mut self, settings: &SpoolSettings, now_ms: i64) {
-        // The age of a reloaded file lacks the downtime, so each restart would extend it again.
-        let max_offset_ms = match self.previous_age_ms {
-            0 => now_ms.saturating_sub(self.window.received_ms) - self.measure_age_ms(now_ms),
-            _ => 0,
-        };
-        let offset_ms = (now_ms + settings.get_merge_period_ms())
-            .saturating_sub(self.window.end_ms)
-            .min(max_offset_ms);
-        let window = self.window.shift_by(offset_ms.max(0));
-        if now_ms < window.end_ms {
-            let start_ms = window.start_ms.max(now_ms);
-            (self.window, self.drawn_ms) = (Window { start_ms, ..window }, now_ms);
-            self.is_extended |= offset_ms > 0;
-        }
+    /// Takes the window of its header, by a clock whose Unix time is `offset_ms` after the monotonic one.
+    pub fn load_window(&mut self, offset_ms: i64) {
+        let window = (self.stored_window).map_or(self.window, |window| window.shift_by(-offset_ms));
+        self.window = window.limit_receipt_time(self.stored_ms - self.previous_age_ms);
     }
 
     pub fn get_view(&self, peer_index: usize) -> View {

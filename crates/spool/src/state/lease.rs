@@ -75,7 +75,6 @@ pub(crate) struct Arbiter<'a> {
     can_deliver: bool,
     takeover_delay_ms: i64,
     poll_interval_ms: i64,
-    merge_period_ms: i64,
     now_ms: i64,
 }
 
@@ -121,7 +120,6 @@ impl<'a> Arbiter<'a> {
             contacts: contacts.collect(),
             can_deliver,
             takeover_delay_ms,
-            merge_period_ms: settings.get_merge_period_ms(),
             poll_interval_ms: settings.get_poll_interval_ms(),
             now_ms,
         }
@@ -136,7 +134,12 @@ impl<'a> Arbiter<'a> {
 
     /// Returns whether this relay may start to mix or deliver envelopes of `file` now.
     pub fn may_forward(&self, file: &File) -> bool {
-        file.ownership == Ownership::Owner && self.decide_ownership(file) == Ownership::Owner
+        file.ownership == Ownership::Owner && self.decide_ownership(file, false) == Ownership::Owner
+    }
+
+    /// Returns whether this relay may send envelopes of `file` that it has already read.
+    pub fn may_finish_step(&self, file: &File) -> bool {
+        file.ownership == Ownership::Owner && self.decide_ownership(file, true) == Ownership::Owner
     }
 
     /// Returns how much of `file` its owner may have delivered after its last answer, while it still
@@ -148,9 +151,7 @@ impl<'a> Arbiter<'a> {
             // A relay that only cannot receive reports for a while too.
             let is_certain =
                 peer.active_since_ms <= peer.answered_ms && unseen_ms >= 2 * self.takeover_delay_ms;
-            // A mere possibility must not extend the window.
-            let is_possible = unseen_ms >= 3 * self.poll_interval_ms
-                && self.now_ms + self.merge_period_ms <= file.window.end_ms;
+            let is_possible = unseen_ms >= 3 * self.poll_interval_ms;
             ((file.get_view(index).status).map_or(is_writer, |status| status.is_claimed)
                 && (is_certain || is_possible)
                 && peer.answered_ms <= file.window.end_ms)
@@ -162,7 +163,8 @@ impl<'a> Arbiter<'a> {
         deliveries.max()
     }
 
-    pub fn decide_ownership(&self, file: &File) -> Ownership {
+    /// `is_in_step` tells whether this relay has read envelopes of `file` that are not released yet.
+    pub fn decide_ownership(&self, file: &File, is_in_step: bool) -> Ownership {
         if file.is_unreadable() {
             return Ownership::Backup;
         }
@@ -206,9 +208,7 @@ impl<'a> Arbiter<'a> {
                     true
                 }
                 // A preferred peer waits for the end of the step.
-                (_, Contact::Current) if is_owner && file.has_partial_step && self.can_deliver => {
-                    false
-                }
+                (_, Contact::Current) if is_owner && is_in_step && self.can_deliver => false,
                 (Some(status), Contact::Current) => {
                     is_confirmed &= (is_owner || view.time_ms > since_ms) && !status.is_claimed;
                     // A peer without a claim may be waiting for a relay that only it cannot reach.

@@ -2,38 +2,32 @@
 
 mod checkpoint;
 mod cleanup;
-mod clock;
-mod congestion;
 pub(crate) mod context;
 pub(crate) mod disk_health;
-mod epochs;
+pub(crate) mod epochs;
 pub(crate) mod files;
-mod lag;
 pub(crate) mod lease;
 pub(crate) mod merge;
 pub(crate) mod peers;
 mod polls;
 mod receipts;
 mod report;
-mod sender;
 mod sources;
 mod startup;
 mod verification;
 mod witnesses;
-
-use std::collections::BTreeSet;
 
 use asterism_envelope::{RelayDirective, RelayRole};
 use asterism_storage::{Disk, StorageError};
 use bytes::Bytes;
 
 use self::context::{Call, Context, Purpose};
-use self::epochs::Deadlines;
 use self::files::FileState;
 use self::lease::{Arbiter, ClusterLease, Ownership};
 use self::peers::OWN_INDEX;
 pub use self::report::SpoolStatus;
 use crate::data::Output;
+use crate::delivery::{lag, schedule, sender};
 use crate::message::{
     Operation, PollExtension, Request, decode_message, decode_poll_response, encode_message,
     encode_poll_response,
@@ -52,7 +46,6 @@ pub struct SpoolState {
     cleanup: cleanup::Cleanup,
     checkpoint: checkpoint::Checkpoint,
     summary: report::Summary,
-    clock: clock::SlewedClock,
     lag: lag::LagMonitor,
     next_tick_ms: i64,
     next_repair_ms: i64,
@@ -76,7 +69,6 @@ impl SpoolState {
             verifier: Default::default(),
             cleanup: Default::default(),
             summary: Default::default(),
-            clock: clock::SlewedClock::new(now),
             lag: Default::default(),
             next_tick_ms: now.monotonic_ms as i64,
             next_repair_ms: 0,
@@ -96,6 +88,7 @@ impl SpoolState {
                 directive,
                 requested_ms,
             } => self.handle_directive(*directive, requested_ms as i64),
+            Event::CollectorTime { unix_ms } => context.clock.record_collector_time(unix_ms, now),
             Event::Upload { id, upload } => self.replication.handle_upload(context, id, upload),
             Event::PeerRequest { id, request } => {
                 let result = self.handle_peer_request(id, &request).transpose();
@@ -109,9 +102,7 @@ impl SpoolState {
                 }
             }
             Event::DeliveryResponse { id, result } => {
-                let last_tick_ms = self.next_tick_ms - context.settings.get_tick_interval_ms();
-                self.sender
-                    .handle_response(context, id, result, last_tick_ms);
+                self.sender.handle_response(context, id, result)
             }
             Event::JobCompleted(job) => {
                 context.disk.finish_job(job.id, context.now_ms());
@@ -150,9 +141,11 @@ impl SpoolState {
             // Reclaiming files between two retries would keep a peer from ever owning them.
             && !context.disk.has_error_since(now_ms - settings.get_takeover_delay_ms())
             && !is_stalled;
-        let measure_lag_ms = || sender::measure_lag_ms(context);
-        let is_lagging =
-            (self.lag).detect_lag(measure_lag_ms, settings.get_takeover_delay_ms(), now_ms);
+        let lag = match context.can_deliver {
+            true => self.sender.measure_lag(now_ms),
+            false => Default::default(),
+        };
+        let is_lagging = (self.lag).detect_lag(lag, settings.get_takeover_delay_ms(), now_ms);
         context.peers[OWN_INDEX].status.can_deliver = context.can_deliver && !is_lagging;
         context.is_forwarding = context.create_arbiter().is_forwarding();
         context
@@ -167,7 +160,7 @@ impl SpoolState {
         self.replication.expire_requests(context);
         witnesses::check_witnesses(context);
         cleanup::discard_finished_files(context);
-        self.update_windows();
+        schedule::update_windows(context);
         // A joining relay does not know yet which peers share its files.
         if self.context.record.get_role() != RelayRole::Joining {
             self.update_ownership();
@@ -206,45 +199,6 @@ impl SpoolState {
         }
     }
 
-    /// Ends the wait for sources that have arrived, and shortens the waits before a close.
-    fn update_windows(&mut self) {
-        let (now_ms, offset_ms) = (self.context.now_ms(), self.context.get_clock_offset_ms());
-        let slewed_offset_ms = self.clock.update_offset_ms(self.context.now);
-        let Context {
-            settings,
-            record,
-            files,
-            sources,
-            ..
-        } = &mut self.context;
-        for (id, file) in files.iter_mut() {
-            let previous_end_ms = file.window.end_ms;
-            // The window of a copy must not pass while its owner still waits for sources.
-            if sources.are_sufficient(settings, id.epoch)
-                && (file.ownership == Ownership::Owner || file.released_count > 0)
-            {
-                let share = file.get_released_share();
-                (file.window).end_deferral(settings, file.is_repeat, share, now_ms);
-            }
-            if let Some(schedule) = &record.schedule {
-                let unix_ms = Deadlines::new(settings, schedule, id.epoch).delivery_ms;
-                let [mut deadline_ms, system_deadline_ms] = [slewed_offset_ms, offset_ms]
-                    .map(|offset_ms| (-offset_ms).saturating_add_unsigned(unix_ms));
-                // The cluster confirms a step of the clock. The envelopes still need time to mix.
-                if record.get_epoch(id.epoch).is_draining() {
-                    let earliest_ms = now_ms + settings.get_max_delay_ms();
-                    deadline_ms = deadline_ms.min(system_deadline_ms.max(earliest_ms));
-                }
-                file.window.apply_deadline(settings, deadline_ms);
-            }
-            // A `drawn_ms` estimated in the previous window may be after the new end, at which all
-            // pending envelopes would then leave together.
-            if file.window.end_ms < previous_end_ms {
-                file.drawn_ms = file.drawn_ms.min(now_ms);
-            }
-        }
-    }
-
     /// A file stays claimed while a batch or a job uses it, unless the disk hangs.
     fn update_ownership(&mut self) {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
@@ -256,7 +210,7 @@ impl SpoolState {
             context.can_deliver,
             now_ms,
         );
-        let sent_files = BTreeSet::from_iter(self.sender.iterate_sent_files());
+        let step_files = self.sender.list_step_files();
         for (id, file) in context.files.iter_mut() {
             // The successor has the segment or the commit, and must not wait for a write that hangs.
             if (file.state == FileState::Creating && context.disk.find_failure(now_ms).is_some())
@@ -264,45 +218,23 @@ impl SpoolState {
             {
                 file.ownership = Ownership::Backup;
             }
-            if file.count_pending() == 0 || sent_files.contains(&id) {
+            let is_sent = step_files.get(&id);
+            if file.count_pending() == 0 || is_sent == Some(&true) {
                 continue;
             }
-            let ownership = arbiter.decide_ownership(file);
+            let ownership = arbiter.decide_ownership(file, is_sent.is_some());
             if file.is_locked
                 && !file.is_transferring
                 && !(is_disk_hung && ownership == Ownership::Backup)
             {
                 continue;
             }
-            // Its duplicates would link the reports of an upload, as those of a client's retry do.
-            if file.ownership == Ownership::Backup
-                && ownership != Ownership::Backup
-                && let Some(delivery) = arbiter.find_unseen_delivery(file)
-            {
-                if delivery == lease::UnseenDelivery::Complete {
-                    file.is_repeat = true;
-                    file.window = file.window.convert_to_repeat(&context.settings, now_ms);
-                } else {
-                    file.window = file.window.restart_at(&context.settings, now_ms);
-                }
-            }
             if ownership == Ownership::Owner && file.ownership != ownership {
-                file.drawn_ms = file.window.estimate_time_ms(file.get_released_share());
-                // The released envelopes took no part of the new window.
-                if arbiter.find_unseen_delivery(file).is_some() {
-                    file.drawn_ms = now_ms;
-                }
-                // A large segment mixes enough envelopes. It catches up at once, as does any file
-                // before a close.
-                let settings = &context.settings;
-                let is_close_near = (context.record.schedule.as_ref()).is_some_and(|schedule| {
-                    Deadlines::new(settings, schedule, id.epoch).delivery_ms
-                        < (context.now.unix_ms)
-                            .saturating_add_signed(settings.get_merge_period_ms())
-                });
-                if settings.is_small_segment(file.size_bytes) && !is_close_near {
-                    file.spread_overdue_envelopes(settings, now_ms);
-                }
+                let (settings, delivery) = (&context.settings, arbiter.find_unseen_delivery(file));
+                let offset_ms = context.clock.get_slewed_offset_ms(context.now);
+                let deadline_ms =
+                    schedule::find_deadline_ms(settings, &context.record, id.epoch, offset_ms);
+                schedule::adopt_window(settings, file, delivery, deadline_ms, now_ms);
                 if file.state == FileState::Open {
                     file.state = FileState::Complete;
                 }
@@ -385,6 +317,7 @@ impl SpoolState {
                 let notices = Vec::from_iter(neighbors.filter_map(|peer| peer.received_notice));
                 let extension = PollExtension {
                     confirmation_ms: None,
+                    unix_ms: context.now.unix_ms,
                 };
                 Ok(Some(encode_poll_response(&response, &notices, &extension)))
             }
@@ -414,6 +347,9 @@ impl SpoolState {
                 else {
                     return polls::handle_response(context, peer_index, sent_ms, &ids, None);
                 };
+                if let Some(extension) = &extension {
+                    (context.clock).record_peer_time(peer_index, extension.unix_ms, context.now);
+                }
                 context.peers[peer_index].extension = extension;
                 polls::handle_response(context, peer_index, sent_ms, &ids, Some(response));
                 notices::check_notices(context, &notices);

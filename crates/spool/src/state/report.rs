@@ -180,7 +180,7 @@ impl SpoolState {
             is_below_min_sources: self.summary.is_below_min_sources,
             is_disk_slow: context.disk.is_persistently_slow(),
             stored_envelope_total: self.replication.get_stored_envelope_total(),
-            delivered_envelope_total: self.sender.delivered_envelope_total,
+            delivered_envelope_total: self.sender.delivered_envelope_total(),
             damaged_file_total: context.files.damaged_file_total,
             lost_epoch_count: self.list_lost_epochs().len() as u64,
         }
@@ -221,8 +221,7 @@ impl SpoolState {
                 file.stored_ms <= self.summary.peers_changed_ms && context.needs_copy(id, file)
             });
         self.summary.is_below_min_sources = context.files.iter().any(|(_, file)| {
-            file.window.is_deferred
-                && now_ms < file.window.start_ms
+            file.window.is_waiting_for_sources(now_ms)
                 && file.count_pending() > 0
                 && is_own_file(file)
         });

@@ -57,7 +57,7 @@ pub(super) fn load_context(
         (file.envelope_count, file.trimmed_count) = (loaded.envelope_count, loaded.trimmed_count);
         if let Some((_, details)) = saved_files.get(&loaded.id) {
             file.previous_age_ms = details.age_ms;
-            file.window = file.window.limit_receipt_time(now_ms - details.age_ms);
+            file.load_window(now.get_offset_ms());
         }
         let is_damaged = loaded.tail == Tail::Damaged;
         match is_damaged.then(|| find_envelope_count(loaded.id, loaded.size_bytes)) {

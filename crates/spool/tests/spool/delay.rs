@@ -355,10 +355,8 @@ fn age_by_a_clock_that_was_ahead_does_not_outlast_a_restart() {
     assert!((160..280).contains(&world.deliveries.len()));
 }
 
-/// See `journal/relay-restart-with-a-slow-clock.md`.
 #[test]
-#[should_panic(expected = "is incomplete")]
-fn known_issue_restart_with_a_clock_behind_adds_the_downtime_to_the_delay() {
+fn restart_with_a_clock_behind_counts_the_downtime_as_waiting() {
     let mut world = World::start();
     world.send_uploads(0, 0..50);
     let deadline_ms = world.now_ms + DELAY_MS * 10 / 8;
@@ -448,10 +446,8 @@ fn known_issue_relay_that_dies_right_after_each_start_keeps_its_files() {
     assert_restart_loop_keeps_the_deadline(1500);
 }
 
-/// See `journal/relay-bursts-after-a-takeover.md`.
 #[test]
-#[should_panic(expected = "a quarter of the envelopes arrive within 100 ms")]
-fn known_issue_restart_with_a_clock_ahead_sends_a_file_at_once() {
+fn restart_with_a_clock_ahead_spreads_a_file() {
     // The file is a journal or a segment, and may wait for sources.
     for (restart_ms, min_source_count) in [(0, 1), (6000, 1), (0, 100), (6000, 100)] {
         let settings = SpoolSettings {
@@ -463,7 +459,7 @@ fn known_issue_restart_with_a_clock_ahead_sends_a_file_at_once() {
         world.run_for(restart_ms);
         world.relays[0].clock_offset_ms = 10 * DELAY_MS as i64;
         world.restart_relay(0);
-        world.run_for(6 * DELAY_MS);
+        world.run_for(6 * DELAY_MS + 600);
         assert_deliveries_are_spread(&world);
     }
 }

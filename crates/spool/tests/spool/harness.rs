@@ -378,6 +378,8 @@ impl World {
                     self.record_report(index);
                     let directive = self.create_directive(index);
                     let requested_ms = self.read_clocks(index).monotonic_ms;
+                    let unix_ms = SCHEDULE.start_ms(EPOCH) + self.now_ms;
+                    self.schedule_input(index, 6, Input::Event(Event::CollectorTime { unix_ms }));
                     self.schedule_input(
                         index,
                         3,

@@ -349,10 +349,8 @@ fn holder_that_restarted_in_the_partition_spreads_the_delivered_part() {
     assert_duplicates_are_spread(world);
 }
 
-/// See `journal/takeover-within-the-window.md`.
 #[test]
-#[should_panic(expected = "half of the duplicates arrive within 100 ms")]
-fn known_issue_takeover_after_the_window_repeats_the_delivered_part_at_once() {
+fn takeover_after_the_window_spreads_the_delivered_part() {
     let mut world = World::start();
     world.send_uploads(0, 0..30);
     world.run_for(DELAY_MS - 2 * TAKEOVER_MS);

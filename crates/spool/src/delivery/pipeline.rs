@@ -1,0 +1,234 @@
+//! The steps of one epoch, from their selection to their release.
+//!
+//! A *step* is a set of envelopes that became due together, shuffled into batches. Several steps can
+//! be in flight, but they are released in order, because a file's released envelopes are a prefix.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use asterism_protocol::Epoch;
+use bytes::Bytes;
+
+use super::congestion::{CongestionWindow, Transmission};
+use super::selection::{Backlog, Cursors};
+use crate::Action;
+use crate::data::delivery::{SegmentRead, read_batches, split_off_envelopes};
+use crate::data::{FileId, FileRange, Output};
+use crate::state::context::Context;
+
+const MAX_STEP_COUNT: usize = 16;
+/// A peer that takes over repeats the committed batches of a step, so such a step gets more time.
+const PARTIAL_STEP_TIMEOUT_FACTOR: i64 = 4;
+const MIN_RETRY_DELAY_MS: i64 = 50;
+const MAX_RETRY_DELAY_MS: i64 = 2000;
+
+pub(super) struct Pipeline {
+    epoch: Epoch,
+    cursors: Cursors,
+    steps: VecDeque<Step>,
+    /// Whether a job reads the next step.
+    is_reading: bool,
+    /// Whether envelopes before a cursor are in no step. No step starts until all have ended.
+    has_gap: bool,
+    /// When the first of `steps` started, or a batch was last committed.
+    progress_ms: i64,
+    retry_ms: i64,
+}
+
+struct Step {
+    ranges: Vec<FileRange>,
+    size_bytes: usize,
+    unsent_batches: Vec<Bytes>,
+    /// By action ID.
+    sent_batches: BTreeMap<u64, (Bytes, Transmission)>,
+    has_committed_batch: bool,
+}
+
+impl Pipeline {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            cursors: Cursors::default(),
+            steps: VecDeque::new(),
+            is_reading: false,
+            has_gap: false,
+            progress_ms: 0,
+            retry_ms: 0,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.steps.is_empty() && !self.is_reading
+    }
+
+    pub fn get_backlog(&self) -> Option<Backlog> {
+        (!self.is_idle()).then(|| self.cursors.backlog())
+    }
+
+    /// Iterates over the files of each step, and tells whether a collector may be committing it.
+    pub fn iterate_files(&self) -> impl Iterator<Item = (FileId, bool)> {
+        self.steps.iter().flat_map(|step| {
+            (step.ranges.iter()).map(|range| (range.id, !step.sent_batches.is_empty()))
+        })
+    }
+
+    /// Returns whether no batch was committed for `timeout_ms`. Only the time from `start_ms` counts.
+    pub fn is_stalled(&self, timeout_ms: i64, start_ms: i64, now_ms: i64) -> bool {
+        let factor = match self.steps.iter().any(|step| step.has_committed_batch) {
+            true => PARTIAL_STEP_TIMEOUT_FACTOR,
+            false => 1,
+        };
+        !self.steps.is_empty() && now_ms - self.progress_ms.max(start_ms) > factor * timeout_ms
+    }
+
+    pub fn expire_cursors(&mut self, context: &Context) {
+        self.has_gap &= !self.is_idle();
+        self.cursors.expire_cursors(&context.files, !self.is_idle());
+    }
+
+    /// Starts to read envelopes that depart until `due_ms`. Beside other steps it waits until half of a
+    /// step is due, so a relay that keeps to its schedule has one step that a takeover could repeat.
+    pub fn start_step(&mut self, context: &mut Context, window: &CongestionWindow, due_ms: i64) {
+        if self.has_gap && self.is_idle() {
+            self.expire_cursors(context);
+        }
+        let step_bytes = (window.limit_bytes() / 2).min(context.settings.segment_size_bytes);
+        let unreleased_bytes: usize = self.steps.iter().map(|step| step.size_bytes).sum();
+        let has_capacity = self.steps.is_empty()
+            || (self.steps.len() < MAX_STEP_COUNT
+                && unreleased_bytes + step_bytes <= window.limit_bytes()
+                && self.steps.iter().all(|step| step.unsent_batches.is_empty()));
+        let has_query = context.record.create_batch_query(self.epoch).is_some();
+        if self.is_reading || self.has_gap || !has_capacity || !has_query {
+            return;
+        }
+        let min_bytes = if self.is_idle() { 0 } else { step_bytes / 2 };
+        let (epoch, sizes_bytes) = (self.epoch, [min_bytes, step_bytes]);
+        let mut reads = (self.cursors).select_envelopes(context, epoch, due_ms, sizes_bytes);
+        if reads.is_empty() {
+            return;
+        }
+        self.is_reading = true;
+        let mut rng = context.fork_rng();
+        context.run_job(move |disk| {
+            let batches = read_batches(disk, &mut reads, &mut rng);
+            Output::BatchesRead {
+                epoch,
+                reads,
+                batches,
+            }
+        });
+    }
+
+    pub fn add_step(
+        &mut self,
+        context: &mut Context,
+        reads: Vec<SegmentRead>,
+        batches: Vec<Bytes>,
+    ) {
+        self.is_reading = false;
+        let mut ranges = Vec::with_capacity(reads.len());
+        for mut read in reads {
+            self.cursors.return_reader(&mut read);
+            match read.error {
+                Some(error) => {
+                    self.has_gap = true;
+                    context.handle_read_error(read.range.id, &error)
+                }
+                None => ranges.push(read.range),
+            }
+        }
+        if self.steps.is_empty() {
+            (self.progress_ms, self.retry_ms) = (context.now_ms(), context.now_ms());
+        }
+        self.steps.extend((!ranges.is_empty()).then(|| Step {
+            ranges,
+            size_bytes: batches.iter().map(Bytes::len).sum(),
+            unsent_batches: batches,
+            sent_batches: BTreeMap::new(),
+            has_committed_batch: false,
+        }));
+    }
+
+    /// Sends the unsent batches if that is due, until `limit_bytes` are unanswered. Drops the steps
+    /// that this relay may no longer send.
+    pub fn send_batches(&mut self, context: &mut Context, limit_bytes: usize) {
+        let sent_batches = self
+            .steps
+            .iter()
+            .flat_map(|step| step.sent_batches.values());
+        let mut flight_bytes = sent_batches.map(|(batch, _)| batch.len()).sum();
+        let (query, now_ms) = (
+            context.record.create_batch_query(self.epoch),
+            context.now_ms(),
+        );
+        let mut is_after_dropped_step = false;
+        self.steps.retain_mut(|step| {
+            if step.unsent_batches.is_empty() {
+                return true;
+            }
+            let Some(query) = query.filter(|_| !is_after_dropped_step && step.may_send(context))
+            else {
+                (self.has_gap, is_after_dropped_step) = (true, true);
+                return !step.sent_batches.is_empty();
+            };
+            while let Some(mut batch) = step.unsent_batches.pop_if(|batch| {
+                now_ms >= self.retry_ms
+                    && (flight_bytes == 0 || flight_bytes + batch.len() <= limit_bytes)
+            }) {
+                if batch.len() > limit_bytes {
+                    let prefix = split_off_envelopes(&mut batch, limit_bytes);
+                    let suffix = std::mem::replace(&mut batch, prefix);
+                    (step.unsent_batches).extend((!suffix.is_empty()).then_some(suffix));
+                }
+                flight_bytes += batch.len();
+                let transmission = Transmission {
+                    sent_ms: now_ms,
+                    size_bytes: batch.len(),
+                    flight_bytes,
+                };
+                let id = context.allocate_action_id();
+                step.sent_batches.insert(id, (batch.clone(), transmission));
+                (context.actions).push_back(Action::Deliver { id, query, batch });
+            }
+            true
+        });
+    }
+
+    /// Returns `None` if the action `id` has sent no batch of this epoch.
+    pub fn finish_batch(
+        &mut self,
+        id: u64,
+        is_committed: bool,
+        now_ms: i64,
+    ) -> Option<Transmission> {
+        let ((batch, transmission), step) = (self.steps.iter_mut())
+            .find_map(|step| Some((step.sent_batches.remove(&id)?, step)))?;
+        if is_committed {
+            (step.has_committed_batch, self.progress_ms) = (true, now_ms);
+        } else {
+            step.unsent_batches.push(batch);
+            self.retry_ms =
+                now_ms + (now_ms - self.progress_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+        }
+        Some(transmission)
+    }
+
+    /// Removes the first step if the cluster has committed all of it, and returns its envelopes.
+    pub fn take_committed_step(&mut self) -> Option<Vec<FileRange>> {
+        let step = (self.steps)
+            .pop_front_if(|step| step.unsent_batches.is_empty() && step.sent_batches.is_empty());
+        step.map(|step| step.ranges)
+    }
+}
+
+impl Step {
+    /// Returns whether this relay still owns the envelopes, and no peer has forwarded any of them.
+    fn may_send(&self, context: &Context) -> bool {
+        let arbiter = context.create_arbiter();
+        self.ranges.iter().all(|range| {
+            (context.files.get(range.id)).is_some_and(|file| {
+                file.released_count <= range.indexes.start && arbiter.may_finish_step(file)
+            })
+        })
+    }
+}
