@@ -57,17 +57,20 @@ and a record every few seconds. Instead the backlog gets one object per 250 ms, 
 
 ## A gap without an outage
 
-An intake leaves the store's path after half of its timeout, also if an election has used up that time before the write began. The stream then waits for a gap record, although the store is up.
-Two checker scenarios failed, in one run each:
+At first an intake left the store's path after half of its timeout, also if an election had used up that time before the write began. The stream then waited for a gap record, although the store was up.
+Without the metadata's majority that record never committed, so `test_reports_are_acknowledged_without_a_metadata_majority` saw no acknowledgement for 120 s.
+If it did commit, a power loss left the gap open, and `test_majority_loss_and_return[5]` waited for witnesses that the log could have replaced.
 
-- `test_reports_are_acknowledged_without_a_metadata_majority`: no report was acknowledged for 120 s. By the code, the gap cannot commit, and the stream never returns to the store.
-- `test_majority_loss_and_return[5]`: the restarted node waited for its witnesses. An open gap would explain that, but none was observed.
+Now each write gets 400 ms of its own, and is repeated after 3 s if its gap has not committed. Both times count ticks, because a paused process otherwise blames the store for its own pause.
+The simulation no longer excuses any mark by a gap in a run without an outage.
 
-`experiments/minimum-store-time.patch` gives each write 400 ms, and repeats it after 3 s if the gap has not committed. With it, both scenarios passed in one run each, as did the simulation's seeds without outages.
-It is not adopted yet, because two simulation tests then fail:
+The first attempt was held back by two failures, and neither was its fault:
 
-- `run_seeds --store-outages 2` marks or stops an epoch whose log is complete. The cause is not found. The epoch began while moved directories waited for a witness, so the patch may only have changed the schedule.
-- The expected failure `moved_directories_wait_for_a_running_node_during_a_gap` is one pinned seed, which no longer fails.
+- `--store-outages 2` showed a stopped epoch. Two directories had moved while the third disk was erased, and the store was down for all of a later epoch, which no node created. That equals old copies whose witness
+  served that epoch, so the mark is right. The mark of a skipped epoch is a stopped record, which the check allowed only without a log.
+- A stall that was pinned to seed 26 disappeared. It was listed as a wait for a running node, which was a wrong guess. A replica that is behind checks at each message that the record of its unwitnessed vote is saved.
+  Once the epoch had ended and the metadata knew of such a vote, each tick deleted that record as finished, so the replica dropped every message. The record now stays until the quarantine ends.
+  Four scripts missed it, because a replica with a current log passes that check only once.
 
 ## Cost
 

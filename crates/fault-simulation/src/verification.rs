@@ -38,19 +38,24 @@ impl Simulation {
         self.check_public_keys(view);
         self.check_epoch_keys(view);
         for (&epoch, record) in &view.epochs {
-            if record.is_incomplete && !self.may_mark_epoch(epoch) {
-                self.check_log_gap(epoch);
+            if record.is_incomplete {
+                self.record_undecidable_epochs();
             }
+            let may_be_marked = self.may_mark_epoch(epoch);
+            // The mark of an epoch that no node has created is a stopped record.
+            let is_skipped = record.is_stopped
+                && (!self.scenario.has_report_log || self.is_unverifiable(epoch))
+                && (self.model.skipped_epochs.contains(&epoch)
+                    || (self.hosts.values()).all(|host| !host.observed_epochs.contains(&epoch)));
             assert!(
                 !self.model.is_log_complete
-                    || !record.is_stopped && (!record.is_incomplete || self.may_mark_epoch(epoch)),
+                    || (!record.is_stopped || is_skipped)
+                        && (!record.is_incomplete || may_be_marked),
                 "node {} shows epoch {epoch} as incomplete or stopped, although the report log is complete",
                 view.node_id
             );
             if record.state == EpochState::Closed && self.model.closed_epochs.insert(epoch) {
-                let mut hosts = self.hosts.values();
-                let was_stored = hosts.any(|host| host.observed_epochs.contains(&epoch));
-                if record.is_stopped && !self.scenario.has_report_log && !was_stored {
+                if is_skipped {
                     // It has no result files, so `verify_results` fails if it had a report.
                     self.model.skipped_epochs.insert(epoch);
                 } else {

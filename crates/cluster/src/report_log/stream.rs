@@ -5,7 +5,8 @@
 //!  │        │ slow or failed     │           ▲
 //!  └──────► OpeningGap ◄─────────┘           │
 //!           │    └─────► Saving ─────────────┘
-//!           └─ no space: stalled, and Due again in a second
+//!           ├─ no space: stalled, and Due again in a second
+//!           └─ the gap does not commit: Due again
 //! ```
 //!
 //! While a write is stalled, intakes pass without an object, after a permanent gap has committed.
@@ -28,6 +29,7 @@ use super::stream_record::DesiredRecord;
 use crate::context::Context;
 use crate::ingest::{BACKPRESSURE_DELAY_MS, RoutingInputs};
 use crate::metadata::{LogChange, LogRecord, Metadata};
+use crate::tuning::TICK_INTERVAL_MS;
 
 /// An object of this size is written without waiting for the interval.
 const FULL_OBJECT_BYTES: usize = 1 << 20;
@@ -42,6 +44,11 @@ const BACKLOG_INTERVAL_MS: u64 = 250;
 const MAX_BURST_MS: u64 = 3_600_000;
 const SUSTAINED_INTERVAL_MS: u64 = 100;
 const STALL_RETRY_DELAY_MS: u64 = 1000;
+/// An intake may have used up its time before the write, as in an election. The store gets at least
+/// this long before it counts as slow. Ticks do not count a pause of this process.
+const MIN_STORE_TICKS: u64 = 400 / TICK_INTERVAL_MS;
+/// A gap needs the metadata's majority. Without it, the store is tried again at this interval.
+const STORE_RETRY_TICKS: u64 = 3000 / TICK_INTERVAL_MS;
 /// With more ranges and positions in its summary, a stream is replaced by a new one.
 const MAX_SUMMARY_ENTRY_COUNT: usize = 1024;
 
@@ -73,6 +80,8 @@ struct Write {
     /// The intakes that are neither released nor timed out.
     intakes: Vec<PendingIntake>,
     stage: Stage,
+    /// The tick in which the write last left [`Stage::Due`].
+    attempt_tick: u64,
     /// True once neither the store nor the disk has taken the object.
     is_stalled: bool,
 }
@@ -258,6 +267,7 @@ impl Stream {
             }),
             intakes,
             stage: Stage::Due { start_ms: now_ms },
+            attempt_tick: scope.context.tick_count,
             is_stalled: false,
         });
         self.next_sequence += 1;
@@ -296,6 +306,10 @@ impl Stream {
         let (id, now_ms) = (write.object.header.id, scope.context.now_ms());
         let generation = scope.metadata.logged_generation();
         let is_superseded = self.fence.is_superseded(generation);
+        if let Stage::Due { .. } = write.stage {
+            write.attempt_tick = scope.context.tick_count;
+        }
+        let elapsed_ticks = scope.context.tick_count - write.attempt_tick;
         write.stage = match write.stage {
             Stage::Due { start_ms } if now_ms < start_ms => return false,
             Stage::Due { .. } if self.logged_count < id.sequence => Stage::OpeningGap,
@@ -317,7 +331,10 @@ impl Stream {
                         .into_iter()
                         .flatten(),
                 );
-                if write.is_stalled || !waiting.any(|pending| pending.is_overdue(now_ms)) {
+                if write.is_stalled
+                    || elapsed_ticks < MIN_STORE_TICKS
+                    || !waiting.any(|pending| pending.is_overdue(now_ms))
+                {
                     return false;
                 }
                 Stage::OpeningGap
@@ -342,6 +359,9 @@ impl Stream {
                     .backlog
                     .save_object(scope.context, write.object.clone());
                 Stage::Saving
+            }
+            Stage::OpeningGap if elapsed_ticks >= STORE_RETRY_TICKS => {
+                Stage::Due { start_ms: now_ms }
             }
             Stage::OpeningGap | Stage::Saving => return false,
             Stage::Finished => {

@@ -113,6 +113,8 @@ impl RollbackDetector {
     }
 
     pub(super) fn prune_rollback_record(&mut self, scope: &mut RollbackScope) {
+        // A replica votes only once it finds the record of this start saved.
+        let needed_start_ms = self.start_ms.filter(|_| scope.is_quarantined());
         let state = &mut scope.state.current;
         let is_missing = |node: &NodeId| {
             scope.peers.addresses().contains_key(node)
@@ -123,7 +125,9 @@ impl RollbackDetector {
             // A witness needs the tail to mark a closed epoch. Groups after the quarantine have none.
             (start.groups)
                 .retain(|group, tail| tail.is_some() || group.epoch().is_none_or(is_live));
-            start.witnesses.iter().any(is_missing) || !start.unverified_votes.is_empty()
+            start.witnesses.iter().any(is_missing)
+                || !start.unverified_votes.is_empty()
+                || Some(start.start_ms) == needed_start_ms
         });
         if let Some(metadata) = &scope.sync.metadata().cloned() {
             let waiting_nodes = self.request_fork_replays(scope, metadata);

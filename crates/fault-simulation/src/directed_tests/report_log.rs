@@ -13,7 +13,7 @@ use asterism_storage::Disk;
 
 use super::create_scenario;
 use crate::simulation::{Simulation, StoreOutage};
-use crate::start_simulation;
+use crate::{Profile, Scenario, start_simulation};
 
 const EPOCH: Epoch = Epoch::new(0);
 const STORAGE_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -172,6 +172,46 @@ fn unlogged_report_is_acknowledged_only_after_its_gap_has_committed() {
     simulation.run_for(30_000);
     assert_eq!(simulation.count_unlogged_reports(), 1);
     assert_eq!(simulation.list_log_causes(), ["report_log_gap"]);
+}
+
+/// Elections and pauses use up the time of the waiting intakes.
+#[test]
+fn no_gap_opens_while_the_store_answers() {
+    let mut simulation = start_simulation(Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(600, 1)
+    });
+    simulation.store.max_delay_ms = 50;
+    for id in STORAGE_NODES {
+        for inject_fault in [Simulation::inject_pause, Simulation::inject_crash] {
+            inject_fault(&mut simulation, id, 1200);
+            inject_fault(&mut simulation, NodeId(id.0 % 3 + 1), 1200);
+            for _ in 0..100 {
+                simulation.run_for(50);
+                for (id, host) in &simulation.hosts {
+                    let directories = host.disk.list_directory(Path::new("backlog")).unwrap();
+                    assert!(directories.is_empty(), "node {id} has a backlog");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn stream_returns_to_the_store_if_its_gap_cannot_commit() {
+    let mut simulation = start_idle_cluster(600);
+    for id in STORAGE_NODES {
+        simulation.get_host_mut(id).get_job_delay_ms =
+            |queue| TIMEOUT_MS * u64::from(queue == JobQueue::Log(LogId::Metadata));
+    }
+    simulation.store.outage = Some(StoreOutage::Refused);
+    assert_eq!(simulation.submit_report(COLLECTOR_NODE), UNKNOWN_OUTCOME);
+    simulation.store.outage = None;
+    simulation.run_for(3000);
+    assert_eq!(
+        simulation.submit_report(COLLECTOR_NODE),
+        IntakeOutcome::Accepted
+    );
 }
 
 /// The restarted node cannot prove that its disk has the whole backlog.

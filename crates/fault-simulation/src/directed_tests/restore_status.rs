@@ -1,17 +1,17 @@
 //! What reads and the status say after a restore, in a cluster with a report log.
 
-use asterism_cluster::Event;
+use asterism_cluster::{Event, JobQueue, LogId, Tuning};
 use asterism_cluster_api::{CauseCode, Deletion, EpochState, NodeId};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardResponse};
 
-use super::rollbacks::{create_outage_scenario, start_without_readers};
+use super::rollbacks::{RESTART_TIMEOUT_MS, create_outage_scenario, start_without_readers};
 use crate::faults::RestoreMethod::FileCopy;
 use crate::faults::recovery::create_recover_command;
 use crate::model::assert_at_least;
 use crate::readers::{create_rows_query, decode_rows};
 use crate::simulation::{Simulation, StoreOutage};
-use crate::{Scenario, run_scenario, start_simulation};
+use crate::{Scenario, start_simulation};
 
 const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 const EPOCH: Epoch = Epoch::new(0);
@@ -132,13 +132,35 @@ fn known_issue_deletion_stays_confirmed_beside_a_restored_key() {
     }
 }
 
-/// Node 2 rebuilds its replicas, and then all three directories move while the log has a gap.
+/// At the second move, the metadata already has all that the unverified votes would record.
 #[test]
-#[should_panic(expected = "expected that every epoch is closed, deleted and replicated")]
-fn known_issue_moved_directories_wait_for_a_running_node_during_a_gap() {
-    run_scenario(&Scenario {
-        has_store_outages: true,
-        ..Scenario::from_seed(26)
+fn moved_directories_vote_beside_an_erased_witness_in_an_ended_epoch_with_a_gap() {
+    // With these limits, a new replica gets the log and no snapshot.
+    let mut simulation = start_without_readers(Scenario {
+        tuning: Tuning::default(),
+        ..create_outage_scenario(20)
+    });
+    simulation.run_for(2000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(5000);
+    // Node 3 falls behind in the shards, and node 2 rejoins only the metadata group.
+    for id in [NODES[2], NODES[1]] {
+        simulation.get_host_mut(id).get_job_delay_ms = |queue| match queue {
+            JobQueue::Log(LogId::Epoch(_)) => 600_000,
+            _ => 0,
+        };
+        simulation.run_for(2000);
+    }
+    simulation.inject_empty_disk(NODES[1], 100);
+    for _ in 0..2 {
+        simulation.run_for(20_000);
+        for id in NODES {
+            simulation.inject_moved_directory(id, 100);
+        }
+    }
+    simulation.get_host_mut(NODES[2]).get_job_delay_ms = |_| 0;
+    simulation.wait_for_status("each shard has a leader", RESTART_TIMEOUT_MS, |status| {
+        (status.epochs[0].shards.iter()).all(|shard| shard.leader.is_some())
     });
 }
 

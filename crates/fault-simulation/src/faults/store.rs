@@ -1,11 +1,9 @@
 //! Outages of the report log's store, and the marks that a gap in the log excuses.
 
-use asterism_cluster_api::CauseCode;
 use asterism_protocol::Epoch;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use crate::scenario::Profile;
 use crate::simulation::store::REQUEST_TIMEOUT_MS;
 use crate::simulation::{Simulation, StoreOutage};
 
@@ -20,23 +18,6 @@ impl Simulation {
     /// node may have been able to prove that the other disks are current.
     pub fn is_unverifiable(&self, epoch: Epoch) -> bool {
         self.faults.gap_epochs.contains(&epoch) && !self.faults.damaged_nodes.is_empty()
-    }
-
-    /// A collector that is paused or has no quorum also opens a gap, which overlapping faults can
-    /// keep open. Only the status shows that, and only until `epoch` is closed.
-    pub fn check_log_gap(&mut self, epoch: Epoch) {
-        if !self.model.is_log_complete || self.scenario.profile != Profile::Overlapping {
-            return;
-        }
-        self.faults.gap_epochs.insert(epoch);
-        self.request_status(move |simulation, status| {
-            let gap = status.health.find_cause(CauseCode::ReportLogGap);
-            assert!(
-                gap.is_some_and(|cause| cause.epochs.contains(&epoch))
-                    || simulation.model.closed_epochs.contains(&epoch),
-                "epoch {epoch} is marked incomplete, although its report log has no gap"
-            );
-        });
     }
 
     /// Starts an outage of a random kind and duration, unless the store is down already.

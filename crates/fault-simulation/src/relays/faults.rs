@@ -151,7 +151,7 @@ impl Simulation {
         });
     }
 
-    pub(super) fn record_undecidable_epochs(&mut self) {
+    pub fn record_undecidable_epochs(&mut self) {
         let is_healthy = self.relays.faults.is_idle() && self.are_relays_healthy();
         let start_ms = self.now_ms - self.get_log_time_ms();
         let faults = &mut self.relays.faults;
