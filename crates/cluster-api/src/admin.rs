@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use asterism_protocol::{Epoch, Metric};
+use asterism_protocol::{Epoch, Metric, NamedSchedule};
 use serde::{Deserialize, Serialize};
 
 use crate::{Acknowledgement, Member, MetricAnnotations, NodeId, Unavailable};
@@ -27,7 +27,7 @@ pub enum AdminCommand {
     /// Recovers one epoch that is stuck in `closing`, or gives up the result files of a closed one
     /// that have no copy. Every member must be up. A draining epoch stops waiting for its relays.
     ForceClose(Epoch),
-    /// Deletes the results of every closed epoch up to and including this one.
+    /// Deletes the results of this epoch and of the earlier ones of its schedule, if they are closed.
     ExpireResults(Epoch),
     /// Removes incidents from the health verdict, once the operator has applied their remedy.
     Acknowledge(Acknowledgement),
@@ -75,6 +75,8 @@ pub enum AdminCommand {
         /// False shows the row again.
         is_hidden: bool,
     },
+    /// Appends to [`crate::ClusterSettings::named_schedules`].
+    AddSchedule(NamedSchedule),
 }
 
 /// A command that changes only the state of the node that gets it.

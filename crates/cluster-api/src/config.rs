@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use asterism_protocol::{EpochSchedule, Metric};
+use asterism_protocol::{Epoch, EpochSchedule, Metric, NamedSchedule, Schedule, Schedules};
 use serde::{Deserialize, Serialize};
+
+use crate::EpochVector;
 
 /// Up to this many storage nodes, every node holds every shard, unless a replication factor is set
 /// or one zone would then hold half of the replicas.
@@ -37,7 +39,7 @@ pub struct Member {
 /// Settings that hold for the whole cluster and live in its metadata.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
-    /// When epochs start, end and close.
+    /// The default schedule. [`Self::schedules`] answers for the epochs of any schedule.
     pub schedule: EpochSchedule,
     /// The lowest threshold that a metric may have.
     pub minimum_threshold: u16,
@@ -48,9 +50,32 @@ pub struct ClusterSettings {
     /// How long a close may wait for relays before it raises `drain_timed_out`. `None` is one day.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub drain_timeout_s: Option<u64>,
+    /// The further schedules, in the order of their IDs. The list only grows.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub named_schedules: Vec<NamedSchedule>,
 }
 
 impl ClusterSettings {
+    /// Returns the default schedule and the named ones.
+    pub fn schedules(&self) -> Schedules<'_> {
+        Schedules::new(self.schedule, &self.named_schedules)
+    }
+
+    /// Returns the epoch that `select_epoch` returns for each schedule.
+    pub fn select_epochs(&self, select_epoch: impl FnMut(Schedule) -> Epoch) -> EpochVector {
+        self.schedules().iter().map(select_epoch).collect()
+    }
+
+    /// Returns the epoch of each schedule that contains `unix_ms`.
+    pub fn get_epochs_at(&self, unix_ms: u64) -> EpochVector {
+        self.select_epochs(|schedule| schedule.epoch_at(unix_ms))
+    }
+
+    /// Iterates over the entry of `vector` for each schedule.
+    pub fn iterate_entries(&self, vector: EpochVector) -> impl Iterator<Item = Epoch> {
+        (self.schedules().iter()).map(move |schedule| vector.get(schedule.id))
+    }
+
     /// Returns `drain_timeout_s` or its default.
     pub fn get_drain_timeout_s(&self) -> u64 {
         self.drain_timeout_s.unwrap_or(24 * 3600)

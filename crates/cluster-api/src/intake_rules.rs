@@ -106,31 +106,54 @@ impl ClusterView {
         Ok(view)
     }
 
+    /// Lists the epochs whose reports a batch of `carrier` may deliver. An epoch that has closed or
+    /// stopped is left out, so that it delays no other: it has had its reports, or is marked.
+    pub fn list_carried_epochs(&self, carrier: Epoch) -> Vec<Epoch> {
+        let schedules = self.settings.schedules();
+        let has_intake = |epoch| match self.check_epoch(epoch) {
+            Ok(view) => !view.is_stopped,
+            Err(refusal) => refusal != Refusal::EpochClosed(epoch),
+        };
+        let epochs =
+            (schedules.iter()).map(|schedule| schedule.epoch_at(schedules.start_ms(carrier)));
+        let others = epochs.filter(|&epoch| {
+            epoch != carrier && schedules.can_carry(carrier, epoch) && has_intake(epoch)
+        });
+        Vec::from_iter([carrier].into_iter().chain(others))
+    }
+
+    /// Returns whether the current epoch of every schedule has its randomness key.
+    pub fn has_current_public_keys(&self) -> bool {
+        (self.settings.iterate_entries(self.current_epoch))
+            .all(|epoch| self.public_keys.contains_key(&epoch))
+    }
+
     /// Returns what clients of a mixing relay need at `time`, or from the next epoch's start if that
     /// is the `requested_epoch`. A reseed may still replace the next epoch's key, so its slot is always 0.
+    /// `requested_epoch` also selects the schedule.
     pub fn build_configuration(
         &self,
         time: TimeReading,
         requested_epoch: Option<Epoch>,
         max_slot: Option<Slot>,
     ) -> Result<EpochConfiguration, Refusal> {
-        let next_epoch = self.current_epoch.next();
+        let schedule =
+            requested_epoch.and_then(|epoch| self.settings.schedules().get(epoch.schedule_id()));
+        let schedule = schedule.unwrap_or(self.settings.schedule.into());
+        let current_epoch = self.current_epoch.get(schedule.id);
+        let next_epoch = current_epoch.next();
         let (epoch, view, max_slot) = match self.get_keyed_epoch(next_epoch) {
             Some(view) if self.is_ready && requested_epoch == Some(next_epoch) => {
                 (next_epoch, view, Some(Slot(0)))
             }
-            _ => {
-                let epoch = self.current_epoch;
-                (epoch, self.check_epoch(epoch)?, max_slot)
-            }
+            _ => (current_epoch, self.check_epoch(current_epoch)?, max_slot),
         };
-        let schedule = self.settings.schedule;
         let envelope_key = view.derive_envelope_secret().to_public_key();
         let randomness_key = self.public_keys.get(&epoch);
         // Relays never return to an earlier slot, and clients drop reports on its evidence.
         let slot = schedule.slot_at(epoch, time.confirmed_ms.min(schedule.end_ms(epoch) - 1));
         Ok(EpochConfiguration {
-            schedule,
+            schedule: self.settings.schedule,
             epoch,
             slot: Slot(slot.0.min(max_slot.unwrap_or(slot).0)),
             revision: self.revision,

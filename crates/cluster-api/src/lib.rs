@@ -5,6 +5,7 @@
 
 mod admin;
 mod config;
+mod epoch_vector;
 mod health;
 mod intake_rules;
 mod metric_record;
@@ -28,6 +29,7 @@ use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use bytes::Bytes;
 pub use config::{ClusterConfig, ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId};
+pub use epoch_vector::EpochVector;
 pub use health::{Acknowledgement, Cause, CauseCode, Health, HealthState, Severity};
 pub use intake_rules::Refusal;
 pub use metric_record::{MetricAnnotations, MetricRecord};

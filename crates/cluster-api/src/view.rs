@@ -7,7 +7,7 @@ use asterism_envelope::EnvelopeSecret;
 use asterism_protocol::{Epoch, Metric, MetricId, PublicKeyBytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterSettings, MetricRecord, NodeHealth, NodeId};
+use crate::{ClusterSettings, EpochVector, MetricRecord, NodeHealth, NodeId};
 
 /// One node's copy of the committed metadata. It may lag the metadata leader by a second.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,12 +21,12 @@ pub struct ClusterView {
     pub health: NodeHealth,
     /// The cluster's settings.
     pub settings: ClusterSettings,
-    /// The current epoch by the clocks of a majority. Reports of a later epoch get 425. It goes back
+    /// The current epochs by the clocks of a majority. Reports of a later epoch get 425. They go back
     /// if those clocks are corrected.
-    pub current_epoch: Epoch,
+    pub current_epoch: EpochVector,
     /// The grace periods of all earlier epochs have ended by [`TimeReading::confirmed_ms`]. Their close
     /// may not be committed yet.
-    pub min_direct_epoch: Epoch,
+    pub min_direct_epoch: EpochVector,
     /// The append-only metric list. A metric's position is its index.
     pub metrics: Vec<Metric>,
     /// Grows with `metrics`, and with each recovery, which may shorten that list.
@@ -39,9 +39,9 @@ pub struct ClusterView {
     pub epochs: BTreeMap<Epoch, EpochView>,
     /// The future epochs that have a key for the relays' clients, but no shards yet.
     pub reserved_epochs: BTreeMap<Epoch, EpochView>,
-    /// The lowest epoch that may still be created. An epoch below it that is absent from `epochs`
+    /// The lowest epochs that may still be created. An earlier epoch that is absent from `epochs`
     /// is closed without results (410).
-    pub next_epoch: Epoch,
+    pub next_epoch: EpochVector,
     /// The randomness key of each epoch that has started and is not closed, once it is committed.
     /// It is the same on every node, and never changes. Keys after `current_epoch` are provisional.
     pub public_keys: BTreeMap<Epoch, PublicKeyBytes>,

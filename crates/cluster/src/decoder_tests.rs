@@ -246,6 +246,7 @@ fn create_disk(node_id: NodeId) -> MemoryDisk {
             replication_factor: None,
             shard_count: Some(3),
             drain_timeout_s: None,
+            named_schedules: Vec::new(),
         },
         members: NODES.map(create_member).into(),
         metrics: vec![Metric::new("metric", 50, vec![Attribute::new("attribute", 8)]).unwrap()],

@@ -3,8 +3,7 @@
 
 use std::sync::Arc;
 
-use asterism_cluster_api::NodeId;
-use asterism_protocol::Epoch;
+use asterism_cluster_api::{EpochVector, NodeId};
 
 use crate::calls::Continuation;
 use crate::context::{Context, Signal};
@@ -21,8 +20,8 @@ pub(crate) struct MetadataSync {
     known_version: u64,
     is_fetching: bool,
     starting_since_ms: u64,
-    current_epoch: Epoch,
-    min_direct_epoch: Epoch,
+    current_epoch: EpochVector,
+    min_direct_epoch: EpochVector,
     is_ready: bool,
 }
 
@@ -33,8 +32,8 @@ impl MetadataSync {
             known_version: FIRST_VERSION,
             is_fetching: false,
             starting_since_ms: 0,
-            current_epoch: Epoch::new(0),
-            min_direct_epoch: Epoch::new(0),
+            current_epoch: EpochVector::default(),
+            min_direct_epoch: EpochVector::default(),
             is_ready: false,
         }
     }
@@ -44,11 +43,11 @@ impl MetadataSync {
         self.metadata.as_ref()
     }
 
-    pub fn current_epoch(&self) -> Epoch {
+    pub fn current_epoch(&self) -> EpochVector {
         self.current_epoch
     }
 
-    pub fn min_direct_epoch(&self) -> Epoch {
+    pub fn min_direct_epoch(&self) -> EpochVector {
         self.min_direct_epoch
     }
 
@@ -141,15 +140,15 @@ impl MetadataSync {
     }
 
     /// Returns whether the value has changed.
-    pub fn update_min_direct_epoch(&mut self, epoch: Epoch) -> bool {
-        std::mem::replace(&mut self.min_direct_epoch, epoch) != epoch
+    pub fn update_min_direct_epoch(&mut self, epochs: EpochVector) -> bool {
+        std::mem::replace(&mut self.min_direct_epoch, epochs) != epochs
     }
 
     /// Returns whether either value has changed.
-    pub fn update_state(&mut self, current_epoch: Epoch, is_ready: bool) -> bool {
+    pub fn update_state(&mut self, current_epoch: EpochVector, is_ready: bool) -> bool {
         let has_changed = (current_epoch, is_ready) != (self.current_epoch, self.is_ready);
         if has_changed {
-            tracing::info!(%current_epoch, is_ready, "node state changed");
+            tracing::info!(?current_epoch, is_ready, "node state changed");
         }
         (self.current_epoch, self.is_ready) = (current_epoch, is_ready);
         has_changed

@@ -106,7 +106,7 @@ impl Versioned for Response {
 impl Versioned for AdminCommand {
     fn get_required_version(&self) -> FormatVersion {
         match self {
-            Self::SetRowHidden { .. } => FormatVersion::V5,
+            Self::SetRowHidden { .. } | Self::AddSchedule(_) => FormatVersion::V5,
             Self::ApplyAnnotatedMetrics(_, entries)
                 if entries.values().any(|entry| entry.has_declarations()) =>
             {
@@ -138,6 +138,7 @@ impl Versioned for Change {
         match self {
             Self::Admin(command) => command.get_required_version(),
             Self::Relay(_, change) => change.get_required_version(),
+            Self::SetNamedSeedGeneration(..) => FormatVersion::V5,
             Self::SetDiskId(..)
             | Self::AdvanceTime(_)
             | Self::CreateEpoch(..)

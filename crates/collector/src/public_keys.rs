@@ -83,9 +83,8 @@ impl RandomnessPoller {
             cluster.report_randomness(documents);
             tokio::time::sleep(MIN_POLL_INTERVAL).await;
             // Clients wait while the current epoch has no key.
-            let is_urgent = views.wait_for(|view| {
-                is_unavailable || !view.public_keys.contains_key(&view.current_epoch)
-            });
+            let is_urgent =
+                views.wait_for(|view| is_unavailable || !view.has_current_public_keys());
             let _ = tokio::time::timeout(MAX_POLL_INTERVAL - MIN_POLL_INTERVAL, is_urgent).await;
         }
     }
@@ -113,11 +112,13 @@ impl RandomnessPoller {
     /// Counts the epochs in which the replicas differ from each other or from the committed key.
     fn count_disagreements(&self, documents: &[Option<KeysDocument>]) {
         let view = self.context.cluster.get_view();
-        let served = documents.iter().flatten().map(|keys| &keys.public_keys);
+        let documents = documents.iter().flatten();
+        let documents = documents.flat_map(|keys| keys.named_schedules.iter().chain([keys]));
+        let served = documents.map(|keys| &keys.public_keys);
         let mut keys_by_epoch = BTreeMap::<_, HashSet<_>>::new();
         for (epoch, key) in served
             .flatten()
-            .chain(view.public_keys.range(..=view.current_epoch))
+            .chain((view.public_keys.iter()).filter(|&(&epoch, _)| epoch <= view.current_epoch))
         {
             keys_by_epoch.entry(epoch).or_default().insert(key);
         }

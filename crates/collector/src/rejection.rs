@@ -34,6 +34,8 @@ pub(crate) enum Rejection {
     UnconfirmedRevision,
     #[error("no registered metric has metric_id {0} in this epoch: it was retired after epoch {1}")]
     RetiredMetric(MetricId, Epoch),
+    #[error("no registered metric has metric_id {0} on the schedule of epoch {1}")]
+    WrongSchedule(MetricId, Epoch),
     #[error(transparent)]
     View(#[from] Refusal),
     #[error("the file of collector.signing_key_path is missing or invalid")]
@@ -109,7 +111,9 @@ impl Rejection {
             Self::Header(HeaderError::Truncated(_)) | Self::Length { .. } => {
                 (Status::Malformed, "length")
             }
-            Self::UnknownMetric { .. } => (Status::UnknownMetric, "unknown_metric"),
+            Self::UnknownMetric { .. } | Self::WrongSchedule(..) => {
+                (Status::UnknownMetric, "unknown_metric")
+            }
             Self::RetiredMetric(..) => (Status::UnknownMetric, "retired_metric"),
             Self::View(Refusal::EpochClosed(_)) => (Status::EpochClosed, "epoch_closed"),
             Self::View(Refusal::EpochNotStarted(_)) => {

@@ -40,8 +40,13 @@ pub(crate) struct RandomnessReplica {
 }
 
 impl RandomnessReplica {
+    /// Iterates over the reseeds of the schedule of `epoch`.
+    fn iterate_reseeds(&self, epoch: Epoch) -> impl Iterator<Item = &Epoch> {
+        (self.reseeds.iter()).filter(move |first| first.schedule_id() == epoch.schedule_id())
+    }
+
     pub fn derive_key(&self, epoch: Epoch) -> PublicKeyBytes {
-        let started = self.reseeds.iter().filter(|&&first| first <= epoch);
+        let started = self.iterate_reseeds(epoch).filter(|&&first| first <= epoch);
         let mut key = [started.count() as u8; 32];
         key[..4].copy_from_slice(&epoch.number().to_le_bytes());
         PublicKeyBytes(key)
@@ -50,16 +55,25 @@ impl RandomnessReplica {
 
 impl Simulation {
     pub fn poll_randomness(&mut self) {
-        let epoch = self.scenario.schedule.epoch_at(self.now_ms);
         let documents = self.randomness.replicas.each_ref().map(|replica| {
             let unix_ms = self.now_ms.saturating_add_signed(replica.clock_offset_ms);
-            let epochs = [epoch, epoch.next()];
-            (!replica.is_down).then(|| KeysDocument {
-                current_epoch: epoch,
-                oldest_key_epoch: Some(epoch),
-                public_keys: epochs.map(|each| (each, replica.derive_key(each))).into(),
-                unix_time_s: Some(unix_ms / 1000),
-                seed_generation: Some(replica.reseeds.len() as u32),
+            let mut documents = self.scenario.schedules().iter().map(|schedule| {
+                let epoch = schedule.epoch_at(self.now_ms);
+                KeysDocument {
+                    current_epoch: epoch,
+                    oldest_key_epoch: Some(epoch),
+                    public_keys: [epoch, epoch.next()]
+                        .map(|each| (each, replica.derive_key(each)))
+                        .into(),
+                    unix_time_s: Some(unix_ms / 1000),
+                    seed_generation: Some(replica.iterate_reseeds(epoch).count() as u32),
+                    named_schedules: Vec::new(),
+                }
+            });
+            let default_document = documents.next().filter(|_| !replica.is_down)?;
+            Some(KeysDocument {
+                named_schedules: documents.collect(),
+                ..default_document
             })
         });
         // The other storage nodes have no collector, and learn the time from these.
@@ -81,7 +95,9 @@ impl Simulation {
     }
 
     fn inject_randomness_fault(&mut self, mut rng: StdRng) {
-        let next_epoch = Epoch::new(self.scenario.schedule.epoch_at(self.now_ms).number() + 1);
+        let schedules = self.scenario.schedules().iter();
+        let next_epochs =
+            Vec::from_iter(schedules.map(|schedule| schedule.epoch_at(self.now_ms).next()));
         let replicas = &mut self.randomness.replicas;
         let reseeds = replicas.iter().map(|replica| &replica.reseeds);
         let mut reseeds = reseeds
@@ -91,7 +107,7 @@ impl Simulation {
         let (index, kind) = (rng.random_range(0..2), rng.random_range(0..6));
         match kind {
             _ if self.faults.has_stopped || kind < 2 => {
-                reseeds.extend((kind == 0).then_some(next_epoch));
+                reseeds.extend(next_epochs.into_iter().filter(|_| kind == 0));
                 replicas.fill_with(|| RandomnessReplica {
                     reseeds: reseeds.clone(),
                     ..RandomnessReplica::default()
@@ -112,7 +128,9 @@ impl Simulation {
     }
 
     pub fn check_public_keys(&mut self, view: &ClusterView) {
-        for (&epoch, key) in view.public_keys.range(..=view.current_epoch) {
+        for (&epoch, key) in
+            (view.public_keys.iter()).filter(|&(&epoch, _)| epoch <= view.current_epoch)
+        {
             let first_key = self.randomness.published_keys.entry(epoch).or_insert(*key);
             assert_eq!(
                 first_key, key,

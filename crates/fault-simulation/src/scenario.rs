@@ -1,7 +1,7 @@
 //! The parameters of one run.
 
 use asterism_cluster::Tuning;
-use asterism_protocol::EpochSchedule;
+use asterism_protocol::{EpochSchedule, NamedSchedule, Schedules};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -31,6 +31,8 @@ pub struct Scenario {
     pub shard_count: u16,
     /// The epochs.
     pub schedule: EpochSchedule,
+    /// The further schedules.
+    pub named_schedules: Vec<NamedSchedule>,
     /// The virtual duration of the load and the faults.
     pub duration_ms: u64,
     /// Small limits, so that checkpoints, truncation and snapshots are frequent.
@@ -78,6 +80,11 @@ pub enum DataLoss {
 }
 
 impl Scenario {
+    /// Returns the default schedule and the named ones.
+    pub fn schedules(&self) -> Schedules<'_> {
+        Schedules::new(self.schedule, &self.named_schedules)
+    }
+
     /// Draws a scenario from `seed`.
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
@@ -99,6 +106,7 @@ impl Scenario {
                 length_s: rng.random_range(8..40),
                 grace_period_s: rng.random_range(1..10),
             },
+            named_schedules: Vec::new(),
             duration_ms: 90_000,
             tuning: Tuning {
                 segment_bytes: 1 << rng.random_range(12..17),

@@ -24,6 +24,9 @@ pub struct KeysDocument {
     pub unix_time_s: Option<u64>,
     /// It grows with each reseed that the replica knows. A service of version 0.1 omits it.
     pub seed_generation: Option<u32>,
+    /// The same members for each named schedule that the replica can serve.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub named_schedules: Vec<KeysDocument>,
 }
 
 /// Response of a collector to `GET /v1/config`.

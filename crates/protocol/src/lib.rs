@@ -19,6 +19,7 @@ mod problem;
 mod recovery;
 mod report;
 mod schedule;
+mod schedule_set;
 mod seal;
 mod secret;
 mod share;
@@ -54,6 +55,7 @@ pub use report::{
     TAG_SIZE_BYTES, Tag,
 };
 pub use schedule::{EpochSchedule, Schedule};
+pub use schedule_set::{NamedSchedule, ScheduleError, Schedules};
 pub use seal::{LayerSecrets, RANDOMNESS_SIZE_BYTES, build_oprf_input, seal_report};
 pub use secret::{KEY_SIZE_BYTES, LayerKey};
 pub use share::{ClientSecret, Share};

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use asterism_cluster_api::{Cluster, EpochState};
+use asterism_cluster_api::{Cluster, EpochState, EpochVector};
 use asterism_http::{Response, build_metrics_response, register_metric};
 use asterism_protocol::Epoch;
 use asterism_shard::ShardCounters;
@@ -60,12 +60,12 @@ impl EpochMetrics {
         registry: &Registry,
     ) -> Response {
         let view = cluster.get_view();
-        let last_closed_epoch = list_closed_epochs(&view).pop();
+        let last_closed_epochs = EpochVector::from_iter(list_closed_epochs(&view));
         let mut epochs = list_epochs(&view);
         epochs.retain(|summary| match summary.state {
-            EpochState::Closed => Some(summary.epoch) == last_closed_epoch,
+            EpochState::Closed => summary.epoch == last_closed_epochs,
             EpochState::Closing => true,
-            _ => view.current_epoch.number() - summary.epoch.number() < RECENT_EPOCH_COUNT,
+            _ => summary.epoch.saturating_add(RECENT_EPOCH_COUNT) > view.current_epoch,
         });
         let reads = join_all(
             epochs

@@ -174,8 +174,8 @@ impl Retention {
         }
     }
 
-    /// Deletes the results through `last_epoch`, after repairing this node's archive, and checking
-    /// that the `required` archives hold them.
+    /// Deletes the results of its schedule through `last_epoch`, after repairing this node's archive,
+    /// and checking that the `required` archives hold them.
     pub async fn expire_results(
         &self,
         last_epoch: Epoch,
@@ -265,7 +265,11 @@ impl Retention {
             let is_archive_cause = cause.has_code(CauseCode::ArchivePending)
                 || cause.has_code(CauseCode::ArchiveFailing);
             cause.has_code(CauseCode::NodeNotReady)
-                || (is_archive_cause && cause.epochs.iter().any(|&epoch| epoch <= last_epoch))
+                || (is_archive_cause
+                    && cause
+                        .epochs
+                        .iter()
+                        .any(|epoch| epoch.precedes(last_epoch.next())))
         };
         let busy_ids = status.health.causes.iter().filter(is_blocking);
         let busy_ids = busy_ids.flat_map(|cause| cause.nodes.iter().copied());
@@ -282,9 +286,11 @@ impl Retention {
     }
 
     async fn expire_old_epochs(&self, closed_epochs: &[Epoch]) -> Result<()> {
-        if let Some(retained_count) = self.retention_epochs
-            && let Some(&last_epoch) = closed_epochs.iter().rev().nth(retained_count as usize)
-        {
+        let schedules =
+            closed_epochs.chunk_by(|left, right| left.schedule_id() == right.schedule_id());
+        let last_epochs =
+            schedules.filter_map(|epochs| epochs.iter().rev().nth(self.retention_epochs? as usize));
+        for &last_epoch in Vec::from_iter(last_epochs) {
             let required = match self.allow_unarchived_expiry {
                 true => RequiredArchives::Own,
                 false => RequiredArchives::All,
@@ -306,14 +312,17 @@ impl Retention {
             last_epoch < view.next_epoch,
             "epoch {last_epoch} is not closed"
         );
-        for (&epoch, epoch_view) in view.epochs.range(..=last_epoch) {
+        let epochs = view
+            .epochs
+            .range(last_epoch.schedule_id().get_first_epoch()..=last_epoch);
+        for (&epoch, epoch_view) in epochs.clone() {
             ensure!(
                 epoch_view.state == EpochState::Closed,
                 "epoch {epoch} is not closed"
             );
         }
         let deadline = Instant::now() + OPTIONAL_ARCHIVE_TIMEOUT;
-        for (&epoch, _) in view.epochs.range(..=last_epoch) {
+        for (&epoch, _) in epochs {
             if required != RequiredArchives::None {
                 self.repair_epoch(epoch).await?;
                 continue;

@@ -271,25 +271,28 @@ pub fn get_ready_view(cluster: &dyn Cluster) -> Result<Arc<ClusterView>, QueryEr
 /// Returns the epochs that have started and have not expired, ascending.
 pub fn list_epochs(view: &ClusterView) -> Vec<EpochSummary> {
     view.epochs
-        .range(..=view.current_epoch)
+        .iter()
+        .filter(|&(&epoch, _)| epoch <= view.current_epoch)
         .map(|(&epoch, epoch_view)| summarize_epoch(view, epoch, epoch_view))
         .collect()
 }
 
 /// Returns whether the epochs of `view` should have changed by this node's clock.
 pub fn is_epoch_change_due(view: &ClusterView) -> bool {
-    let rollover_ms = view.settings.schedule.end_ms(view.current_epoch);
+    let current_epochs = view.settings.iterate_entries(view.current_epoch);
+    let rollovers_ms = current_epochs.map(|epoch| view.settings.schedules().end_ms(epoch));
     let expiry_ms = (list_epochs(view).iter())
         .filter(|summary| summary.state != EpochState::Closed)
         .map(|summary| summary.close_ms)
-        .fold(rollover_ms, u64::min);
+        .chain(rollovers_ms)
+        .fold(u64::MAX, u64::min);
     expiry_ms <= get_unix_ms()
 }
 
 /// Returns whether `epoch` has started by this node's clock, but is beyond `view`.
 pub fn may_lack_epoch(view: &ClusterView, epoch: Epoch) -> bool {
-    let current_epoch = (view.current_epoch).max(view.settings.schedule.epoch_at(get_unix_ms()));
-    !view.epochs.contains_key(&epoch) && (view.next_epoch..=current_epoch).contains(&epoch)
+    let current_epoch = (view.current_epoch).join(view.settings.get_epochs_at(get_unix_ms()));
+    !view.epochs.contains_key(&epoch) && epoch >= view.next_epoch && epoch <= current_epoch
 }
 
 fn get_unix_ms() -> u64 {
@@ -318,7 +321,7 @@ pub async fn fetch_epoch_list(
         epochs.iter_mut().for_each(mark_stale);
     }
     let list = EpochList {
-        current_epoch: view.current_epoch,
+        current_epoch: view.current_epoch.get_default(),
         epochs,
         is_stale: !is_confirmed,
     };
@@ -341,14 +344,14 @@ pub fn list_closed_epochs(view: &ClusterView) -> Vec<Epoch> {
 }
 
 fn summarize_epoch(view: &ClusterView, epoch: Epoch, epoch_view: &EpochView) -> EpochSummary {
-    let schedule = view.settings.schedule;
+    let schedules = view.settings.schedules();
     EpochSummary {
         epoch,
         state: epoch_view.state,
         is_incomplete: epoch_view.is_incomplete,
         is_stale: false,
-        start_ms: schedule.start_ms(epoch),
-        end_ms: schedule.end_ms(epoch),
-        close_ms: schedule.close_ms(epoch),
+        start_ms: schedules.start_ms(epoch),
+        end_ms: schedules.end_ms(epoch),
+        close_ms: schedules.close_ms(epoch),
     }
 }

@@ -65,6 +65,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
                 replication_factor: options.replication_factor,
                 shard_count: options.shard_count,
                 drain_timeout_s: None,
+                named_schedules: Vec::new(),
             },
             members: plans.iter().map(NodePlan::to_member).collect(),
             metrics,

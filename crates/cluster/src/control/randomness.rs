@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use asterism_cluster_api::{Cause, CauseCode};
-use asterism_protocol::{Epoch, KeysDocument, PublicKeyBytes};
+use asterism_protocol::{Epoch, KeysDocument, PublicKeyBytes, ScheduleId};
 
 use crate::context::Context;
 use crate::metadata::RandomnessReport;
@@ -17,7 +17,7 @@ const MAX_CLOCK_DIFFERENCE_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(crate) struct RandomnessObserver {
-    /// The answer of each reachable replica.
+    /// The answer of each reachable replica, for each schedule that it serves.
     documents: Vec<KeysDocument>,
     replica_count: usize,
     received_ms: u64,
@@ -32,35 +32,62 @@ impl RandomnessObserver {
         peers: &mut PeerTable,
         documents: Vec<Option<KeysDocument>>,
     ) -> bool {
-        let (old_key, old_keys) = (
-            self.create_report(context, sync).key,
-            self.list_public_keys(sync),
-        );
+        let list_reported_keys = |observer: &Self| {
+            let epochs = iterate_current_epoch(sync);
+            Vec::from_iter(epochs.map(|epoch| observer.select_key(epoch, epoch)))
+        };
+        let (old_reported_keys, old_keys) = (list_reported_keys(self), self.list_public_keys(sync));
         self.replica_count = documents.len();
-        self.documents = documents.into_iter().flatten().collect();
+        self.documents.clear();
+        for mut document in documents.into_iter().flatten() {
+            let named_documents = std::mem::take(&mut document.named_schedules);
+            self.documents
+                .extend(named_documents.into_iter().chain([document]));
+        }
         self.received_ms = context.now_ms();
-        let key = self.create_report(context, sync).key;
-        if key != old_key {
+        if list_reported_keys(self) != old_reported_keys {
             peers.request_pings();
         }
         self.list_public_keys(sync) != old_keys
     }
 
+    /// Returns the report of the default schedule.
     pub fn create_report(&self, context: &Context, sync: &MetadataSync) -> RandomnessReport {
-        let epoch = sync.current_epoch();
+        self.create_epoch_report(context, sync.current_epoch().get_default())
+    }
+
+    pub fn create_named_reports(
+        &self,
+        context: &Context,
+        sync: &MetadataSync,
+    ) -> BTreeMap<ScheduleId, RandomnessReport> {
+        let epochs = iterate_current_epoch(sync).filter(|epoch| !epoch.schedule_id().is_default());
+        BTreeMap::from_iter(epochs.map(|epoch| {
+            (
+                epoch.schedule_id(),
+                self.create_epoch_report(context, epoch),
+            )
+        }))
+    }
+
+    fn create_epoch_report(&self, context: &Context, epoch: Epoch) -> RandomnessReport {
         RandomnessReport {
             key: self.select_key(epoch, epoch).map(|key| (epoch, key)),
             unix_ms: self.read_unix_ms(context.now_ms()),
-            ..self.create_seed_report()
+            ..self.create_seed_report(epoch.schedule_id())
         }
     }
 
-    fn create_seed_report(&self) -> RandomnessReport {
+    fn create_seed_report(&self, id: ScheduleId) -> RandomnessReport {
         RandomnessReport {
-            seed_generation: self.get_seed_generation(),
-            has_all_replicas: self.documents.len() == self.replica_count,
+            seed_generation: self.get_seed_generation(id),
+            has_all_replicas: self.iterate_documents(id).count() == self.replica_count,
             ..RandomnessReport::default()
         }
+    }
+
+    fn iterate_documents(&self, id: ScheduleId) -> impl Iterator<Item = &KeysDocument> {
+        (self.documents.iter()).filter(move |keys| keys.current_epoch.schedule_id() == id)
     }
 
     /// Returns the earliest time of the randomness service that any collector reports.
@@ -78,24 +105,27 @@ impl RandomnessObserver {
         let metadata = sync.metadata().into_iter();
         let epochs = metadata.flat_map(|metadata| metadata.iterate_live_epochs());
         let keys = epochs.filter_map(|(epoch, record)| Some((epoch, record.public_key?)));
-        let current = sync.current_epoch();
-        // Relays prefetch and later pin an announced key, so one that lacks a reseed is omitted.
-        let is_outdated = sync.metadata().is_some_and(|metadata| {
-            self.create_seed_report()
-                .is_outdated(metadata.seed_generation)
+        let future_keys = iterate_current_epoch(sync).flat_map(|current| {
+            let id = current.schedule_id();
+            // Relays prefetch and later pin an announced key, so one that lacks a reseed is omitted.
+            let is_outdated = sync.metadata().is_some_and(|metadata| {
+                (self.create_seed_report(id)).is_outdated(metadata.get_seed_generation(id))
+            });
+            let documents = self.iterate_documents(id).filter(|_| !is_outdated);
+            let announced = documents.flat_map(|document| document.public_keys.keys());
+            let future_epochs =
+                BTreeSet::from_iter(announced.filter(|&&epoch| current.precedes(epoch)));
+            (future_epochs.into_iter())
+                .filter_map(move |&epoch| Some((epoch, self.select_key(current, epoch)?)))
         });
-        let documents = self.documents.iter().filter(|_| !is_outdated);
-        let announced = documents.flat_map(|document| document.public_keys.keys());
-        let future_epochs: BTreeSet<_> = announced.filter(|&&epoch| epoch > current).collect();
-        let future_keys = future_epochs
-            .into_iter()
-            .filter_map(|&epoch| Some((epoch, self.select_key(current, epoch)?)));
         future_keys.chain(keys).collect()
     }
 
     pub fn list_causes(&self, context: &Context, sync: &MetadataSync) -> Vec<Cause> {
         let report = self.create_report(context, sync);
-        let mut causes = Vec::from_iter(self.find_key_cause(context, sync, &report));
+        let epochs = iterate_current_epoch(sync);
+        let mut causes =
+            Vec::from_iter(epochs.filter_map(|epoch| self.find_key_cause(context, sync, epoch)));
         if self.documents.is_empty() && self.replica_count > 0 {
             causes.push(Cause::new(
                 CauseCode::RandomnessUnavailable,
@@ -112,21 +142,22 @@ impl RandomnessObserver {
         causes
     }
 
-    /// Returns why clients cannot use a serving replica in the current epoch.
+    /// Returns why clients cannot use a serving replica in the current `epoch`.
     fn find_key_cause(
         &self,
         context: &Context,
         sync: &MetadataSync,
-        report: &RandomnessReport,
+        epoch: Epoch,
     ) -> Option<Cause> {
-        let (metadata, epoch) = (sync.metadata()?, sync.current_epoch());
+        let (metadata, id) = (sync.metadata()?, epoch.schedule_id());
+        let report = self.create_epoch_report(context, epoch);
         let documents = &self.documents;
         let committed_key = self.list_public_keys(sync).remove(&epoch);
         let served_keys = documents
             .iter()
             .filter_map(|keys| keys.public_keys.get(&epoch));
         let keys: HashSet<_> = served_keys.chain(&committed_key).collect();
-        let start_ms = metadata.settings.schedule.start_ms(epoch);
+        let start_ms = metadata.settings.schedules().start_ms(epoch);
         let (code, message) = if keys.len() > 1 {
             (
                 CauseCode::RandomnessKeysDiffer,
@@ -134,10 +165,15 @@ impl RandomnessObserver {
             )
         } else if committed_key.is_some() || documents.is_empty() {
             return None;
-        } else if report.is_outdated(metadata.seed_generation) {
+        } else if report.is_outdated(metadata.get_seed_generation(id)) {
             (
                 CauseCode::RandomnessSeedOutdated,
                 "The epoch has no key, because the reachable randomness replicas lack a reseed",
+            )
+        } else if self.iterate_documents(id).next().is_none() && sync.is_ready() {
+            (
+                CauseCode::RandomnessUnavailable,
+                "No randomness replica serves the schedule of the epoch, so clients cannot seal reports",
             )
         } else if report.key.is_none()
             && sync.is_ready()
@@ -153,9 +189,8 @@ impl RandomnessObserver {
         Some(Cause::new(code, message).with_epochs([epoch]))
     }
 
-    fn get_seed_generation(&self) -> Option<u32> {
-        self.documents
-            .iter()
+    fn get_seed_generation(&self, id: ScheduleId) -> Option<u32> {
+        self.iterate_documents(id)
             .filter_map(|keys| keys.seed_generation)
             .max()
     }
@@ -163,7 +198,7 @@ impl RandomnessObserver {
     /// Returns the key of `epoch` at most of the replicas that are in `current_epoch`, without those
     /// that are known to lack a reseed.
     fn select_key(&self, current_epoch: Epoch, epoch: Epoch) -> Option<PublicKeyBytes> {
-        let seed_generation = self.get_seed_generation();
+        let seed_generation = self.get_seed_generation(epoch.schedule_id());
         let current = self.documents.iter().filter(|keys| {
             keys.current_epoch == current_epoch
                 && (keys.seed_generation.is_none() || keys.seed_generation == seed_generation)
@@ -179,12 +214,18 @@ impl RandomnessObserver {
     /// Returns the lower median of the replicas' clocks.
     fn read_unix_ms(&self, now_ms: u64) -> Option<u64> {
         let age_ms = Some(now_ms - self.received_ms).filter(|&age| age < MAX_READING_AGE_MS)?;
-        let documents = self.documents.iter();
+        let documents = self.iterate_documents(ScheduleId::DEFAULT);
         let mut times_s: Vec<_> = documents.filter_map(|keys| keys.unix_time_s).collect();
         times_s.sort_unstable();
         let time_s = times_s.get(times_s.len().checked_sub(1)? / 2)?;
         Some(time_s.saturating_mul(1000).saturating_add(age_ms))
     }
+}
+
+/// Iterates over the current epoch of each schedule that the metadata has.
+fn iterate_current_epoch(sync: &MetadataSync) -> impl Iterator<Item = Epoch> {
+    (sync.metadata().into_iter())
+        .flat_map(|metadata| metadata.settings.iterate_entries(sync.current_epoch()))
 }
 
 #[cfg(test)]

@@ -573,9 +573,8 @@ impl FactLogger {
         };
         let mut closed_epochs = metadata.facts.pending_deletions.iter().copied();
         let mut result_epochs = self.logged_results.iter().map(|result| result.epoch);
-        let is_expired = |epoch: &Epoch| {
-            Some(*epoch) <= logged.expired_through && !logged.epochs.contains_key(epoch)
-        };
+        let is_expired =
+            |epoch: &Epoch| *epoch < logged.expired_below && !logged.epochs.contains_key(epoch);
         let deletion = (closed_epochs
             .find(|&epoch| logged.get_key(epoch).is_none())
             .map(Deletion::Keys))

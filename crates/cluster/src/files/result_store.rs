@@ -238,7 +238,7 @@ impl ResultStore {
     fn is_obsolete(&self, state: &StateFile, metadata: &Metadata, result: ResultId) -> bool {
         let (node_id, group) = (state.current.node_id, get_group(result));
         match (metadata.get_placement(group), metadata.get_result(group)) {
-            (None, _) => Some(result.epoch) <= metadata.expired_through,
+            (None, _) => result.epoch < metadata.expired_below,
             _ if self.is_restored(metadata, result) || metadata.is_result_replaced(&result) => {
                 false
             }

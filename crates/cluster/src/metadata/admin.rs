@@ -16,6 +16,7 @@ impl Metadata {
         if self.settings.schedule.length_s == 0 {
             return Err("epoch length is 0 s, expected at least 1 s".into());
         }
+        (self.settings.schedules().validate()).map_err(|error| error.to_string())?;
         let mut members = genesis.members.clone();
         members.sort_by_key(|member| member.id);
         members
@@ -45,6 +46,7 @@ impl Metadata {
                 values,
                 is_hidden,
             } => self.set_row_hidden(&metric, values, is_hidden),
+            AdminCommand::AddSchedule(schedule) => self.add_schedule(schedule),
             AdminCommand::AddNode(member) => self.add_node(member),
             AdminCommand::RemoveNode(node) => self.drain_node(node),
             AdminCommand::SetReplicationFactor(factor) => self.set_replication_factor(factor),
@@ -74,19 +76,19 @@ impl Metadata {
             AdminCommand::Node(..) => Err("a node's command is not a log entry".into()),
             AdminCommand::Acknowledge(selection) => self.acknowledge_incidents(selection),
             AdminCommand::ExpireResults(last) => {
+                let epochs = last.schedule_id().get_first_epoch()..=last;
                 if self.supports_v4() {
                     let deletions = self.iterate_pending_deletions();
                     self.expired_deletions = deletions
-                        .filter(|&(epoch, _)| epoch <= last || !self.epochs.contains_key(&epoch))
+                        .filter(|(epoch, _)| {
+                            epochs.contains(epoch) || !self.epochs.contains_key(epoch)
+                        })
                         .collect();
                 }
                 let expired = self
                     .epochs
-                    .extract_if(..=last, |_, record| record.state == EpochState::Closed);
-                self.expired_through = expired
-                    .map(|(epoch, _)| epoch)
-                    .max()
-                    .max(self.expired_through);
+                    .extract_if(epochs, |_, record| record.state == EpochState::Closed);
+                expired.for_each(|(epoch, _)| self.expired_below.raise_to(epoch.next()));
                 Ok(())
             }
         }

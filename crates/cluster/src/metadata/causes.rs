@@ -219,7 +219,7 @@ fn list_epoch_causes(
     status: &ClusterStatus,
     entry: &EpochStatus,
 ) -> impl Iterator<Item = Cause> {
-    let close_ms = status.settings.schedule.close_ms(entry.epoch);
+    let close_ms = status.settings.schedules().close_ms(entry.epoch);
     let overdue_ms = status.confirmed_time_ms.saturating_sub(close_ms);
     let drain_timeout_ms = status.settings.get_drain_timeout_s().saturating_mul(1000);
     let is_closed = entry.state == EpochState::Closed;
@@ -302,7 +302,7 @@ fn list_deletion_causes(metadata: &Metadata, status: &ClusterStatus) -> Vec<Caus
         holders.entry(epoch).or_default().1.push(name);
     }
     let causes = holders.into_iter().flat_map(|(epoch, (nodes, relays))| {
-        let close_ms = status.settings.schedule.close_ms(epoch);
+        let close_ms = status.settings.schedules().close_ms(epoch);
         let is_overdue = status.confirmed_time_ms.saturating_sub(close_ms) > DELETION_DEADLINE_MS;
         let is_expired = !is_overdue && !metadata.epochs.contains_key(&epoch);
         let node_causes = select_causes([

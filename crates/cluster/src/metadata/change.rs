@@ -1,7 +1,7 @@
 //! The commands of the metadata group.
 
 use asterism_cluster_api::{AdminCommand, Cause, EpochState, NodeId};
-use asterism_protocol::{Epoch, PublicKeyBytes};
+use asterism_protocol::{Epoch, PublicKeyBytes, ScheduleId};
 use asterism_storage::FormatVersion;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,7 @@ pub(crate) enum Change {
     Rebuild(RebuildChange),
     Fact(super::FactChange),
     Log(Epoch, LogChange),
+    SetNamedSeedGeneration(ScheduleId, u32),
 }
 
 impl Metadata {
@@ -59,6 +60,7 @@ impl Metadata {
             .into_iter()
             .try_for_each(|change| next.apply_change(change))?;
         next.reconcile_relays();
+        next.mark_carried_epochs();
         debug_assert!(
             next.fits_cluster_version(),
             "a change set a field that cluster_version {} lacks",
@@ -74,13 +76,9 @@ impl Metadata {
             Change::AdvanceTime(time) => {
                 let time = time.raise_to(self.time_ms);
                 self.time_ms = time.confirmed_ms;
-                self.next_epoch = Epoch::new(
-                    self.settings
-                        .schedule
-                        .epoch_at(self.time_ms)
-                        .number()
-                        .saturating_add(1),
-                );
+                let time_ms = self.time_ms;
+                self.next_epoch =
+                    (self.settings).select_epochs(|schedule| schedule.epoch_at(time_ms).next());
                 let epochs: Vec<_> = self.iterate_live_epochs().map(|(epoch, _)| epoch).collect();
                 for epoch in epochs {
                     let state = self.compute_state(epoch, time);
@@ -162,6 +160,9 @@ impl Metadata {
             Change::SetExpectedMetricCount(count) => self.expected_metric_count = count,
             Change::SkipVersions(lost_version) => self.skip_versions(lost_version),
             Change::SetSeedGeneration(generation) => self.seed_generation = generation,
+            Change::SetNamedSeedGeneration(id, generation) => {
+                self.named_seed_generations.insert(id, generation);
+            }
             Change::CommitPublicKey(epoch, key) => self.commit_public_key(epoch, key)?,
             Change::RemoveMember(node) => {
                 self.members.remove(&node);

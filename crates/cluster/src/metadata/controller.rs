@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{EpochState, NodeId};
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Schedule};
 use asterism_shard::ShardId;
 use rand::{RngExt, rngs::StdRng};
 
@@ -86,11 +86,15 @@ fn plan_epochs(
     time: ClusterTime,
     rng: &mut StdRng,
 ) -> Vec<Change> {
-    let schedule = &metadata.settings.schedule;
+    let schedules = metadata.settings.schedules();
     // While the two times differ, either may be the clients'.
     let due_epochs: BTreeSet<_> = [time.confirmed_ms, time.wall_ms]
         .into_iter()
-        .flat_map(|time_ms| iterate_due_epochs(metadata, time_ms, schedule.grace_period_s))
+        .flat_map(|time_ms| {
+            schedules.iter().flat_map(move |schedule| {
+                iterate_due_epochs(metadata, schedule, time_ms, schedule.grace_period_s)
+            })
+        })
         .filter(|epoch| !metadata.epochs.contains_key(epoch))
         .collect();
     let mut changes: Vec<_> = due_epochs
@@ -99,7 +103,8 @@ fn plan_epochs(
         .collect();
     let mut live_epochs = metadata.iterate_live_epochs();
     if !changes.is_empty()
-        || metadata.next_epoch <= schedule.epoch_at(time.confirmed_ms)
+        || (schedules.iter())
+            .any(|schedule| schedule.epoch_at(time.confirmed_ms) >= metadata.next_epoch)
         || live_epochs.any(|(epoch, record)| {
             let state = metadata.compute_state(epoch, time);
             record.state != state
@@ -113,44 +118,36 @@ fn plan_epochs(
     changes.extend(metadata.plan_retirements(time.confirmed_ms));
     // With the next epoch's key, relays serve it even if the cluster is down from now on. The
     // report log has it even if its store is.
-    let next_epoch = Epoch::new(schedule.epoch_at(time.wall_ms).number().saturating_add(1));
-    if changes.is_empty()
-        && (!metadata.relays.is_empty() || metadata.facts.is_enabled)
-        && next_epoch >= metadata.next_epoch
-        && !metadata.epochs.contains_key(&next_epoch)
-        && !metadata.reserved_keys.contains_key(&next_epoch)
-    {
-        changes.push(Change::ReserveKey(next_epoch, rng.random()));
+    if changes.is_empty() && (!metadata.relays.is_empty() || metadata.facts.is_enabled) {
+        let next_epochs = (schedules
+            .iter()
+            .map(|schedule| schedule.epoch_at(time.wall_ms).next()))
+        .filter(|&epoch| epoch >= metadata.next_epoch && !metadata.has_hash_key(epoch));
+        changes.extend(next_epochs.map(|epoch| Change::ReserveKey(epoch, rng.random())));
     }
     changes
 }
 
-/// Iterates over the epochs that should exist at `time_ms` and may still be created, except those
-/// without a reserved key that ended over `max_age_s` ago. An epoch may occur twice.
+/// Iterates over the epochs of `schedule` that should exist at `time_ms` and may still be created,
+/// except those without a reserved key that ended over `max_age_s` ago. An epoch may occur twice.
 pub(super) fn iterate_due_epochs(
     metadata: &Metadata,
+    schedule: Schedule,
     time_ms: u64,
     max_age_s: u64,
 ) -> impl Iterator<Item = Epoch> {
-    let schedule = &metadata.settings.schedule;
     let current = schedule.epoch_at(time_ms);
     let oldest = schedule.epoch_at(time_ms.saturating_sub(max_age_s.saturating_mul(1000)));
-    let past_epoch_count = if metadata.time_ms == 0 {
-        0
-    } else {
-        MAX_PAST_EPOCH_COUNT
+    let is_new = match schedule.id.is_default() {
+        true => metadata.time_ms == 0,
+        false => !metadata.has_started_schedule(schedule.id),
     };
-    let first = oldest
-        .max(metadata.next_epoch)
-        .number()
-        .max(current.number().saturating_sub(past_epoch_count));
-    let lead_ms = schedule
-        .length_s
-        .saturating_mul(500)
-        .clamp(CREATION_LEAD_MS.0, CREATION_LEAD_MS.1);
-    let reserved_keys = metadata.reserved_keys.range(..current);
-    (first..=schedule.epoch_at(time_ms + lead_ms).number())
-        .map(Epoch::new)
+    let past_epoch_count = if is_new { 0 } else { MAX_PAST_EPOCH_COUNT };
+    let first = (oldest.max(metadata.next_epoch.get(schedule.id)))
+        .max(current.saturating_sub(past_epoch_count));
+    let lead_ms = (schedule.get_min_length_ms() / 2).clamp(CREATION_LEAD_MS.0, CREATION_LEAD_MS.1);
+    let reserved_keys = (metadata.reserved_keys).range(schedule.id.get_first_epoch()..current);
+    (first.iterate_through(schedule.epoch_at(time_ms + lead_ms)))
         .chain(reserved_keys.map(|(&epoch, _)| epoch))
 }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use asterism_cluster_api::{AdminCommand, EpochState};
+use asterism_cluster_api::{AdminCommand, ClusterSettings, EpochState};
 use asterism_protocol::Epoch;
 use aws_lc_rs::digest;
 use rand::{SeedableRng, rngs::StdRng};
@@ -148,6 +148,7 @@ impl Metadata {
             && (self.epochs.iter().map(select_facts)).eq(logged.epochs.iter().map(select_facts))
             && (self.generation, self.seed_generation)
                 == (logged.generation, logged.seed_generation)
+            && self.named_seed_generations == logged.named_seed_generations
             && (&self.settings, &self.members) == (&logged.settings, &logged.members)
             && (&self.relays, &self.incidents) == (&logged.relays, &logged.incidents)
             && self.metrics.len() == logged.metrics.len()
@@ -186,12 +187,12 @@ impl Metadata {
     }
 
     fn knows_epoch(&self, epoch: Epoch) -> bool {
-        self.has_hash_key(epoch) || Some(epoch) <= self.expired_through
+        self.has_hash_key(epoch) || epoch < self.expired_below
     }
 
     fn has_started(&self, epoch: Epoch, unix_ms: u64) -> bool {
         epoch < self.next_epoch
-            || epoch <= self.settings.schedule.epoch_at(unix_ms)
+            || epoch <= self.settings.get_epochs_at(unix_ms)
             || (self.epochs.get(&epoch)).is_some_and(|record| record.public_key.is_some())
     }
 
@@ -307,6 +308,7 @@ impl Metadata {
         self.facts.is_enabled |= logged.facts.is_enabled;
         self.generation = self.generation.max(logged.generation);
         self.merge_members(logged, is_later);
+        self.merge_schedules(logged);
         let do_indexes_agree = self.merge_metrics(logged, is_later);
         for (name, record) in &logged.relays {
             if is_later || !self.relays.contains_key(name) {
@@ -317,24 +319,30 @@ impl Metadata {
             (logged.iterate_open_incidents()).for_each(|cause| self.record_incident(cause.clone()));
         }
         if is_later {
-            (self.settings, self.seed_generation) =
-                (logged.settings.clone(), logged.seed_generation);
+            self.settings = ClusterSettings {
+                named_schedules: std::mem::take(&mut self.settings.named_schedules),
+                ..logged.settings.clone()
+            };
+            self.seed_generation = logged.seed_generation;
+            (self.named_seed_generations).clone_from(&logged.named_seed_generations);
         }
         for (&epoch, record) in &logged.epochs {
             match record.state {
-                _ if !self.epochs.contains_key(&epoch) && Some(epoch) <= self.expired_through => {}
+                _ if !self.epochs.contains_key(&epoch) && epoch < self.expired_below => {}
                 EpochState::Closed => self.merge_close(epoch, record, do_indexes_agree),
                 _ => self.merge_live_epoch(epoch, record, is_later),
             }
         }
-        self.merge_expiry(logged);
+        for below in logged.expired_below.iterate_raised() {
+            if below > self.expired_below {
+                self.merge_expiry(logged, below.saturating_sub(1));
+            }
+        }
         self.time_ms = self.time_ms.max(logged.time_ms);
-        self.next_epoch = self.next_epoch.max(logged.next_epoch);
+        self.next_epoch = self.next_epoch.join(logged.next_epoch);
         // The leader creates no epoch below `next_epoch`.
-        let overdue_epochs = self
-            .reserved_keys
-            .range(..self.next_epoch)
-            .map(|(&epoch, _)| epoch);
+        let overdue_epochs =
+            (self.reserved_keys.keys().copied()).filter(|&epoch| epoch < self.next_epoch);
         for epoch in Vec::from_iter(overdue_epochs) {
             let record = self.create_reserved_epoch(epoch);
             self.insert_foreign_epoch(epoch, record);
@@ -483,14 +491,9 @@ impl Metadata {
         }
     }
 
-    fn merge_expiry(&mut self, logged: &Self) {
-        let Some(last) = logged
-            .expired_through
-            .filter(|&last| Some(last) > self.expired_through)
-        else {
-            return;
-        };
-        let is_expired = |epoch: &Epoch| *epoch <= last && !logged.epochs.contains_key(epoch);
+    fn merge_expiry(&mut self, logged: &Self, last: Epoch) {
+        let is_expired =
+            |epoch: &Epoch| epoch.precedes(last.next()) && !logged.epochs.contains_key(epoch);
         let epochs = self
             .iterate_keys()
             .map(|(epoch, _)| epoch)
@@ -503,7 +506,7 @@ impl Metadata {
             }
         }
         (self.apply_admin_command(AdminCommand::ExpireResults(last))).expect("an expiry is valid");
-        self.expired_through = Some(last);
+        self.expired_below.raise_to(last.next());
     }
 
     fn create_reserved_epoch(&self, epoch: Epoch) -> EpochRecord {

@@ -132,14 +132,22 @@ pub(super) fn plan_skipped_epochs(
     rng: &mut StdRng,
 ) -> Vec<Change> {
     // A disk that is accepted at the first start names epochs from before the cluster existed.
-    let first_epoch = (metadata.expired_through).or(metadata.epochs.keys().next().copied());
-    let Some(first_epoch) = first_epoch else {
-        return Vec::new();
+    let follows_first_epoch = |epoch: Epoch| {
+        let id = epoch.schedule_id();
+        let first_recorded = metadata.epochs.range(id.get_epochs()).next();
+        (metadata
+            .expired_below
+            .get(id)
+            .previous()
+            .or(first_recorded.map(|(&first, _)| first)))
+        .is_some_and(|first| first < epoch)
     };
     let committed_causes = metadata.incidents.iter().map(|incident| &incident.cause);
     let causes = committed_causes.chain(iterate_reported_causes(observations));
     let epochs = iterate_lossy_epochs(causes).filter(|&epoch| {
-        first_epoch < epoch && epoch < metadata.next_epoch && !metadata.epochs.contains_key(&epoch)
+        follows_first_epoch(epoch)
+            && epoch < metadata.next_epoch
+            && !metadata.epochs.contains_key(&epoch)
     });
     let changes = BTreeSet::from_iter(epochs).into_iter().map(|epoch| {
         Change::RecordLostEpoch(epoch, create_lost_epoch(metadata, observations, epoch, rng))

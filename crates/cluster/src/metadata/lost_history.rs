@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_cluster_api::{EpochState, NodeId};
-use asterism_protocol::Epoch;
+use asterism_cluster_api::{EpochState, EpochVector, NodeId};
+use asterism_protocol::{Epoch, Schedule, ScheduleId};
 use asterism_shard::{ShardId, ShardQuery, row_key};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -22,17 +22,18 @@ use crate::recovery::Generation;
 /// Of the epochs that ended without the survivors, at most this many get a record.
 const MAX_MISSED_EPOCH_COUNT: u32 = 1000;
 
-/// What the last recovery of the metadata group knows of the changes that it has lost.
+/// What the last recovery of the metadata group knows of the changes that it has lost. Each
+/// bound has one epoch per schedule.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LostHistory {
     /// The first epoch that the surviving metadata had not drained.
-    first_open_epoch: Epoch,
+    first_open_epochs: EpochVector,
     /// The first epoch of which it had no `hash_key`.
-    first_unkeyed_epoch: Epoch,
+    first_unkeyed_epochs: EpochVector,
     /// The first epoch that had not started by the clocks of the recovery.
-    first_future_epoch: Epoch,
+    first_future_epochs: EpochVector,
     /// The last epoch that may have started, once the randomness service has confirmed it.
-    last_epoch: Option<Epoch>,
+    last_epochs: Option<EpochVector>,
     /// True once it is known that relays served the lost history.
     has_relays: bool,
     /// The nodes that this recovery or an earlier one has removed.
@@ -58,7 +59,7 @@ pub(crate) struct LostClose {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum HistoryChange {
-    SetLastEpoch(Epoch),
+    SetLastEpoch(EpochVector),
     ConfirmRelays,
     MarkLostClose(Epoch),
     RestoreResult(ResultId),
@@ -76,27 +77,39 @@ pub(super) fn plan_lost_history(
     let Some((history, time)) = metadata.lost_history.as_ref().zip(observations.time) else {
         return Vec::new();
     };
-    let (schedule, time) = (metadata.settings.schedule, time.raise_to(metadata.time_ms));
-    let current_epoch = schedule.epoch_at(time.wall_ms);
+    let (schedules, time) = (
+        metadata.settings.schedules(),
+        time.raise_to(metadata.time_ms),
+    );
+    let current_epochs = metadata.settings.get_epochs_at(time.wall_ms);
     let mut changes = metadata.plan_loss_marks(time.wall_ms);
     let mut reports = observations.nodes.values().filter_map(|node| node.report);
     // Only a fast clock has marked a close that neither the cluster nor the service has reached.
     let service_times = reports
         .clone()
         .filter_map(|report| report.randomness.unix_ms);
-    if let Some(service_ms) = service_times.max() {
+    let service_ms = service_times.max();
+    if let Some(service_ms) = service_ms {
         for (epoch, record) in metadata.iterate_live_epochs() {
             if record.lost_close.is_some()
-                && service_ms.max(time.wall_ms) < schedule.close_ms(epoch)
+                && service_ms.max(time.wall_ms) < schedules.close_ms(epoch)
             {
                 changes.push(Change::History(HistoryChange::WithdrawLostClose(epoch)));
             }
         }
     }
-    if history.last_epoch.is_none()
-        && reports.any(|report| (report.randomness.key).is_some_and(|key| key.0 == current_epoch))
+    if history.last_epochs.is_none()
+        && reports.any(|report| (report.randomness.key).is_some_and(|key| key.0 == current_epochs))
     {
-        changes.push(Change::History(HistoryChange::SetLastEpoch(current_epoch)));
+        // The service agrees on the default schedule's epoch, but may be in a later one of another.
+        let last_epochs =
+            metadata
+                .settings
+                .select_epochs(|schedule| match schedule.id.is_default() {
+                    true => current_epochs.get_default(),
+                    false => schedule.epoch_at(time.wall_ms.max(service_ms.unwrap_or(0))),
+                });
+        changes.push(Change::History(HistoryChange::SetLastEpoch(last_epochs)));
     }
     if (observations.iterate_former_directive_versions())
         .any(|version| metadata.has_lost_outage(version))
@@ -114,9 +127,16 @@ pub(super) fn plan_lost_history(
         changes.push(Change::History(HistoryChange::ConfirmRelays));
     }
     changes.extend(lost_relays);
-    let verified_ms = history.last_epoch.map_or(0, |last| schedule.start_ms(last));
-    let last_epoch = history.last_epoch.unwrap_or(current_epoch);
-    let missed_epochs = metadata.list_missed_epochs(last_epoch, time.confirmed_ms.max(verified_ms));
+    let missed_epochs = schedules.iter().flat_map(|schedule| {
+        let last_epoch = history
+            .last_epochs
+            .unwrap_or(current_epochs)
+            .get(schedule.id);
+        let verified_ms = history
+            .last_epochs
+            .map_or(0, |_| schedule.start_ms(last_epoch));
+        metadata.list_missed_epochs(schedule, last_epoch, time.confirmed_ms.max(verified_ms))
+    });
     for epoch in missed_epochs {
         let record = create_lost_epoch(metadata, observations, epoch, rng);
         changes.push(Change::CreateEpoch(epoch, record));
@@ -150,15 +170,21 @@ impl Metadata {
         metric_count: u32,
         logged_version: Option<u64>,
     ) -> LostHistory {
-        let get_next = |epoch: Epoch| epoch.next();
-        let first_open_epoch = self.iterate_open_keys().map(|(epoch, _)| epoch).min();
-        let last_keyed_epoch = self.epochs.keys().chain(self.reserved_keys.keys()).max();
+        let open_epochs = BTreeSet::from_iter(self.iterate_open_keys().map(|(epoch, _)| epoch));
+        let keyed_epochs =
+            BTreeSet::from_iter(self.epochs.keys().chain(self.reserved_keys.keys()).copied());
         let mut history = LostHistory {
-            first_open_epoch: first_open_epoch
-                .map_or(self.next_epoch, |epoch| epoch.min(self.next_epoch)),
-            first_unkeyed_epoch: last_keyed_epoch.copied().map_or(self.next_epoch, get_next),
-            first_future_epoch: get_next(self.settings.schedule.epoch_at(unix_ms)),
-            last_epoch: None,
+            first_open_epochs: self.settings.select_epochs(|Schedule { id, .. }| {
+                let open_epochs = open_epochs.range(id.get_epochs()).copied();
+                open_epochs.fold(self.next_epoch.get(id), Epoch::min)
+            }),
+            first_unkeyed_epochs: self.settings.select_epochs(|Schedule { id, .. }| {
+                let last_keyed_epoch = keyed_epochs.range(id.get_epochs()).next_back();
+                last_keyed_epoch.map_or(self.next_epoch.get(id), |epoch| epoch.next())
+            }),
+            first_future_epochs: (self.settings)
+                .select_epochs(|schedule| schedule.epoch_at(unix_ms).next()),
+            last_epochs: None,
             has_relays: !self.relays.is_empty(),
             lost_nodes: lost_nodes.clone(),
             metric_count,
@@ -166,17 +192,19 @@ impl Metadata {
         };
         let earlier = self.lost_history.as_ref();
         (history.lost_nodes).extend(earlier.iter().flat_map(|earlier| &earlier.lost_nodes));
-        if let Some(earlier) = earlier.filter(|earlier| earlier.last_epoch.is_none()) {
-            history.first_future_epoch = history.first_future_epoch.min(earlier.first_future_epoch);
+        if let Some(earlier) = earlier.filter(|earlier| earlier.last_epochs.is_none()) {
+            history.first_future_epochs = history
+                .first_future_epochs
+                .meet(earlier.first_future_epochs);
             if earlier.logged_version.is_none() {
-                history.first_unkeyed_epoch = earlier.first_unkeyed_epoch;
+                history.first_unkeyed_epochs = earlier.first_unkeyed_epochs;
             }
         }
         // The earlier recovery has yet to mark the epochs that it missed.
         if let Some(earlier) = earlier
-            && earlier
-                .last_epoch
-                .is_none_or(|last| last >= self.next_epoch)
+            && earlier.last_epochs.is_none_or(|last| {
+                (self.settings.iterate_entries(last)).any(|epoch| epoch >= self.next_epoch)
+            })
         {
             history.metric_count = metric_count.min(earlier.metric_count);
         }
@@ -188,31 +216,32 @@ impl Metadata {
         let Some(history) = &self.lost_history else {
             return Vec::new();
         };
-        let schedule = self.settings.schedule;
-        let last_epoch = history.last_epoch.unwrap_or(schedule.epoch_at(wall_ms));
-        let next_epoch = last_epoch.next();
+        let last_epochs = (history.last_epochs).unwrap_or(self.settings.get_epochs_at(wall_ms));
         let mut changes = Vec::new();
         for (&epoch, record) in &self.epochs {
             if self.is_restored_from_log(epoch) {
                 continue;
             }
-            let has_started = epoch <= last_epoch;
+            let has_started = epoch <= last_epochs;
             // The recovery of the shards judges the earlier epochs.
-            let may_lack_reports =
-                has_started && epoch >= history.first_future_epoch.min(history.first_unkeyed_epoch);
+            let may_lack_reports = has_started
+                && epoch
+                    >= history
+                        .first_future_epochs
+                        .meet(history.first_unkeyed_epochs);
             let is_key_lost = history.logged_version.is_none()
-                && epoch == next_epoch
-                && epoch >= history.first_unkeyed_epoch;
+                && epoch == last_epochs.get(epoch.schedule_id()).next()
+                && epoch >= history.first_unkeyed_epochs;
             let may_lack_envelopes = history.has_relays
-                && epoch >= history.first_open_epoch
+                && epoch >= history.first_open_epochs
                 && (has_started || is_key_lost);
             if (may_lack_reports || may_lack_envelopes) && !record.has_lost_reports {
                 changes.push(Change::MarkLostReports(epoch));
             }
-            if history.last_epoch.is_none()
+            if history.last_epochs.is_none()
                 && record.state != EpochState::Closed
                 && record.lost_close.is_none()
-                && schedule.close_ms(epoch) <= wall_ms
+                && self.settings.schedules().close_ms(epoch) <= wall_ms
             {
                 changes.push(Change::History(HistoryChange::MarkLostClose(epoch)));
             }
@@ -222,25 +251,52 @@ impl Metadata {
 
     /// Lists the epochs through `last_epoch` that have no record, and are too old at `time_ms` to
     /// get shards.
-    fn list_missed_epochs(&self, last_epoch: Epoch, time_ms: u64) -> Vec<Epoch> {
-        let schedule = self.settings.schedule;
-        let due_epochs =
-            BTreeSet::from_iter(iterate_due_epochs(self, time_ms, schedule.grace_period_s));
-        let end = (schedule.epoch_at(time_ms).number()).min(last_epoch.number().saturating_add(1));
-        let first = (self.next_epoch.number()).max(end.saturating_sub(MAX_MISSED_EPOCH_COUNT));
-        let epochs = (first..end).map(Epoch::new).filter(|epoch| {
-            !self.epochs.contains_key(epoch)
+    fn list_missed_epochs(
+        &self,
+        schedule: Schedule,
+        last_epoch: Epoch,
+        time_ms: u64,
+    ) -> Vec<Epoch> {
+        let due_epochs = BTreeSet::from_iter(iterate_due_epochs(
+            self,
+            schedule,
+            time_ms,
+            schedule.grace_period_s,
+        ));
+        let end = schedule.epoch_at(time_ms).min(last_epoch.next());
+        let first =
+            (self.next_epoch.get(schedule.id)).max(end.saturating_sub(MAX_MISSED_EPOCH_COUNT));
+        let epochs = first.iterate_through(end).filter(|epoch| {
+            *epoch < end
+                && !self.epochs.contains_key(epoch)
                 && !due_epochs.contains(epoch)
-                && Some(*epoch) > self.expired_through
+                && *epoch >= self.expired_below
         });
         epochs.collect()
+    }
+
+    /// Without a report log, the lost history may have had the schedule `id` that is added only now.
+    pub(super) fn extend_lost_history(&mut self, id: ScheduleId) {
+        if let Some(history) = &mut self.lost_history
+            && history.logged_version.is_none()
+            && let Some(last_epochs) = &mut history.last_epochs
+        {
+            let end_ms = self.settings.schedule.end_ms(last_epochs.get_default());
+            last_epochs.raise_to(self.settings.get_epochs_at(end_ms - 1).get(id));
+        }
+    }
+
+    /// Returns whether relays serve this history, or have served the lost one.
+    pub(super) fn may_have_relays(&self) -> bool {
+        !self.relays.is_empty()
+            || (self.lost_history.as_ref()).is_some_and(|history| history.has_relays)
     }
 
     /// Returns whether the report log had the key of `epoch`, and all that the lost history counted in it.
     pub fn is_restored_from_log(&self, epoch: Epoch) -> bool {
         self.lost_history.as_ref().is_some_and(|history| {
             history.logged_version.is_some()
-                && epoch < history.first_unkeyed_epoch
+                && epoch < history.first_unkeyed_epochs
                 && (self.epochs.get(&epoch)).is_none_or(EpochRecord::is_logged)
         })
     }
@@ -265,9 +321,9 @@ impl Metadata {
 
     pub(super) fn may_lost_history_store(&self, epoch: Epoch) -> bool {
         self.lost_history.as_ref().is_some_and(|history| {
-            epoch >= history.first_open_epoch
-                && (history.last_epoch)
-                    .is_none_or(|last| epoch.number() <= last.number().saturating_add(1))
+            epoch >= history.first_open_epochs
+                && (history.last_epochs)
+                    .is_none_or(|last| epoch <= last.get(epoch.schedule_id()).next())
         })
     }
 
@@ -277,7 +333,7 @@ impl Metadata {
             let close = record.lost_close.as_ref();
             !record.has_lost_reports && close.is_none_or(|close| close.restored_shards.is_empty())
         };
-        (self.lost_history.as_ref()).is_some_and(|history| epoch >= history.first_open_epoch)
+        (self.lost_history.as_ref()).is_some_and(|history| epoch >= history.first_open_epochs)
             && (self.epochs.get(&epoch)).map_or(epoch >= self.next_epoch, is_unmarked)
     }
 
@@ -329,7 +385,7 @@ impl Metadata {
         const NO_HISTORY: &str = "no recovery has lost a history";
         let history = self.lost_history.as_mut().ok_or(NO_HISTORY)?;
         match change {
-            HistoryChange::SetLastEpoch(epoch) => history.last_epoch = Some(epoch),
+            HistoryChange::SetLastEpoch(epoch) => history.last_epochs = Some(epoch),
             HistoryChange::ConfirmOutage => history.logged_version = None,
             HistoryChange::ConfirmRelays => history.has_relays = true,
             HistoryChange::MarkLostClose(epoch) => {

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use asterism_cluster_api::{AdminCommand, Cause, CauseCode, MetricAnnotations, MetricRecord};
-use asterism_protocol::{Epoch, Metric, MetricId};
+use asterism_cluster_api::{
+    AdminCommand, Cause, CauseCode, EpochVector, MetricAnnotations, MetricRecord,
+};
+use asterism_protocol::{Metric, MetricId};
 
 use super::{Change, Metadata};
 
@@ -16,8 +18,8 @@ const MAX_NOTICE_NAME_COUNT: usize = 5;
 
 impl Metadata {
     pub(super) fn register_metrics(&mut self, metrics: Vec<Metric>) -> Result<(), String> {
-        let first_epoch = self.settings.schedule.epoch_at(self.time_ms);
         for metric in metrics {
+            let first_epoch = self.check_schedule(&metric)?.epoch_at(self.time_ms);
             let (metric_id, old_count) = (metric.id(), self.metrics.len());
             self.add_metric(metric)?;
             // Only the number of lost metrics is known. Another in their place releases the relays' batches too.
@@ -32,7 +34,7 @@ impl Metadata {
                     "Relays may have confirmed reports of a metric that the cluster had lost",
                 );
             }
-            if self.metrics.len() > old_count && first_epoch > Epoch::new(0) && self.supports_v3() {
+            if self.metrics.len() > old_count && first_epoch.index() > 0 && self.supports_v3() {
                 self.get_metric_record_mut(metric_id).first_epoch = first_epoch;
             }
         }
@@ -123,10 +125,11 @@ impl Metadata {
     /// A mixing relay confirms reports that it cannot read, so every epoch that may have listed the
     /// metric still accepts it. A collector that lacks this change lists it in any epoch that has a key.
     pub(super) fn retire_metric(&mut self, name: &str) -> Result<(), String> {
-        let metric_id = self.find_metric(name)?.id();
+        let metric = self.find_metric(name)?;
+        let (metric_id, schedule_id) = (metric.id(), self.find_schedule(metric)?.id);
         let reserved_epochs = self.reserved_keys.keys().filter(|_| self.supports_v4());
-        let last_epoch = self.epochs.keys().chain(reserved_epochs).max();
-        let last_epoch = last_epoch.copied().unwrap_or_default();
+        let keyed_epochs = self.epochs.keys().chain(reserved_epochs).copied();
+        let last_epoch = EpochVector::from_iter(keyed_epochs).get(schedule_id);
         self.retired_metrics.entry(metric_id).or_insert(last_epoch);
         Ok(())
     }
@@ -181,7 +184,7 @@ impl Metadata {
 
 #[cfg(test)]
 mod tests {
-    use asterism_protocol::Attribute;
+    use asterism_protocol::{Attribute, Epoch};
 
     use super::super::tests::create_metadata;
     use super::*;

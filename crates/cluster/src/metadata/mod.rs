@@ -15,6 +15,7 @@ mod rebuild;
 mod recovery;
 mod relays;
 mod report_log;
+mod schedules;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -24,10 +25,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use asterism_cluster_api::{
-    ClusterSettings, EpochState, Genesis, MAX_FULL_REPLICA_COUNT, Member, MetricRecord, NodeId,
-    find_zone_tolerant_count,
+    ClusterSettings, EpochState, EpochVector, Genesis, MAX_FULL_REPLICA_COUNT, Member,
+    MetricRecord, NodeId, find_zone_tolerant_count,
 };
-use asterism_protocol::{Epoch, Metric, MetricId, PublicKeyBytes};
+use asterism_protocol::{Epoch, Metric, MetricId, PublicKeyBytes, ScheduleId};
 use asterism_shard::{ShardId, ShardIdentity};
 use asterism_storage::FormatVersion;
 pub(crate) use causes::create_no_quorum_cause;
@@ -73,10 +74,11 @@ pub(crate) struct Metadata {
     #[serde(default, with = "asterism_storage::since_v2")]
     pub retired_metrics: BTreeMap<MetricId, Epoch>,
     pub epochs: BTreeMap<Epoch, EpochRecord>,
-    /// No epoch below this one is ever opened. It follows `time_ms`, so later epochs may exist.
-    pub next_epoch: Epoch,
-    /// Nodes delete the result files of unlisted epochs through this one.
-    pub expired_through: Option<Epoch>,
+    /// No epoch below these is ever opened. They follow `time_ms`, so later epochs may exist.
+    pub next_epoch: EpochVector,
+    /// Nodes delete the result files of unlisted epochs below these.
+    #[serde(with = "schedules::expired_epochs")]
+    pub expired_below: EpochVector,
     /// The protocol version that every member supports. Fields of later ones keep their defaults.
     #[serde(default, with = "asterism_storage::since_v2")]
     pub cluster_version: FormatVersion,
@@ -107,6 +109,9 @@ pub(crate) struct Metadata {
     pub generation: u32,
     #[serde(default, with = "asterism_storage::since_v5")]
     pub facts: facts::FactsRecord,
+    /// Like `seed_generation`, for the key chain of each named schedule.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub named_seed_generations: BTreeMap<ScheduleId, u32>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,7 +197,7 @@ pub(crate) struct ShardRecord {
 /// The set of closed epochs. A node stores it before it deletes an epoch.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
-    closed_below: Epoch,
+    closed_below: EpochVector,
     /// The epochs below `closed_below` that are not in the set, and the others that are.
     exceptions: BTreeSet<Epoch>,
 }
@@ -241,8 +246,9 @@ impl Metadata {
             metrics: Vec::new(),
             retired_metrics: BTreeMap::new(),
             epochs: BTreeMap::new(),
-            next_epoch: Epoch::new(0),
-            expired_through: None,
+            next_epoch: EpochVector::default(),
+            expired_below: EpochVector::default(),
+            named_seed_generations: BTreeMap::new(),
             cluster_version: FormatVersion::CURRENT,
             seed_generation: 0,
             incidents: Vec::new(),
@@ -423,15 +429,15 @@ impl Metadata {
     }
 
     fn is_past_close(&self, epoch: Epoch, time: ClusterTime) -> bool {
-        time.confirmed_ms >= self.settings.schedule.close_ms(epoch)
+        time.confirmed_ms >= self.settings.schedules().close_ms(epoch)
     }
 
     /// Returns the state of an epoch that is not closed. Only the confirmed time can close it.
     fn compute_state(&self, epoch: Epoch, time: ClusterTime) -> EpochState {
-        let schedule = &self.settings.schedule;
-        if self.is_past_close(epoch, time) && !self.awaits_relays(epoch) {
+        let end_ms = self.settings.schedules().end_ms(epoch);
+        if self.is_past_close(epoch, time) && !self.awaits_carriers(epoch) {
             EpochState::Closing
-        } else if time.wall_ms >= schedule.end_ms(epoch) || self.is_past_close(epoch, time) {
+        } else if time.wall_ms >= end_ms || self.is_past_close(epoch, time) {
             EpochState::Grace
         } else {
             EpochState::Open

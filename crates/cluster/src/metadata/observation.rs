@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{Cause, NodeId, ScrubStatus};
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, ScheduleId};
 use asterism_storage::FormatVersion;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub(crate) struct NodeReport {
     pub health: HealthReport,
     #[serde(default, with = "asterism_storage::since_v2")]
     pub randomness: RandomnessReport,
+    /// Like `randomness`, for each named schedule.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub named_randomness: BTreeMap<ScheduleId, RandomnessReport>,
 }
 
 /// A node's contribution to the health verdict.

@@ -3,7 +3,7 @@
 //! A second key would split each value's clients into two groups, so a committed key never changes.
 //! It is committed once its epoch has started, because a reseed may replace it until then.
 
-use asterism_protocol::{Epoch, PublicKeyBytes};
+use asterism_protocol::{Epoch, PublicKeyBytes, ScheduleId};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, Metadata, Observations};
@@ -33,27 +33,44 @@ impl RandomnessReport {
 }
 
 pub(super) fn plan_public_keys(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
-    let nodes = observations.nodes.values();
-    let reports: Vec<_> = nodes
-        .filter_map(|node| Some(node.report?.randomness))
-        .collect();
+    let schedules = metadata.settings.schedules().iter();
+    Vec::from_iter(
+        schedules.filter_map(|schedule| plan_public_key(metadata, observations, schedule.id)),
+    )
+}
+
+fn plan_public_key(
+    metadata: &Metadata,
+    observations: &Observations,
+    id: ScheduleId,
+) -> Option<Change> {
+    let reports = observations
+        .nodes
+        .values()
+        .filter_map(|node| match id.is_default() {
+            true => Some(node.report?.randomness),
+            false => node.report?.named_randomness.get(&id).copied(),
+        });
+    let reports = Vec::from_iter(reports);
     let generations = reports.iter().map(|report| report.seed_generation);
-    let known_generation = metadata.seed_generation;
+    let known_generation = metadata.get_seed_generation(id);
     let is_outdated = |report: &RandomnessReport| report.is_outdated(known_generation);
     // The generation falls only for a service that has lost the later seed on every replica.
     if let Some(generation) = generations.max().flatten()
         && (generation > known_generation
             || generation < known_generation && !reports.iter().any(is_outdated))
     {
-        return vec![Change::SetSeedGeneration(generation)];
+        return Some(match id.is_default() {
+            true => Change::SetSeedGeneration(generation),
+            false => Change::SetNamedSeedGeneration(id, generation),
+        });
     }
-    let keys = reports.iter().filter_map(|report| {
+    reports.iter().find_map(|report| {
         let is_latest = report.seed_generation.unwrap_or(u32::MAX) >= known_generation;
         let (epoch, key) = report.key.filter(|_| is_latest)?;
         let is_new = metadata.epochs.get(&epoch)?.public_key.is_none();
         is_new.then_some(Change::CommitPublicKey(epoch, key))
-    });
-    keys.take(1).collect()
+    })
 }
 
 impl Metadata {

@@ -38,7 +38,9 @@ impl Metadata {
     pub(super) fn apply_recovery(&mut self, changes: RecoveryChanges) -> Result<(), String> {
         // An entry of an earlier release raised the version to the one that its metrics needed.
         let has_buckets = changes.new_metrics.iter().any(Metric::has_buckets);
-        let min_version = if has_buckets {
+        let min_version = if !changes.new_metrics.iter().all(Metric::is_in_v4) {
+            FormatVersion::V5
+        } else if has_buckets {
             FormatVersion::V3
         } else {
             FormatVersion::V2
@@ -150,6 +152,7 @@ impl Metadata {
             .max_by_key(|copy| copy.version)
             .unwrap_or(self);
         if self.supports_v3() {
+            metadata.merge_schedules(newest);
             metadata.retired_metrics = newest.retired_metrics.clone();
             metadata.metric_records = newest.metric_records.clone();
         }
@@ -165,10 +168,10 @@ impl Metadata {
         (metadata.reserved_keys).retain(|&epoch, _| !is_deleted(surveys, epoch));
         metadata.clear_ring();
         // Relays may have confirmed reports under a lost metric or a lost ring, and a lost close may
-        // not have waited for them. They may also serve the lost key of an epoch after `last_epoch`.
+        // not have waited for them. They may also serve the lost key of an epoch after `last_epochs`.
         let clocks = surveys.values().map(|node| node.unix_ms);
         let unix_ms = clocks.fold(self.time_ms, u64::max);
-        let last_epoch = self.settings.schedule.epoch_at(unix_ms);
+        let last_epochs = metadata.settings.get_epochs_at(unix_ms);
         let metric_count = metadata.metrics.len() as u32;
         metadata.lost_history = (self.supports_v4())
             .then(|| self.create_lost_history(unix_ms, lost_nodes, metric_count, logged_version));
@@ -180,7 +183,7 @@ impl Metadata {
         let lossy_epochs = metadata.epochs.keys().copied().filter(|&epoch| {
             !metadata.relays.is_empty()
                 && !metadata.is_restored_from_log(epoch)
-                && (epoch <= last_epoch || !self.has_hash_key(epoch))
+                && (epoch <= last_epochs || !self.has_hash_key(epoch))
                 && (self.takes_batches(epoch) || metadata.takes_batches(epoch))
         });
         let mut changes = Vec::from_iter(lossy_epochs.map(Change::MarkLostReports));
@@ -232,22 +235,26 @@ impl Metadata {
         rng: &mut StdRng,
     ) -> Vec<Change> {
         let unix_ms = surveys.values().map(|node| node.unix_ms).min().unwrap_or(0);
-        let current_epoch = self.settings.schedule.epoch_at(unix_ms);
+        let (schedules, current_epochs) = (
+            self.settings.schedules(),
+            self.settings.get_epochs_at(unix_ms),
+        );
         let groups = surveys.values().flat_map(|node| node.replicas.keys());
         // Among three or more clocks, a wrong one neither hides a reserved epoch nor creates a distant one.
         let mut clocks_ms = Vec::from_iter(surveys.values().map(|node| node.unix_ms));
         clocks_ms.sort_unstable_by_key(|&clock_ms| Reverse(clock_ms));
         let median_ms = clocks_ms.get(clocks_ms.len() / 2).copied().unwrap_or(0);
-        let median_epoch = self.settings.schedule.epoch_at(median_ms);
-        let reserved_epochs = (median_epoch.number()
-            ..=median_epoch.number().saturating_add((!has_snapshot).into()))
-            .map(Epoch::new)
-            .filter(|&epoch| {
-                !self.relays.is_empty() && !self.has_hash_key(epoch) && !is_deleted(surveys, epoch)
-            });
+        let reserved_epochs = (schedules
+            .iter()
+            .map(|schedule| schedule.epoch_at(median_ms)))
+        .flat_map(|epoch| epoch.iterate_through(epoch.saturating_add((!has_snapshot).into())))
+        .filter(|&epoch| {
+            !self.relays.is_empty() && !self.has_hash_key(epoch) && !is_deleted(surveys, epoch)
+        });
         // No node creates a replica of an epoch that it has deleted.
-        let epochs: BTreeSet<_> = iterate_due_epochs(self, unix_ms, u64::MAX)
-            .filter(|&epoch| epoch <= current_epoch && !is_deleted(surveys, epoch))
+        let epochs: BTreeSet<_> = (schedules.iter())
+            .flat_map(|schedule| iterate_due_epochs(self, schedule, unix_ms, u64::MAX))
+            .filter(|&epoch| epoch <= current_epochs && !is_deleted(surveys, epoch))
             .chain(reserved_epochs)
             .chain(groups.copied().filter_map(RaftGroupId::epoch))
             .filter(|epoch| *epoch >= self.next_epoch && !self.epochs.contains_key(epoch))

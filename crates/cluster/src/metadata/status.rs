@@ -35,14 +35,14 @@ pub(crate) fn compute_status(
         .unwrap_or_default()
         .raise_to(metadata.time_ms);
     let known_time_ms = observations.time.map(|_| time.wall_ms);
-    let current_epoch = metadata.settings.schedule.epoch_at(time.wall_ms);
+    let current_epochs = metadata.settings.get_epochs_at(time.wall_ms);
     let members = metadata.members.values();
     let nodes: Vec<_> = members
         .map(|record| describe_node(record, observations, observer_state, known_time_ms))
         .collect();
     let epochs = metadata.epochs.iter().map(|(&epoch, record)| {
         let mut entry = describe_epoch(metadata, observations, observer_state, epoch, record);
-        if epoch > current_epoch {
+        if epoch > current_epochs {
             entry.availability = Availability::Preparing;
         }
         entry
@@ -58,7 +58,7 @@ pub(crate) fn compute_status(
         settings: metadata.settings.clone(),
         cluster_time_ms: known_time_ms.unwrap_or(observer_state.unix_ms),
         confirmed_time_ms: time.confirmed_ms,
-        current_epoch,
+        current_epoch: current_epochs.get_default(),
         next_node_id: metadata.next_node_id,
         metadata: describe_group(
             metadata,

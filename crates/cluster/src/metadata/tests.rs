@@ -30,6 +30,7 @@ pub(super) fn create_metadata(
             replication_factor,
             shard_count: None,
             drain_timeout_s: None,
+            named_schedules: Vec::new(),
         },
         members: (1..=node_count).map(create_member).collect(),
         metrics: Vec::new(),
@@ -70,7 +71,7 @@ fn loss_incident_adds_only_the_skipped_epochs_between_the_first_and_the_current_
     ] {
         let metadata = run_controller(create_metadata(3, None).unwrap(), &observe_time(310));
         let mut metadata = run_controller(metadata, &observe_time(720));
-        metadata.expired_through = expired_through;
+        metadata.expired_below = expired_through.map(Epoch::next).into_iter().collect();
         let cause = Cause::new(CauseCode::OldDiskVoted, "").with_epochs((0..10).map(Epoch::new));
         let metadata = metadata.apply_changes(vec![Change::RecordIncident(cause)]);
         let metadata = run_controller(metadata.unwrap(), &observe_time(720));

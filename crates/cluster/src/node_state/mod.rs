@@ -164,7 +164,7 @@ impl NodeState {
         self.known_gaps
             .retain(|epoch, known| match metadata.epochs.get(epoch) {
                 Some(record) => !record.log.has_gaps_of(known),
-                None => Some(*epoch) > metadata.expired_through,
+                None => *epoch >= metadata.expired_below,
             });
         for (epoch, record) in metadata
             .iterate_live_epochs()

@@ -511,10 +511,13 @@ impl Surveys {
                 return Err(RecoveryError::StaleKeys(node));
             }
         }
-        let schedule = &metadata.settings.schedule;
+
         let clocks = self.0.values().map(|node| node.unix_ms);
         let has_started = record.public_key.is_some()
-            || epoch <= schedule.epoch_at(clocks.fold(metadata.time_ms, u64::max));
+            || epoch
+                <= metadata
+                    .settings
+                    .get_epochs_at(clocks.fold(metadata.time_ms, u64::max));
         let may_lack_reports =
             has_started && survivors.values().any(|replica| !replica.is_intake_closed);
         Ok(RecoveryChanges {

@@ -32,9 +32,10 @@ pub(crate) fn start_read(
     let metadata = metadata.filter(|metadata| !metadata.facts.is_suspended);
     // A node that was cut off may have missed the creation of an epoch that has started.
     let metadata = metadata.filter(|metadata| {
-        let current_epoch = metadata.settings.schedule.epoch_at(context.now.unix_ms);
+        let current_epochs = metadata.settings.get_epochs_at(context.now.unix_ms);
         metadata.epochs.contains_key(&epoch)
-            || !(metadata.next_epoch..=current_epoch).contains(&epoch)
+            || epoch < metadata.next_epoch
+            || epoch > current_epochs
     });
     let Some(metadata) = metadata else {
         let cause = Unavailable::NotReady;

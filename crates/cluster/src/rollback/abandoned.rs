@@ -60,11 +60,10 @@ impl RollbackScope<'_> {
             .filter(|own| own.is_lost_node(sender))
             .cloned()
         {
-            let epochs = ping
-                .rollback
-                .abandoned_epochs
-                .range(..=sync.current_epoch());
-            let epochs = epochs.copied().collect();
+            let epochs = ping.rollback.abandoned_epochs.iter().copied();
+            let epochs = epochs
+                .filter(|&epoch| epoch <= sync.current_epoch())
+                .collect();
             self.record_unmarked_epochs(&metadata, sender, epochs);
         }
     }

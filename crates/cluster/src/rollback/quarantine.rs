@@ -175,11 +175,15 @@ impl RollbackDetector {
             // The latest clock counts: one that is ahead adds marks, but one that is behind hides a loss.
             let other_ms = self.start_ms.max(scope.read_service_time());
             let unix_ms = scope.context.now.unix_ms.max(other_ms.unwrap_or(0));
-            let last_epoch = metadata.settings.schedule.epoch_at(unix_ms);
-            let first_number = last_epoch.number().saturating_sub(MAX_MARKED_EPOCH_COUNT);
-            let later_epochs = (first_number.max(metadata.next_epoch.number())
-                ..=last_epoch.number())
-                .map(Epoch::new);
+            let last_epochs = metadata.settings.get_epochs_at(unix_ms);
+            let later_epochs = metadata
+                .settings
+                .iterate_entries(last_epochs)
+                .flat_map(|last| {
+                    let next_epoch = metadata.next_epoch.get(last.schedule_id());
+                    (next_epoch.max(last.saturating_sub(MAX_MARKED_EPOCH_COUNT)))
+                        .iterate_through(last)
+                });
             let content = self.scan.get_content();
             let later_epochs = later_epochs.filter(|epoch| {
                 content.is_none_or(|content| {
@@ -189,7 +193,7 @@ impl RollbackDetector {
             let live_epochs = metadata.iterate_live_epochs().map(|(epoch, _)| epoch);
             epochs.extend(live_epochs.chain(later_epochs));
             let state = &scope.state.current;
-            epochs.retain(|&epoch| epoch <= last_epoch && !state.tombstone.contains(epoch));
+            epochs.retain(|&epoch| epoch <= last_epochs && !state.tombstone.contains(epoch));
         }
         epochs
     }
@@ -584,7 +588,7 @@ impl RollbackScope<'_> {
         let Some((epoch, metadata)) = group.epoch().zip(self.sync.metadata()) else {
             return false;
         };
-        let start_ms = metadata.settings.schedule.start_ms(epoch);
+        let start_ms = metadata.settings.schedules().start_ms(epoch);
         let mut peers = self.peers.addresses().keys();
         let service_ms = self.read_service_time();
         self.context.now.unix_ms < start_ms

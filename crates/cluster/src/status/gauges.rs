@@ -102,7 +102,7 @@ impl Inspector<'_> {
             .iter()
             .find(|(_, record)| record.state != EpochState::Closed);
         gauges.close_overdue_ms = oldest.map_or(0, |(&epoch, _)| {
-            time_ms.saturating_sub(metadata.settings.schedule.close_ms(epoch))
+            time_ms.saturating_sub(metadata.settings.schedules().close_ms(epoch))
         });
         gauges
     }

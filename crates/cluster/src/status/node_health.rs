@@ -120,7 +120,7 @@ impl Inspector<'_> {
         if self.disk.is_cluster_full() {
             return Some(NodeFault::DiskFull);
         }
-        let epoch = self.sync.current_epoch();
+        let epoch = self.sync.current_epoch().get_default();
         let record = metadata.epochs.get(&epoch);
         let mut shards = record.iter().flat_map(|record| record.iterate_shards());
         let has_leader =

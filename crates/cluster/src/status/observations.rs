@@ -113,6 +113,9 @@ impl Inspector<'_> {
                 })
                 .collect(),
             randomness: self.randomness.create_report(self.context, self.sync),
+            named_randomness: self
+                .randomness
+                .create_named_reports(self.context, self.sync),
             new_results: self.results.new_results().clone(),
             missing_results: self.results.missing_results().clone(),
             tombstone,

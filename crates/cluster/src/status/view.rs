@@ -1,8 +1,9 @@
 //! What the HTTP services see of the cluster: readiness, the current epoch and the metadata.
 
-use asterism_cluster_api::{ClusterSettings, ClusterView, EpochState, EpochView, TimeReading};
+use asterism_cluster_api::{
+    ClusterSettings, ClusterView, EpochState, EpochVector, EpochView, TimeReading,
+};
 use asterism_envelope::{RelayDirective, RelaySync};
-use asterism_protocol::Epoch;
 
 use super::Inspector;
 
@@ -64,6 +65,7 @@ impl Inspector<'_> {
             replication_factor: None,
             shard_count: None,
             drain_timeout_s: None,
+            named_schedules: Vec::new(),
         };
         ClusterView {
             node_id: self.node_id(),
@@ -81,7 +83,7 @@ impl Inspector<'_> {
             revision: metadata.map_or(0, |metadata| metadata.get_revision()),
             epochs: epochs.collect(),
             reserved_epochs: reserved_epochs.collect(),
-            next_epoch: metadata.map_or(Epoch::new(0), |metadata| metadata.next_epoch),
+            next_epoch: metadata.map_or_else(Default::default, |metadata| metadata.next_epoch),
             public_keys: self.randomness.list_public_keys(self.sync),
         }
     }
@@ -101,29 +103,31 @@ impl Inspector<'_> {
         }
     }
 
-    pub fn compute_min_direct_epoch(&self) -> Epoch {
-        self.sync.metadata().map_or(Epoch::new(0), |metadata| {
-            let schedule = &metadata.settings.schedule;
-            let grace_period_ms = schedule.grace_period_s.saturating_mul(1000);
-            schedule.epoch_at((self.read_time().confirmed_ms).saturating_sub(grace_period_ms))
-        })
+    pub fn compute_min_direct_epoch(&self) -> EpochVector {
+        self.sync
+            .metadata()
+            .map_or_else(Default::default, |metadata| {
+                let confirmed_ms = self.read_time().confirmed_ms;
+                metadata.settings.select_epochs(|schedule| {
+                    let grace_period_ms = schedule.grace_period_s.saturating_mul(1000);
+                    schedule.epoch_at(confirmed_ms.saturating_sub(grace_period_ms))
+                })
+            })
     }
 
-    pub fn compute_current_epoch(&self) -> Epoch {
+    pub fn compute_current_epoch(&self) -> EpochVector {
         let previous = self.sync.current_epoch();
         let Some(metadata) = self.sync.metadata() else {
             return previous;
         };
-        let schedule = &metadata.settings.schedule;
-        let epoch = self
+        let settings = &metadata.settings;
+        let epochs = self
             .compute_cluster_time(metadata)
             .map_or(previous, |time| {
-                previous.clamp(
-                    schedule.epoch_at(time.wall_ms),
-                    schedule.epoch_at(time.wall_ms.saturating_add(CLOCK_JITTER_MS)),
-                )
+                (previous.join(settings.get_epochs_at(time.wall_ms)))
+                    .meet(settings.get_epochs_at(time.wall_ms.saturating_add(CLOCK_JITTER_MS)))
             });
-        epoch.max(schedule.epoch_at(metadata.time_ms))
+        epochs.join(settings.get_epochs_at(metadata.time_ms))
     }
 
     /// A node starts to serve once it has deleted closed epochs and its replicas have caught up, and
@@ -151,7 +155,9 @@ impl Inspector<'_> {
         let member = metadata.members.get(&self.node_id());
         member.is_some()
             && (self.sync.is_ready()
-                || metadata.epochs.contains_key(&self.compute_current_epoch())
+                || metadata
+                    .epochs
+                    .contains_key(&self.compute_current_epoch().get_default())
                     && member.and_then(|record| record.disk_id) == Some(self.state.current.disk_id)
                     && self.deleter.iterate_pending_epochs(self.state).count() == 0
                     && groups

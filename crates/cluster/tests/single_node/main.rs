@@ -26,6 +26,7 @@ fn initialize_node(disk: Arc<dyn Disk>, metrics: Vec<Metric>) {
             replication_factor: None,
             shard_count: Some(1),
             drain_timeout_s: None,
+            named_schedules: Vec::new(),
         },
         members: vec![Member {
             id: NODE_ID,

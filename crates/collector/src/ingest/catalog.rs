@@ -10,7 +10,9 @@ use asterism_cluster_api::{
 };
 use asterism_envelope::BatchQuery;
 use asterism_http::CompressibleJson;
-use asterism_protocol::{CollectorConfigDocument, Epoch, Header, Metric, MetricId, Slot};
+use asterism_protocol::{
+    CollectorConfigDocument, Epoch, Header, Metric, MetricId, ScheduleId, Slot,
+};
 use asterism_shard::ReportIdHasher;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
@@ -79,10 +81,16 @@ impl SharedCatalog {
 
 pub(crate) struct Catalog {
     view: Arc<ClusterView>,
-    /// The index of each metric, and the last epoch that accepts it.
-    metric_indexes: foldhash::HashMap<MetricId, (u32, Epoch)>,
+    metric_indexes: foldhash::HashMap<MetricId, MetricEntry>,
     open_epochs: BTreeMap<Epoch, Arc<OpenEpoch>>,
     config_json: OnceLock<CompressibleJson>,
+}
+
+#[derive(Clone, Copy)]
+struct MetricEntry {
+    index: u32,
+    /// The last epoch that accepts the metric. It is of the metric's schedule.
+    last_epoch: Epoch,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,11 +142,12 @@ impl Catalog {
                 (epoch, previous.cloned().unwrap_or_else(start_epoch))
             })
             .collect();
-        let ids = view.metrics.iter().map(Metric::id).zip(0..);
-        let metric_indexes = ids
-            .map(|(id, index)| {
-                let last_epoch = view.retired_metrics.get(&id).copied();
-                (id, (index, last_epoch.unwrap_or(Epoch::new(u32::MAX))))
+        let metric_indexes = (view.metrics.iter().zip(0..))
+            .filter_map(|(metric, index)| {
+                let schedule = view.settings.schedules().find(metric.schedule())?;
+                let last_epoch = view.retired_metrics.get(&metric.id());
+                let last_epoch = *last_epoch.unwrap_or(schedule.id.get_epochs().end());
+                Some((metric.id(), MetricEntry { index, last_epoch }))
             })
             .collect();
         Self {
@@ -167,14 +176,16 @@ impl Catalog {
         source: ReportSource,
     ) -> Result<ValidReport<'a>, Rejection> {
         let header = Header::parse(bytes)?;
-        let (metric_index, last_epoch) =
-            *self
-                .metric_indexes
-                .get(&header.metric_id)
-                .ok_or(Rejection::UnknownMetric {
-                    metric_id: header.metric_id,
-                    revision: self.view.revision,
-                })?;
+        let MetricEntry {
+            index: metric_index,
+            last_epoch,
+        } = *self
+            .metric_indexes
+            .get(&header.metric_id)
+            .ok_or(Rejection::UnknownMetric {
+                metric_id: header.metric_id,
+                revision: self.view.revision,
+            })?;
         let metric = &self.view.metrics[metric_index as usize];
         if bytes.len() != metric.report_size_bytes() {
             return Err(Rejection::Length {
@@ -187,6 +198,9 @@ impl Catalog {
             ReportSource::Envelope => drop(self.view.check_epoch(header.epoch)?),
         }
         let epoch = &self.open_epochs[&header.epoch];
+        if header.epoch.schedule_id() != last_epoch.schedule_id() {
+            return Err(Rejection::WrongSchedule(header.metric_id, header.epoch));
+        }
         if header.epoch > last_epoch {
             return Err(Rejection::RetiredMetric(header.metric_id, last_epoch));
         }
@@ -210,7 +224,7 @@ impl Catalog {
         epoch: &'a OpenEpoch,
     ) -> Option<ValidReport<'a>> {
         let header = Header::parse(bytes).ok()?;
-        let (metric_index, _) = *self.metric_indexes.get(&header.metric_id)?;
+        let metric_index = self.metric_indexes.get(&header.metric_id)?.index;
         let metric = &self.view.metrics[metric_index as usize];
         (header.epoch == epoch.number && bytes.len() == metric.report_size_bytes()).then_some(
             ValidReport {
@@ -241,8 +255,13 @@ impl Catalog {
                 epoch_origin: schedule.origin_s,
                 epoch_length_s: schedule.length_s,
                 grace_period_s: schedule.grace_period_s,
-                current_epoch: self.view.current_epoch,
-                public_keys: self.view.public_keys.clone(),
+                current_epoch: self.view.current_epoch.get_default(),
+                public_keys: (self
+                    .view
+                    .public_keys
+                    .range(ScheduleId::DEFAULT.get_epochs()))
+                .map(|(&epoch, &key)| (epoch, key))
+                .collect(),
                 metrics: self.view.iterate_active_metrics().cloned().collect(),
                 retired_metric_ids: self.view.retired_metrics.keys().copied().collect(),
             };
@@ -254,7 +273,9 @@ impl Catalog {
     }
 
     fn has_current_public_key(&self) -> bool {
-        self.view.public_keys.contains_key(&self.view.current_epoch)
+        self.view
+            .public_keys
+            .contains_key(&self.view.current_epoch.get_default())
     }
 }
 

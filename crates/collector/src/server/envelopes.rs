@@ -11,13 +11,12 @@ const ENVELOPES_PER_TIME_SLICE: usize = 128;
 
 /// The key of one epoch.
 pub(crate) struct EnvelopeOpener {
-    epoch: Epoch,
     receiver: Receiver,
 }
 
 #[derive(Default)]
 pub(crate) struct OpenedEnvelopes {
-    /// A batch of the reports that belong to the epoch.
+    /// A batch of the reports that belong to a carried epoch.
     pub reports: Vec<u8>,
     pub padding_count: usize,
     pub invalid_count: usize,
@@ -26,10 +25,14 @@ pub(crate) struct OpenedEnvelopes {
 impl EnvelopeOpener {
     pub fn derive(epoch: Epoch, key_material: &[u8]) -> Self {
         let receiver = Receiver::derive(key_material, Aead::Aes128Gcm, &build_envelope_info(epoch));
-        Self { epoch, receiver }
+        Self { receiver }
     }
 
-    pub async fn open_envelopes(&self, envelopes: &[&[u8]]) -> OpenedEnvelopes {
+    pub async fn open_envelopes(
+        &self,
+        envelopes: &[&[u8]],
+        carried_epochs: &[Epoch],
+    ) -> OpenedEnvelopes {
         let mut opened = OpenedEnvelopes::default();
         let size_bytes = envelopes.iter().map(|envelope| envelope.len()).sum();
         opened.reports.reserve(size_bytes);
@@ -41,7 +44,7 @@ impl EnvelopeOpener {
             opened.invalid_count += chunk.len() - ciphertexts.len();
             let contexts = self.receiver.decapsulate_keys(&encapsulated_keys);
             for (context, ciphertext) in contexts.iter().zip(ciphertexts) {
-                self.append_report(context, ciphertext, &mut opened);
+                self.append_report(context, ciphertext, carried_epochs, &mut opened);
             }
             yield_now().await;
         }
@@ -49,14 +52,21 @@ impl EnvelopeOpener {
     }
 
     /// A plaintext starts with the report as a batch frames it, so it is decrypted in the batch.
-    fn append_report(&self, context: &Context, ciphertext: &[u8], opened: &mut OpenedEnvelopes) {
+    fn append_report(
+        &self,
+        context: &Context,
+        ciphertext: &[u8],
+        carried_epochs: &[Epoch],
+        opened: &mut OpenedEnvelopes,
+    ) {
         let mut end_offset = opened.reports.len();
         let result = (self.receiver).open_message(context, &[], ciphertext, &mut opened.reports);
         let report = result.map(|_| parse_plaintext(&opened.reports[end_offset..]));
         match report {
             Ok(Ok([])) => opened.padding_count += 1,
             Ok(Ok(report))
-                if Header::parse(report).is_ok_and(|header| header.epoch == self.epoch) =>
+                if Header::parse(report)
+                    .is_ok_and(|header| carried_epochs.contains(&header.epoch)) =>
             {
                 end_offset += size_of::<u16>() + report.len();
             }

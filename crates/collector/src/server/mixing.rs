@@ -180,7 +180,12 @@ impl Collector {
             check_relay(sender)?;
             let revision = self.fetch_revision(ReportSource::Envelope).await?;
             let catalog = self.catalog.get_snapshot();
-            Ok((catalog.get_envelope_opener(&query, revision)?, revision))
+            let opener = catalog.get_envelope_opener(&query, revision)?;
+            Ok((
+                opener,
+                catalog.view().list_carried_epochs(query.epoch),
+                revision,
+            ))
         };
         let opener = opener.await;
         // A refusal that depended on the envelopes would tell the relay their metrics.
@@ -195,8 +200,8 @@ impl Collector {
                 precondition,
             )
             .await?;
-        let (opener, revision) = opener?;
-        let reports = self.open_envelopes(&opener, body).await?;
+        let (opener, carried_epochs, revision) = opener?;
+        let reports = self.open_envelopes(&opener, &carried_epochs, body).await?;
         // The relay has confirmed these reports long ago, so no client sees the response time.
         let statuses = self
             .ingest_batch(
@@ -213,8 +218,13 @@ impl Collector {
                 | ReportStatus::Malformed
                 | ReportStatus::TooLarge
                 | ReportStatus::UnknownMetric => {}
-                ReportStatus::EpochClosed => return Err(Refusal::EpochClosed(query.epoch).into()),
-                ReportStatus::EpochNotStarted | ReportStatus::Unavailable => {
+                ReportStatus::EpochClosed if carried_epochs.len() == 1 => {
+                    return Err(Refusal::EpochClosed(query.epoch).into());
+                }
+                // The closed epoch may not be that of the batch. The retry has a view that tells.
+                ReportStatus::EpochClosed
+                | ReportStatus::EpochNotStarted
+                | ReportStatus::Unavailable => {
                     return Err(Rejection::PartialCommit);
                 }
             }
@@ -226,11 +236,12 @@ impl Collector {
     async fn open_envelopes(
         &self,
         opener: &EnvelopeOpener,
+        carried_epochs: &[Epoch],
         body: AdmittedBody,
     ) -> Result<AdmittedBody, Rejection> {
         let _permit = self.context.acquire_compute_permit(body.bytes.len()).await;
         let envelopes = Vec::from_iter(parse_batch(&body.bytes)?);
-        let opened = opener.open_envelopes(&envelopes).await;
+        let opened = opener.open_envelopes(&envelopes, carried_epochs).await;
         let metrics = &self.context.metrics;
         metrics
             .padding_envelopes

@@ -133,7 +133,7 @@ async fn slot_follows_the_confirmed_time_and_not_the_collectors_clock() {
 async fn epoch_past_its_grace_period_takes_only_envelopes_until_its_close_is_committed() {
     let mixing = MixingFixture::start().await;
     let fixture = &mixing.fixture;
-    fixture.update_view(|view| view.min_direct_epoch = EPOCH);
+    fixture.update_view(|view| view.min_direct_epoch = EPOCH.into());
     let reports = [GRACE_EPOCH, EPOCH].map(|epoch| create_report(epoch, 0));
     wait_until(async || fixture.post_batch(&reports).await == [503, 204]).await;
     let envelopes = mixing.seal_reports(GRACE_EPOCH, &reports[..1]);

@@ -196,7 +196,7 @@ async fn statuses_follow_the_cluster_view() {
     fixture.update_view(|view| view.metrics = METRICS.to_vec());
     wait_until(async || fixture.post_report(report.clone()).await == 204).await;
 
-    fixture.update_view(|view| view.current_epoch = Epoch::new(102));
+    fixture.update_view(|view| view.current_epoch = Epoch::new(102).into());
     wait_until(async || fixture.post_report(create_report(Epoch::new(101), 0)).await == 204).await;
     assert_problem(
         fixture

@@ -62,7 +62,7 @@ fn step_of_all_clocks_closes_no_epoch_and_skips_none_even_after_a_restart() {
     simulation.wait_for_first_epoch(EpochState::Open, 2000);
     simulation.run_for(1000);
     for process in simulation.hosts.values().flat_map(|host| &host.process) {
-        assert_eq!(process.view.current_epoch, Epoch::new(0));
+        assert_eq!(process.view.current_epoch.get_default(), Epoch::new(0));
     }
 
     // Epoch 3 was created during the step, before epochs 1 and 2.

@@ -105,3 +105,6 @@ fn get_current_epoch(status: &ClusterStatus) -> &EpochStatus {
         .rfind(|entry| entry.epoch <= status.current_epoch)
         .unwrap()
 }
+
+/// A literal `[]` has no type that a comparison with a list of epochs could infer.
+const NO_EPOCHS: [asterism_protocol::Epoch; 0] = [];

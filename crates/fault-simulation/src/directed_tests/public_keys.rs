@@ -34,7 +34,7 @@ impl Simulation {
             views.all(|process| {
                 process.as_ref().is_some_and(|process| {
                     let view = &process.view;
-                    view.current_epoch == RESEEDED_EPOCH
+                    view.current_epoch.get_default() == RESEEDED_EPOCH
                         && view.public_keys.get(&RESEEDED_EPOCH) == expected.as_ref()
                 })
             })

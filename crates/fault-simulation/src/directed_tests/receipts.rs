@@ -5,6 +5,7 @@ use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::{Disk, MemoryDisk};
 
+use super::NO_EPOCHS;
 use super::{create_scenario, create_scenario_without_log, disk_space};
 use crate::relays::{Address, RelayId};
 use crate::simulation::Simulation;
@@ -439,7 +440,7 @@ fn only_neighbor_that_boots_later_with_its_disk_is_a_witness() {
         simulation.stop_nodes(1000);
         simulation.cut_relay_power(RELAYS[0], downtime_ms);
         simulation.cut_relay_power(RELAYS[1], 2000);
-        assert_eq!(simulation.finish_relay_run(), []);
+        assert_eq!(simulation.finish_relay_run(), NO_EPOCHS);
     }
 }
 
@@ -556,7 +557,7 @@ fn late_third_relay_beside_an_empty_disk_marks_nothing() {
         [0.0, f64::from(matches!(other, Address::Node(_)))]
     });
     let marked_epochs = simulation.finish_relay_run();
-    assert_eq!(marked_epochs, [], "a complete epoch is marked");
+    assert_eq!(marked_epochs, NO_EPOCHS, "a complete epoch is marked");
 }
 
 #[test]
@@ -629,7 +630,7 @@ fn outdated_outage_in_the_metadata_marks_nothing_beside_an_empty_disk() {
         simulation.kill_relay(RELAYS[2], 12_000);
         simulation.kill_relay(RELAYS[0], 1000);
         simulation.erase_relay_disk(RELAYS[1], 1000);
-        assert_eq!(simulation.finish_relay_run(), []);
+        assert_eq!(simulation.finish_relay_run(), NO_EPOCHS);
     }
 }
 
@@ -769,7 +770,7 @@ fn outage_of_all_nodes_across_a_close_loses_nothing() {
         let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
         simulation.stop_nodes(duration_ms);
         simulation.run_for(duration_ms);
-        assert_eq!(simulation.finish_relay_run(), []);
+        assert_eq!(simulation.finish_relay_run(), NO_EPOCHS);
     }
 }
 
@@ -782,7 +783,7 @@ fn outage_of_all_nodes_for_a_whole_epoch_loses_nothing() {
     simulation.run_for(schedule.start_ms(Epoch::new(1)) + 15_000 - simulation.now_ms);
     assert_eq!(simulation.run_sessions(60, 50), 60);
     simulation.run_for(MINUTE_MS);
-    assert_eq!(simulation.finish_relay_run(), []);
+    assert_eq!(simulation.finish_relay_run(), NO_EPOCHS);
 }
 
 #[test]
@@ -792,7 +793,7 @@ fn outage_of_all_relays_across_a_close_loses_nothing_even_after_the_drain_timeou
         for id in RELAYS {
             simulation.kill_relay(id, 90_000);
         }
-        assert_eq!(simulation.finish_relay_run(), []);
+        assert_eq!(simulation.finish_relay_run(), NO_EPOCHS);
     }
 }
 
@@ -1062,7 +1063,7 @@ fn close_waits_for_relays_that_only_the_report_log_knows() {
     assert!(entry.is_draining);
     assert_eq!(entry.pending_relays, RELAYS.map(|id| id.to_string()));
     RELAYS.into_iter().for_each(|id| simulation.start_relay(id));
-    assert_eq!(simulation.finish_relay_run(), []);
+    assert_eq!(simulation.finish_relay_run(), NO_EPOCHS);
 }
 
 /// Returns a fleet with confirmed uploads of [`EPOCH`], one of whose shards has lost every replica.
@@ -1519,7 +1520,7 @@ fn outage_of_the_cluster_does_not_count_toward_the_drain_timeout() {
     simulation.stop_nodes(MINUTE_MS);
     simulation.run_for(MINUTE_MS + 12_000);
     simulation.relays.unavailable_epoch = None;
-    assert_eq!(simulation.finish_relay_run(), []);
+    assert_eq!(simulation.finish_relay_run(), NO_EPOCHS);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use asterism_cluster_api::{CauseCode, EpochState};
 use asterism_protocol::Epoch;
 
+use super::NO_EPOCHS;
 use super::receipts::{FLEET, start_fleet};
 use crate::relays::RelayId;
 use crate::simulation::Simulation;
@@ -44,7 +45,7 @@ impl Simulation {
             status.epochs[0].state == EpochState::Closed
         });
         assert_eq!(self.count_waiting_reports(), 0);
-        assert_eq!(self.finish_relay_run(), []);
+        assert_eq!(self.finish_relay_run(), NO_EPOCHS);
     }
 }
 

@@ -84,6 +84,7 @@ impl Simulation {
             annotations: Default::default(),
             settings: ClusterSettings {
                 schedule: scenario.schedule,
+                named_schedules: scenario.named_schedules.clone(),
                 minimum_threshold: 2,
                 replication_factor: scenario.replication_factor,
                 shard_count: Some(scenario.shard_count),

@@ -286,7 +286,9 @@ async fn open_epoch(
             (epoch, confirmed_view.unwrap_or(view))
         }
         EpochSelector::Number(epoch) => (epoch, view),
-        EpochSelector::Current if !is_epoch_change_due(&view) => (view.current_epoch, view),
+        EpochSelector::Current if !is_epoch_change_due(&view) => {
+            (view.current_epoch.get_default(), view)
+        }
         EpochSelector::Current | EpochSelector::LastClosed => {
             let (list, view) = fetch_epoch_list(services.cluster.as_ref()).await?;
             let epoch = (selector.find_epoch(&list)).map_err(|detail| match list.is_stale {

@@ -55,7 +55,7 @@ impl MemoryCluster {
             reserved_epochs: Default::default(),
             node_id: NodeId(1),
             is_ready: true,
-            min_direct_epoch: Epoch::new(0),
+            min_direct_epoch: Default::default(),
             revision: metrics.len() as u32,
             health: Default::default(),
             settings: ClusterSettings {
@@ -68,11 +68,12 @@ impl MemoryCluster {
                 replication_factor: None,
                 shard_count: None,
                 drain_timeout_s: None,
+                named_schedules: Vec::new(),
             },
-            current_epoch: Epoch::new(0),
+            current_epoch: Default::default(),
             metrics,
             epochs: BTreeMap::new(),
-            next_epoch: Epoch::new(0),
+            next_epoch: Default::default(),
         };
         Self {
             view: watch::Sender::new(view.into()),
@@ -116,8 +117,8 @@ impl MemoryCluster {
         };
         self.update_view(|view| {
             view.epochs.insert(Epoch::new(epoch), epoch_view);
-            view.current_epoch = view.current_epoch.max(Epoch::new(epoch));
-            view.next_epoch = view.current_epoch.next();
+            view.current_epoch.raise_to(Epoch::new(epoch));
+            view.next_epoch.raise_to(Epoch::new(epoch).next());
         });
     }
 

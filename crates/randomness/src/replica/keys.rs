@@ -21,9 +21,8 @@ impl Keys {
         let mut keyring = state.keyring.clone();
         keyring.advance_to(agreed_epoch);
         let current_epoch = keyring.epoch();
-        let public_keys = (current_epoch.number()
-            ..=current_epoch.number().saturating_add(FUTURE_KEY_COUNT))
-            .map(Epoch::new)
+        let public_keys = current_epoch
+            .iterate_through(current_epoch.saturating_add(FUTURE_KEY_COUNT))
             .map(|epoch| {
                 (
                     epoch,
@@ -40,6 +39,7 @@ impl Keys {
                 public_keys,
                 unix_time_s: None,
                 seed_generation: Some(keyring.generation()),
+                named_schedules: Vec::new(),
             },
             state,
         }

@@ -142,7 +142,7 @@ impl Metadata {
 
     /// Starts the close without the missing relays.
     pub(crate) fn abort_drain(&mut self, epoch: Epoch) -> Result<(), String> {
-        if self.is_draining(epoch) && self.awaits_relays(epoch) {
+        if self.is_draining(epoch) && self.awaits_carriers(epoch) {
             let names = self.list_pending_relays(epoch);
             let reason = format!("The epoch closed before the relays {names:?} had delivered it");
             self.record_relay_loss(epoch, &reason);

@@ -13,7 +13,7 @@ mod tracker;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_cluster_api::{Cause, CauseCode, EpochState};
+use asterism_cluster_api::{Cause, CauseCode, EpochState, EpochVector};
 use asterism_envelope::{RelayRole, SpoolReport};
 use asterism_protocol::Epoch;
 pub(super) use drain::{Drain, plan_old_relay_counts};
@@ -38,9 +38,9 @@ pub(crate) struct RelayRecord {
     disk_id: u64,
     /// A removed relay keeps its record, so that its next report does not add it again.
     role: RelayRole,
-    /// The relays that may share a file with it, each with the last epoch that existed while they
+    /// The relays that may share a file with it, each with the last epochs that existed while they
     /// were a pair of the ring.
-    peers: BTreeMap<String, Epoch>,
+    peers: BTreeMap<String, EpochVector>,
     /// The epochs of which it may have files.
     stored_epochs: BTreeSet<Epoch>,
     drained_epochs: BTreeSet<Epoch>,
@@ -290,14 +290,14 @@ impl RelayRecord {
 
 impl Metadata {
     pub(super) fn apply_relay_change(&mut self, name: &str, change: RelayChange) {
-        let (current_epoch, supports_v4) = (self.find_current_epoch(), self.supports_v4());
+        let (current_epochs, supports_v4) = (self.find_current_epoch(), self.supports_v4());
         let record = self.relays.entry(name.to_owned()).or_default();
         match change {
             RelayChange::SetDisk(disk_id) => {
                 (record.disk_id, record.has_former_disk) = (disk_id, false);
                 record.disk_version = 0;
                 record.record_disk_loss();
-                (record.unrestored_epochs).retain(|&epoch| epoch <= current_epoch);
+                (record.unrestored_epochs).retain(|&epoch| epoch <= current_epochs);
             }
             RelayChange::SetRole(role) => record.role = role,
             RelayChange::SetZone(zone) => record.zone = zone,
@@ -344,7 +344,7 @@ impl Metadata {
         const REASON: &str = "A relay has seen commits that the cluster has lost";
         let is_log_complete = !super::facts::has_outage_between(self.version, lost_version);
         self.version = self.version.max(lost_version + 1);
-        let (current_epoch, open_epochs) = (self.find_current_epoch(), self.list_started_epochs());
+        let (current_epochs, open_epochs) = (self.find_current_epoch(), self.list_started_epochs());
         for &epoch in &open_epochs {
             match self.epochs.get(&epoch) {
                 Some(record) if is_log_complete && record.is_logged() => {
@@ -353,12 +353,16 @@ impl Metadata {
                 _ => self.record_relay_loss(epoch, REASON),
             }
         }
-        let first_epoch = open_epochs.first().unwrap_or(&current_epoch);
-        let later_epochs = (first_epoch.number()..current_epoch.number())
-            .rev()
-            .map(Epoch::new);
+        let later_epochs = self
+            .settings
+            .iterate_entries(current_epochs)
+            .flat_map(|current| {
+                let first = open_epochs.range(current.schedule_id().get_epochs()).next();
+                let epochs = first.unwrap_or(&current).iterate_through(current);
+                epochs.rev().skip(1).take(MAX_SKIPPED_EPOCH_COUNT)
+            });
         let skipped_epochs = Vec::from_iter(
-            (later_epochs.take(MAX_SKIPPED_EPOCH_COUNT))
+            later_epochs
                 .filter(|epoch| !self.epochs.contains_key(epoch) && !open_epochs.contains(epoch)),
         );
         if !skipped_epochs.is_empty() {
@@ -374,9 +378,9 @@ impl Metadata {
     }
 
     fn list_started_epochs(&self) -> BTreeSet<Epoch> {
-        let current_epoch = self.find_current_epoch();
+        let current_epochs = self.find_current_epoch();
         let epochs = self.iterate_open_keys().map(|(epoch, _)| epoch);
-        epochs.filter(|&epoch| epoch <= current_epoch).collect()
+        epochs.filter(|&epoch| epoch <= current_epochs).collect()
     }
 
     /// A recovery may have lost a removal or its reversal, so each relay's next report decides its role.
@@ -455,14 +459,14 @@ impl Metadata {
     /// Extends the records to the current ring and epochs, and drops what concerns only closed ones.
     pub(super) fn reconcile_relays(&mut self) {
         let open_epochs = BTreeSet::from_iter(self.iterate_open_keys().map(|(epoch, _)| epoch));
-        let last_epoch = open_epochs.last().copied().unwrap_or_default();
-        let mut pairs = BTreeMap::<String, Vec<(String, Epoch)>>::new();
+        let last_epochs = EpochVector::from_iter(open_epochs.iter().copied());
+        let mut pairs = BTreeMap::<String, Vec<(String, EpochVector)>>::new();
         for (name, peer) in self.build_ring().list_pairs() {
             let peers = pairs.entry(name.to_owned()).or_default();
-            peers.push((peer.to_owned(), last_epoch));
+            peers.push((peer.to_owned(), last_epochs));
         }
         // An expiry confirms no deletion.
-        let expired_through = self.expired_through.filter(|_| self.supports_v4());
+        let expired_below = Some(self.expired_below).filter(|_| self.supports_v4());
         let lost_epochs = Vec::from_iter(self.epochs.keys().copied().filter(|&epoch| {
             self.is_closed_to_relays(epoch) && self.may_lost_history_store(epoch)
         }));
@@ -476,7 +480,7 @@ impl Metadata {
                 (_, Stage::Removed(_)) => record.stage = Stage::Established,
                 _ => {}
             }
-            (record.peers).retain(|_, epoch| open_epochs.range(..=*epoch).next().is_some());
+            (record.peers).retain(|_, last| open_epochs.iter().any(|epoch| epoch <= last));
             record.peers.extend(pairs.remove(name).unwrap_or_default());
             let stored = &mut record.stored_epochs;
             match record.role {
@@ -490,7 +494,7 @@ impl Metadata {
             stored.retain(|epoch| {
                 self.epochs.contains_key(epoch)
                     || open_epochs.contains(epoch)
-                    || Some(*epoch) <= expired_through
+                    || expired_below.is_some_and(|below| *epoch < below)
             });
             for epochs in [&mut record.drained_epochs, &mut record.unrestored_epochs] {
                 epochs.retain(|epoch| open_epochs.contains(epoch));
@@ -502,8 +506,13 @@ impl Metadata {
     /// Lists the relays that have yet to drain `epoch`, or after its close to delete it.
     pub(super) fn list_pending_relays(&self, epoch: Epoch) -> Vec<String> {
         let is_closed = self.epochs[&epoch].state == EpochState::Closed;
-        let pending = self.relays.iter().filter(|(_, record)| {
-            (is_closed || self.is_draining(epoch)) && record.is_missing(epoch)
+        let pending = self.relays.iter().filter(|(_, record)| match is_closed {
+            true => record.is_missing(epoch),
+            false => {
+                self.is_draining(epoch)
+                    && (self.iterate_carriers(epoch))
+                        .any(|(carrier, _)| self.is_draining(carrier) && record.is_missing(carrier))
+            }
         });
         let awaits_old_relays = self.is_draining(epoch) && self.epochs[&epoch].old_relay_count > 0;
         let names = pending.map(|(name, _)| name.clone());
@@ -517,15 +526,17 @@ impl Metadata {
         });
         stored.filter(|(epoch, _)| match self.epochs.get(epoch) {
             Some(record) => record.state == EpochState::Closed,
-            None => Some(*epoch) <= self.expired_through,
+            None => *epoch < self.expired_below,
         })
     }
 
     /// Marks the epochs in which two peers may both lack their copy of an envelope.
     fn record_double_losses(&mut self) {
-        let mut reasons = BTreeMap::new();
+        let (mut reasons, current_epochs) = (BTreeMap::new(), self.find_current_epoch());
         for (name, record) in &self.relays {
-            for &epoch in record.unrestored_epochs.range(..=self.find_current_epoch()) {
+            for &epoch in
+                (record.unrestored_epochs.iter()).filter(|&&epoch| epoch <= current_epochs)
+            {
                 let mut peers = self.iterate_peers(record, epoch);
                 if let Some(peer) =
                     peers.find(|&peer| self.relays[peer].may_lack_copies(name, record.role, epoch))
@@ -542,11 +553,13 @@ impl Metadata {
         }
     }
 
-    /// Returns the last epoch that has started by the wall clocks, which `next_epoch` may lag.
-    fn find_current_epoch(&self) -> Epoch {
-        let mut epochs = self.epochs.iter();
-        let current = epochs.find(|(_, record)| record.state == EpochState::Open);
-        current.map_or(self.next_epoch, |(&epoch, _)| epoch)
+    /// Returns the last epochs that have started by the wall clocks, which `next_epoch` may lag.
+    fn find_current_epoch(&self) -> EpochVector {
+        self.settings.select_epochs(|schedule| {
+            let mut epochs = self.epochs.range(schedule.id.get_epochs());
+            let current = epochs.find(|(_, record)| record.state == EpochState::Open);
+            current.map_or(self.next_epoch.get(schedule.id), |(&epoch, _)| epoch)
+        })
     }
 
     fn record_relay_loss(&mut self, epoch: Epoch, reason: &str) {
@@ -566,7 +579,7 @@ impl Metadata {
         epoch: Epoch,
     ) -> impl Iterator<Item = &'a String> {
         let peers = record.peers.iter();
-        (peers.filter(move |&(_, &last_epoch)| epoch <= last_epoch || !self.supports_v4()))
+        (peers.filter(move |&(_, &last_epochs)| epoch <= last_epochs || !self.supports_v4()))
             .map(|(name, _)| name)
     }
 }

@@ -102,7 +102,10 @@ impl ReplicaSet {
         let (LogId::Epoch(epoch), Some(metadata)) = (log, sync.metadata()) else {
             return false;
         };
-        epoch.number().wrapping_sub(sync.current_epoch().number()) > 1
+        let current_epoch = sync.current_epoch().get(epoch.schedule_id());
+        epoch
+            .count_since(current_epoch)
+            .is_none_or(|count| count > 1)
             && !context.is_stopping
             && metadata
                 .epochs
