@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use asterism_http::{AddressResolver, ListenerConfig, ProxyConfigError};
 use asterism_oprf::MAX_BATCH_SIZE;
-use asterism_protocol::EpochSchedule;
+use asterism_protocol::{EpochSchedule, NamedSchedule, Schedules};
 use serde::{Deserialize, Serialize};
 
 use crate::{RandomnessError, Result};
@@ -27,8 +27,15 @@ pub struct RandomnessConfig {
     /// Longest downtime that ends an epoch without a delay or the operator. Default: 300.
     #[serde(default = "get_default_max_restart_gap_s")]
     pub max_restart_gap_s: u64,
-    /// The cluster's epoch parameters.
+    /// Lets this replica generate the first seed of a named schedule, once no peer has one. Only one
+    /// replica of a service may have it. Default: false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub generates_seeds: bool,
+    /// The cluster's default schedule.
     pub epochs: EpochSchedule,
+    /// The cluster's other schedules. Each has a key chain of its own. Default: none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub named_schedules: Vec<NamedSchedule>,
     /// The limit per client address.
     #[serde(default)]
     pub rate_limit: RateLimitConfig,
@@ -47,9 +54,16 @@ impl RandomnessConfig {
             peer_urls: Vec::new(),
             secret_path: get_default_secret_path(),
             max_restart_gap_s: get_default_max_restart_gap_s(),
+            generates_seeds: false,
             epochs,
+            named_schedules: Vec::new(),
             rate_limit: RateLimitConfig::default(),
         }
+    }
+
+    /// Returns the default schedule and the named ones.
+    pub fn schedules(&self) -> Schedules<'_> {
+        Schedules::new(self.epochs, &self.named_schedules)
     }
 
     /// Interprets relative paths as relative to `config_directory`.
@@ -85,6 +99,9 @@ impl RandomnessConfig {
             }
         }
         limit.to_address_resolver()?;
+        if let Err(error) = self.schedules().validate() {
+            return refuse(format!("named_schedules: {error}"));
+        }
         for url in &self.peer_urls {
             if !reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
                 return refuse(format!(

@@ -135,7 +135,7 @@ impl Shared {
             while let Some(epoch) = jobs.first().map(|(request, _)| request.epoch) {
                 let jobs = jobs.extract_if(.., |(request, _)| request.epoch == epoch);
                 // Queued requests hold no key, so they do not delay its destruction.
-                let key = replica.lock().get_key(epoch);
+                let key = replica.get_key(epoch);
                 match key {
                     Ok(key) => answer_jobs(&key, jobs),
                     Err(error) => jobs.for_each(|(_, sender)| _ = sender.send(Err(error.into()))),
@@ -204,10 +204,10 @@ mod tests {
         let (listener, time) = (ListenerConfig::new(""), SystemClock.read_time());
         let config = RandomnessConfig::new(listener.clone(), listener, Default::default());
         let disk = Arc::new(MemoryDisk::new(0));
-        StoredState::generate(&config.epochs, time.wall_ms)
+        StoredState::generate(config.epochs, time.wall_ms)
             .save(&*disk)
             .unwrap();
-        let replica = Replica::open(&config, disk, time).unwrap();
+        let replica = Replica::open(&config, config.epochs.into(), disk, time).unwrap();
         let epoch = replica.get_keys_document().unwrap().current_epoch;
         let key = replica.get_key(epoch).unwrap();
         let mut queue = Queue::new(3, Instant::now());
@@ -243,10 +243,11 @@ mod tests {
         config.peer_urls.push(String::new());
         let replica = Replica::open(
             &config,
+            config.epochs.into(),
             Arc::new(MemoryDisk::new(0)),
             SystemClock.read_time(),
         );
-        let replica = SharedReplica::new(replica.unwrap(), Arc::new(SystemClock));
+        let replica = SharedReplica::new([replica.unwrap()], Arc::new(SystemClock));
         let evaluator = Evaluator::start(&replica);
         let start_request = || {
             Box::pin(evaluator.evaluate_request(Evaluation {

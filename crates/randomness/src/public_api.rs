@@ -73,7 +73,7 @@ impl PublicApi {
             (_, "/healthz") => return check_health(&self.replica),
             (&Method::OPTIONS, _) => return Ok(cors::build_preflight_response()),
             (&Method::GET, "/v1/keys") => {
-                let document = self.replica.lock().get_keys_document()?;
+                let document = self.replica.get_keys_document()?;
                 return Ok(build_json_response(&document));
             }
             (_, "/v1/keys") => return Err(Problem::method_not_allowed("GET")),
@@ -97,7 +97,7 @@ impl PublicApi {
         };
         let element_count = count_elements(&evaluation.elements).map_err(build_bad_request)?;
         // A 429 or 503 would make the client of an ended epoch retry.
-        self.replica.lock().get_key(epoch)?;
+        self.replica.get_key(epoch)?;
         let body = match is_merged {
             true => self.evaluator.evaluate_request(evaluation).await?,
             false => self.serve_client(evaluation, client_address).await?,
@@ -154,7 +154,7 @@ async fn read_elements(request: Request) -> Result<Bytes, Problem> {
 }
 
 pub(crate) fn check_health(replica: &SharedReplica) -> Result<Response, Problem> {
-    replica.lock().get_keys_document()?;
+    replica.get_keys_document()?;
     Ok(build_response("text/plain", "ok\n"))
 }
 

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use asterism_http::{DEFAULT_MAX_CONNECTIONS, Listener, ServerLimits, WorkerPool, service_fn};
+use asterism_oprf::ServerKey;
+use asterism_protocol::{Epoch, KeysDocument, Schedule, ScheduleId};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinError;
@@ -14,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::admin::{AdminApi, Peers};
 use crate::metrics::{RequestMetrics, StatusMetrics};
 use crate::public_api::PublicApi;
-use crate::replica::Replica;
+use crate::replica::{KeyError, Replica};
 use crate::setup::open_disk;
 use crate::{Clock, RandomnessConfig, Result, SystemClock};
 
@@ -67,12 +69,24 @@ impl Server {
             clock,
         } = self;
         config.validate()?;
-        let replica = Replica::open(
-            &config,
-            Arc::new(open_disk(data_directory)?),
-            clock.read_time(),
-        )?;
-        let replica = SharedReplica::new(replica, clock);
+        let open_replica = |schedule: Schedule| {
+            let directory = match schedule.id.is_default() {
+                true => data_directory.to_owned(),
+                false => data_directory.join(format!("schedule-{}", schedule.id)),
+            };
+            Replica::open(
+                &config,
+                schedule,
+                Arc::new(open_disk(&directory)?),
+                clock.read_time(),
+            )
+        };
+        let replicas = config
+            .schedules()
+            .iter()
+            .map(open_replica)
+            .collect::<Result<Vec<_>>>()?;
+        let replica = SharedReplica::new(replicas, clock);
         let peers = Arc::new(Peers::new(&config, replica.clone())?);
 
         let metrics = registry.sub_registry_with_prefix("randomness");
@@ -112,7 +126,7 @@ impl Server {
         };
         let serve_clients = async {
             // The file may predate a reseed or the end of an epoch.
-            peers.poll_once().await;
+            peers.poll_all_schedules().await;
             let pool = WorkerPool::for_clients()?;
             let (workers, shutdown) = (pool.workers.clone(), shutdown.clone());
             let accept_loop = listener.serve_on_workers(workers, create_client_service, shutdown);
@@ -125,26 +139,60 @@ impl Server {
             Ok(())
         };
         tokio::try_join!(serve_admin, serve_clients, run_timers)?;
-        let mut replica = replica.lock();
-        replica.save_timeout = None;
-        replica.save_state()
+        replica.iterate_schedules().try_for_each(|mut replica| {
+            replica.save_timeout = None;
+            replica.save_state()
+        })
     }
 }
 
-/// A replica that is brought up to the current time whenever it is locked.
+/// A replica's keys of each schedule. They are brought up to the current time whenever they are locked.
 pub(crate) struct SharedReplica {
-    replica: Mutex<Replica>,
+    /// By schedule ID.
+    replicas: Vec<Mutex<Replica>>,
     clock: Arc<dyn Clock>,
 }
 
 impl SharedReplica {
-    pub fn new(replica: Replica, clock: Arc<dyn Clock>) -> Arc<Self> {
-        let replica = Mutex::new(replica);
-        Arc::new(Self { replica, clock })
+    pub fn new(replicas: impl IntoIterator<Item = Replica>, clock: Arc<dyn Clock>) -> Arc<Self> {
+        let replicas = replicas.into_iter().map(Mutex::new).collect();
+        Arc::new(Self { replicas, clock })
     }
 
+    /// Locks the default schedule.
     pub fn lock(&self) -> MutexGuard<'_, Replica> {
-        let mut replica = self.replica.lock();
+        self.lock_schedule(ScheduleId::DEFAULT)
+            .expect("the default schedule exists")
+    }
+
+    pub fn lock_schedule(&self, id: ScheduleId) -> Option<MutexGuard<'_, Replica>> {
+        Some(self.lock_entry(self.replicas.get(usize::from(id.number()))?))
+    }
+
+    /// Locks each schedule in turn, the default one first.
+    pub fn iterate_schedules(&self) -> impl Iterator<Item = MutexGuard<'_, Replica>> {
+        self.replicas.iter().map(|entry| self.lock_entry(entry))
+    }
+
+    pub fn get_key(&self, epoch: Epoch) -> Result<Arc<ServerKey>, KeyError> {
+        let replica = self.lock_schedule(epoch.schedule_id());
+        replica.ok_or(KeyError::NotStarted(epoch))?.get_key(epoch)
+    }
+
+    /// A named schedule that only waits for the peers is left out, so that adding one stops no replica.
+    pub fn get_keys_document(&self) -> Result<KeysDocument, KeyError> {
+        let mut document = self.lock().get_keys_document()?;
+        for entry in &self.replicas[1..] {
+            match self.lock_entry(entry).get_keys_document() {
+                Err(KeyError::MissingState | KeyError::Unseeded | KeyError::Unverified(_)) => {}
+                result => document.named_schedules.push(result?),
+            }
+        }
+        Ok(document)
+    }
+
+    fn lock_entry<'a>(&self, entry: &'a Mutex<Replica>) -> MutexGuard<'a, Replica> {
+        let mut replica = entry.lock();
         replica.handle_time(self.clock.read_time());
         replica
     }
@@ -155,7 +203,11 @@ pub(crate) async fn tick_periodically(replica: &Arc<SharedReplica>) {
         tokio::time::sleep(TICK_INTERVAL).await;
         // The calling task also accepts admin connections and polls the peers.
         let replica = replica.clone();
-        let task = tokio::task::spawn_blocking(move || Replica::save_state_if_due(replica.lock()));
+        let task = tokio::task::spawn_blocking(move || {
+            replica
+                .iterate_schedules()
+                .for_each(Replica::save_state_if_due)
+        });
         if let Err(Ok(panic)) = task.await.map_err(JoinError::try_into_panic) {
             std::panic::resume_unwind(panic);
         }

@@ -46,7 +46,7 @@ pub fn initialize_replicas(
     }
     let secret = ReplicaSecret::generate();
     let state = (seeding == Seeding::AtInitialization)
-        .then(|| StoredState::generate(schedule, SystemClock.read_time().wall_ms));
+        .then(|| StoredState::generate(*schedule, SystemClock.read_time().wall_ms));
     for (index, replica) in replicas.iter().enumerate() {
         let disk = open_disk(&replica.data_directory)?;
         match &state {

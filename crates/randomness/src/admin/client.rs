@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use asterism_http::ListenerConfig;
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Schedule};
 use futures::future::{join_all, try_join_all};
 
 use super::channel::Channel;
@@ -25,17 +25,25 @@ pub struct AdminClient {
     channel: Channel,
     /// The admin URL of each replica, the local one first.
     urls: Vec<String>,
+    /// The schedule to whose keys the commands apply.
+    schedule: Schedule,
 }
 
 impl AdminClient {
     /// Reads the replica secret. Connects to nothing yet.
     pub fn new(config: &RandomnessConfig) -> Result<Self> {
+        Self::with_schedule(config, config.epochs.into())
+    }
+
+    /// Like [`Self::new`], for the keys of `schedule` instead of the default one.
+    pub fn with_schedule(config: &RandomnessConfig, schedule: Schedule) -> Result<Self> {
         config.validate()?;
         let mut urls = vec![build_local_url(&config.admin_listener)];
         urls.extend_from_slice(&config.peer_urls);
         Ok(Self {
             channel: Channel::new(config, &urls, COMMAND_TIMEOUT)?,
             urls,
+            schedule,
         })
     }
 
@@ -176,8 +184,9 @@ impl AdminClient {
             AdminResponse::Status(status) => Some(status),
             _ => None,
         };
+        let request = request.clone().select_schedule(self.schedule);
         self.channel
-            .send_request(url, request, extract_status)
+            .send_request(url, &request, extract_status)
             .await
     }
 }

@@ -6,6 +6,7 @@ use asterism_http::{
     Method, OCTET_STREAM, Problem, Request, Response, StatusCode, build_metrics_response,
     build_response, read_body,
 };
+use asterism_protocol::Schedule;
 use prometheus_client::registry::Registry;
 
 use super::channel::{ADMIN_PATH, MAX_MESSAGE_BYTES};
@@ -72,7 +73,20 @@ impl AdminApi {
     }
 
     async fn execute_request(&self, request: AdminRequest) -> Result<AdminResponse, CommandError> {
+        let (schedule, request) = match request {
+            AdminRequest::Named(schedule, request) => (schedule, *request),
+            request => (self.replica.lock().schedule(), request),
+        };
+        let lock_replica = || {
+            let is_same = |own: Schedule| {
+                (own.origin_s, own.length_s) == (schedule.origin_s, schedule.length_s)
+            };
+            (self.replica.lock_schedule(schedule.id))
+                .filter(|replica| is_same(replica.schedule()))
+                .ok_or(CommandError::UnknownSchedule(schedule.id))
+        };
         match request {
+            AdminRequest::Named(other, _) => return Err(CommandError::UnknownSchedule(other.id)),
             AdminRequest::GetUpdate { instance_id, .. }
                 if instance_id == self.peers.instance_id =>
             {
@@ -82,18 +96,16 @@ impl AdminApi {
             }
             AdminRequest::GetUpdate { known_ids, .. } => {
                 return Ok(AdminResponse::Update(
-                    self.replica.lock().build_update(&known_ids),
+                    lock_replica()?.build_update(&known_ids),
                 ));
             }
             AdminRequest::GetStatus => {}
-            AdminRequest::PollPeers => self.peers.poll_once().await,
+            AdminRequest::PollPeers => self.peers.poll_all_schedules().await,
             AdminRequest::ConfirmEpoch { epoch, operator_ms } => {
-                self.replica.lock().confirm_epoch(epoch, operator_ms)?
+                lock_replica()?.confirm_epoch(epoch, operator_ms)?
             }
-            AdminRequest::Reseed { first_epoch, id } => {
-                self.replica.lock().reseed(first_epoch, id)?
-            }
+            AdminRequest::Reseed { first_epoch, id } => lock_replica()?.reseed(first_epoch, id)?,
         }
-        Ok(AdminResponse::Status(self.replica.lock().get_status()))
+        Ok(AdminResponse::Status(lock_replica()?.get_status()))
     }
 }

@@ -9,7 +9,7 @@ mod secret;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use asterism_protocol::{Epoch, PublicKeyBytes};
+use asterism_protocol::{Epoch, PublicKeyBytes, Schedule};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::AdminClient;
@@ -21,7 +21,7 @@ use crate::replica::{ChainId, PeerUpdate};
 
 /// A recorded request can be replayed, and read by whoever obtains the replica secret later. So
 /// every request is idempotent and contains no secret.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum AdminRequest {
     /// From a peer. Answered with `Update`; all other requests are answered with `Status`.
     GetUpdate {
@@ -38,6 +38,17 @@ enum AdminRequest {
         first_epoch: Epoch,
         id: ChainId,
     },
+    /// Applies the request to a named schedule instead of the default one.
+    Named(Schedule, Box<AdminRequest>),
+}
+
+impl AdminRequest {
+    fn select_schedule(self, schedule: Schedule) -> Self {
+        match schedule.id.is_default() {
+            true => self,
+            false => Self::Named(schedule, Box::new(self)),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

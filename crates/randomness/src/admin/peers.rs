@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use asterism_protocol::Schedule;
 use futures::future::join_all;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::channel::Channel;
 use super::{AdminRequest, AdminResponse, WatchedSecret};
-use crate::replica::PeerUpdate;
+use crate::replica::{PeerUpdate, Replica};
 use crate::server::SharedReplica;
 use crate::{RandomnessConfig, Result};
 
@@ -23,6 +24,7 @@ pub(crate) struct Peers {
     /// would otherwise confirm itself.
     pub(super) instance_id: u64,
     replica: Arc<SharedReplica>,
+    schedules: Vec<Schedule>,
     peers: Vec<Peer>,
 }
 
@@ -42,6 +44,7 @@ impl Peers {
             channel: Channel::new(config, &config.peer_urls, PEER_TIMEOUT)?,
             instance_id: rand::random(),
             replica,
+            schedules: config.schedules().iter().collect(),
             peers: peers.collect(),
         })
     }
@@ -57,41 +60,67 @@ impl Peers {
             .count()
     }
 
-    pub async fn poll_once(&self) {
-        let updates = join_all((0..self.peers.len()).map(|index| self.poll_peer(index))).await;
-        self.replica.lock().merge_updates(updates);
+    pub async fn poll_all_schedules(&self) {
+        join_all(
+            self.schedules
+                .iter()
+                .map(|&schedule| self.poll_once(schedule)),
+        )
+        .await;
     }
 
     pub async fn poll_periodically(&self) {
+        join_all(
+            self.schedules
+                .iter()
+                .map(|&schedule| self.repeat_polls(schedule)),
+        )
+        .await;
+    }
+
+    fn lock_replica(&self, schedule: Schedule) -> MutexGuard<'_, Replica> {
+        (self.replica.lock_schedule(schedule.id)).expect("the replica has each configured schedule")
+    }
+
+    async fn poll_once(&self, schedule: Schedule) {
+        let updates =
+            join_all((0..self.peers.len()).map(|index| self.poll_peer(schedule, index))).await;
+        self.lock_replica(schedule).merge_updates(updates);
+    }
+
+    async fn repeat_polls(&self, schedule: Schedule) {
         loop {
-            let is_available = self.replica.lock().get_keys_document().is_ok();
+            let is_available = self.lock_replica(schedule).get_keys_document().is_ok();
             tokio::time::sleep(if is_available {
                 POLL_INTERVAL
             } else {
                 UNAVAILABLE_POLL_INTERVAL
             })
             .await;
-            self.poll_once().await;
+            self.poll_once(schedule).await;
         }
     }
 
-    async fn poll_peer(&self, index: usize) -> Option<PeerUpdate> {
+    async fn poll_peer(&self, schedule: Schedule, index: usize) -> Option<PeerUpdate> {
         let peer = &self.peers[index];
-        let known_ids = self.replica.lock().list_chain_ids();
+        let known_ids = self.lock_replica(schedule).list_chain_ids();
         let request = AdminRequest::GetUpdate {
             instance_id: self.instance_id,
             known_ids,
-        };
+        }
+        .select_schedule(schedule);
         let result = self
             .channel
             .send_request(&peer.url, &request, |response| match response {
                 AdminResponse::Update(update) => Some(update),
                 _ => None,
             });
-        let result =
-            (result.await).inspect(|update| self.replica.lock().observe_peer_time(index, update));
+        let result = (result.await)
+            .inspect(|update| self.lock_replica(schedule).observe_peer_time(index, update));
         let is_reachable = result.is_ok();
-        if peer.is_reachable.lock().replace(is_reachable) != Some(is_reachable) {
+        if schedule.id.is_default()
+            && peer.is_reachable.lock().replace(is_reachable) != Some(is_reachable)
+        {
             match &result {
                 Ok(_) => tracing::info!(url = peer.url, "peer is reachable"),
                 Err(error) => tracing::warn!(%error, "peer is unreachable"),

@@ -1,4 +1,5 @@
-//! One replica's keys and the rules for destroying them. Synchronous, without network access.
+//! One replica's keys of one schedule, and the rules for destroying them. Synchronous, without network
+//! access.
 
 mod clock;
 mod keyring;
@@ -14,7 +15,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use asterism_oprf::ServerKey;
-use asterism_protocol::{Epoch, EpochSchedule, KeysDocument};
+use asterism_protocol::{Epoch, KeysDocument, Schedule, ScheduleId};
 use asterism_storage::{Disk, StorageError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -40,7 +41,7 @@ const OPERATOR_CLOCK_TOLERANCE_MS: u64 = 60_000;
 const MAX_RESEED_LEAD_MS: u64 = 60_000;
 
 pub(crate) struct Replica {
-    schedule: EpochSchedule,
+    schedule: Schedule,
     /// Locked before a state is encoded, so that an earlier seed never overwrites a later one.
     disk: Arc<Mutex<Arc<dyn Disk>>>,
     clock: ConfirmedClock,
@@ -115,22 +116,29 @@ pub(crate) enum CommandError {
         "the clocks of the operator and the replica differ by more than {OPERATOR_CLOCK_TOLERANCE_MS} ms"
     )]
     ClockMismatch,
+    #[error("named_schedules of this replica lacks id {0}, or has other parameters for it")]
+    UnknownSchedule(ScheduleId),
     #[error("first_epoch is {first_epoch}, expected {earliest} to {latest}")]
     ReseedEpoch {
         first_epoch: Epoch,
-        earliest: u32,
-        latest: u32,
+        earliest: Epoch,
+        latest: Epoch,
     },
 }
 
 impl Replica {
     pub fn open(
         config: &RandomnessConfig,
+        schedule: Schedule,
         disk: Arc<dyn Disk>,
         reading: ClockReading,
     ) -> Result<Self> {
         let has_peers = !config.peer_urls.is_empty();
-        let has_seed_marker = has_seed_marker(&*disk)?;
+        // A named schedule can be added while the service runs, when no command can write a marker.
+        let has_seed_marker = match schedule.id.is_default() {
+            true => has_seed_marker(&*disk)?,
+            false => config.generates_seeds || !has_peers,
+        };
         let can_obtain_state = has_peers || has_seed_marker;
         let mut state = match StoredState::load(&*disk) {
             Ok(None) if !can_obtain_state => return Err(RandomnessError::MissingState),
@@ -145,10 +153,10 @@ impl Replica {
             state.as_ref().map_or(0, |state| state.peer_drift_ms),
             reading,
             config.max_restart_gap_s.saturating_mul(1000),
-            config.epochs.length_s.saturating_mul(1000),
+            schedule.get_min_length_ms(),
         );
         if let Some(state) = &mut state {
-            check_schedule(state, &config.epochs)?;
+            check_schedule(state, &schedule)?;
             // A peer may have been reseeded during any downtime, however short.
             let verified_epoch = state.last_verified_epoch.unwrap_or(state.keyring.epoch());
             state.last_verified_epoch = has_peers.then_some(verified_epoch);
@@ -165,7 +173,7 @@ impl Replica {
             );
         }
         let mut replica = Self {
-            schedule: config.epochs,
+            schedule,
             disk: Arc::new(Mutex::new(disk)),
             clock,
             keys: None,
@@ -182,6 +190,10 @@ impl Replica {
         Ok(replica)
     }
 
+    pub fn schedule(&self) -> Schedule {
+        self.schedule
+    }
+
     /// Advances the time, and destroys the keys of the epochs that have ended.
     pub fn handle_time(&mut self, reading: ClockReading) {
         self.clock.advance_to(reading);
@@ -195,7 +207,8 @@ impl Replica {
             return Err(KeyError::Destroyed(epoch));
         }
         let keys = self.get_current_keys()?;
-        let index = (epoch.number().checked_sub(keys.get_epoch().number()))
+        let index = epoch
+            .count_since(keys.get_epoch())
             .ok_or(KeyError::Ended(epoch))?;
         let lead_ms = self.schedule.get_lead_ms()
             + MAX_RELAY_CLOCK_OFFSET_MS.min(self.get_epoch_length_ms() / 10);
@@ -276,7 +289,7 @@ impl Replica {
         if is_complete && self.has_seed_marker && self.keys.is_none() {
             tracing::info!("generating the first seed, because no replica has one");
             self.clock.confirm_agreed_time();
-            let state = StoredState::generate(&self.schedule, self.clock.get_time().confirmed_ms);
+            let state = StoredState::generate(self.schedule, self.clock.get_time().confirmed_ms);
             log_save_error(self.install_state(state));
         }
     }
@@ -304,9 +317,9 @@ impl Replica {
         let lead_ms = MAX_RESEED_LEAD_MS.min(self.get_epoch_length_ms() / 2);
         let imminent_epoch =
             (self.schedule).epoch_at(self.compute_latest_ms().saturating_add(lead_ms));
-        let earliest = imminent_epoch.max(key_epoch).number().saturating_add(1);
-        let latest = key_epoch.number().saturating_add(FUTURE_KEY_COUNT);
-        if !(earliest..=latest).contains(&first_epoch.number()) {
+        let earliest = imminent_epoch.max(key_epoch).next();
+        let latest = key_epoch.saturating_add(FUTURE_KEY_COUNT);
+        if !(earliest..=latest).contains(&first_epoch) {
             return Err(CommandError::ReseedEpoch {
                 first_epoch,
                 earliest,
@@ -409,7 +422,7 @@ impl Replica {
                 Some(keys) => keys.state.keyring.insert_chain(chain),
                 None => {
                     let state = StoredState::new(&self.schedule, 0, chain);
-                    self.keys = Some(Keys::new(state, Epoch::new(0)));
+                    self.keys = Some(Keys::new(state, self.schedule.id.get_first_epoch()));
                     true
                 }
             };
@@ -491,17 +504,22 @@ impl Replica {
     }
 
     fn get_epoch_length_ms(&self) -> u64 {
-        self.schedule.length_s.saturating_mul(1000)
+        self.schedule.get_min_length_ms()
     }
 }
 
 /// An edited schedule would renumber the epochs, and so destroy the current key.
-fn check_schedule(state: &StoredState, schedule: &EpochSchedule) -> Result<()> {
+fn check_schedule(state: &StoredState, schedule: &Schedule) -> Result<()> {
     if (state.epoch_origin_s, state.epoch_length_s) == (schedule.origin_s, schedule.length_s) {
         return Ok(());
     }
+    let table = if schedule.id.is_default() {
+        "epochs"
+    } else {
+        "named_schedules"
+    };
     Err(RandomnessError::Config(format!(
-        "epochs.origin_s and epochs.length_s are {} and {}, but the key state was created with {} and {}",
+        "{table}.origin_s and {table}.length_s are {} and {}, but the key state was created with {} and {}",
         schedule.origin_s, schedule.length_s, state.epoch_origin_s, state.epoch_length_s
     )))
 }

@@ -7,7 +7,7 @@
 use std::io;
 use std::path::Path;
 
-use asterism_protocol::{Epoch, EpochSchedule};
+use asterism_protocol::{Epoch, Schedule};
 use asterism_storage::{Disk, File, StorageError, check_erasure, erase_file};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -36,19 +36,20 @@ pub(crate) struct StoredState {
 }
 
 impl StoredState {
-    pub fn generate(schedule: &EpochSchedule, unix_ms: u64) -> Self {
+    pub fn generate(schedule: impl Into<Schedule>, unix_ms: u64) -> Self {
+        let schedule = schedule.into();
         let id = ChainId {
             generation: 0,
             nonce: rand::random(),
         };
         Self::new(
-            schedule,
+            &schedule,
             unix_ms,
             Chain::generate(id, schedule.epoch_at(unix_ms)),
         )
     }
 
-    pub(super) fn new(schedule: &EpochSchedule, confirmed_ms: u64, chain: Chain) -> Self {
+    pub(super) fn new(schedule: &Schedule, confirmed_ms: u64, chain: Chain) -> Self {
         Self {
             epoch_origin_s: schedule.origin_s,
             epoch_length_s: schedule.length_s,
@@ -164,6 +165,7 @@ fn overwrite_copies(file: &dyn File, copy: &[u8]) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use asterism_protocol::EpochSchedule;
     use asterism_storage::MemoryDisk;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
@@ -172,7 +174,7 @@ mod tests {
 
     #[test]
     fn state_survives_a_crash_while_its_file_is_replaced() {
-        let state = StoredState::generate(&EpochSchedule::default(), 1 << 40);
+        let state = StoredState::generate(EpochSchedule::default(), 1 << 40);
         for seed in 0..100 {
             let disk = MemoryDisk::new(seed);
             state.save(&disk).unwrap();
@@ -194,7 +196,7 @@ mod tests {
 
     #[test]
     fn mutated_copy_with_valid_checksum_is_decoded_or_rejected() {
-        let state = StoredState::generate(&EpochSchedule::default(), 1 << 40);
+        let state = StoredState::generate(EpochSchedule::default(), 1 << 40);
         let original = postcard::to_stdvec(&(FORMAT_VERSION.to_le_bytes(), state)).unwrap();
         let mut rng = StdRng::seed_from_u64(1);
         for iteration in 0..5000 {

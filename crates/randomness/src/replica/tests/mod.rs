@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use asterism_http::ListenerConfig;
-use asterism_protocol::PublicKeyBytes;
+use asterism_protocol::{EpochSchedule, PublicKeyBytes};
 use asterism_storage::MemoryDisk;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -40,7 +40,7 @@ impl Simulation {
             RandomnessConfig::new(listener.clone(), listener, EpochSchedule::default());
         config.peer_urls = vec![String::new(); replica_count - 1];
         let true_ms = config.epochs.start_ms(Epoch::new(100)) + DAY_MS as u64;
-        let state = StoredState::generate(&config.epochs, true_ms);
+        let state = StoredState::generate(config.epochs, true_ms);
         let mut simulation = Self {
             config,
             true_ms,
@@ -77,8 +77,12 @@ impl Simulation {
     fn restart_replica(&mut self, index: usize) -> Result<()> {
         self.stop_replica(index);
         let disk = self.machines[index].disk.clone();
-        self.machines[index].replica =
-            Some(Replica::open(&self.config, disk, self.read_clock(index))?);
+        self.machines[index].replica = Some(Replica::open(
+            &self.config,
+            self.config.epochs.into(),
+            disk,
+            self.read_clock(index),
+        )?);
         Ok(())
     }
 
@@ -422,7 +426,7 @@ fn hung_write_of_the_confirmed_time_does_not_block_the_task_of_the_timers() {
     simulation.true_ms += DAY_MS as u64;
     let (read_sender, clock_reads) = mpsc::channel();
     let clock = Arc::new(FixedClock(simulation.read_clock(0), read_sender));
-    let replica = crate::server::SharedReplica::new(replica, clock);
+    let replica = crate::server::SharedReplica::new([replica], clock);
     let (sender, receiver) = mpsc::channel();
     // Stands for the admin listener and the polls of the peers, which share the task.
     let wait_for_tick = async move {
