@@ -13,7 +13,7 @@ const ENTRY_COUNT: usize = ScheduleId::MAX.number() as usize + 1;
 /// Comparing an [`Epoch`] with it selects the entry of that epoch's schedule, so `epoch < vector`
 /// never depends on the order of two schedules.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredVector", into = "StoredVector")]
+#[serde(try_from = "StoredVector", into = "StoredVector")]
 pub struct EpochVector {
     indexes: [u32; ENTRY_COUNT],
 }
@@ -99,14 +99,19 @@ impl fmt::Debug for EpochVector {
     }
 }
 
-impl From<StoredVector> for EpochVector {
-    fn from(stored: StoredVector) -> Self {
-        Self::from_iter(
+impl TryFrom<StoredVector> for EpochVector {
+    type Error = &'static str;
+
+    fn try_from(stored: StoredVector) -> Result<Self, Self::Error> {
+        if !stored.default_epoch.schedule_id().is_default() {
+            return Err("default_epoch is of a named schedule");
+        }
+        Ok(Self::from_iter(
             stored
                 .named_epochs
                 .into_iter()
                 .chain([stored.default_epoch]),
-        )
+        ))
     }
 }
 

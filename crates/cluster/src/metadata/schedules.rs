@@ -121,7 +121,7 @@ pub(super) mod expired_epochs {
     struct StoredExpiry {
         last_default_epoch: Option<Epoch>,
         #[serde(default, with = "asterism_storage::since_v5")]
-        all_schedules: EpochVector,
+        named_entries: Vec<Epoch>,
     }
 
     pub fn serialize<S: Serializer>(
@@ -130,7 +130,9 @@ pub(super) mod expired_epochs {
     ) -> Result<S::Ok, S::Error> {
         let stored = StoredExpiry {
             last_default_epoch: vector.get_default().previous(),
-            all_schedules: *vector,
+            named_entries: Vec::from_iter(
+                (vector.iterate_raised()).filter(|epoch| !epoch.schedule_id().is_default()),
+            ),
         };
         stored.serialize(serializer)
     }
@@ -139,7 +141,11 @@ pub(super) mod expired_epochs {
         deserializer: D,
     ) -> Result<EpochVector, D::Error> {
         let stored = StoredExpiry::deserialize(deserializer)?;
-        let default_entry = EpochVector::from_iter(stored.last_default_epoch.map(Epoch::next));
-        Ok(stored.all_schedules.join(default_entry))
+        let default_entry = stored.last_default_epoch.map(Epoch::next);
+        Ok(stored
+            .named_entries
+            .into_iter()
+            .chain(default_entry)
+            .collect())
     }
 }
