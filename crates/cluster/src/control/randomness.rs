@@ -33,7 +33,7 @@ impl RandomnessObserver {
         documents: Vec<Option<KeysDocument>>,
     ) -> bool {
         let list_reported_keys = |observer: &Self| {
-            let epochs = iterate_current_epoch(sync);
+            let epochs = iterate_current_epochs(sync);
             Vec::from_iter(epochs.map(|epoch| observer.select_key(epoch, epoch)))
         };
         let (old_reported_keys, old_keys) = (list_reported_keys(self), self.list_public_keys(sync));
@@ -61,7 +61,7 @@ impl RandomnessObserver {
         context: &Context,
         sync: &MetadataSync,
     ) -> BTreeMap<ScheduleId, RandomnessReport> {
-        let epochs = iterate_current_epoch(sync).filter(|epoch| !epoch.schedule_id().is_default());
+        let epochs = iterate_current_epochs(sync).filter(|epoch| !epoch.schedule_id().is_default());
         BTreeMap::from_iter(epochs.map(|epoch| {
             (
                 epoch.schedule_id(),
@@ -105,7 +105,7 @@ impl RandomnessObserver {
         let metadata = sync.metadata().into_iter();
         let epochs = metadata.flat_map(|metadata| metadata.iterate_live_epochs());
         let keys = epochs.filter_map(|(epoch, record)| Some((epoch, record.public_key?)));
-        let future_keys = iterate_current_epoch(sync).flat_map(|current| {
+        let future_keys = iterate_current_epochs(sync).flat_map(|current| {
             let id = current.schedule_id();
             // Relays prefetch and later pin an announced key, so one that lacks a reseed is omitted.
             let is_outdated = sync.metadata().is_some_and(|metadata| {
@@ -123,7 +123,7 @@ impl RandomnessObserver {
 
     pub fn list_causes(&self, context: &Context, sync: &MetadataSync) -> Vec<Cause> {
         let report = self.create_report(context, sync);
-        let epochs = iterate_current_epoch(sync);
+        let epochs = iterate_current_epochs(sync);
         let mut causes =
             Vec::from_iter(epochs.filter_map(|epoch| self.find_key_cause(context, sync, epoch)));
         if self.documents.is_empty() && self.replica_count > 0 {
@@ -222,10 +222,13 @@ impl RandomnessObserver {
     }
 }
 
-/// Iterates over the current epoch of each schedule that the metadata has.
-fn iterate_current_epoch(sync: &MetadataSync) -> impl Iterator<Item = Epoch> {
-    (sync.metadata().into_iter())
-        .flat_map(|metadata| metadata.settings.iterate_entries(sync.current_epoch()))
+/// Iterates over the current epoch of each schedule that is known.
+fn iterate_current_epochs(sync: &MetadataSync) -> impl Iterator<Item = Epoch> {
+    let named = (sync.metadata().into_iter()).flat_map(|own| &own.settings.named_schedules);
+    let ids = [ScheduleId::DEFAULT]
+        .into_iter()
+        .chain(named.map(|schedule| schedule.id));
+    ids.map(|id| sync.current_epoch().get(id))
 }
 
 #[cfg(test)]
