@@ -3,6 +3,7 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards Curves Revisited",
 //! for a = -1. They are complete, so the identity and equal points need no special case.
 
+use crate::field::lazy::{Factor, Product};
 use crate::field::{Element, Multiplier};
 use crate::vector::{MAX_LANE_COUNT, Vector};
 
@@ -56,18 +57,19 @@ impl<M: Multiplier> Point<M> {
             #[inline(always)]
             || {
                 // Negating a point swaps Y + X with Y - X, and changes the sign of `c`.
-                let [sum, difference, z_2, t_2d] = &addend.0;
-                let a = (self.y - self.x).carry() * Element::select(is_negative, sum, difference);
-                let b = (self.y + self.x).carry() * Element::select(is_negative, difference, sum);
-                let c = self.t * *t_2d;
-                let d = self.z * *z_2;
-                let (e, h) = ((b - a).carry(), (b + a).carry());
-                let (f, g) = ((d - c).carry(), (d + c).carry());
-                self.x = e * Element::select(is_negative, &g, &f);
-                self.y = h * Element::select(is_negative, &f, &g);
-                self.z = f * g;
+                let [sum, difference, z_2, t_2d] = addend.0.each_ref().map(Factor::new);
+                let (y, x) = (Product::new(&self.y), Product::new(&self.x));
+                let a = (y.subtract(&x)).multiply(&Factor::select(is_negative, &sum, &difference));
+                let b = (y.add(&x)).multiply(&Factor::select(is_negative, &difference, &sum));
+                let (e, h) = (b.subtract(&a), b.add(&a));
+                let c = Factor::new(&self.t).multiply(&t_2d);
+                let d = Factor::new(&self.z).multiply(&z_2);
+                let (f, g) = (d.subtract(&c), d.add(&c));
+                self.x = e.multiply_and_carry(&Factor::select(is_negative, &g, &f));
+                self.y = h.multiply_and_carry(&Factor::select(is_negative, &f, &g));
+                self.z = f.multiply_and_carry(&g);
                 if updates_t {
-                    self.t = e * h;
+                    self.t = e.multiply_and_carry(&h);
                 }
             },
         )

@@ -28,6 +28,11 @@ impl<M: Multiplier> Factor<M> {
     }
 
     #[inline(always)]
+    pub fn multiply_and_carry(&self, other: &Self) -> Element<M> {
+        self.multiply::<false>(other).to_element()
+    }
+
+    #[inline(always)]
     pub fn square<const HAS_BIAS: bool>(&self) -> Product<M, HAS_BIAS> {
         Product(M::square::<HAS_BIAS>(&self.0))
     }

@@ -5,7 +5,7 @@
 //!
 //! - A factor or a subtrahend must be carried. A product is, and a sum or a difference is after
 //!   [`Element::carry`].
-//! - The ladder takes nearly all of the time, so it uses the cheaper operations of [`lazy`].
+//! - The inner loops use the cheaper, inlined operations of [`lazy`].
 //!
 //! `tests::bounds` proves that every formula in this crate follows these rules.
 
