@@ -13,7 +13,7 @@ impl Accelerator for Backend {
     fn accepts_batch(&self, element_count: usize) -> bool {
         // For fewer elements the library is faster, since unused lanes cost as much as used ones.
         let min_element_count = match self {
-            Self::Ifma => 2,
+            Self::Ifma => 4,
             Self::Avx2 => 7,
             Self::Library => return false,
         };

@@ -124,8 +124,11 @@ fn multiply_limbs<V: MultiplyFloat, const IS_SQUARE: bool>(
         // Column `i + 5` counts 19 times in limb `i`.
         unroll!(i in [0 1 2 3 4] {
             if STAGES[i.min(3)] == stage {
-                let (lower, upper) = (join_halves(&columns, i), join_halves(&columns, i + 5));
-                parts[i] = lower.add_product_and_split(upper, V::splat_float(19.0));
+                let (upper, factor) = match i {
+                    4 => (columns[8].high, -19.0),
+                    _ => (join_halves(&columns, i + 5), 19.0),
+                };
+                parts[i] = join_halves(&columns, i).add_product_and_split(upper, V::splat_float(factor));
                 if i > 0 {
                     parts[i].1 = add_carry(&parts, i);
                 }
@@ -159,14 +162,16 @@ impl<V: MultiplyFloat> Column<V> {
         }
     }
 
+    /// Also negates the high half. For a column with one product, that is a value that
+    /// `accumulate_product` has already computed.
     #[inline(always)]
     fn remove_offset(&mut self, index: usize) {
-        self.high = self.high.subtract_float(Self::new(index).high);
+        self.high = Self::new(index).high.subtract_float(self.high);
         if index == 4 {
             // Together with the previous column's high half, this low half would exceed 53 bits.
             let excess;
             (excess, self.low) = self.low.split_units(Self::new(0).high);
-            self.high = self.high.add_float(excess);
+            self.high = self.high.subtract_float(excess);
         }
     }
 }
@@ -174,15 +179,12 @@ impl<V: MultiplyFloat> Column<V> {
 /// Returns the low half of column `index` plus the high half of the previous column, as a limb.
 #[inline(always)]
 fn join_halves<V: MultiplyFloat>(columns: &[Column<V>; 9], index: usize) -> V {
-    let previous_high = if index == 0 {
+    let negated_high = if index == 0 {
         V::splat(0)
     } else {
         columns[index - 1].high
     };
-    match columns.get(index) {
-        Some(column) => previous_high.add_exact_product(column.low, V::load_constant(&LOW_SCALE)),
-        None => previous_high,
-    }
+    negated_high.subtract_from_exact_product(columns[index].low, V::load_constant(&LOW_SCALE))
 }
 
 /// Takes the integer and the fraction of each limb, and adds each integer to the next fraction.

@@ -174,7 +174,8 @@ impl<const N: usize> Vector for Interval<N> {
 impl<const N: usize> MultiplyFloat for Interval<N> {
     fn splat_float(value: f64) -> Self {
         let mantissa = value.to_bits() | 1 << 52;
-        let unit = (value.next_up() - value) * (1_u64 << mantissa.trailing_zeros()) as f64;
+        let unit =
+            (value.abs().next_up() - value.abs()) * (1_u64 << mantissa.trailing_zeros()) as f64;
         Self::from_floats((value, value), unit)
     }
 
@@ -192,6 +193,10 @@ impl<const N: usize> MultiplyFloat for Interval<N> {
     fn add_exact_product(self, left: Self, right: Self) -> Self {
         let unit = self.unit.min(left.unit * right.unit);
         Self::from_floats(self.compute_sum_range(left, right), unit)
+    }
+
+    fn subtract_from_exact_product(self, left: Self, right: Self) -> Self {
+        Self::from_magnitude(self.get_magnitude(), self.unit).add_exact_product(left, right)
     }
 
     fn accumulate_product(self, left: Self, &right: &Self) -> (Self, Self) {

@@ -94,6 +94,11 @@ pub(crate) trait MultiplyFloat: Vector {
         self.add_rounded_product(left, right)
     }
 
+    #[inline(always)]
+    fn subtract_from_exact_product(self, left: Self, right: Self) -> Self {
+        self.subtract_from_product(left, right)
+    }
+
     /// Returns `self + left * right`, rounded, and what the rounding removed. `self` and the sum must
     /// be between 2 and 8.
     #[inline(always)]
