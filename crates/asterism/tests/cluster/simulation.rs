@@ -119,6 +119,14 @@ async fn benchmark_prints_the_cpu_rate_last() {
     let output = TestDirectory::new().run_command(&line).await;
     assert!(!output.contains("passed, 0 rows"), "{output}");
     assert!(output.contains("\nRebuild: "), "{output}");
+    let mut lines = output.lines();
+    let network_bytes = lines.find_map(|line| line.strip_suffix(" network bytes per report"));
+    // A collector has received each report, which has 8 layers of at least 66 bytes.
+    assert_eq!(
+        network_bytes.is_some_and(|text| text.parse::<u64>().unwrap() > 8 * 66),
+        cfg!(target_os = "linux"),
+        "{output}"
+    );
     let rate = output
         .lines()
         .last()

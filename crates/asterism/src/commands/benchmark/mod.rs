@@ -5,6 +5,7 @@ mod cluster;
 mod events;
 mod log_usage;
 mod measurements;
+mod network_usage;
 mod platform;
 mod results;
 mod servers;
@@ -23,6 +24,7 @@ use crate::operator_client::OperatorClient;
 use crate::process::wait_for_termination;
 use crate::terminal::{create_spinner, print_json, print_line};
 pub use arguments::Arguments;
+use network_usage::read_loopback_payload_bytes;
 use results::Results;
 use servers::{ServerKind, Servers};
 
@@ -91,6 +93,7 @@ async fn run_benchmark<'a>(
         // The servers were idle during the preparation, whose length depends on the machine.
         servers.reset_cpu_time()?;
     }
+    let start_network_bytes = read_loopback_payload_bytes();
     let progress = Arc::new(Progress::default());
     let (run, fault_time_s, close) = tokio::try_join!(
         send_workload(cluster, &arguments.simulation, sessions, progress.clone()),
@@ -104,6 +107,8 @@ async fn run_benchmark<'a>(
     wait_for_spools(directory, arguments).await?;
     wait_for_followers(cluster).await?;
     let mut usage = servers.measure_usage()?;
+    let network_bytes = (read_loopback_payload_bytes().zip(start_network_bytes))
+        .map(|(end_bytes, start_bytes)| end_bytes.saturating_sub(start_bytes));
     let verification = verify_workload(cluster, &run).await?;
     if verification.repeated_export_count > 0 {
         // The pipeline had not drained after all. Counting the exports too is the safe error.
@@ -114,6 +119,7 @@ async fn run_benchmark<'a>(
         simulation: run.summary.clone(),
         verification,
         usage,
+        network_bytes,
         report_log: log_usage::measure_report_log(directory),
         fault_time_s,
         close,

@@ -18,6 +18,8 @@ pub struct Results<'a> {
     pub simulation: Summary,
     pub verification: Verification,
     pub usage: ClusterUsage,
+    /// The TCP payload of all hops. `None` except on Linux.
+    pub network_bytes: Option<u64>,
     /// `None` if the servers' release has no report log.
     pub report_log: Option<LogUsage>,
     pub fault_time_s: Option<f64>,
@@ -102,6 +104,14 @@ impl fmt::Display for Results<'_> {
             writeln!(
                 formatter,
                 "{:.1} B per report in the report log, in {object_count} objects",
+                size_bytes as f64 / report_count
+            )?;
+        }
+        if let Some(size_bytes) = self.network_bytes {
+            let report_count = self.simulation.options.report_count as f64;
+            writeln!(
+                formatter,
+                "{:.0} network bytes per report",
                 size_bytes as f64 / report_count
             )?;
         }
