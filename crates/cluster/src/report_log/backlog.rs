@@ -1,4 +1,5 @@
-//! The objects that wait on this node's disk while the store is down, and their upload in order.
+//! The objects that wait on this node's disk while the store is down, and their upload.
+//! Each stream's objects are uploaded in order, and several streams at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,6 +7,7 @@ use std::sync::Arc;
 use asterism_protocol::Epoch;
 use asterism_report_log::{ObjectId, StreamId, UnsealedObject};
 
+use super::selection::MAX_STREAM_COUNT;
 use super::store_client::{LogCall, RETRY_DELAY_MS, StoreClient};
 use crate::context::{Context, Signal};
 use crate::disk_monitor::DiskMonitor;
@@ -18,14 +20,21 @@ const BLOCK_SIZE_BYTES: u64 = 4096;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// The disk space of each object.
-    objects: BTreeMap<ObjectId, u64>,
-    size_bytes: u64,
+    /// The streams that have an object here.
+    streams: BTreeMap<(Epoch, StreamId), StreamBacklog>,
     /// The epochs whose directory may exist.
     epochs: BTreeSet<Epoch>,
-    /// True while an object is read or uploaded, or a directory is removed.
-    is_busy: bool,
+    /// The streams whose first object is being read or uploaded.
+    uploads: BTreeSet<(Epoch, StreamId)>,
+    is_removing_epoch: bool,
     retry_ms: u64,
+}
+
+#[derive(Default)]
+struct StreamBacklog {
+    /// The disk space of each object, by its sequence.
+    objects: BTreeMap<u64, u64>,
+    size_bytes: u64,
 }
 
 /// What has happened to an object, for its stream.
@@ -47,7 +56,11 @@ impl Backlog {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.streams.values().map(|stream| stream.size_bytes).sum()
+    }
+
+    pub fn get_stream_bytes(&self, epoch: Epoch, stream: StreamId) -> u64 {
+        (self.streams.get(&(epoch, stream))).map_or(0, |stream| stream.size_bytes)
     }
 
     pub fn epochs(&self) -> &BTreeSet<Epoch> {
@@ -55,17 +68,12 @@ impl Backlog {
     }
 
     pub fn has_objects(&self, epoch: Epoch) -> bool {
-        let first = ObjectId {
-            epoch,
-            stream: StreamId(0),
-            sequence: 0,
-        };
-        (self.objects.range(first..).next()).is_some_and(|(id, _)| id.epoch == epoch)
+        self.streams.keys().any(|&(other, _)| other == epoch)
     }
 
     /// The backlog never takes the space whose lack would make the cluster refuse reports.
     pub fn has_space(&self, context: &Context, disk: &DiskMonitor) -> bool {
-        self.size_bytes < context.config.report_log_backlog_mib.saturating_mul(MIB)
+        self.size_bytes() < context.config.report_log_backlog_mib.saturating_mul(MIB)
             && disk.get_local_scarcity().is_none()
     }
 
@@ -74,29 +82,42 @@ impl Backlog {
         context.start_job(Task::Backlog(BacklogTask::Save(object)));
     }
 
-    /// Starts the next removal or upload. Their queue orders a removal after each save.
+    /// Starts the next removal or uploads. Their queue orders a removal after each save.
     pub fn poll_backlog(&mut self, context: &mut Context, metadata: &Metadata) {
-        if self.is_busy || context.now_ms() < self.retry_ms {
+        if self.is_removing_epoch || context.now_ms() < self.retry_ms {
             return;
         }
         let mut epochs = self.epochs.iter().copied();
-        let task = match epochs.find(|&epoch| metadata.is_closed(epoch)) {
-            Some(epoch) => Some(BacklogTask::RemoveEpoch(epoch)),
-            None if context.has_report_log => {
-                self.objects.keys().next().copied().map(BacklogTask::Read)
+        if let Some(epoch) = epochs.find(|&epoch| metadata.is_closed(epoch)) {
+            if self.uploads.is_empty() {
+                self.is_removing_epoch = true;
+                context.start_job(Task::Backlog(BacklogTask::RemoveEpoch(epoch)));
             }
-            None => None,
-        };
-        if let Some(task) = task {
-            self.is_busy = true;
-            context.start_job(Task::Backlog(task));
+            return;
+        }
+        for (&(epoch, stream), backlog) in &self.streams {
+            if context.has_report_log
+                && self.uploads.len() < MAX_STREAM_COUNT
+                && let Some(&sequence) = backlog.objects.keys().next()
+                && self.uploads.insert((epoch, stream))
+            {
+                let id = ObjectId {
+                    epoch,
+                    stream,
+                    sequence,
+                };
+                context.start_job(Task::Backlog(BacklogTask::Read(id)));
+            }
         }
     }
 
-    pub fn finish_upload(&mut self, context: &mut Context, id: ObjectId, has_succeeded: bool) {
-        self.finish_step(context, has_succeeded);
-        if has_succeeded {
+    /// `is_finished` says that the object is in the store or lost. Otherwise it is tried again.
+    pub fn finish_upload(&mut self, context: &mut Context, id: ObjectId, is_finished: bool) {
+        self.uploads.remove(&(id.epoch, id.stream));
+        if is_finished {
             self.remove_object(context, id);
+        } else {
+            self.delay_retry(context);
         }
     }
 
@@ -120,18 +141,21 @@ impl Backlog {
             }
             BacklogOutcome::Read(id, Err(error)) if error.is_corrupt() => {
                 tracing::error!(%error, "an object of the report log is lost before its upload");
-                self.finish_step(context, true);
-                self.remove_object(context, id);
+                self.finish_upload(context, id, true);
                 return Some(BacklogEvent::Damaged(id));
             }
-            BacklogOutcome::EpochRemoved(epoch, Ok(())) => {
-                self.finish_step(context, true);
-                self.epochs.remove(&epoch);
-                self.objects.retain(|id, _| id.epoch != epoch);
-                self.size_bytes = self.objects.values().sum();
+            BacklogOutcome::Read(id, Err(error)) => {
+                self.finish_upload(context, id, false);
+                context.send_signal(Signal::IoFailed(error));
             }
-            BacklogOutcome::Read(_, Err(error)) | BacklogOutcome::EpochRemoved(_, Err(error)) => {
-                self.finish_step(context, false);
+            BacklogOutcome::EpochRemoved(epoch, Ok(())) => {
+                self.is_removing_epoch = false;
+                self.epochs.remove(&epoch);
+                self.streams.retain(|&(other, _), _| other != epoch);
+            }
+            BacklogOutcome::EpochRemoved(_, Err(error)) => {
+                self.is_removing_epoch = false;
+                self.delay_retry(context);
                 context.send_signal(Signal::IoFailed(error));
             }
             BacklogOutcome::Removed => {}
@@ -139,19 +163,22 @@ impl Backlog {
         None
     }
 
-    fn finish_step(&mut self, context: &Context, has_succeeded: bool) {
-        self.is_busy = false;
-        self.retry_ms = context.now_ms() + u64::from(!has_succeeded) * RETRY_DELAY_MS;
+    fn delay_retry(&mut self, context: &Context) {
+        self.retry_ms = context.now_ms() + RETRY_DELAY_MS;
     }
 
     fn insert_object(&mut self, id: ObjectId, size_bytes: u64) {
         let size_bytes = size_bytes.next_multiple_of(BLOCK_SIZE_BYTES);
-        self.size_bytes += size_bytes;
-        self.size_bytes -= self.objects.insert(id, size_bytes).unwrap_or(0);
+        let stream = self.streams.entry((id.epoch, id.stream)).or_default();
+        stream.size_bytes += size_bytes;
+        stream.size_bytes -= stream.objects.insert(id.sequence, size_bytes).unwrap_or(0);
     }
 
     fn remove_object(&mut self, context: &mut Context, id: ObjectId) {
-        self.size_bytes -= self.objects.remove(&id).unwrap_or(0);
+        if let Some(stream) = self.streams.get_mut(&(id.epoch, id.stream)) {
+            stream.size_bytes -= stream.objects.remove(&id.sequence).unwrap_or(0);
+        }
+        self.streams.retain(|_, stream| !stream.objects.is_empty());
         context.start_job(Task::Backlog(BacklogTask::Remove(id)));
     }
 }

@@ -12,6 +12,7 @@ mod admission;
 mod backlog;
 mod commits;
 mod fence;
+mod selection;
 mod store_client;
 mod stream;
 mod stream_record;

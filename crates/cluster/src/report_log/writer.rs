@@ -8,6 +8,7 @@ use rand::RngExt;
 use super::admission::{PendingIntake, check_epoch};
 use super::backlog::{Backlog, BacklogEvent};
 use super::commits::ReleasedIntakes;
+use super::selection::{BUSY_STREAM_DIVISOR, select_stream};
 use super::store_client::{LogCall, StoreClient};
 use super::stream::{Stream, StreamScope};
 use super::stream_record::COUNT_INTERVAL_MS;
@@ -86,14 +87,23 @@ impl LogWriter {
         if !record.has_log {
             return self.released.push_unlogged(pending);
         }
-        let is_usable =
-            |stream: &Stream| stream.can_take_intakes(epoch, generation, &record.hash_key);
-        let index = self.streams.iter().position(is_usable).unwrap_or_else(|| {
+        let loads = (self.streams.iter().enumerate())
+            .filter(|(_, stream)| stream.can_take_intakes(epoch, generation, &record.hash_key))
+            .map(|(index, stream)| (index, self.count_waiting_bytes(stream)));
+        let busy_bytes = context.tuning.backlog_limit_bytes / BUSY_STREAM_DIVISOR;
+        let index = select_stream(loads, busy_bytes).unwrap_or_else(|| {
             let id = StreamId(context.rng.random());
             (self.streams).push(Stream::new(epoch, id, generation, record.hash_key));
             self.streams.len() - 1
         });
         self.streams[index].queue.push_back(pending);
+    }
+
+    /// Returns the size of the reports that wait behind the running write of `stream`.
+    fn count_waiting_bytes(&self, stream: &Stream) -> u64 {
+        let queue = stream.queue.iter();
+        let sizes = queue.map(|pending| pending.submission.reports.len() as u64);
+        sizes.sum::<u64>() + self.backlog.get_stream_bytes(stream.epoch, stream.id)
     }
 
     /// Advances the streams, and passes the intakes that may be committed to `router`.

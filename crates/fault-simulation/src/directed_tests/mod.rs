@@ -9,6 +9,7 @@ mod failing_files;
 mod health;
 mod idle_epochs;
 mod log_replay;
+mod log_streams;
 mod logged_facts;
 mod lost_history;
 mod node_health;
