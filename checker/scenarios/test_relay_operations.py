@@ -108,12 +108,12 @@ def test_signing_key_rotation(create_scenario, start_client, tmp_path):
     new_key = json.loads((cluster.directory / "cluster.json").read_text())["verification_key"]
     new_options = old_options | {"verification_key": new_key}
     assert new_options != old_options
-    wait_for_signatures(2, new_key)
+    wait_for_signatures(4, new_key)
     time.sleep(3)
     assert (report_values(old_options), report_values(new_options)) == (0, 0)
     cluster.run_command("signing-key", "retire", "--yes")
     time.sleep(3)
-    wait_for_signatures(1, new_key)
+    wait_for_signatures(2, new_key)
     assert (report_values(old_options, 3), report_values(new_options)) == (1, 0)
     url = cluster.list_urls("operator")[0]
     wait_until(

@@ -3,7 +3,7 @@
 #![no_main]
 
 use asterism_envelope::{
-    BatchQuery, EpochConfiguration, MAX_ENVELOPE_COUNT, RelayFeatures, Upload, parse_plaintext,
+    BatchQuery, ConfigurationResponse, EpochConfiguration, MAX_ENVELOPE_COUNT, Upload, parse_plaintext,
 };
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -20,7 +20,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(BatchQuery::parse(&query.to_string()), Some(query));
     }
     if let Ok(configuration) =
-        EpochConfiguration::parse_unverified(RelayFeatures::split_response(input).1)
+        ConfigurationResponse::parse(input).and_then(|response| response.documents[0].parse_unverified())
     {
         // A relay computes times from a configuration whose signature it cannot verify.
         let EpochConfiguration {

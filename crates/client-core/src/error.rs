@@ -85,6 +85,10 @@ pub enum ClientError {
     /// A relay served the first slot of this epoch while the local clock is in the previous one.
     #[error("a relay announces epoch {0} more than 300 s before its start on the local clock")]
     EarlyConfiguration(Epoch),
+    /// A relay answered the request for the metric list without it, or with an older one than it
+    /// had announced.
+    #[error("a relay does not serve the metric list whose summary it has announced")]
+    OutdatedMetricList,
     /// The randomness service sent an invalid key, element or proof.
     #[error("randomness: {0}")]
     Oprf(#[from] OprfError),

@@ -10,6 +10,7 @@ use std::str::FromStr;
 use asterism_protocol::{Epoch, EpochSchedule, MetricId, PublicKeyBytes, Slot};
 use ed25519_dalek::{Signature, Signer};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::EnvelopeKey;
 use crate::reader::take_array;
@@ -19,6 +20,9 @@ pub const MAX_SIGNATURE_COUNT: usize = 4;
 
 const VERSION: u8 = 1;
 const SIGNATURE_CONTEXT: &[u8] = b"asterism-v1 configuration";
+const SUMMARY_SIGNATURE_CONTEXT: &[u8] = b"asterism-v2 configuration";
+/// The content before the metric list.
+const FIXED_CONTENT_SIZE_BYTES: usize = 98;
 /// Precedes the retired IDs, if there are any.
 const ID_SEPARATOR: [u8; 8] = [0; 8];
 
@@ -50,34 +54,47 @@ impl EpochConfiguration {
     ///
     /// If `keys` is empty or has more than [`MAX_SIGNATURE_COUNT`] entries.
     pub fn sign(&self, keys: &[SigningKey]) -> Vec<u8> {
-        assert!((1..=MAX_SIGNATURE_COUNT).contains(&keys.len()));
-        let content = self.encode_content();
-        let message = [SIGNATURE_CONTEXT, &content].concat();
-        let mut document = vec![VERSION, keys.len() as u8];
-        for key in keys {
-            document.extend(key.0.sign(&message).to_bytes());
+        self.sign_messages(keys, &[false])
+    }
+
+    /// Like [`Self::sign`], followed by each key's signature of the [`ListSummary`] if there is room.
+    /// A client ignores the signatures that do not verify, so those of release 0.3 accept the result.
+    pub fn sign_with_summary(&self, keys: &[SigningKey]) -> Vec<u8> {
+        match 2 * keys.len() <= MAX_SIGNATURE_COUNT {
+            true => self.sign_messages(keys, &[false, true]),
+            false => self.sign(keys),
         }
-        document.extend(content);
-        document
     }
 
     /// Parses `document` if one of its signatures is by `key`.
     pub fn verify(document: &[u8], key: &VerificationKey) -> Result<Self, ConfigurationError> {
-        let (signatures, content) = split_document(document)?;
-        let message = [SIGNATURE_CONTEXT, content].concat();
-        let is_valid = |bytes| {
-            let signature = Signature::from_bytes(bytes);
-            key.0.verify_strict(&message, &signature).is_ok()
-        };
-        if !signatures.iter().any(is_valid) {
-            return Err(ConfigurationError::Signature);
-        }
-        Self::decode_content(content).ok_or(ConfigurationError::Malformed)
+        let parts = SignedParts::parse(document)?;
+        parts.verify_signatures(key, None)?;
+        parts.decode_content()
     }
 
     /// Parses a `document` that came from a collector over an authenticated connection.
     pub fn parse_unverified(document: &[u8]) -> Result<Self, ConfigurationError> {
-        Self::decode_content(split_document(document)?.1).ok_or(ConfigurationError::Malformed)
+        SignedParts::parse(document)?.decode_content()
+    }
+
+    /// Signs once for each of `summary_flags`, which says whether the summary replaces the list.
+    fn sign_messages(&self, keys: &[SigningKey], summary_flags: &[bool]) -> Vec<u8> {
+        assert!((1..=MAX_SIGNATURE_COUNT).contains(&keys.len()));
+        let content = self.encode_content();
+        let (fixed_content, list) = content.split_at(FIXED_CONTENT_SIZE_BYTES);
+        let mut parts = SignedParts {
+            signatures: &[],
+            fixed_content,
+            list,
+        };
+        let mut signatures = Vec::new();
+        for has_summary in summary_flags {
+            let message = parts.build_message(has_summary.then(|| ListSummary::compute(list)));
+            signatures.extend(keys.iter().map(|key| key.0.sign(&message).to_bytes()));
+        }
+        parts.signatures = &signatures;
+        [&parts.encode_head(), list].concat()
     }
 
     fn encode_content(&self) -> Vec<u8> {
@@ -103,8 +120,8 @@ impl EpochConfiguration {
         content
     }
 
-    fn decode_content(mut content: &[u8]) -> Option<Self> {
-        let bytes = &mut content;
+    fn decode_content(mut fixed_content: &[u8], mut list: &[u8]) -> Option<Self> {
+        let bytes = &mut fixed_content;
         Some(Self {
             schedule: EpochSchedule {
                 origin_s: u64::from_be_bytes(take_array(bytes)?),
@@ -116,8 +133,8 @@ impl EpochConfiguration {
             revision: u32::from_be_bytes(take_array(bytes)?),
             randomness_key: PublicKeyBytes(take_array(bytes)?),
             envelope_key: EnvelopeKey(take_array(bytes)?),
-            metric_ids: take_ids(bytes)?,
-            retired_metric_ids: take_ids(bytes).filter(|_| bytes.is_empty())?,
+            metric_ids: take_ids(&mut list)?,
+            retired_metric_ids: take_ids(&mut list).filter(|_| list.is_empty())?,
         })
     }
 }
@@ -134,17 +151,106 @@ fn take_ids(bytes: &mut &[u8]) -> Option<BTreeSet<MetricId>> {
     Some(ids)
 }
 
-/// Returns the signatures and the content.
-fn split_document(mut document: &[u8]) -> Result<(&[[u8; 64]], &[u8]), ConfigurationError> {
-    let [version, count] = take_array(&mut document).ok_or(ConfigurationError::Malformed)?;
-    if version != VERSION {
-        return Err(ConfigurationError::Version(version));
+/// Stands for the metric list in a signature, and in the response that starts a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListSummary {
+    /// The SHA-256 hash of the encoded list.
+    pub digest: [u8; 32],
+    /// The number of retired metrics. With the revision, it orders the lists of one epoch.
+    pub retired_count: u32,
+}
+
+impl ListSummary {
+    pub(crate) fn compute(list: &[u8]) -> Self {
+        let ids = list.as_chunks().0.iter();
+        Self {
+            digest: Sha256::digest(list).into(),
+            retired_count: ids.skip_while(|&&id| id != ID_SEPARATOR).skip(1).count() as u32,
+        }
     }
-    let (signatures, content) = document
-        .split_at_checked(usize::from(count) * Signature::BYTE_SIZE)
-        .filter(|_| usize::from(count) <= MAX_SIGNATURE_COUNT)
-        .ok_or(ConfigurationError::Malformed)?;
-    Ok((signatures.as_chunks().0, content))
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        [&self.digest[..], &self.retired_count.to_be_bytes()].concat()
+    }
+
+    pub(crate) fn decode(mut bytes: &[u8]) -> Option<Self> {
+        Some(Self {
+            digest: take_array(&mut bytes)?,
+            retired_count: u32::from_be_bytes(bytes.try_into().ok()?),
+        })
+    }
+}
+
+/// The fields of a document. Its *head* is the document without `list`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SignedParts<'a> {
+    pub signatures: &'a [[u8; Signature::BYTE_SIZE]],
+    pub fixed_content: &'a [u8],
+    pub list: &'a [u8],
+}
+
+impl<'a> SignedParts<'a> {
+    pub fn parse(mut document: &'a [u8]) -> Result<Self, ConfigurationError> {
+        let [version, count] = take_array(&mut document).ok_or(ConfigurationError::Malformed)?;
+        if version != VERSION {
+            return Err(ConfigurationError::Version(version));
+        }
+        let signatures = (document.split_off(..usize::from(count) * Signature::BYTE_SIZE))
+            .filter(|_| usize::from(count) <= MAX_SIGNATURE_COUNT);
+        let (signatures, fixed_content) = signatures
+            .zip(document.split_off(..FIXED_CONTENT_SIZE_BYTES))
+            .ok_or(ConfigurationError::Malformed)?;
+        Ok(Self {
+            signatures: signatures.as_chunks().0,
+            fixed_content,
+            list: document,
+        })
+    }
+
+    /// Keeps the second half of the signatures, where [`EpochConfiguration::sign_with_summary`] puts
+    /// those of the summary.
+    pub fn select_summary_signatures(self) -> Self {
+        Self {
+            signatures: &self.signatures[self.signatures.len() / 2..],
+            ..self
+        }
+    }
+
+    pub fn encode_head(&self) -> Vec<u8> {
+        let prefix = [VERSION, self.signatures.len() as u8];
+        [&prefix, self.signatures.as_flattened(), self.fixed_content].concat()
+    }
+
+    /// Checks that `key` has signed the content, in which `summary` replaces the list if it is given.
+    pub fn verify_signatures(
+        &self,
+        key: &VerificationKey,
+        summary: Option<ListSummary>,
+    ) -> Result<(), ConfigurationError> {
+        let message = self.build_message(summary);
+        let is_valid =
+            |bytes| (key.0.verify_strict(&message, &Signature::from_bytes(bytes))).is_ok();
+        (self.signatures.iter().any(is_valid))
+            .then_some(())
+            .ok_or(ConfigurationError::Signature)
+    }
+
+    pub fn decode_content(&self) -> Result<EpochConfiguration, ConfigurationError> {
+        EpochConfiguration::decode_content(self.fixed_content, self.list)
+            .ok_or(ConfigurationError::Malformed)
+    }
+
+    fn build_message(&self, summary: Option<ListSummary>) -> Vec<u8> {
+        match summary {
+            Some(summary) => [
+                SUMMARY_SIGNATURE_CONTEXT,
+                self.fixed_content,
+                &summary.encode(),
+            ]
+            .concat(),
+            None => [SIGNATURE_CONTEXT, self.fixed_content, self.list].concat(),
+        }
+    }
 }
 
 /// A collector's secret Ed25519 key.
@@ -210,6 +316,9 @@ pub enum ConfigurationError {
     /// The document is truncated, or has too many signatures.
     #[error("configuration has an invalid length or signature count")]
     Malformed,
+    /// The documents of a relay's schedules are not from the same state of the cluster.
+    #[error("the configurations of two schedules have different metric lists")]
+    ListMismatch,
     /// The document was altered, or belongs to another cluster.
     #[error("configuration has no valid signature by the verification key")]
     Signature,

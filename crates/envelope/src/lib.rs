@@ -5,26 +5,30 @@
 
 mod configuration;
 mod envelope;
-mod features;
 mod layout;
 mod reader;
 mod relay_report;
 mod relay_sync;
+mod response;
 mod upload;
 
 pub use configuration::{
-    ConfigurationError, EpochConfiguration, MAX_SIGNATURE_COUNT, SigningKey, VerificationKey,
+    ConfigurationError, EpochConfiguration, ListSummary, MAX_SIGNATURE_COUNT, SigningKey,
+    VerificationKey,
 };
 pub use envelope::{
     ENCAPSULATED_KEY_SIZE_BYTES, EnvelopeKey, EnvelopeSecret, EnvelopeSize, InvalidEnvelope,
     build_envelope_info, parse_plaintext,
 };
-pub use features::{FEATURES_QUERY, RelayFeatures};
 pub use layout::UploadLayout;
 pub use relay_report::RelayReport;
 pub use relay_sync::{
     BatchQuery, DeliveryResult, DiskVersion, RelayDirective, RelayEpochState, RelayRole, RelaySync,
     SUCCESSOR_COUNT, SpoolReport,
+};
+pub use response::{
+    ConfigurationResponse, FEATURES_QUERY, FULL_LIST_QUERY, RelayFeatures, SUMMARY_QUERY,
+    ServedDocuments, SignedDocument,
 };
 pub use upload::{MAX_ENVELOPE_COUNT, MAX_UPLOAD_SIZE_BYTES, Receipt, Upload, UploadError};
 

@@ -1,8 +1,9 @@
 //! The bytes of the private path, and both sides of each limit.
 
 use asterism_envelope::{
-    ConfigurationError, EnvelopeKey, EnvelopeSecret, EpochConfiguration, InvalidEnvelope,
-    RelayFeatures, SigningKey, Upload, UploadError, UploadLayout, VerificationKey,
+    ConfigurationError, ConfigurationResponse, EnvelopeKey, EnvelopeSecret, EpochConfiguration,
+    FEATURES_QUERY, FULL_LIST_QUERY, InvalidEnvelope, RelayFeatures, SUMMARY_QUERY,
+    ServedDocuments, SigningKey, Upload, UploadError, UploadLayout, VerificationKey,
 };
 use asterism_protocol::{Epoch, EpochSchedule, MetricId, PublicKeyBytes, Slot};
 use rand::rngs::StdRng;
@@ -62,11 +63,113 @@ fn build_vectors(upload: &[u8]) -> Value {
         "envelope_key": configuration.envelope_key,
         "metric_ids": Vec::from_iter(configuration.metric_ids.iter().map(|id| hex::encode(id.0))),
         "configuration": hex::encode(configuration.sign(&keys)),
+        "long_list": build_list_vectors(&keys),
         "envelope_private_key": hex::encode(create_secret().to_bytes()),
         "upload_2": hex::encode(upload),
         "reports_2": Vec::from_iter(open_reports(upload).iter().map(hex::encode)),
         "receipt_2": hex::encode(Upload::parse(upload).unwrap().compute_receipt().0),
     })
+}
+
+/// Returns a configuration with `active_count` metrics and 2 retired ones.
+fn create_long_configuration(active_count: u64) -> EpochConfiguration {
+    let create_id = |number: u64| MetricId(number.to_be_bytes());
+    EpochConfiguration {
+        metric_ids: (3..3 + active_count).map(create_id).collect(),
+        retired_metric_ids: [1, 2].map(create_id).into(),
+        ..create_configuration()
+    }
+}
+
+fn serve_document(document: &[u8], query: &str) -> Vec<u8> {
+    let features = RelayFeatures {
+        forwards_evaluations: true,
+    };
+    ServedDocuments::new(&[document])
+        .unwrap()
+        .encode_response(Some(query), features)
+}
+
+fn build_list_vectors(keys: &[SigningKey]) -> Value {
+    let document = create_long_configuration(30).sign_with_summary(keys);
+    json!({
+        "description": "The same configuration with the metric IDs 3 to 32, and the retired IDs 1 and 2",
+        "configuration": hex::encode(&document),
+        "summary_response": hex::encode(serve_document(&document, SUMMARY_QUERY)),
+        "full_response": hex::encode(serve_document(&document, FULL_LIST_QUERY)),
+    })
+}
+
+#[test]
+fn summary_response_has_a_fixed_size_and_the_full_one_has_the_summarized_list() {
+    let keys = [SigningKey::from_seed(&[1; 32])];
+    let key = keys[0].to_verification_key();
+    for (active_count, expected_bytes) in [(29, 490), (30, 206), (10_200, 206)] {
+        let configuration = create_long_configuration(active_count);
+        let document = configuration.sign_with_summary(&keys);
+        assert_eq!(
+            EpochConfiguration::verify(&document, &key).as_ref(),
+            Ok(&configuration)
+        );
+        let responses = [SUMMARY_QUERY, FULL_LIST_QUERY, FEATURES_QUERY, "version=9"]
+            .map(|query| serve_document(&document, query));
+        assert_eq!(responses[0].len(), expected_bytes);
+        let [first, others @ ..] =
+            (responses.each_ref()).map(|bytes| ConfigurationResponse::parse(bytes).unwrap());
+        assert!(first.features.forwards_evaluations);
+        assert_eq!(first.documents[0].verify(&key).unwrap().epoch, EPOCH);
+        assert_eq!(first.documents[0].get_summary().retired_count, 2);
+        for other in others.map(|response| response.documents[0]) {
+            assert_eq!(other.verify(&key).as_ref(), Ok(&configuration));
+            assert_eq!(other.get_summary(), first.documents[0].get_summary());
+        }
+    }
+}
+
+#[test]
+fn altered_or_truncated_summary_response_is_refused() {
+    let keys = [SigningKey::from_seed(&[1; 32])];
+    let response = serve_document(
+        &create_long_configuration(30).sign_with_summary(&keys),
+        SUMMARY_QUERY,
+    );
+    let is_valid = |bytes: &[u8]| {
+        (ConfigurationResponse::parse(bytes))
+            .and_then(|response| response.documents[0].verify(&keys[0].to_verification_key()))
+            .is_ok()
+    };
+    assert!(is_valid(&response));
+    for index in 0..response.len() {
+        let mut altered = response.clone();
+        altered[index] ^= 2;
+        assert!(
+            !is_valid(&altered) && !is_valid(&response[..index]),
+            "{index}"
+        );
+    }
+}
+
+#[test]
+fn documents_of_several_schedules_share_one_list() {
+    let keys = [SigningKey::from_seed(&[1; 32])];
+    let first = create_long_configuration(30);
+    let second = EpochConfiguration {
+        epoch: EPOCH.next(),
+        ..first.clone()
+    };
+    let documents =
+        [&first, &second, &create_configuration()].map(|each| each.sign_with_summary(&keys));
+    let response = (ServedDocuments::new(&documents[..2]).unwrap())
+        .encode_response(Some(FULL_LIST_QUERY), RelayFeatures::default());
+    let served = ConfigurationResponse::parse(&response).unwrap().documents;
+    let served = served
+        .iter()
+        .map(|each| each.verify(&keys[0].to_verification_key()).unwrap());
+    assert_eq!(Vec::from_iter(served), [first, second]);
+    assert_eq!(
+        ServedDocuments::new(&documents).err(),
+        Some(ConfigurationError::ListMismatch)
+    );
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use asterism_envelope::{
-    CONFIGURATION_PATH, FEATURES_QUERY, MAX_UPLOAD_SIZE_BYTES, Receipt, RelayFeatures, UPLOAD_PATH,
-    Upload,
+    CONFIGURATION_PATH, MAX_UPLOAD_SIZE_BYTES, Receipt, RelayFeatures, ServedDocuments,
+    UPLOAD_PATH, Upload,
 };
 use asterism_http::{
     AddressResolver, ClientAddress, Method, OCTET_STREAM, Problem, Request, Response, StatusCode,
@@ -16,6 +16,8 @@ use asterism_http::{
 use asterism_oprf::{ELEMENT_SIZE_BYTES, MAX_BATCH_SIZE, NO_PROOF_QUERY, parse_evaluation_path};
 use asterism_protocol::{Epoch, ProblemType};
 use asterism_spool::{SpoolSettings, UploadFailure};
+use bytes::Bytes;
+use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use prometheus_client::registry::Registry;
 use reqwest::header::{CACHE_CONTROL, HeaderValue};
@@ -33,6 +35,8 @@ pub(crate) struct Relay {
     pub gateways: Arc<Gateways>,
     pub mixing: Option<Arc<Mixing>>,
     forwarder: ForwarderWatch,
+    /// The latest signed document, and the responses that follow from it.
+    served_documents: Mutex<Option<(Bytes, ServedDocuments)>>,
     quota: Quota,
     address_resolver: AddressResolver,
     start_time: Instant,
@@ -57,6 +61,7 @@ impl Relay {
             gateways,
             mixing,
             forwarder,
+            served_documents: Mutex::default(),
             quota: Quota::new(limit),
             address_resolver: limit.to_address_resolver()?,
             start_time: Instant::now(),
@@ -116,15 +121,8 @@ impl Relay {
                 Box::pin(self.forward_oblivious_request(request, address)).await
             }
             (&Method::GET | &Method::HEAD, CONFIGURATION_PATH, Some(mixing)) => {
-                let mut document = mixing.serve_configuration().map_err(build_unavailable)?;
-                if request.uri().query() == Some(FEATURES_QUERY) {
-                    let forwards_evaluations = self.count_healthy_replicas() > Some(0);
-                    let features = RelayFeatures {
-                        forwards_evaluations,
-                    };
-                    document = features.encode_response(&document).into();
-                }
-                let mut response = build_response(OCTET_STREAM, document);
+                let body = self.encode_configuration(mixing, request.uri().query())?;
+                let mut response = build_response(OCTET_STREAM, body);
                 response
                     .headers_mut()
                     .insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -143,6 +141,28 @@ impl Relay {
             }
             _ => Err(Problem::not_found()),
         }
+    }
+
+    fn encode_configuration(
+        &self,
+        mixing: &Mixing,
+        query: Option<&str>,
+    ) -> Result<Vec<u8>, Problem> {
+        let document = mixing.serve_configuration().map_err(build_unavailable)?;
+        let features = RelayFeatures {
+            forwards_evaluations: self.count_healthy_replicas() > Some(0),
+        };
+        let mut cache = self.served_documents.lock();
+        // The cache keeps its buffer alive, so the same address is the same document.
+        cache.take_if(|(cached, _)| cached.as_ptr() != document.as_ptr());
+        let (_, documents) = match &mut *cache {
+            Some(entry) => entry,
+            empty => {
+                let documents = ServedDocuments::new(&[&document]).map_err(build_unavailable)?;
+                empty.insert((document, documents))
+            }
+        };
+        Ok(documents.encode_response(query, features))
     }
 
     async fn forward_evaluation(

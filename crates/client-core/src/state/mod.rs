@@ -8,6 +8,7 @@
 
 mod epochs;
 mod expiry;
+mod metric_list;
 mod partition;
 mod redundancy;
 mod retirement;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub(crate) use self::epochs::{Announcement, get_slot_start_ms};
+pub(crate) use self::metric_list::{ListVersion, MetricList};
 pub(crate) use self::partition::{Drops, Partition};
 pub(crate) use self::session_budget::LaterWindows;
 pub(crate) use self::uploads::UnansweredUpload;
@@ -48,6 +50,9 @@ pub(crate) struct State {
     pub is_enabled: bool,
     /// The standby key that has replaced the keys before it.
     pub active_standby_key: Option<VerificationKey>,
+    /// Stored after the drops, where release 0.3.1 ignores it.
+    #[serde(skip)]
+    pub metric_list: Option<MetricList>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -138,10 +143,13 @@ impl State {
             StoredState::Saved(bytes) => match read_version(bytes, STATE_VERSION)? {
                 Some(1) => decode_state(bytes).map(|old: version_1::State| old.migrate(numbering)),
                 Some(2) => decode_state(bytes).map(version_2::State::migrate),
-                _ => decode_state(bytes).map(|(state, stored_drops)| {
-                    *drops = stored_drops;
-                    state
-                }),
+                _ => decode_state(bytes)
+                    .map(|(state, drops, list)| (state, drops, Some(list)))
+                    .or_else(|| decode_state(bytes).map(|(state, drops)| (state, drops, None)))
+                    .map(|(state, stored_drops, metric_list)| {
+                        *drops = stored_drops;
+                        Self { metric_list, ..state }
+                    }),
             },
             StoredState::Lost => None,
         };
@@ -153,11 +161,15 @@ impl State {
 
     /// Includes the `drops` of which the application has not been told, because it may exit first.
     pub fn encode(&self, drops: &Drops) -> Zeroizing<Vec<u8>> {
-        encode_state(STATE_VERSION, &(self, drops))
+        match &self.metric_list {
+            Some(list) => encode_state(STATE_VERSION, &(self, drops, list)),
+            None => encode_state(STATE_VERSION, &(self, drops)),
+        }
     }
 
     /// Erases every value, report and secret. The pinned epochs remain.
     pub fn erase_partitions(&mut self) {
+        self.metric_list = None;
         self.active.erase_content();
         self.inactive
             .values_mut()
@@ -182,6 +194,7 @@ impl State {
             has_lost_state,
             is_enabled: true,
             active_standby_key: None,
+            metric_list: None,
         }
     }
 

@@ -8,6 +8,7 @@ mod forwarding;
 mod hanging_replicas;
 mod held_reports;
 mod measurement_loss;
+mod metric_list;
 mod mock;
 mod mock_relays;
 mod oblivious;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use asterism_client::*;
 use asterism_envelope::{
-    CONFIGURATION_PATH, EnvelopeSecret, EpochConfiguration, FEATURES_QUERY, RelayFeatures,
-    SigningKey, UPLOAD_PATH, Upload,
+    CONFIGURATION_PATH, EnvelopeSecret, EpochConfiguration, FULL_LIST_QUERY, RelayFeatures,
+    ServedDocuments, SigningKey, UPLOAD_PATH, Upload,
 };
 use asterism_protocol::{ProblemType, PublicKeyBytes};
 use async_trait::async_trait;
@@ -42,6 +42,10 @@ pub struct RelayState {
     pub replica_delays: [Duration; 2],
     /// Registered beside the metrics of the mock.
     pub extra_metrics: Vec<Metric>,
+    pub retired_metrics: Vec<Metric>,
+    /// The cluster has too many signing keys to sign the summary of the metric list.
+    pub lacks_summary_signature: bool,
+    pub list_request_count: usize,
     pub urls: Vec<String>,
     /// When each request of `urls` started.
     pub request_times: Vec<Instant>,
@@ -71,6 +75,10 @@ pub enum Fault {
     ForgedConfiguration,
     /// The configuration of the previous epoch.
     ReplayedConfiguration,
+    /// The configuration from before the latest retirement.
+    ReplayedMetricList,
+    /// The usual answer, for a request that precedes one with a fault.
+    None,
 }
 
 /// Metrics `m0` to `m24`, with the default delays.
@@ -125,8 +133,11 @@ impl MockRelays {
         let mut metrics = create_config_with_mode(self.mock.lock().mode).metrics;
         metrics.extend(self.lock().extra_metrics.clone());
         metrics.retain(|metric| Some(metric) != self.mock.lock().unregistered_metric.as_ref());
+        let mut retired_metrics = self.lock().retired_metrics.clone();
+        retired_metrics.pop_if(|_| matches!(fault, Some(Fault::ReplayedMetricList)));
+        metrics.retain(|metric| !retired_metrics.contains(metric));
         let configuration = EpochConfiguration {
-            retired_metric_ids: [].into(),
+            retired_metric_ids: retired_metrics.iter().map(Metric::id).collect(),
             schedule,
             epoch,
             slot: schedule.slot_at(epoch, now_ms),
@@ -143,7 +154,12 @@ impl MockRelays {
             Some(Fault::ForgedConfiguration) => 1,
             _ => self.lock().signing_seed,
         };
-        configuration.sign(&[SigningKey::from_seed(&[seed; 32])])
+        let key_count = if self.lock().lacks_summary_signature {
+            3
+        } else {
+            1
+        };
+        configuration.sign_with_summary(&vec![SigningKey::from_seed(&[seed; 32]); key_count])
     }
 
     fn derive_envelope_secret(&self, epoch: Epoch) -> EnvelopeSecret {
@@ -225,9 +241,12 @@ impl Transport for MockRelays {
             }
             _ if url.ends_with(UPLOAD_PATH) => self.store_upload(&body),
             _ if url.ends_with(CONFIGURATION_PATH) => {
-                assert_eq!(query, FEATURES_QUERY);
-                let document = self.sign_configuration(fault);
-                build_response(200, self.lock().features.encode_response(&document))
+                self.lock().list_request_count += usize::from(query == FULL_LIST_QUERY);
+                let documents = ServedDocuments::new(&[self.sign_configuration(fault)]).unwrap();
+                build_response(
+                    200,
+                    documents.encode_response(Some(query), self.lock().features),
+                )
             }
             _ => self.mock.send_request(request).await?,
         };

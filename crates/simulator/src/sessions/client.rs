@@ -8,7 +8,7 @@ use asterism_client_core::failover::{CONFIGURATION_HEDGE_MS, EVALUATION_HEDGE_MS
 use asterism_client_core::services::{KEY_DESTROYED_STATUS, KEYS_PATH};
 use asterism_client_core::{HttpResponse, OBLIVIOUS_REQUEST_MEDIA_TYPE, ObliviousRelay};
 use asterism_deployment::{StatusError, get_response_status};
-use asterism_envelope::{EpochConfiguration, RelayFeatures, UPLOAD_PATH, Upload};
+use asterism_envelope::{ConfigurationResponse, UPLOAD_PATH, Upload};
 use asterism_oprf::{ELEMENT_SIZE_BYTES, format_evaluation_path};
 use asterism_protocol::{Epoch, ReportStatus};
 use tokio::time::{Instant, timeout};
@@ -33,7 +33,9 @@ impl Fleet {
         };
         match (session.requests, &self.route) {
             (Requests::Upload(evaluation, envelopes), _) => {
-                client.upload_envelopes(evaluation, &envelopes).await?;
+                client
+                    .upload_envelopes(session.is_first, evaluation, &envelopes)
+                    .await?;
             }
             (Requests::Oblivious(evaluation, config, reports), Route::Oblivious(relay)) => {
                 (client.send_reports(relay, evaluation, config, reports)).await?;
@@ -68,26 +70,18 @@ struct SessionClient<'a> {
 impl SessionClient<'_> {
     async fn upload_envelopes(
         &mut self,
+        is_first_session: bool,
         evaluation: Option<Evaluation>,
         envelopes: &[u8],
     ) -> Result<()> {
         let start_time = Instant::now();
-        let path = &self.fleet.configuration_path;
         let epoch = self.epoch;
-        let check_epoch = |response: HttpResponse| {
-            let (_, document) = RelayFeatures::split_response(&response.body);
-            let served_epoch = EpochConfiguration::parse_unverified(document)?.epoch;
-            ensure!(
-                served_epoch >= epoch,
-                "the configuration is of epoch {served_epoch}, expected {epoch}"
-            );
-            Ok(served_epoch)
-        };
-        let request_configuration = |_| Ok((Request(path, None), check_epoch));
-        let policy = RetryPolicy::Failover(Some(CONFIGURATION_HEDGE_MS));
-        let served_epoch = (self.relays.send_request(policy, request_configuration)).await?;
-        // Like a real client, it evaluates in the served epoch, but its reports are sealed already.
-        self.epoch = served_epoch;
+        // A client keeps the metric list from its first session.
+        let paths = self.fleet.configuration_paths.iter();
+        for path in paths.take(1 + usize::from(is_first_session)) {
+            // Like a real client, it evaluates in the served epoch, but its reports are sealed already.
+            self.epoch = self.fetch_served_epoch(path, epoch).await?;
+        }
         let configuration_duration = start_time.elapsed();
         (self.evaluate_prefixes(evaluation, Some(EVALUATION_HEDGE_MS))).await?;
 
@@ -117,6 +111,21 @@ impl SessionClient<'_> {
             .confirmation
             .record(latency, 1);
         Ok(())
+    }
+
+    async fn fetch_served_epoch(&mut self, path: &str, min_epoch: Epoch) -> Result<Epoch> {
+        let check_epoch = |response: HttpResponse| {
+            let document = ConfigurationResponse::parse(&response.body)?.documents[0];
+            let served_epoch = document.parse_unverified()?.epoch;
+            ensure!(
+                served_epoch >= min_epoch,
+                "the configuration is of epoch {served_epoch}, expected {min_epoch}"
+            );
+            Ok(served_epoch)
+        };
+        let request_configuration = |_| Ok((Request(path, None), check_epoch));
+        let policy = RetryPolicy::Failover(Some(CONFIGURATION_HEDGE_MS));
+        (self.relays.send_request(policy, request_configuration)).await
     }
 
     /// The client leaves out its random delays, which are longer than a run.

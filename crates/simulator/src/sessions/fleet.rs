@@ -8,8 +8,8 @@ use asterism_client_core::ObliviousRelay;
 use asterism_client_core::services::KEYS_PATH;
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas};
 use asterism_envelope::{
-    CONFIGURATION_PATH, EnvelopeKey, EpochConfiguration, FEATURES_QUERY, RelayFeatures,
-    UploadLayout,
+    CONFIGURATION_PATH, ConfigurationResponse, EnvelopeKey, EpochConfiguration, FEATURES_QUERY,
+    FULL_LIST_QUERY, RelayFeatures, SUMMARY_QUERY, UploadLayout,
 };
 use asterism_oprf::PublicKey;
 use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Slot};
@@ -33,7 +33,8 @@ pub(super) struct Fleet {
     pub start_unix_time: Option<Duration>,
     pub route: Route,
     pub has_forwarding: bool,
-    pub configuration_path: String,
+    /// The request that starts a session, and that for the metric list if it needs another.
+    pub configuration_paths: Vec<String>,
     pub relays: Service,
     pub randomness: Service,
 }
@@ -83,10 +84,12 @@ impl Fleet {
             .into_iter()
             .map(create_epoch)
             .collect::<Result<Vec<_>>>()?;
-        let (configuration_path, mut features) =
-            (format!("{CONFIGURATION_PATH}?{FEATURES_QUERY}"), None);
+        let format_path = |query| format!("{CONFIGURATION_PATH}?{query}");
+        let (mut queries, mut features) = (&[][..], None);
         let route = if options.get_path() == DeliveryPath::Mixing {
-            let response = fetch(ListenerKind::Relay, &configuration_path).await?;
+            queries =
+                select_queries(&fetch(ListenerKind::Relay, &format_path(SUMMARY_QUERY)).await?)?;
+            let response = fetch(ListenerKind::Relay, &format_path(FEATURES_QUERY)).await?;
             let document;
             (features, document) = RelayFeatures::split_response(&response);
             if options.has_real_clients {
@@ -118,7 +121,7 @@ impl Fleet {
             start_unix_time,
             route,
             has_forwarding: features.unwrap_or_default().forwards_evaluations,
-            configuration_path,
+            configuration_paths: queries.iter().copied().map(format_path).collect(),
             relays,
             randomness: Service::new(cluster, ListenerKind::Randomness, schedule, options)?,
         })
@@ -149,6 +152,20 @@ fn plan_epochs(
     (
         vec![(epoch, 0..first_count), (next_epoch, first_count..count)],
         Some(end_time.saturating_sub(duration)),
+    )
+}
+
+/// Returns the queries of a client's first session, given a relay's `response` to the first.
+fn select_queries(response: &[u8]) -> Result<&'static [&'static str]> {
+    // A relay of release 0.3 ignores that query, and is measured with the one of its own clients.
+    if EpochConfiguration::parse_unverified(response).is_ok() {
+        return Ok(&[FEATURES_QUERY]);
+    }
+    Ok(
+        match ConfigurationResponse::parse(response)?.documents[0].has_list() {
+            true => &[SUMMARY_QUERY],
+            false => &[SUMMARY_QUERY, FULL_LIST_QUERY],
+        },
     )
 }
 

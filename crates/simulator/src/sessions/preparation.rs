@@ -23,6 +23,7 @@ const PROOF_SAMPLE_INTERVAL: u64 = 101;
 pub(super) struct Session {
     pub position: u64,
     pub client: u64,
+    pub is_first: bool,
     /// In the fleet's epochs.
     pub epoch_index: usize,
     pub report_count: u64,
@@ -139,6 +140,7 @@ impl<'a> Preparer<'a> {
         Ok(Session {
             position: slot.position,
             client: slot.client,
+            is_first: slot.day == 0,
             epoch_index,
             report_count,
             requests,

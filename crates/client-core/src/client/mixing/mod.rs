@@ -2,16 +2,21 @@
 //!
 //! A session fetches the signed configuration, evaluates new prefixes and uploads.
 
+mod metric_list;
 mod schedule;
 mod service_time;
 mod uploads;
 
 use std::collections::BTreeMap;
 
-use asterism_envelope::{CONFIGURATION_PATH, EpochConfiguration, FEATURES_QUERY, RelayFeatures};
+use asterism_envelope::{
+    CONFIGURATION_PATH, ConfigurationResponse, EpochConfiguration, FULL_LIST_QUERY, SUMMARY_QUERY,
+    SignedDocument,
+};
 use asterism_protocol::{Epoch, EpochSchedule, Slot};
 use rand::RngExt;
 
+use self::metric_list::ListRequest;
 use self::schedule::{UploadSchedule, compute_later_windows};
 use self::service_time::ServiceTime;
 use self::uploads::PendingUpload;
@@ -39,6 +44,7 @@ pub(super) struct Mixing {
     relays: ServerPool,
     pub replicas: ServerPool,
     session: Option<Session>,
+    list_request: Option<ListRequest>,
     /// When the application was told to poll again.
     expected_poll_ms: u64,
     /// When the idle one of the two queues can start a request beside that of the other.
@@ -64,6 +70,7 @@ impl Mixing {
             relays: ServerPool::new(config.relay_urls.len(), timers.max_interval, generator),
             replicas: ServerPool::new(config.randomness_urls.len(), timers.max_interval, generator),
             session: None,
+            list_request: None,
             expected_poll_ms: u64::MAX,
             concurrent_due_ms: None,
             registration_retry_count: 0,
@@ -99,7 +106,7 @@ impl Mixing {
 
     /// Discards the envelopes, and lets the next configuration come from any relay.
     pub fn end_session(&mut self) {
-        self.session = None;
+        (self.session, self.list_request) = (None, None);
     }
 }
 
@@ -219,7 +226,7 @@ impl ClientCore {
             let request = PlannedRequest::Preparation(Plan::Keys);
             return (due_ms <= now_ms).then_some(request).ok_or(due_ms);
         }
-        if self.mixing.session.is_none() {
+        if self.mixing.session.is_none() && self.mixing.list_request.is_none() {
             // A fixed choice of servers would identify the client.
             self.mixing.relays.shuffle_servers(&mut *self.generator);
             self.mixing.replicas.shuffle_servers(&mut *self.generator);
@@ -380,7 +387,11 @@ impl ClientCore {
         &self,
         relay_index: usize,
     ) -> (Step, (HttpRequest, Destination)) {
-        let path = format!("{CONFIGURATION_PATH}?{FEATURES_QUERY}");
+        let query = match self.mixing.list_request {
+            Some(_) => FULL_LIST_QUERY,
+            None => SUMMARY_QUERY,
+        };
+        let path = format!("{CONFIGURATION_PATH}?{query}");
         let request = (self.collector).build_request_to(relay_index, &path, None);
         (Step::Configuration, request)
     }
@@ -396,7 +407,7 @@ impl ClientCore {
         let result = (self.collector)
             .decode_response(destination, result, OK_STATUS, Ok)
             .and_then(|body| self.apply_configuration(&body, index, now_ms));
-        let mut session = match result {
+        let session = match result {
             Ok(session) => session,
             Err(error) => {
                 self.events.push_back(Event::Failed(error));
@@ -411,21 +422,31 @@ impl ClientCore {
         };
         self.queues.clear_evaluation();
         self.mixing.relays.prefer_server(index);
+        let Some(mut session) = session else {
+            return;
+        };
+        self.mixing.list_request = None;
         if let Some(previous) = self.mixing.session.take() {
             (session.end_ms, session.uploads) = (previous.end_ms, previous.uploads);
         }
         self.mixing.session = Some(session);
     }
 
-    /// Pins the epoch of the signed configuration in a relay's `response`.
+    /// Pins the epoch of the signed configuration in a relay's `response`. Returns `None` if the
+    /// client must first request the metric list.
     fn apply_configuration(
         &mut self,
         response: &[u8],
         relay_index: usize,
         now_ms: u64,
-    ) -> Result<Session> {
-        let (features, document) = RelayFeatures::split_response(response);
-        let configuration = self.verify_configuration(document)?;
+    ) -> Result<Option<Session>> {
+        let ConfigurationResponse {
+            features,
+            documents,
+        } = ConfigurationResponse::parse(response)?;
+        let Some(configuration) = self.resolve_configuration(&documents[0], relay_index)? else {
+            return Ok(None);
+        };
         let (own, remote) = (self.config.schedule, configuration.schedule);
         if own != remote {
             return Err(ClientError::Config(format!(
@@ -463,28 +484,30 @@ impl ClientCore {
         }
         let is_epoch_disputed =
             own.epoch_at(now_ms).number().checked_sub(epoch.number()) == Some(1);
-        Ok(Session {
+        Ok(Some(Session {
             end_ms: (now_ms.saturating_add(MAX_SESSION_MS)).min(self.timers.get_recheck_ms(now_ms)),
             slot,
             time: ServiceTime::new(slot_start_ms, is_epoch_disputed, relay_index, now_ms),
             windows: compute_later_windows(&self.config, (epoch, slot), now_ms),
-            forwarder_index: (features.unwrap_or_default().forwards_evaluations)
-                .then_some(relay_index),
+            forwarder_index: features.forwards_evaluations.then_some(relay_index),
             uploads: BTreeMap::new(),
-        })
+        }))
     }
 
     /// A signature by a standby key revokes the keys before it, which may have leaked.
-    fn verify_configuration(&mut self, document: &[u8]) -> Result<EpochConfiguration> {
+    fn verify_configuration(
+        &mut self,
+        document: &SignedDocument<'_>,
+    ) -> Result<EpochConfiguration> {
         for &key in self.config.standby_verification_keys.iter().rev() {
-            let result = EpochConfiguration::verify(document, &key);
+            let result = document.verify(&key);
             if result.is_ok() || self.state.active_standby_key == Some(key) {
                 self.state.active_standby_key = Some(key);
                 return Ok(result?);
             }
         }
         let key = (self.config.verification_key.as_ref()).expect("relays have a verification_key");
-        Ok(EpochConfiguration::verify(document, key)?)
+        Ok(document.verify(key)?)
     }
 
     /// After a loss, the client skips the first epoch that it pins. A replayed configuration would
