@@ -217,7 +217,9 @@ function resolveMetrics(
 ): Map<string, Metric> {
   const metrics = validateList("metrics", definitions).map((definition) => new Metric(definition));
   const names = new Set<string>();
-  for (const { name, threshold } of metrics) {
+  for (const { name, threshold, schedule } of metrics) {
+    if (schedule !== undefined)
+      throw new ClientError("config", `metric ${name} has a schedule, expected none`);
     if (threshold < minimumThreshold) {
       throw new ClientError(
         "config",

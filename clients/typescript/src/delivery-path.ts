@@ -2,7 +2,7 @@
 
 import type { Exchange } from "./requests.js";
 import type { TimeBounds } from "./single-values.js";
-import type { EpochKey } from "./state-data.js";
+import type { EpochKey, MetricList } from "./state-data.js";
 
 /** The current epoch, according to the cluster. */
 export interface Announcement extends EpochKey {
@@ -12,7 +12,7 @@ export interface Announcement extends EpochKey {
   isClockWrong: boolean;
   serviceMs: TimeBounds;
   /** Only from a signed configuration. */
-  signed?: { slot: number; envelopeKey: string; standbyKey?: string };
+  signed?: { slot: number; envelopeKey: string; standbyKey?: string; metricList: MetricList };
 }
 
 /** The pass in which a path sends. */

@@ -1,5 +1,6 @@
 /** The persistent state as it is stored in JSON. Byte strings are hexadecimal. */
 
+import type { ListVersion } from "./protocol/configuration.js";
 import type { DroppedMeasurement } from "./config.js";
 
 export interface StateData {
@@ -17,12 +18,22 @@ export interface StateData {
   enableCount?: number;
   /** The standby key that has replaced the keys before it. */
   activeStandbyKey?: string;
+  /** By `Config.budgetKey`, because pages with different metrics may share the state. */
+  metricLists?: Partial<Record<string, MetricList>>;
   /** By `Config.budgetKey`. Releases up to 0.3.0 had one for each `Schedule.numbering`. */
   sessionBudgets?: Partial<Record<string, SessionBudget>>;
   /** The drops of each update, by a random ID, until `onDrop` has received them. */
   unreportedDrops?: Record<string, DroppedMeasurement[]>;
   /** Set from the write that replaces a lost state until `onError` has received `state_lost`. */
   hasUnreportedLoss?: boolean;
+}
+
+/** The state of an application's metrics in the cluster's list. */
+export interface MetricList {
+  version: ListVersion;
+  /** Includes `retiredIds`. */
+  unlistedIds: string[];
+  retiredIds: string[];
 }
 
 /** All times are on the local clock. Its errors affect the predictions, but not the count. */

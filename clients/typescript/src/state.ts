@@ -24,6 +24,7 @@ import type {
   Entry,
   EpochKey,
   EpochState,
+  MetricList,
   SealedReport,
   SessionBudget,
   StateData,
@@ -68,6 +69,7 @@ export class State {
   disable(): void {
     this.data.isDisabled = true;
     this.data.entries = [];
+    delete this.data.metricLists;
     delete this.data.sessionBudgets;
     delete this.data.unreportedDrops;
     for (const epochs of Object.values(this.data.epochsByNumbering)) {
@@ -215,6 +217,7 @@ export class State {
     // If each relay got its own key, an earlier one would identify the relay of an earlier session.
     if (signed) epochs[epochs.length - 1].envelopeKey = signed.envelopeKey;
     if (signed?.standbyKey) this.data.activeStandbyKey = signed.standbyKey;
+    if (signed) this.setMetricList(signed.metricList);
     for (const entry of this.listPendingEntries()) entry.numbering = this.numbering;
     for (const earlier of epochs.slice(0, -1)) {
       const closeMs = schedule.getCloseMs(earlier.epoch);
@@ -291,6 +294,18 @@ export class State {
 
   getEnvelopeKey(epoch: number): string | undefined {
     return this.findEpoch(epoch)?.envelopeKey;
+  }
+
+  getMetricList(): MetricList | undefined {
+    return this.data.metricLists?.[this.config.budgetKey];
+  }
+
+  /** Erases what other sets of metrics had stored about another list. */
+  private setMetricList(list: MetricList): void {
+    const others = Object.entries(this.data.metricLists ?? {}).filter(
+      ([, other]) => other?.version.digest === list.version.digest,
+    );
+    this.data.metricLists = { ...Object.fromEntries(others), [this.config.budgetKey]: list };
   }
 
   getActiveStandbyKey(): string | undefined {

@@ -109,7 +109,7 @@ void describe("slow replicas", { concurrency: true }, () => {
   });
 
   test("no upload overtakes an evaluation that a frozen relay has not answered", async () => {
-    const mock = Object.assign(new MockRelays(), { featureBytes: [2, 1] });
+    const mock = Object.assign(new MockRelays(), { forwardsEvaluations: true });
     await sealReport(mock);
     assert.deepEqual(await runSlowPass(mock), ["evaluate", "uploads"]);
   });

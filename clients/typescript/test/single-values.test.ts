@@ -153,7 +153,7 @@ test("hanging replicas block no session in a disputed epoch", async () => {
 
 test("a forwarded evaluation decides a disputed epoch without a request to a replica", async () => {
   for (const isRelayBehind of [false, true]) {
-    const mock = Object.assign(new MockRelays(), { featureBytes: [2, 1] });
+    const mock = Object.assign(new MockRelays(), { forwardsEvaluations: true });
     mock.trueMs = SCHEDULE.getStartMs(101) - 20_000;
     const client = await mock.openClient();
     await mock.deliverValue("es", client);

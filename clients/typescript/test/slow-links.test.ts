@@ -12,7 +12,7 @@ import { FetchTransport } from "../src/index.js";
 import { MockRelays } from "./harness/mock-relays.js";
 
 test("a relay that keeps answering 503 to evaluations is bypassed", async () => {
-  const mock = Object.assign(new MockRelays(), { featureBytes: [2, 1] });
+  const mock = Object.assign(new MockRelays(), { forwardsEvaluations: true });
   const startMs = mock.trueMs;
   const sendRequest = async (request: Request) =>
     /relay.*evaluate/.test(request.url)

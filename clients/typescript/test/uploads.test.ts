@@ -490,7 +490,7 @@ test("a session uses one relay unless its forwarding fails, and no attempt repea
     ["reset", false],
     ["frozen", false],
   ] as const) {
-    const mock = Object.assign(new MockRelays(), { featureBytes: [2, 1] });
+    const mock = Object.assign(new MockRelays(), { forwardsEvaluations: true });
     const [hosts, bodies] = [[] as string[], new Set<string>()];
     const sendRequest = async (request: Request) => {
       if (request.method === "GET") return mock.sendRequest(request);
@@ -513,7 +513,7 @@ test("a session uses one relay unless its forwarding fails, and no attempt repea
 });
 
 test("overloaded replicas behind a relay get no direct request", async () => {
-  const mock = Object.assign(new MockRelays(), { featureBytes: [2, 1] });
+  const mock = Object.assign(new MockRelays(), { forwardsEvaluations: true });
   const [startMs, refusals] = [
     mock.trueMs,
     [buildProblem(503, undefined, { "retry-after": "20" })],

@@ -3,10 +3,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import vectors from "../../../crates/protocol/tests/data/protocol-vectors.json" with { type: "json" };
+import standardVectors from "../../../crates/protocol/tests/data/protocol-vectors.json" with { type: "json" };
+import compactVectors from "../../../crates/protocol/tests/data/compact-vectors.json" with { type: "json" };
 import deliveryVectors from "../../../crates/envelope/tests/data/delivery-vectors.json" with { type: "json" };
-import { verifyConfiguration } from "../src/protocol/configuration.js";
-import { Metric } from "../src/protocol/metric.js";
+import { convertKeysToCamelCase } from "../src/config-document.js";
+import { parseConfigurationResponse, verifyConfiguration } from "../src/protocol/configuration.js";
+import { Metric, type MetricDefinition } from "../src/protocol/metric.js";
 import { BlindedBatch } from "../src/protocol/oprf.js";
 import { sealReport } from "../src/protocol/seal.js";
 import {
@@ -19,11 +21,17 @@ import { multiplyElements } from "./harness/elements.js";
 import { openUpload } from "./harness/mock-relays.js";
 
 test("three consecutive reports match the protocol vectors", () => {
-  const attributes = vectors.metric.attributes.map(({ name, max_bytes }) => ({
-    name,
-    maxBytes: max_bytes,
-  }));
-  const metric = new Metric({ ...vectors.metric, attributes });
+  assertReportsMatch(standardVectors);
+});
+
+test("measurements and reports in the compact layout match their vectors", () => {
+  const metric = assertReportsMatch(compactVectors);
+  for (const { measurement, values } of compactVectors.reports)
+    assert.deepEqual(metric.encodeValues(measurement), values);
+});
+
+function assertReportsMatch(vectors: typeof standardVectors): Metric {
+  const metric = new Metric(convertKeysToCamelCase(vectors.metric) as MetricDefinition);
   assert.equal(bytesToHex(metric.digest), vectors.metric_digest);
   const sharedTags: string[] = [];
   for (const { values, slot, nonce, layers, report } of vectors.reports) {
@@ -43,9 +51,11 @@ test("three consecutive reports match the protocol vectors", () => {
       sharedTags,
     });
     assert.equal(bytesToHex(bytes), report);
+    assert.equal(bytes.length, metric.reportSizeBytes);
     sharedTags.push(...newTags);
   }
-});
+  return metric;
+}
 
 function evaluateInputs(inputs: Uint8Array[], privateKey: string, publicKey: string): Uint8Array[] {
   const batch = new BlindedBatch(inputs);
@@ -55,17 +65,36 @@ function evaluateInputs(inputs: Uint8Array[], privateKey: string, publicKey: str
   );
 }
 
+test("the summary of the delivery vectors is that of their full list", () => {
+  const { long_list, verification_keys } = deliveryVectors;
+  for (const key of verification_keys) {
+    const [summarized, full] = [long_list.summary_response, long_list.full_response].map((hex) => {
+      const { forwardsEvaluations, documents, summary } = parseConfigurationResponse(
+        hexToBytes(hex),
+      );
+      assert.ok(forwardsEvaluations);
+      return verifyConfiguration(documents[0], [key], summary);
+    });
+    assert.deepEqual(summarized, { ...full, listed: undefined });
+    assert.deepEqual([full.listed?.metricIds.size, full.listVersion.retiredCount], [30, 2]);
+  }
+});
+
 test("the configuration, envelopes and receipt match the delivery vectors", async () => {
   const vectors = deliveryVectors;
   for (const key of vectors.verification_keys) {
-    assert.deepEqual(verifyConfiguration(hexToBytes(vectors.configuration), [key]), {
+    const { listVersion, ...configuration } = verifyConfiguration(
+      hexToBytes(vectors.configuration),
+      [key],
+    );
+    assert.equal(listVersion.revision, vectors.revision);
+    assert.deepEqual(configuration, {
       schedule: { originS: 345_600, lengthS: 604_800, gracePeriodS: 86_400 },
       epoch: vectors.epoch,
       slot: vectors.slot,
       randomnessKey: vectors.randomness_key,
       envelopeKey: vectors.envelope_key,
-      metricIds: new Set(vectors.metric_ids),
-      retiredMetricIds: new Set(),
+      listed: { metricIds: new Set(vectors.metric_ids), retiredMetricIds: new Set() },
       verificationKey: key,
     });
   }
@@ -82,7 +111,7 @@ test("the configuration, envelopes and receipt match the delivery vectors", asyn
   assert.equal(bytesToHex(computeReceipt(upload)), vectors.receipt_2);
 
   // Encapsulation is random, so the envelopes are compared by their plaintexts.
-  const layout = new UploadLayout(reports.map(({ length }) => length));
+  const layout = new UploadLayout(reports.map(({ length }) => ({ reportSizeBytes: length })));
   const envelopes = await layout.sealEnvelopes(hexToBytes(vectors.envelope_key), epoch, reports);
   assert.equal(envelopes.length, upload.envelopes.length);
   for (const bytes of [expectedBody, Buffer.from(encodeUpload({ ...upload, envelopes }))])

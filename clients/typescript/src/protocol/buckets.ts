@@ -19,15 +19,46 @@ export interface BucketsDefinition {
   step: number;
 }
 
-/** A validated {@link BucketsDefinition}. */
+/** A validated {@link BucketsDefinition}, or explicit boundaries. */
 export class Buckets {
-  /** The parameters as they enter the metric's digest. */
-  readonly encoding: Uint8Array;
-  private readonly attributeName: string;
-  private readonly boundaries: bigint[];
-  private readonly labels: string[];
+  readonly labels: string[];
 
-  constructor(attributeName: string, maxBytes: number, definition: BucketsDefinition) {
+  /** `encoding` has the parameters of a scale as they enter the metric's digest. */
+  private constructor(
+    private readonly attributeName: string,
+    maxBytes: number,
+    private readonly boundaries: number[],
+    readonly encoding?: Uint8Array,
+  ) {
+    this.labels = [
+      `<${boundaries[0]}`,
+      ...boundaries.slice(1).map((end, index) => `[${boundaries[index]},${end})`),
+      `>=${boundaries[boundaries.length - 1]}`,
+    ];
+    const subject = `label size of buckets of attribute ${attributeName}`;
+    for (const label of this.labels) validateInteger(subject, label.length, 1, maxBytes);
+  }
+
+  static fromBoundaries(attributeName: string, maxBytes: number, list: readonly number[]): Buckets {
+    const subject = `boundaries of attribute ${attributeName}`;
+    validateInteger(`number of ${subject}`, list.length, 1, MAX_BUCKET_COUNT + 1);
+    const boundaries = Array.from(list, (boundary, index) => {
+      const min = index === 0 ? -(2 ** 31) : list[index - 1] + 1;
+      return validateInteger(
+        `entry ${index} of the ascending ${subject}`,
+        boundary,
+        min,
+        2 ** 31 - 1,
+      );
+    });
+    return new Buckets(attributeName, maxBytes, boundaries);
+  }
+
+  static fromScale(
+    attributeName: string,
+    maxBytes: number,
+    definition: BucketsDefinition,
+  ): Buckets {
     const { scale, min, max, step, ...unknown } = definition;
     const subject = `buckets of attribute ${attributeName}`;
     rejectUnknownKeys(subject, unknown);
@@ -36,24 +67,19 @@ export class Buckets {
     validateInteger(`min of ${subject}`, min, scale === "linear" ? -(2 ** 31) : 0, 2 ** 31 - 2);
     validateInteger(`max of ${subject}`, max, min + 1, 2 ** 31 - 1);
     validateInteger(`step of ${subject}`, step, 1, 2 ** 32 - 1);
-    this.attributeName = attributeName;
-    this.boundaries = [BigInt(min)];
-    this.labels = [`<${min}`];
+    const boundaries = [min];
     for (let start = BigInt(min); start < max;) {
-      validateInteger(`number of ${subject}`, this.boundaries.length, 1, MAX_BUCKET_COUNT);
+      validateInteger(`number of ${subject}`, boundaries.length, 1, MAX_BUCKET_COUNT);
       const width = scale === "linear" ? BigInt(step) : (start * BigInt(step)) / 100n || 1n;
       const end = start + width < max ? start + width : BigInt(max);
-      this.labels.push(`[${start},${end})`);
-      this.boundaries.push(end);
+      boundaries.push(Number(end));
       start = end;
     }
-    this.labels.push(`>=${max}`);
-    for (const label of this.labels)
-      validateInteger(`label size of ${subject}`, label.length, 1, maxBytes);
-    this.encoding = concatBytes(
+    const encoding = concatBytes(
       encodeInteger(SCALES.indexOf(scale), 1),
       ...[min, max, step].map((parameter) => encodeInteger(parameter >>> 0, 4)),
     );
+    return new Buckets(attributeName, maxBytes, boundaries, encoding);
   }
 
   findLabel(value: unknown): string {

@@ -2,16 +2,16 @@
 
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ClientError, rejectUnknownKeys, validateInteger } from "../errors.js";
-import { Buckets, type BucketsDefinition } from "./buckets.js";
+import { Attribute, validateName, type AttributeDefinition } from "./attribute.js";
 import { encodeInteger, encodeText, hashParts } from "./encoding.js";
 
 export const DEFAULT_THRESHOLD = 50;
-const DEFAULT_MAX_BYTES = 30;
 const MIN_PRIVATE_THRESHOLD = 20;
 /** The index of a mode is in the digest. */
 const MODES = ["all_values", "single_value", "differentially_private"] as const;
 const HEADER_SIZE_BYTES = 27;
-const LAYER_OVERHEAD_BYTES = 66;
+/** A layer's tag, `y` and authentication tag. */
+const LAYER_OVERHEAD_BYTES = 48;
 
 /**
  * Which measurements a client reports: all, the first of each epoch, or that one only in the 10.5%
@@ -26,23 +26,12 @@ export interface MetricDefinition {
   threshold?: number;
   /** Default: "all_values". */
   mode?: Mode;
+  /** The name of one of the cluster's further schedules. */
+  schedule?: string;
+  /** Selects smaller reports. An attribute with `values` or `boundaries` implies it. */
+  compact?: boolean;
   /** One per layer, outermost first. */
   attributes: readonly AttributeDefinition[];
-}
-
-/** One layer of a metric. */
-export interface AttributeDefinition {
-  name: string;
-  /** Limit on a value's length in UTF-8. Default: 30. */
-  maxBytes?: number;
-  /** Makes the attribute numeric: a number, or its decimal text, is reported as its bucket. */
-  buckets?: BucketsDefinition;
-}
-
-interface Attribute {
-  name: string;
-  maxBytes: number;
-  buckets?: Buckets;
 }
 
 /** A validated {@link MetricDefinition}. */
@@ -50,6 +39,10 @@ export class Metric {
   readonly name: string;
   readonly threshold: number;
   readonly mode: Mode;
+  readonly schedule?: string;
+  readonly isCompact: boolean;
+  /** The size of a share's first coordinate. */
+  readonly xSizeBytes: number;
   readonly attributes: Attribute[];
   readonly reportSizeBytes: number;
   readonly digest: Uint8Array;
@@ -60,6 +53,8 @@ export class Metric {
     name,
     threshold = DEFAULT_THRESHOLD,
     mode = "all_values",
+    schedule,
+    compact = false,
     attributes,
     ...unknown
   }: MetricDefinition) {
@@ -73,9 +68,14 @@ export class Metric {
     const minThreshold = mode === "differentially_private" ? MIN_PRIVATE_THRESHOLD : 2;
     this.threshold = validateInteger(`threshold of metric ${name}`, threshold, minThreshold, 1024);
     validateInteger(`attribute count of metric ${name}`, attributes.length, 1, 16);
-    this.attributes = attributes.map(resolveAttribute);
+    if (typeof compact !== "boolean")
+      throw new ClientError("config", `compact of metric ${name} is not a boolean`);
+    if (schedule !== undefined) this.schedule = validateName(schedule);
+    this.isCompact = compact || attributes.some(({ values, boundaries }) => values ?? boundaries);
+    this.xSizeBytes = this.isCompact ? 6 : 16;
+    this.attributes = attributes.map((attribute) => new Attribute(attribute, this.isCompact));
     const sizeBytes = this.attributes.reduce(
-      (sum, { maxBytes }) => sum + LAYER_OVERHEAD_BYTES + maxBytes,
+      (sum, { fieldSizeBytes }) => sum + LAYER_OVERHEAD_BYTES + this.xSizeBytes + fieldSizeBytes,
       HEADER_SIZE_BYTES,
     );
     this.reportSizeBytes = validateInteger(`report length of metric ${name}`, sizeBytes, 0, 32768);
@@ -90,13 +90,22 @@ export class Metric {
       ]),
       mode === "all_values" ? new Uint8Array() : encodeInteger(MODES.indexOf(mode), 1),
       ...this.attributes.flatMap(({ buckets }, index) =>
-        buckets ? [encodeInteger(index, 1), buckets.encoding] : [],
+        buckets?.encoding ? [encodeInteger(index, 1), buckets.encoding] : [],
       ),
     );
+    if (this.isCompact || schedule !== undefined) {
+      this.digest = hashParts(
+        utf8ToBytes("asterism-v2 metric"),
+        this.digest,
+        encodeText(schedule ?? ""),
+        encodeInteger(Number(this.isCompact), 1),
+        ...this.attributes.map(({ extendedEncoding }) => extendedEncoding),
+      );
+    }
     this.id = bytesToHex(this.digest.subarray(0, 8));
   }
 
-  /** Validates a measurement, and replaces each number with the label of its bucket. */
+  /** Validates a measurement, and returns the label or the text that is reported for each value. */
   encodeValues(values: unknown): string[] {
     if (!Array.isArray(values) || values.length !== this.attributes.length) {
       throw new ClientError(
@@ -104,22 +113,7 @@ export class Metric {
         `metric ${this.name} expects an array of ${this.attributes.length} values`,
       );
     }
-    return this.attributes.map(({ name, maxBytes, buckets }, index) => {
-      const value: unknown = values[index];
-      if (buckets) return buckets.findLabel(value);
-      // TextEncoder would replace an unpaired surrogate, and so report another value.
-      if (typeof value !== "string" || /\p{Surrogate}/u.test(value)) {
-        throw new ClientError("value", `value of attribute ${name} is not a well-formed string`);
-      }
-      const sizeBytes = utf8ToBytes(value).length;
-      if (sizeBytes > maxBytes) {
-        throw new ClientError(
-          "value",
-          `value of attribute ${name} has ${sizeBytes} bytes, above maxBytes ${maxBytes}`,
-        );
-      }
-      return value;
-    });
+    return this.attributes.map((attribute, index) => attribute.encodeValue(values[index]));
   }
 
   buildContext(epoch: number): Uint8Array {
@@ -131,24 +125,4 @@ export class Metric {
     let input = this.buildContext(epoch);
     return values.map((value) => (input = concatBytes(input, encodeText(value))));
   }
-}
-
-function resolveAttribute({
-  name,
-  maxBytes = DEFAULT_MAX_BYTES,
-  buckets,
-  ...unknown
-}: AttributeDefinition): Attribute {
-  rejectUnknownKeys(`attribute ${name}`, unknown);
-  return {
-    name: validateName(name),
-    maxBytes: validateInteger(`maxBytes of attribute ${name}`, maxBytes, 1, 8192),
-    ...(buckets && { buckets: new Buckets(name, maxBytes, buckets) }),
-  };
-}
-
-function validateName(name: unknown): string {
-  const pattern = /^[A-Za-z][A-Za-z0-9_.-]{0,127}$/;
-  if (typeof name === "string" && pattern.test(name)) return name;
-  throw new ClientError("config", `name ${JSON.stringify(name)} does not match ${pattern.source}`);
 }

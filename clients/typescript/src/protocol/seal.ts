@@ -53,7 +53,7 @@ export function sealReport(input: SealingInput): { bytes: Uint8Array; newTags: s
   let parentTag: Uint8Array = new Uint8Array(BLOCK_BYTES);
   let shareDigest: Uint8Array = new Uint8Array(BLOCK_BYTES);
 
-  const layers = metric.attributes.map(({ maxBytes }, index) => {
+  const layers = metric.attributes.map((attribute, index) => {
     const seed = concatBytes(utf8ToBytes("asterism-v1 polynomial"), input.randomness[index]);
     const stream = shake128(seed, { dkLen: BLOCK_BYTES * metric.threshold });
     const secret = encodeInteger(readBlock(stream, 0) % MODULUS, BLOCK_BYTES);
@@ -66,10 +66,10 @@ export function sealReport(input: SealingInput): { bytes: Uint8Array; newTags: s
       secret,
       value,
     );
-    let share: Uint8Array = new Uint8Array(2 * BLOCK_BYTES);
+    let share: Uint8Array = new Uint8Array(metric.xSizeBytes + BLOCK_BYTES);
     if (!input.sharedTags.includes(bytesToHex(tag))) {
       newTags.push(bytesToHex(tag));
-      share = computeShare(stream, input.clientSecret, tag);
+      share = computeShare(stream, input.clientSecret, tag, metric.xSizeBytes);
     }
     shareDigest = hashToBlock(shareDigest, share);
     const cipher = gcm(key, nonce, concatBytes(header, parentTag, tag, shareDigest));
@@ -78,13 +78,13 @@ export function sealReport(input: SealingInput): { bytes: Uint8Array; newTags: s
       tag,
       share,
       cipher,
-      paddedValue: concatBytes(value, new Uint8Array(2 + maxBytes - value.length)),
+      field: attribute.encodeField(input.values[index]),
     };
   });
 
   const body = layers.reduceRight<Uint8Array>(
-    (innerLayer, { tag, share, cipher, paddedValue }) =>
-      concatBytes(tag, share, cipher.encrypt(concatBytes(paddedValue, innerLayer))),
+    (innerLayer, { tag, share, cipher, field }) =>
+      concatBytes(tag, share, cipher.encrypt(concatBytes(field, innerLayer))),
     new Uint8Array(),
   );
   return { bytes: concatBytes(header, body), newTags };
@@ -94,14 +94,16 @@ function computeShare(
   coefficients: Uint8Array,
   clientSecret: Uint8Array,
   tag: Uint8Array,
+  xSizeBytes: number,
 ): Uint8Array {
   const digest = hmac(sha256, clientSecret, concatBytes(utf8ToBytes("asterism-v1 x"), tag));
-  const x = 1n + (readBlock(digest, 0) % (MODULUS - 1n));
+  const xLimit = xSizeBytes < BLOCK_BYTES ? 256n ** BigInt(xSizeBytes) : MODULUS;
+  const x = 1n + (bytesToNumberBE(digest.subarray(0, xSizeBytes)) % (xLimit - 1n));
   let y = 0n;
   for (let offset = coefficients.length - BLOCK_BYTES; offset >= 0; offset -= BLOCK_BYTES) {
     y = (y * x + readBlock(coefficients, offset)) % MODULUS;
   }
-  return concatBytes(encodeInteger(x, BLOCK_BYTES), encodeInteger(y, BLOCK_BYTES));
+  return concatBytes(encodeInteger(x, xSizeBytes), encodeInteger(y, BLOCK_BYTES));
 }
 
 function readBlock(bytes: Uint8Array, offset: number): bigint {

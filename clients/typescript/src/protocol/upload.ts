@@ -7,7 +7,8 @@ import { encodeInteger, hashParts } from "./encoding.js";
 const UPLOAD_VERSION = 2;
 const HPKE_OVERHEAD_BYTES = 48;
 const LENGTH_PREFIX_BYTES = 2;
-const SIZE_UNIT_BYTES = 128;
+const STANDARD_UNIT_BYTES = 128;
+const COMPACT_UNIT_BYTES = 8;
 const MIN_ENVELOPE_COUNT = 8;
 const MAX_ENVELOPE_COUNT = 256;
 const MAX_TOTAL_BYTES = 524_288;
@@ -28,9 +29,9 @@ export function createCipherSuite(): CipherSuite {
   return new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
 }
 
-function getEnvelopeSizeBytes(maxReportSizeBytes: number): number {
-  const sizeBytes = HPKE_OVERHEAD_BYTES + LENGTH_PREFIX_BYTES + maxReportSizeBytes;
-  return Math.ceil(sizeBytes / SIZE_UNIT_BYTES) * SIZE_UNIT_BYTES;
+function getEnvelopeSizeBytes(reportSizeBytes: number, unitBytes: number): number {
+  const sizeBytes = HPKE_OVERHEAD_BYTES + LENGTH_PREFIX_BYTES + reportSizeBytes;
+  return Math.ceil(sizeBytes / unitBytes) * unitBytes;
 }
 
 /** The size classes of one application's uploads. They do not depend on what a client has recorded. */
@@ -38,8 +39,11 @@ export class UploadLayout {
   /** Ascending. All but the first are wide. */
   private readonly classSizes: number[];
 
-  constructor(reportSizesBytes: number[]) {
-    const sizes = reportSizesBytes.map(getEnvelopeSizeBytes).sort((left, right) => right - left);
+  constructor(metrics: { reportSizeBytes: number; isCompact?: boolean }[]) {
+    const sizes = metrics.map(({ reportSizeBytes, isCompact }) =>
+      getEnvelopeSizeBytes(reportSizeBytes, isCompact ? COMPACT_UNIT_BYTES : STANDARD_UNIT_BYTES),
+    );
+    sizes.sort((left, right) => right - left);
     const medianBytes = sizes[sizes.length >> 1];
     this.classSizes = [sizes[0]];
     for (const size of sizes) {
@@ -104,7 +108,7 @@ export class UploadLayout {
   }
 
   private findClass(reportSizeBytes: number): number {
-    return this.classSizes.findIndex((size) => size >= getEnvelopeSizeBytes(reportSizeBytes));
+    return this.classSizes.findIndex((size) => size >= getEnvelopeSizeBytes(reportSizeBytes, 1));
   }
 
   private listClasses(paddedCount: number): { size: number; count: number }[] {

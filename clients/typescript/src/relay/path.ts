@@ -128,14 +128,13 @@ export class RelayPath implements DeliveryPath {
       .listPendingEntries()
       .find((entry) => entry.unansweredUpload)?.unansweredUpload;
     this.relays.setUnansweredUrl(upload?.relayUrl);
-    const standbyKey = state.getActiveStandbyKey();
-    let announcement = await this.relays.fetchAnnouncement(minimumEpoch, standbyKey);
+    let announcement = await this.relays.fetchAnnouncement(minimumEpoch, state);
     const localEpoch = this.config.schedule.getEpoch(this.config.readUnixMs());
     const needsEpoch = state.listPendingEntries().some(({ epoch }) => epoch === undefined);
     if (needsEpoch && localEpoch === announcement.epoch + 1) {
       // Either the local clock is ahead or the relay's is behind. Without a replica, the relay decides.
       if (await this.hasEpochEnded(announcement))
-        announcement = await this.relays.fetchAnnouncement(localEpoch, standbyKey);
+        announcement = await this.relays.fetchAnnouncement(localEpoch, state);
     }
     const { epoch, signed } = announcement;
     this.isNewEpoch = epoch !== state.getPinnedEpoch();
@@ -279,8 +278,7 @@ export class RelayPath implements DeliveryPath {
         previousIds && previousIds.length <= limit && startsWithIds(queue, previousIds);
       const resumed = isRetry ? undefined : state.resumeUpload(queue);
       const fixedIds = isRetry ? previousIds : resumed?.ids;
-      const metrics = [...this.config.metricsById.values()];
-      const layout = new UploadLayout(metrics.map((metric) => metric.reportSizeBytes));
+      const layout = new UploadLayout([...this.config.metricsById.values()]);
       const reportSizes = queue.map((entry) => state.getMetric(entry).reportSizeBytes);
       const entries = queue.slice(
         0,

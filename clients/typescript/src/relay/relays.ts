@@ -4,15 +4,23 @@ import { equalBytes } from "@noble/curves/utils.js";
 import type { Config, RelaySettings } from "../config.js";
 import type { Announcement } from "../delivery-path.js";
 import { ClientError, ConnectError, hasProblemType, StatusError } from "../errors.js";
-import { verifyConfiguration } from "../protocol/configuration.js";
+import {
+  parseConfigurationResponse,
+  verifyConfiguration,
+  type Configuration,
+  type ListVersion,
+} from "../protocol/configuration.js";
 import { MAX_CLOCK_ERROR_MS } from "../protocol/schedule.js";
 import { computeReceipt, encodeUpload, type Upload } from "../protocol/upload.js";
 import { sendExchange, type Exchange } from "../requests.js";
+import type { MetricList } from "../state-data.js";
+import type { State } from "../state.js";
 import type { Timers } from "../timers.js";
+import { createMetricList, isNewerVersion, restoreIds, reuseMetricList } from "./metric-list.js";
 import { ServerPool, type Attempt } from "./server-pool.js";
 
-const CONFIGURATION_PATH = "/v1/configuration?version=2";
-const FORWARDING_FLAG = 1;
+const CONFIGURATION_PATH = "/v1/configuration?version=3";
+const FULL_LIST_PATH = `${CONFIGURATION_PATH}&metric_list=full`;
 /** Far above a busy relay's queueing delay, because each hedge costs a handshake. */
 const CONFIGURATION_HEDGE_DELAY_MS = 3000;
 
@@ -46,18 +54,14 @@ export class Relays {
   }
 
   /** A configuration from before `minimumEpoch` is a failure of its relay. */
-  async fetchAnnouncement(minimumEpoch: number, activeStandbyKey = ""): Promise<Announcement> {
+  async fetchAnnouncement(minimumEpoch: number, state: State): Promise<Announcement> {
     // A signature by a standby key has revoked the keys before it, which may have leaked.
     const { verificationKeys } = this.settings;
-    const keys = verificationKeys.slice(Math.max(0, verificationKeys.indexOf(activeStandbyKey)));
-    // A version and the relay's flags precede the signed document.
-    const decodeBody = (body: Uint8Array) => ({
-      announcement: this.decodeAnnouncement(body.subarray(2), keys, minimumEpoch),
-      canForward: (body[1] & FORWARDING_FLAG) !== 0,
-    });
+    const activeIndex = verificationKeys.indexOf(state.getActiveStandbyKey() ?? "");
+    const keys = verificationKeys.slice(Math.max(0, activeIndex));
     const { announcement, canForward } = await this.pool.sendHedged(
       CONFIGURATION_HEDGE_DELAY_MS,
-      (url, signal) => this.sendExchange(url, { path: CONFIGURATION_PATH, decodeBody }, signal),
+      (url, signal) => this.fetchFromRelay(url, keys, state.getMetricList(), minimumEpoch, signal),
     );
     this.canForward = canForward;
     return announcement;
@@ -154,21 +158,57 @@ export class Relays {
     this.pool.preferredUrl = url;
   }
 
-  private decodeAnnouncement(
-    document: Uint8Array,
+  /** Requests the metric list only if the first response and `storedList` do not determine it. */
+  private async fetchFromRelay(
+    url: string,
     keys: string[],
+    storedList: MetricList | undefined,
+    minimumEpoch: number,
+    signal: AbortSignal,
+  ): Promise<{ announcement: Announcement; canForward: boolean }> {
+    let announcedVersion: ListVersion | undefined;
+    const decodeFullList = (body: Uint8Array) => {
+      const { forwardsEvaluations, documents, summary } = parseConfigurationResponse(body);
+      const configuration = verifyConfiguration(documents[0], keys, summary);
+      const { listed, listVersion } = configuration;
+      if (!listed || (announcedVersion && isNewerVersion(announcedVersion, listVersion)))
+        throw new Error("the relay does not serve the metric list whose summary it has announced");
+      const list = createMetricList(listVersion, listed, [...this.config.metricsById.keys()]);
+      const announcement = this.createAnnouncement(configuration, list, minimumEpoch);
+      return { announcement, canForward: forwardsEvaluations };
+    };
+    const decodeSummary = (body: Uint8Array) => {
+      const { forwardsEvaluations, documents, summary } = parseConfigurationResponse(body);
+      if (!summary) return decodeFullList(body);
+      let configuration;
+      try {
+        configuration = verifyConfiguration(documents[0], keys, summary);
+      } catch {
+        // A cluster with over two signing keys has no room for signatures of the summary.
+        return undefined;
+      }
+      announcedVersion = configuration.listVersion;
+      const list = reuseMetricList(storedList, announcedVersion);
+      if (!list) return undefined;
+      const announcement = this.createAnnouncement(configuration, list, minimumEpoch);
+      return { announcement, canForward: forwardsEvaluations };
+    };
+    return (
+      (await this.sendExchange(
+        url,
+        { path: CONFIGURATION_PATH, decodeBody: decodeSummary },
+        signal,
+      )) ?? this.sendExchange(url, { path: FULL_LIST_PATH, decodeBody: decodeFullList }, signal)
+    );
+  }
+
+  private createAnnouncement(
+    configuration: Configuration,
+    metricList: MetricList,
     minimumEpoch: number,
   ): Announcement {
-    const {
-      schedule,
-      epoch,
-      slot,
-      randomnessKey,
-      envelopeKey,
-      metricIds,
-      retiredMetricIds,
-      verificationKey,
-    } = verifyConfiguration(document, keys);
+    const { schedule, epoch, slot, randomnessKey, envelopeKey, listed, verificationKey } =
+      configuration;
     const standbyKey =
       verificationKey === this.settings.verificationKeys[0] ? undefined : verificationKey;
     const { originS, lengthS, gracePeriodS } = this.config.schedule;
@@ -196,14 +236,13 @@ export class Relays {
     return {
       epoch,
       publicKey: randomnessKey,
-      metricIds,
-      retiredMetricIds,
+      ...(listed ?? restoreIds(metricList, [...this.config.metricsById.keys()])),
       isClockWrong: this.config.schedule.getEpoch(this.config.readUnixMs()) !== epoch,
       serviceMs: [
         this.config.schedule.getSlotStartMs(epoch, slot),
         this.config.schedule.getLatestTimeMs(epoch, slot),
       ],
-      signed: { slot, envelopeKey, standbyKey },
+      signed: { slot, envelopeKey, standbyKey, metricList },
     };
   }
 

@@ -68,8 +68,8 @@ export async function startCluster(
   };
   const basePort = await reservePorts(context);
   const metricTables = metrics.map(({ name, attributes }) => {
-    const tables = attributes.map(({ name, maxBytes = 30, buckets }: AttributeDefinition) =>
-      JSON.stringify({ name, max_bytes: maxBytes, buckets }).replaceAll(":", "="),
+    const tables = attributes.map(({ maxBytes = 30, ...fields }: AttributeDefinition) =>
+      JSON.stringify({ max_bytes: maxBytes, ...fields }).replaceAll(":", "="),
     );
     return `[[metric]]\nname = "${name}"\nattributes = [${tables.join()}]\n`;
   });

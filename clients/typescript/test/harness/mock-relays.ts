@@ -11,6 +11,7 @@ import { createCipherSuite } from "../../src/protocol/upload.js";
 import { buildProblem, Mock } from "./mock.js";
 
 const SIGNING_SEED = new Uint8Array(32).fill(1);
+const FIXED_CONTENT_BYTES = 98;
 const suite = createCipherSuite();
 const deriveEnvelopeKeys = (seed: number) => suite.DeriveKeyPair(encodeInteger(seed, 32), true);
 
@@ -23,8 +24,12 @@ export class MockRelays extends Mock {
   frozenPattern?: string;
   /** Replaces the signed configuration at the relays whose URL contains the key. */
   documents: Record<string, Uint8Array> = {};
-  /** The upload version, and the flag for forwarded evaluations. */
-  featureBytes = [2, 0];
+  forwardsEvaluations = false;
+  retiredMetricIds: string[] = [];
+  /** The first response of a session has only the summary of the metric list. */
+  hasLongList = false;
+  /** Replaces the signed configuration in the response to the next request for the list. */
+  nextListDocument?: Uint8Array;
   envelopeSeed = 0;
   readonly urls: string[] = [];
   readonly uploads: { url: string; timeMs: number; isRepeat: boolean; envelopes: Buffer }[] = [];
@@ -46,10 +51,19 @@ export class MockRelays extends Mock {
     if (this.unreachablePattern && request.url.includes(this.unreachablePattern))
       return super.sendRequest(request);
     if (request.url.endsWith("/v1/uploads")) return this.receiveUpload(request);
-    if (!request.url.endsWith("/v1/configuration?version=2")) return super.sendRequest(request);
-    const document = Object.entries(this.documents).find(([key]) => request.url.includes(key))?.[1];
-    const features = Buffer.from(this.featureBytes);
-    return new Response(Buffer.concat([features, document ?? (await this.signConfiguration())]));
+    if (!request.url.includes("/v1/configuration?version=3")) return super.sendRequest(request);
+    const isListRequest = request.url.endsWith("&metric_list=full");
+    let document = Object.entries(this.documents).find(([key]) => request.url.includes(key))?.[1];
+    if (isListRequest && this.nextListDocument)
+      [document, this.nextListDocument] = [this.nextListDocument, undefined];
+    document ??= await this.signConfiguration();
+    const listOffset = 2 + 64 * document[1] + FIXED_CONTENT_BYTES;
+    const [head, list] = [document.subarray(0, listOffset), document.subarray(listOffset)];
+    const hasSummary = this.hasLongList && !isListRequest;
+    const flags = Number(this.forwardsEvaluations) + 2 * Number(hasSummary);
+    const prefixes = [head.length + 2, head.length].map((length) => encodeInteger(length, 2));
+    const tail = hasSummary ? summarizeList(list) : list;
+    return new Response(Buffer.concat([Uint8Array.of(3, flags), ...prefixes, head, tail]));
   }
 
   async signConfiguration(seed = SIGNING_SEED): Promise<Buffer> {
@@ -69,10 +83,17 @@ export class MockRelays extends Mock {
       ...this.registeredMetrics
         .map((metric) => new Metric(metric).id)
         .sort()
+        .filter((id) => !this.retiredMetricIds.includes(id))
         .map(hexToBytes),
+      new Uint8Array(this.retiredMetricIds.length > 0 ? 8 : 0),
+      ...this.retiredMetricIds.toSorted().map(hexToBytes),
     ]);
-    const message = Buffer.concat([Buffer.from("asterism-v1 configuration"), content]);
-    return Buffer.concat([Uint8Array.of(1, 1), ed25519.sign(message, seed), content]);
+    const summary = summarizeList(content.subarray(FIXED_CONTENT_BYTES));
+    const signatures = [
+      [Buffer.from("asterism-v1 configuration"), content],
+      [Buffer.from("asterism-v2 configuration"), content.subarray(0, FIXED_CONTENT_BYTES), summary],
+    ].map((parts) => ed25519.sign(Buffer.concat(parts), seed));
+    return Buffer.concat([Uint8Array.of(1, 2), ...signatures, content]);
   }
 
   private async receiveUpload(request: Request): Promise<Response> {
@@ -102,6 +123,13 @@ export class MockRelays extends Mock {
     if (result === 0) throw new Error("connection reset");
     return new Response(Buffer.from(hashParts(body.subarray(2, 6), envelopes)));
   }
+}
+
+function summarizeList(list: Uint8Array): Buffer {
+  const ids = bytesToHex(list).match(/.{16}/g) ?? [];
+  const separatorIndex = ids.findIndex((id) => /^0+$/.test(id));
+  const retiredCount = separatorIndex < 0 ? 0 : ids.length - separatorIndex - 1;
+  return Buffer.concat([hashParts(list), encodeInteger(retiredCount, 4)]);
 }
 
 /** Returns the report of each envelope, which is empty for padding. */
