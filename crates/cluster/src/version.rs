@@ -7,6 +7,7 @@
 //! [`asterism_storage::since_v5`]. See `journal/rolling-upgrade.md`.
 
 use asterism_cluster_api::{AdminCommand, Unavailable};
+use asterism_protocol::Metric;
 use asterism_shard::ShardQuery;
 use asterism_storage::FormatVersion;
 
@@ -107,6 +108,11 @@ impl Versioned for AdminCommand {
     fn get_required_version(&self) -> FormatVersion {
         match self {
             Self::SetRowHidden { .. } | Self::AddSchedule(_) => FormatVersion::V5,
+            Self::ApplyMetrics(metrics) | Self::ApplyAnnotatedMetrics(metrics, _)
+                if !metrics.iter().all(Metric::is_in_v4) =>
+            {
+                FormatVersion::V5
+            }
             Self::ApplyAnnotatedMetrics(_, entries)
                 if entries.values().any(|entry| entry.has_declarations()) =>
             {
@@ -180,6 +186,27 @@ impl Versioned for RelayChange {
             | Self::SetSilent(_)
             | Self::SetDiskVersion(_) => OLDEST_PEER_VERSION,
             Self::SetZone(_) | Self::RemovePeer(_) => FormatVersion::V5,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_protocol::Attribute;
+
+    use super::*;
+
+    #[test]
+    fn compact_metric_needs_version_5() {
+        let standard = Metric::new("theme", 50, vec![Attribute::new("a", 1)]).unwrap();
+        let compact = standard.clone().with_compact_layout().unwrap();
+        for (metric, version) in [(standard, FormatVersion::V4), (compact, FormatVersion::V5)] {
+            for command in [
+                AdminCommand::ApplyMetrics(vec![metric.clone()]),
+                AdminCommand::ApplyAnnotatedMetrics(vec![metric], [].into()),
+            ] {
+                assert_eq!(command.get_required_version(), version);
+            }
         }
     }
 }
