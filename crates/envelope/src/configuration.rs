@@ -53,16 +53,16 @@ impl EpochConfiguration {
     /// # Panics
     ///
     /// If `keys` is empty or has more than [`MAX_SIGNATURE_COUNT`] entries.
-    pub fn sign(&self, keys: &[SigningKey]) -> Vec<u8> {
+    pub fn sign_without_summary(&self, keys: &[SigningKey]) -> Vec<u8> {
         self.sign_messages(keys, &[false])
     }
 
-    /// Like [`Self::sign`], followed by each key's signature of the [`ListSummary`] if there is room.
+    /// Like [`Self::sign_without_summary`], followed by each key's signature of the [`ListSummary`] if there is room.
     /// A client ignores the signatures that do not verify, so those of release 0.3 accept the result.
-    pub fn sign_with_summary(&self, keys: &[SigningKey]) -> Vec<u8> {
+    pub fn sign(&self, keys: &[SigningKey]) -> Vec<u8> {
         match 2 * keys.len() <= MAX_SIGNATURE_COUNT {
             true => self.sign_messages(keys, &[false, true]),
-            false => self.sign(keys),
+            false => self.sign_without_summary(keys),
         }
     }
 
@@ -207,7 +207,7 @@ impl<'a> SignedParts<'a> {
         })
     }
 
-    /// Keeps the second half of the signatures, where [`EpochConfiguration::sign_with_summary`] puts
+    /// Keeps the second half of the signatures, where [`EpochConfiguration::sign`] puts
     /// those of the summary.
     pub fn select_summary_signatures(self) -> Self {
         Self {

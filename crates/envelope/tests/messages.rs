@@ -62,7 +62,7 @@ fn build_vectors(upload: &[u8]) -> Value {
         "randomness_key": configuration.randomness_key,
         "envelope_key": configuration.envelope_key,
         "metric_ids": Vec::from_iter(configuration.metric_ids.iter().map(|id| hex::encode(id.0))),
-        "configuration": hex::encode(configuration.sign(&keys)),
+        "configuration": hex::encode(configuration.sign_without_summary(&keys)),
         "long_list": build_list_vectors(&keys),
         "envelope_private_key": hex::encode(create_secret().to_bytes()),
         "upload_2": hex::encode(upload),
@@ -91,7 +91,7 @@ fn serve_document(document: &[u8], query: &str) -> Vec<u8> {
 }
 
 fn build_list_vectors(keys: &[SigningKey]) -> Value {
-    let document = create_long_configuration(30).sign_with_summary(keys);
+    let document = create_long_configuration(30).sign(keys);
     json!({
         "description": "The same configuration with the metric IDs 3 to 32, and the retired IDs 1 and 2",
         "configuration": hex::encode(&document),
@@ -106,7 +106,7 @@ fn summary_response_has_a_fixed_size_and_the_full_one_has_the_summarized_list() 
     let key = keys[0].to_verification_key();
     for (active_count, expected_bytes) in [(29, 490), (30, 206), (10_200, 206)] {
         let configuration = create_long_configuration(active_count);
-        let document = configuration.sign_with_summary(&keys);
+        let document = configuration.sign(&keys);
         assert_eq!(
             EpochConfiguration::verify(&document, &key).as_ref(),
             Ok(&configuration)
@@ -129,10 +129,7 @@ fn summary_response_has_a_fixed_size_and_the_full_one_has_the_summarized_list() 
 #[test]
 fn altered_or_truncated_summary_response_is_refused() {
     let keys = [SigningKey::from_seed(&[1; 32])];
-    let response = serve_document(
-        &create_long_configuration(30).sign_with_summary(&keys),
-        SUMMARY_QUERY,
-    );
+    let response = serve_document(&create_long_configuration(30).sign(&keys), SUMMARY_QUERY);
     let is_valid = |bytes: &[u8]| {
         (ConfigurationResponse::parse(bytes))
             .and_then(|response| response.documents[0].verify(&keys[0].to_verification_key()))
@@ -157,8 +154,7 @@ fn documents_of_several_schedules_share_one_list() {
         epoch: EPOCH.next(),
         ..first.clone()
     };
-    let documents =
-        [&first, &second, &create_configuration()].map(|each| each.sign_with_summary(&keys));
+    let documents = [&first, &second, &create_configuration()].map(|each| each.sign(&keys));
     let response = (ServedDocuments::new(&documents[..2]).unwrap())
         .encode_response(Some(FULL_LIST_QUERY), RelayFeatures::default());
     let served = ConfigurationResponse::parse(&response).unwrap().documents;
@@ -190,7 +186,7 @@ fn write_test_vectors() {
 #[test]
 fn configuration_verifies_under_each_signing_key_and_no_other() {
     let keys = [1, 2, 3].map(|byte| SigningKey::from_seed(&[byte; 32]));
-    let document = create_configuration().sign(&keys[..2]);
+    let document = create_configuration().sign_without_summary(&keys[..2]);
     let results = keys.map(|key| EpochConfiguration::verify(&document, &key.to_verification_key()));
     let expected = Ok(create_configuration());
     assert_eq!(
@@ -207,7 +203,7 @@ fn configuration_verifies_under_each_signing_key_and_no_other() {
 fn altered_or_truncated_configuration_is_refused() {
     let keys = [SigningKey::from_seed(&[1; 32])];
     let (document, key) = (
-        create_configuration().sign(&keys),
+        create_configuration().sign_without_summary(&keys),
         keys[0].to_verification_key(),
     );
     for index in 0..document.len() {
@@ -335,7 +331,7 @@ fn upload_of_another_shape_is_refused() {
 
 #[test]
 fn features_are_absent_from_a_plain_configuration() {
-    let document = create_configuration().sign(&[SigningKey::from_seed(&[1; 32])]);
+    let document = create_configuration().sign_without_summary(&[SigningKey::from_seed(&[1; 32])]);
     assert_eq!(
         RelayFeatures::split_response(&document),
         (None, &document[..])
@@ -388,7 +384,7 @@ fn retired_metrics_follow_the_listed_ones() {
             retired_metric_ids: [MetricId([4; 8])].into(),
             ..create_configuration()
         };
-        let document = configuration.sign(std::slice::from_ref(&key));
+        let document = configuration.sign_without_summary(std::slice::from_ref(&key));
         assert!(document.ends_with(&[[0; 8], [4; 8]].concat()));
         let parsed = EpochConfiguration::verify(&document, &key.to_verification_key());
         assert_eq!(parsed, Ok(configuration));

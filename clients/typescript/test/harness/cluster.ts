@@ -13,7 +13,7 @@ import { createInterface } from "node:readline";
 import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import type { AttributeDefinition } from "../../src/protocol/metric.js";
+import type { AttributeDefinition } from "../../src/protocol/attribute.js";
 import { createTemporaryDirectory, REPOSITORY_DIRECTORY, runCommand } from "./processes.js";
 
 const BINARY_PATH = resolve(

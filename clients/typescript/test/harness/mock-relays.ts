@@ -92,8 +92,10 @@ export class MockRelays extends Mock {
     const signatures = [
       [Buffer.from("asterism-v1 configuration"), content],
       [Buffer.from("asterism-v2 configuration"), content.subarray(0, FIXED_CONTENT_BYTES), summary],
-    ].map((parts) => ed25519.sign(Buffer.concat(parts), seed));
-    return Buffer.concat([Uint8Array.of(1, 2), ...signatures, content]);
+    ]
+      .slice(0, this.hasLongList ? 2 : 1)
+      .map((parts) => ed25519.sign(Buffer.concat(parts), seed));
+    return Buffer.concat([Uint8Array.of(1, signatures.length), ...signatures, content]);
   }
 
   private async receiveUpload(request: Request): Promise<Response> {

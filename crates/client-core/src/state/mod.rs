@@ -148,7 +148,10 @@ impl State {
                     .or_else(|| decode_state(bytes).map(|(state, drops)| (state, drops, None)))
                     .map(|(state, stored_drops, metric_list)| {
                         *drops = stored_drops;
-                        Self { metric_list, ..state }
+                        Self {
+                            metric_list,
+                            ..state
+                        }
                     }),
             },
             StoredState::Lost => None,

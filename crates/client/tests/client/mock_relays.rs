@@ -159,7 +159,7 @@ impl MockRelays {
         } else {
             1
         };
-        configuration.sign_with_summary(&vec![SigningKey::from_seed(&[seed; 32]); key_count])
+        configuration.sign(&vec![SigningKey::from_seed(&[seed; 32]); key_count])
     }
 
     fn derive_envelope_secret(&self, epoch: Epoch) -> EnvelopeSecret {
