@@ -21,7 +21,16 @@ The log has the reports as received. A form with opened layers would be about a 
 ## One write at a time
 
 Concurrent writes would leave holes after a failure, and a reader could not tell a hole from a loss. With one write in flight, the intakes that arrive meanwhile form the next object, which is also the group commit.
-An object takes up to 4 MiB, so a store with 100 ms per write still takes 40 MB/s from each collector (computed).
+An object takes up to 4 MiB. The estimate that a distant store would so take 40 MB/s from each collector was wrong: [it took 10 MB/s](time-profile.md) at a round trip of 80 or 120 ms.
+A write needs one or two round trips for its TCP window, and the check of the markers another.
+
+| Option for a distant store | Assessment |
+|---|---|
+| Larger objects | The kernel's send buffer of 4 MiB still allows only one such window per round trip, and each report waits longer. |
+| Several writes in flight in one stream | A failure leaves holes, which changes the scan, the summary and the gap's rules. |
+| Several streams per writer | Chosen, because readers already handle any number of streams. An intake goes to the first stream behind whose write less than 1 MiB waits, up to 8 streams. |
+
+The backlog counts as waiting, so an outage spreads it over the same 8 streams, which are uploaded at once. With one stream, a distant collector above 10 MB/s would never have caught up.
 
 The first design listed only new positions in each object. A check would then read the whole log, 2.5 TB. The summary is therefore cumulative: the highest index per shard and timeline, and the ranges of
 objects without a position. A scan finds each stream's last object by bisection; its test needs under 60 requests for 7 streams of up to 20,000 objects.
