@@ -1,45 +1,94 @@
 //! Admits uploads, groups them into commits, and answers them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use asterism_envelope::Receipt;
+use asterism_protocol::Epoch;
 
-use super::journal::Journal;
+use super::flight_window::FlightWindow;
+use super::journal::{COMMIT_TIMEOUT_MS, Commit, Journal};
+use super::links::Links;
 use super::mixer::Mixer;
+use super::shedding::LoadShedder;
 use crate::data::{FileId, Pool};
 use crate::state::context::Context;
-use crate::{Action, PreparedUpload, Refusal, UploadFailure};
+use crate::{Action, Now, PreparedUpload, Refusal, UploadFailure};
 
 const MIN_COMMIT_INTERVAL_MS: i64 = 15;
 const MAX_COMMIT_INTERVAL_MS: i64 = 50;
 /// A commit costs two fsyncs and a request, which this many uploads should share.
 const COMMIT_UPLOAD_COUNT: i64 = 16;
-/// Limit on the uploads of a pool that wait. They form one commit, so none waits for more than two.
+/// Limit on the uploads of a pool that wait for a commit, and so on the size of a commit.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// A queue of this age takes no upload, even if those of all relays are as old.
+const MAX_QUEUE_AGE_MS: i64 = 2000;
+/// The commits in flight are what the link carries in this time, so that none times out.
+const FLIGHT_TARGET_MS: i64 = COMMIT_TIMEOUT_MS / 4;
+const MIN_FLIGHT_BYTES: usize = 64 << 10;
+const MAX_FLIGHT_BYTES: usize = 64 << 20;
 
-#[derive(Default)]
 pub(super) struct Intake {
     writers: BTreeMap<Pool, Writer>,
-    pub requests: Requests,
+    requests: Requests,
+    window: FlightWindow,
+    shedder: LoadShedder,
 }
 
 #[derive(Default)]
 struct Writer {
-    queue: Vec<PreparedUpload>,
+    /// With the time of their arrival.
+    queue: VecDeque<(PreparedUpload, i64)>,
     queued_bytes: usize,
-    journal: Option<Journal>,
+    /// Only the last takes commits. The others wait for the end of theirs.
+    journals: Vec<Journal>,
     last_commit_ms: Option<i64>,
 }
 
 #[derive(Default)]
-pub(super) struct Requests {
-    pub stored_envelope_total: u64,
+struct Requests {
+    stored_envelope_total: u64,
     /// The IDs of the requests for each unanswered upload.
     waiters: BTreeMap<Receipt, Vec<u64>>,
 }
 
+impl Default for Intake {
+    fn default() -> Self {
+        Self {
+            writers: BTreeMap::new(),
+            requests: Requests::default(),
+            window: FlightWindow::new(MAX_QUEUED_BYTES, MIN_FLIGHT_BYTES..=MAX_FLIGHT_BYTES),
+            shedder: LoadShedder::default(),
+        }
+    }
+}
+
 impl Intake {
+    pub fn get_stored_envelope_total(&self) -> u64 {
+        self.requests.stored_envelope_total
+    }
+
+    pub fn check_admission(
+        &self,
+        context: &Context,
+        epoch: Epoch,
+        now: Now,
+    ) -> Result<(), Refusal> {
+        context.check_admission(epoch, now)?;
+        let now_ms = now.monotonic_ms as i64;
+        let mut oldest_uploads = self
+            .writers
+            .values()
+            .filter_map(|writer| writer.queue.front());
+        let is_too_old =
+            oldest_uploads.any(|(_, arrival_ms)| now_ms - arrival_ms >= MAX_QUEUE_AGE_MS);
+        match is_too_old || self.shedder.is_refusing(now_ms) {
+            true => Err(Refusal::Overloaded),
+            false => Ok(()),
+        }
+    }
+
     pub fn handle_upload(&mut self, context: &mut Context, id: u64, upload: PreparedUpload) {
+        let admission = self.check_admission(context, upload.pool.epoch, context.now);
         let (requests, writer) = (
             &mut self.requests,
             self.writers.entry(upload.pool).or_default(),
@@ -48,71 +97,97 @@ impl Intake {
             Ok(upload.receipt)
         } else if let Some(waiters) = requests.waiters.get_mut(&upload.receipt) {
             return waiters.push(id);
-        } else if let Err(refusal) = context.check_admission(upload.pool.epoch, context.now) {
+        } else if let Err(refusal) = admission {
             Err(refusal.into())
         } else if writer.queued_bytes + upload.batch.len() > MAX_QUEUED_BYTES {
             Err(Refusal::Overloaded.into())
         } else {
             let (epoch, now_ms) = (upload.pool.epoch, context.now_ms());
-            context
-                .sources
-                .record_upload(&context.settings, epoch, upload.source, now_ms);
+            (context.sources).record_upload(&context.settings, epoch, upload.source, now_ms);
             writer.queued_bytes += upload.batch.len();
             requests.waiters.insert(upload.receipt, vec![id]);
-            return writer.queue.push(upload);
+            return writer.queue.push_back((upload, now_ms));
         };
-        context
-            .actions
-            .push_back(Action::AnswerUpload { id, result });
+        (context.actions).push_back(Action::AnswerUpload { id, result });
     }
 
     pub fn find_journal(&mut self, id: FileId) -> Option<&mut Journal> {
-        let mut journals = self
-            .writers
-            .values_mut()
-            .flat_map(|writer| &mut writer.journal);
+        let mut journals = (self.writers.values_mut()).flat_map(|writer| &mut writer.journals);
         journals.find(|journal| journal.id() == id)
     }
 
     /// Ends and starts the commits and journals that are due.
-    pub fn advance_writers(&mut self, context: &mut Context, mixer: &mut Mixer) {
-        self.writers.retain(|&pool, writer| {
-            if let Some((uploads, result)) =
-                (writer.journal.as_mut()).and_then(|journal| journal.poll_commit(context))
-            {
-                self.requests.answer_uploads(context, uploads, result);
+    pub fn advance_writers(&mut self, context: &mut Context, links: &mut Links, mixer: &mut Mixer) {
+        let now_ms = context.now_ms();
+        for (&pool, writer) in &mut self.writers {
+            for journal in &mut writer.journals {
+                while let Some((commit, result)) = journal.poll_commit(context, links) {
+                    let duration_ms = now_ms - commit.start_ms;
+                    // An early failure says nothing about the link.
+                    if result.is_ok() || duration_ms > FLIGHT_TARGET_MS {
+                        (self.window).record_request(
+                            commit.flight_bytes,
+                            duration_ms,
+                            FLIGHT_TARGET_MS,
+                        );
+                        (self.shedder).record_confirmation(now_ms - commit.arrival_ms, now_ms);
+                    }
+                    (self.requests).answer_uploads(context, commit.uploads, result);
+                }
             }
-            if let Some(journal) = writer.journal.take_if(|journal| journal.has_ended(context)) {
-                journal.close(context, mixer);
+            while let Some(index) =
+                (writer.journals.iter()).position(|journal| journal.has_ended(context))
+            {
+                writer.journals.remove(index).close(context, mixer);
+                mixer.start_mixes(context, links);
             }
             if writer
                 .find_commit_ms()
-                .is_some_and(|time_ms| time_ms <= context.now_ms())
+                .is_none_or(|time_ms| time_ms > now_ms)
             {
-                match context.check_admission(pool.epoch, context.now) {
-                    Ok(()) => writer.start_commit(context, pool),
-                    Err(refusal) => self.requests.answer_uploads(
-                        context,
-                        writer.take_queue(),
-                        Err(refusal.into()),
-                    ),
-                }
+                continue;
             }
-            writer.journal.is_some() || !writer.queue.is_empty()
-        });
+            let admission = context.check_admission(pool.epoch, context.now);
+            let refused_uploads = writer.take_uploads(|_, arrival_ms| {
+                admission.is_err() || now_ms - arrival_ms >= COMMIT_TIMEOUT_MS
+            });
+            let refusal = admission.err().unwrap_or(Refusal::Overloaded);
+            (self.requests).answer_uploads(context, refused_uploads, Err(refusal.into()));
+            writer.start_commit(context, links, pool, self.window.limit_bytes());
+        }
+        (self.writers).retain(|_, writer| !writer.journals.is_empty() || !writer.queue.is_empty());
+        (self.shedder).observe_queue(self.measure_queue_age_ms(now_ms), now_ms);
     }
 
     /// Returns the next time after `now_ms` at which [`Self::advance_writers`] has work.
     pub fn find_timeout_ms(&self, now_ms: i64) -> Option<i64> {
         let times_ms = self.writers.values().flat_map(|writer| {
-            let commit_ms = writer.find_commit_ms();
-            writer
-                .journal
-                .iter()
-                .map(Journal::get_timeout_ms)
-                .chain(commit_ms)
+            let journal_times_ms = writer.journals.iter().flat_map(Journal::list_timeouts_ms);
+            journal_times_ms.chain(writer.find_commit_ms())
         });
         times_ms.filter(|&time_ms| time_ms > now_ms).min()
+    }
+
+    /// Adapts the age from which uploads are refused to the peers' latest answers.
+    pub fn update_age_limit(&mut self, context: &Context, links: &Links) {
+        self.shedder.update_limit(&context.peers, links);
+    }
+
+    /// Returns [`crate::message::PollExtension::confirmation_ms`].
+    pub fn report_wait_ms(&self, now_ms: i64) -> Option<u32> {
+        (self.shedder).report_wait_ms(self.measure_queue_age_ms(now_ms), now_ms)
+    }
+
+    /// Returns the age of the oldest unanswered upload, or 0 without one.
+    fn measure_queue_age_ms(&self, now_ms: i64) -> i64 {
+        let arrival_times_ms = self.writers.values().filter_map(|writer| {
+            let committed_ms = writer
+                .iterate_commits()
+                .next()
+                .map(|commit| commit.arrival_ms);
+            committed_ms.or(writer.queue.front().map(|&(_, arrival_ms)| arrival_ms))
+        });
+        now_ms - arrival_times_ms.fold(now_ms, i64::min)
     }
 }
 
@@ -130,18 +205,62 @@ impl Writer {
         )
     }
 
-    fn start_commit(&mut self, context: &mut Context, pool: Pool) {
-        if self.journal.as_ref().is_none_or(Journal::is_idle) {
-            let uploads = self.take_queue();
-            let journal = (self.journal).get_or_insert_with(|| Journal::new(context, pool));
-            journal.start_commit(context, uploads);
-            self.last_commit_ms = Some(context.now_ms());
-        }
+    /// Returns the commits that have not ended, the oldest first.
+    fn iterate_commits(&self) -> impl Iterator<Item = &Commit> {
+        self.journals.iter().flat_map(Journal::commits)
     }
 
-    fn take_queue(&mut self) -> Vec<PreparedUpload> {
-        self.queued_bytes = 0;
-        std::mem::take(&mut self.queue)
+    /// Commits the waiting uploads that fit in `window_bytes`, unless an earlier commit prevents it.
+    fn start_commit(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        pool: Pool,
+        window_bytes: usize,
+    ) {
+        let (now_ms, Some(&(_, arrival_ms))) = (context.now_ms(), self.queue.front()) else {
+            return;
+        };
+        // If an overdue commit fails, so do all later ones. A waiting upload can still be refused.
+        let blocks_next_commit = |commit: &Commit| {
+            !commit.allows_next_commit || now_ms - commit.start_ms >= commit.overdue_age_ms
+        };
+        let earlier_bytes = self.iterate_commits().map(|commit| commit.size_bytes).sum();
+        let free_bytes = window_bytes.saturating_sub(earlier_bytes);
+        if self.journals.iter().any(Journal::is_writing)
+            || self.iterate_commits().any(blocks_next_commit)
+            || free_bytes < self.queued_bytes.min(window_bytes / 2)
+        {
+            return;
+        }
+        let mut size_bytes = 0;
+        let uploads = self.take_uploads(|upload, _| {
+            let is_first = size_bytes == 0;
+            size_bytes += upload.batch.len();
+            is_first || size_bytes <= free_bytes
+        });
+        let journal = self
+            .journals
+            .pop_if(|journal| journal.takes_commits(context));
+        let mut journal = journal.unwrap_or_else(|| Journal::new(context, pool));
+        journal.start_commit(context, links, uploads, arrival_ms, earlier_bytes);
+        self.journals.push(journal);
+        self.last_commit_ms = Some(now_ms);
+    }
+
+    /// Removes the leading uploads for which `is_taken` holds, given their arrival time.
+    fn take_uploads(
+        &mut self,
+        mut is_taken: impl FnMut(&PreparedUpload, i64) -> bool,
+    ) -> Vec<PreparedUpload> {
+        let mut uploads = Vec::new();
+        while let Some((upload, _)) =
+            (self.queue).pop_front_if(|(upload, arrival_ms)| is_taken(upload, *arrival_ms))
+        {
+            self.queued_bytes -= upload.batch.len();
+            uploads.push(upload);
+        }
+        uploads
     }
 }
 

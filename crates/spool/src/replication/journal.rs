@@ -1,19 +1,21 @@
 //! Makes groups of uploads durable on this relay and on one successor.
+//!
+//! A commit starts without waiting for the successor's answer to the previous one. Commits end in their
+//! order, and the first failure ends all later ones and the journal, so the confirmed ones are a prefix.
 
-use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::io;
 
 use asterism_envelope::DiskVersion;
 use bytes::Bytes;
 use rand::RngExt;
 
-use super::ReplicationCall;
+use super::links::Links;
 use super::mixer::Mixer;
+use super::successors::{AppendCall, Part, Successors};
 use crate::data::journal::{JournalEncoder, append_journal};
 use crate::data::{FileId, FilePrefix, Pool, ReplicationOutput};
-use crate::message::{CommitNotice, Operation};
 use crate::state::context::Context;
-use crate::state::disk_health::SLOW_WRITE_MS;
 use crate::state::files::FileState;
 use crate::window::Window;
 use crate::{PreparedUpload, UploadFailure};
@@ -22,33 +24,37 @@ pub(super) const COMMIT_TIMEOUT_MS: i64 = 5000;
 
 /// A journal that this process writes. Its file is locked until [`Self::close`].
 pub(super) struct Journal {
-    /// It also covers the uploads of a failed commit, but `confirmed_batches` does not.
+    /// It also covers the uploads of failed commits, but `confirmed_batches` does not.
     prefix: FilePrefix,
     confirmed_batches: Vec<Bytes>,
     encoder: JournalEncoder,
-    /// The pages of each commit, for a successor that has to catch up.
-    parts: Vec<Bytes>,
-    successors: Vec<Successor>,
-    commit: Option<Commit>,
+    /// One for each commit, for a successor that has to catch up.
+    parts: Vec<Part>,
+    /// The commits of the last `parts`, which have not ended.
+    commits: VecDeque<Commit>,
+    successors: Successors,
+    /// That of the last part. The earlier ones have succeeded.
     local_write: WriteState,
+    has_failed_commit: bool,
     end_ms: i64,
     /// This relay's disk before the first commit.
     disk: DiskVersion,
 }
 
-struct Commit {
-    uploads: Vec<PreparedUpload>,
-    start_ms: i64,
-}
-
-struct Successor {
-    peer_index: usize,
-    /// As known before the first commit.
-    disk: DiskVersion,
-    confirmed_part_count: usize,
-    /// The number of parts that it has after `write`.
-    sent_part_count: usize,
-    write: WriteState,
+pub(super) struct Commit {
+    pub uploads: Vec<PreparedUpload>,
+    /// When the first of `uploads` arrived.
+    pub arrival_ms: i64,
+    pub start_ms: i64,
+    pub size_bytes: usize,
+    /// The size of all commits of the pool that had not ended at its start, its own included.
+    pub flight_bytes: usize,
+    /// From this age on, its link counts as slow.
+    pub overdue_age_ms: i64,
+    /// After this time without any confirmation, it goes to the other successor too.
+    stall_timeout_ms: i64,
+    /// Whether its successor takes a further commit before it has answered.
+    pub allows_next_commit: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,13 +72,6 @@ impl Journal {
         let (id, header) = context.create_header(pool, window);
         let encoder = JournalEncoder::new(&header, &context.rng.random());
         context.add_own_file(id, header, FileState::Open);
-        let create_successor = |&peer_index| Successor {
-            peer_index,
-            disk: get_peer_disk(context, peer_index),
-            confirmed_part_count: 0,
-            sent_part_count: 0,
-            write: WriteState::Succeeded,
-        };
         Self {
             prefix: FilePrefix {
                 id,
@@ -81,14 +80,10 @@ impl Journal {
             confirmed_batches: Vec::new(),
             encoder,
             parts: Vec::new(),
-            successors: context
-                .peers
-                .successors()
-                .iter()
-                .map(create_successor)
-                .collect(),
-            commit: None,
+            commits: VecDeque::new(),
+            successors: Successors::new(context),
             local_write: WriteState::Succeeded,
+            has_failed_commit: false,
             end_ms: now_ms + context.settings.get_journal_lifetime_ms(),
             disk: DiskVersion {
                 version: context.durable_disk_version,
@@ -101,34 +96,78 @@ impl Journal {
         self.prefix.id
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.commit.is_none() && self.local_write != WriteState::Running
+    pub fn commits(&self) -> &VecDeque<Commit> {
+        &self.commits
     }
 
-    pub fn get_timeout_ms(&self) -> i64 {
-        (self.commit.as_ref()).map_or(self.end_ms, |commit| commit.start_ms + SLOW_WRITE_MS)
+    pub fn is_writing(&self) -> bool {
+        self.local_write == WriteState::Running
     }
 
-    pub fn start_commit(&mut self, context: &mut Context, uploads: Vec<PreparedUpload>) {
+    pub fn takes_commits(&self, context: &Context) -> bool {
+        context.now_ms() < self.end_ms
+            && self.local_write != WriteState::Failed
+            && self.encoder.size_bytes() < context.settings.segment_size_bytes as u64
+            && self.successors.are_current(context)
+    }
+
+    pub fn has_ended(&self, context: &Context) -> bool {
+        self.commits.is_empty() && !self.is_writing() && !self.takes_commits(context)
+    }
+
+    /// Returns the times at which [`Self::poll_commit`] or [`Self::has_ended`] may change without an event.
+    pub fn list_timeouts_ms(&self) -> [i64; 2] {
+        (self.commits.front()).map_or([self.end_ms; 2], |commit| {
+            let progress_ms = commit.start_ms.max(self.successors.get_progress_ms());
+            [
+                commit.start_ms + commit.overdue_age_ms,
+                progress_ms + commit.stall_timeout_ms,
+            ]
+        })
+    }
+
+    /// `earlier_bytes` is the size of the pool's commits that have not ended.
+    pub fn start_commit(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        uploads: Vec<PreparedUpload>,
+        arrival_ms: i64,
+        earlier_bytes: usize,
+    ) {
+        assert!(
+            !self.is_writing(),
+            "only the last write of a journal may be torn"
+        );
         let offset = self.encoder.size_bytes();
-        self.prefix.envelope_count += uploads
-            .iter()
+        self.prefix.envelope_count += (uploads.iter())
             .map(|upload| upload.envelope_count)
             .sum::<u32>();
-        let batches = uploads.iter().map(|upload| &upload.batch);
-        let pages = self.encoder.encode_commit(self.prefix, batches);
-        self.parts.push(pages.clone());
-        self.commit = Some(Commit {
-            uploads,
-            start_ms: context.now_ms(),
+        let (prefix, batches) = (self.prefix, uploads.iter().map(|upload| &upload.batch));
+        let pages = self.encoder.encode_commit(prefix, batches);
+        let size_bytes = pages.len();
+        self.parts.push(Part {
+            pages: pages.clone(),
+            offset,
+            prefix,
         });
         self.local_write = WriteState::Running;
-        let prefix = self.prefix;
         context.run_timed_job(move |disk| {
             let result = append_journal(disk, prefix.id, offset, &[pages]);
             ReplicationOutput::JournalAppended { prefix, result }
         });
-        self.send_to_next_successor(context);
+        let receiver = self.send_part(context, links, self.parts.len() - 1);
+        self.commits.push_back(Commit {
+            uploads,
+            arrival_ms,
+            start_ms: context.now_ms(),
+            size_bytes,
+            flight_bytes: earlier_bytes + size_bytes,
+            overdue_age_ms: receiver.map_or(0, |index| links.get_overdue_age_ms(index)),
+            stall_timeout_ms: receiver.map_or(0, |index| links.get_stall_timeout_ms(index)),
+            allows_next_commit: receiver
+                .is_some_and(|index| context.peers[index].extension.is_some()),
+        });
     }
 
     pub fn handle_local_write(&mut self, context: &mut Context, result: io::Result<()>) {
@@ -146,62 +185,64 @@ impl Journal {
         };
     }
 
-    pub fn handle_peer_write(&mut self, peer_index: usize, is_stored: bool) {
-        for successor in &mut self.successors {
-            if successor.peer_index == peer_index && is_stored {
-                successor.write = WriteState::Succeeded;
-                successor.confirmed_part_count = successor.sent_part_count;
-            } else if successor.peer_index == peer_index {
-                successor.write = WriteState::Failed;
-            }
+    pub fn handle_peer_write(
+        &mut self,
+        context: &mut Context,
+        peer_index: usize,
+        call: AppendCall,
+        is_stored: bool,
+    ) {
+        let now_ms = context.now_ms();
+        if (self.successors).finish_call(peer_index, call, is_stored, now_ms) {
+            context.files[self.prefix.id].record_copy(
+                peer_index,
+                call.prefix.envelope_count,
+                now_ms,
+            );
         }
     }
 
-    /// Returns the uploads of the current commit and their outcome, once it has ended.
+    /// Returns the oldest commit and its outcome, once it has ended.
     pub fn poll_commit(
         &mut self,
         context: &mut Context,
-    ) -> Option<(Vec<PreparedUpload>, Result<(), UploadFailure>)> {
-        let elapsed_ms = context.now_ms() - self.commit.as_ref()?.start_ms;
-        let is_copied = (self.successors.iter())
-            .any(|successor| successor.confirmed_part_count == self.parts.len());
-        let is_abandoned = self.local_write == WriteState::Failed
+        links: &mut Links,
+    ) -> Option<(Commit, Result<(), UploadFailure>)> {
+        let elapsed_ms = context.now_ms() - self.commits.front()?.start_ms;
+        let index = self.parts.len() - self.commits.len();
+        let local_write = match self.commits.len() {
+            1 => self.local_write,
+            _ => WriteState::Succeeded,
+        };
+        let is_abandoned = self.has_failed_commit
+            || local_write == WriteState::Failed
             || context.record.get_epoch(self.id().epoch).is_closed
             || context.files[self.id()].state != FileState::Open;
-        let is_durable = is_copied && self.local_write == WriteState::Succeeded && !is_abandoned;
-        if !is_durable && !is_abandoned && elapsed_ms < COMMIT_TIMEOUT_MS {
-            if !is_copied && (elapsed_ms >= SLOW_WRITE_MS || !self.is_copying()) {
-                self.send_to_next_successor(context);
-            }
-            if is_copied || self.is_copying() {
-                return None;
-            }
+        let is_copied = self.successors.has_copy(index);
+        let is_durable = is_copied && local_write == WriteState::Succeeded && !is_abandoned;
+        if !is_durable
+            && !is_abandoned
+            && elapsed_ms < COMMIT_TIMEOUT_MS
+            && (is_copied || self.advance_copy(context, links, index))
+        {
+            return None;
         }
-        let uploads = self.commit.take()?.uploads;
+        let commit = self.commits.pop_front()?;
         if is_durable {
-            (self.confirmed_batches).extend(uploads.iter().map(|upload| upload.batch.clone()));
-            self.queue_notices(context);
+            links.record_commit(elapsed_ms);
+            (self.confirmed_batches)
+                .extend(commit.uploads.iter().map(|upload| upload.batch.clone()));
+            (self.successors).queue_notices(context, index, self.parts[index].prefix, self.disk);
         } else {
-            self.end_ms = context.now_ms();
+            (self.has_failed_commit, self.end_ms) = (true, context.now_ms());
         }
         Some((
-            uploads,
+            commit,
             is_durable.then_some(()).ok_or(UploadFailure::Unknown),
         ))
     }
 
-    pub fn has_ended(&self, context: &Context) -> bool {
-        let successors = self
-            .successors
-            .iter()
-            .map(|successor| &successor.peer_index);
-        self.is_idle()
-            && (context.now_ms() >= self.end_ms
-                || self.encoder.size_bytes() >= context.settings.segment_size_bytes as u64
-                || successors.ne(context.peers.successors()))
-    }
-
-    /// The mixer leaves out the uploads of a failed commit, because their clients send them again.
+    /// The mixer leaves out the uploads of failed commits, because their clients send them again.
     pub fn close(self, context: &mut Context, mixer: &mut Mixer) {
         let now_ms = context.now_ms();
         let file = &mut context.files[self.prefix.id];
@@ -209,71 +250,42 @@ impl Journal {
         if file.state == FileState::Open {
             file.state = FileState::Complete;
         }
-        for successor in self.successors {
-            if successor.write != WriteState::Succeeded {
-                file.set_view(successor.peer_index, None, now_ms);
-            }
+        for peer_index in self.successors.iterate_uncertain_peers() {
+            file.set_view(peer_index, None, now_ms);
         }
         if self.confirmed_batches.is_empty() {
             context.files.release_prefix(self.prefix, now_ms);
         } else {
             mixer.cache_journal(self.prefix, self.confirmed_batches);
-            mixer.start_mixes(context);
         }
     }
 
-    /// Tells the successors without the last commit which disks have it.
-    fn queue_notices(&self, context: &mut Context) {
-        let has_commit =
-            |successor: &&Successor| successor.confirmed_part_count == self.parts.len();
-        let notice = self
-            .successors
-            .iter()
-            .find(has_commit)
-            .map(|holder| CommitNotice {
-                prefix: self.prefix,
-                disks: [self.disk, holder.disk],
-            });
-        for successor in self.successors.iter().filter(|other| !has_commit(other)) {
-            let peer = &mut context.peers[successor.peer_index];
-            peer.unsent_notice = notice.filter(|_| peer.is_reachable());
-        }
-    }
-
-    fn is_copying(&self) -> bool {
-        (self.successors.iter()).any(|successor| successor.write == WriteState::Running)
-    }
-
-    /// Sends the best successor that was not asked for this commit all that it lacks.
-    fn send_to_next_successor(&mut self, context: &mut Context) {
-        let prefix = self.prefix;
-        let candidates = self.successors.iter_mut().filter(|successor| {
-            successor.sent_part_count < self.parts.len()
-                && successor.write != WriteState::Running
-                && context.peers[successor.peer_index].accepts_new_files(prefix.id.epoch)
-        });
-        let Some(successor) = candidates.min_by_key(|successor| {
-            let is_slow = context.peers[successor.peer_index].status.is_disk_slow;
-            (Reverse(successor.confirmed_part_count), is_slow)
-        }) else {
-            return;
+    /// Sends the oldest commit, whose part has `index`, to a further successor if it has failed or
+    /// stalls. Returns whether it is on its way to any.
+    fn advance_copy(&mut self, context: &mut Context, links: &mut Links, index: usize) -> bool {
+        let Some(receiver) = self.successors.iterate_receivers(index).next() else {
+            return self.send_part(context, links, index).is_some();
         };
-        let (confirmed_parts, missing_parts) = self.parts.split_at(successor.confirmed_part_count);
-        let offset = confirmed_parts.iter().map(|part| part.len() as u64).sum();
-        (successor.sent_part_count, successor.write) = (self.parts.len(), WriteState::Running);
-        let operation = Operation::AppendJournal { prefix, offset };
-        context.call_peer(
-            successor.peer_index,
-            ReplicationCall::Append(prefix),
-            operation,
-            missing_parts,
-        );
+        let (now_ms, [overdue_ms, stall_ms]) = (context.now_ms(), self.list_timeouts_ms());
+        if now_ms < overdue_ms {
+            return true;
+        }
+        links.mark_slow(receiver, now_ms);
+        if let Some(other) = (self.successors).select_receiver(context, links, &self.parts, index) {
+            // It lacks the earlier commits too, which would add to the load of a link that is only slow.
+            if now_ms >= stall_ms {
+                self.successors.send_parts(context, other, &self.parts);
+            } else if !links.is_slow(other, now_ms) {
+                self.end_ms = now_ms;
+            }
+        }
+        true
     }
-}
 
-/// Returns the peer's disk with its highest known version. A peer publishes 0 just after a restart.
-fn get_peer_disk(context: &Context, peer_index: usize) -> DiskVersion {
-    let peer = &context.peers[peer_index];
-    let known_disk = context.record.peer_disks.get(&peer.name).copied();
-    (known_disk.filter(|disk| disk.is_after(peer.status.disk))).unwrap_or(peer.status.disk)
+    /// Returns the peer index of the successor to which it has sent the parts from `index` on.
+    fn send_part(&mut self, context: &mut Context, links: &Links, index: usize) -> Option<usize> {
+        let receiver = (self.successors).select_receiver(context, links, &self.parts, index)?;
+        self.successors.send_parts(context, receiver, &self.parts);
+        Some(receiver)
+    }
 }

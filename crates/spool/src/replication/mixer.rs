@@ -14,6 +14,7 @@ use std::io;
 use bytes::Bytes;
 
 use super::ReplicationCall;
+use super::links::Links;
 use crate::data::directory::create_file;
 use crate::data::mix::{InputLocation, MixInput, Recipe, Segment, build_segment};
 use crate::data::segment::SkipPolicy;
@@ -24,9 +25,10 @@ use crate::state::files::{File, FileState};
 use crate::state::lease::Ownership;
 use crate::state::merge::merge_windows;
 
-const MAX_MIX_COUNT: usize = 4;
+/// A mix lasts a round trip and two writes, so this bounds the rate of uploads between regions.
+const MAX_MIX_COUNT: usize = 8;
 /// Limit on the journals that wait in memory. Others are read from the disk.
-const MAX_CACHED_JOURNAL_COUNT: usize = 8;
+const MAX_CACHED_JOURNAL_COUNT: usize = 2 * MAX_MIX_COUNT;
 /// Limit on the rate at which a small segment is rewritten.
 const REWRITE_BYTES_PER_MS: u64 = 512;
 
@@ -61,7 +63,7 @@ impl Mixer {
         }
     }
 
-    pub fn start_mixes(&mut self, context: &mut Context) {
+    pub fn start_mixes(&mut self, context: &mut Context, links: &Links) {
         let (files, now_ms) = (&context.files, context.now_ms());
         (self.cached_journals)
             .retain(|&id, _| files.get(id).is_some_and(|file| file.count_pending() > 0));
@@ -102,7 +104,7 @@ impl Mixer {
             while self.mixes.len() < MAX_MIX_COUNT
                 && let Some(ids) = self.take_inputs(context, pool, &mut journals)
             {
-                self.start_mix(context, pool, &ids);
+                self.start_mix(context, links, pool, &ids);
             }
         }
     }
@@ -148,8 +150,15 @@ impl Mixer {
         ))
     }
 
-    fn start_mix(&mut self, context: &mut Context, pool: Pool, ids: &[FileId]) {
-        let (id, header) = context.create_header(pool, merge_windows(context, pool, ids));
+    fn start_mix(&mut self, context: &mut Context, links: &Links, pool: Pool, ids: &[FileId]) {
+        let (id, mut header) = context.create_header(pool, merge_windows(context, pool, ids));
+        // The header has this order too, so that no repair moves the copy across the slow link.
+        let mut candidates = context.peers.successors().to_vec();
+        candidates.sort_by_key(|&index| links.is_slow(index, context.now_ms()));
+        let names = candidates
+            .iter()
+            .map(|&index| context.peers[index].name.clone());
+        header.replicas.splice(1.., names);
         let is_draining = context.record.get_epoch(pool.epoch).is_draining();
         let inputs = Vec::from_iter(ids.iter().map(|&id| {
             let (file, cache) = (&mut context.files[id], self.cached_journals.get(&id));
@@ -176,7 +185,7 @@ impl Mixer {
             inputs: inputs.iter().map(|input| input.range.clone()).collect(),
             pages: Bytes::new(),
             recipe: None,
-            candidates: context.peers.successors().to_vec(),
+            candidates,
             failed_ms: None,
         };
         self.mixes.insert(id, mix);
@@ -297,7 +306,6 @@ impl Mixer {
         context.files.complete_segment(id, now_ms);
         let rewrite_ms = now_ms + (size_bytes / REWRITE_BYTES_PER_MS) as i64;
         self.open_segments.insert(mix.pool, (id, rewrite_ms));
-        self.start_mixes(context);
     }
 
     /// A successor may have the segment, so only the next polls can tell who forwards the inputs.

@@ -1,19 +1,23 @@
 //! Takes an upload from its arrival until it is in a segment on two relays, and keeps it on two.
 
 mod copies;
+mod flight_window;
 mod incoming;
 mod intake;
 mod journal;
+mod links;
 mod mixer;
 pub(crate) mod notices;
 mod parts;
 mod repair;
+mod shedding;
+mod successors;
 
 use asterism_protocol::Epoch;
 use bytes::Bytes;
 
 pub(crate) use self::copies::Answer;
-use crate::data::{FileId, FilePrefix, ReplicationOutput};
+use crate::data::{FileId, ReplicationOutput};
 use crate::message::{NEEDS_PAGES, Operation, encode_message};
 use crate::state::POLL_TIMEOUT_MS;
 use crate::state::context::{Context, Purpose};
@@ -24,6 +28,7 @@ use crate::{Action, Now, PreparedUpload, Refusal, SpoolSettings};
 pub(crate) struct Replication {
     intake: intake::Intake,
     incoming: incoming::IncomingJournals,
+    links: links::Links,
     mixer: mixer::Mixer,
     repair: repair::Repair,
     parts: parts::PartialSegments,
@@ -32,7 +37,7 @@ pub(crate) struct Replication {
 /// The purpose of a request to a peer.
 #[derive(Clone, Copy)]
 pub(crate) enum ReplicationCall {
-    Append(FilePrefix),
+    Append(successors::AppendCall),
     NewSegment(FileId),
     Repair(FileId),
     Notice,
@@ -40,7 +45,7 @@ pub(crate) enum ReplicationCall {
 
 impl Replication {
     pub fn get_stored_envelope_total(&self) -> u64 {
-        self.intake.requests.stored_envelope_total
+        self.intake.get_stored_envelope_total()
     }
 
     pub fn check_admission(
@@ -49,7 +54,7 @@ impl Replication {
         epoch: Epoch,
         now: Now,
     ) -> Result<(), Refusal> {
-        context.check_admission(epoch, now)
+        self.intake.check_admission(context, epoch, now)
     }
 
     pub fn handle_upload(&mut self, context: &mut Context, id: u64, upload: PreparedUpload) {
@@ -58,13 +63,28 @@ impl Replication {
 
     /// Runs after every event.
     pub fn advance_commits(&mut self, context: &mut Context) {
-        self.intake.advance_writers(context, &mut self.mixer);
+        self.intake
+            .advance_writers(context, &mut self.links, &mut self.mixer);
         notices::send_notices(context);
     }
 
     /// Returns the next time after `now_ms` at which [`Self::advance_commits`] has work.
     pub fn find_timeout_ms(&self, now_ms: i64) -> Option<i64> {
         self.intake.find_timeout_ms(now_ms)
+    }
+
+    /// Returns [`crate::message::PollExtension::confirmation_ms`].
+    pub fn report_wait_ms(&self, now_ms: i64) -> Option<u32> {
+        self.intake.report_wait_ms(now_ms)
+    }
+
+    /// Runs after the end of the poll that was sent at `sent_ms` has been applied to `context`.
+    pub fn finish_poll(&mut self, context: &Context, peer_index: usize, sent_ms: i64) {
+        let now_ms = context.now_ms();
+        if context.peers[peer_index].is_reachable() {
+            (self.links).record_round_trip(peer_index, now_ms - sent_ms, now_ms);
+        }
+        self.intake.update_age_limit(context, &self.links);
     }
 
     /// Drops what peers have sent of files that they will not complete.
@@ -75,7 +95,7 @@ impl Replication {
 
     pub fn advance_mixes(&mut self, context: &mut Context) {
         self.mixer.resume_mixes(context);
-        self.mixer.start_mixes(context);
+        self.mixer.start_mixes(context, &self.links);
     }
 
     pub fn plan_repairs(&mut self, context: &mut Context) {
@@ -134,12 +154,15 @@ impl Replication {
     ) {
         let (now_ms, is_stored) = (context.now_ms(), response == Some(encode_message(&())));
         match call {
-            ReplicationCall::Append(prefix) => {
-                if is_stored && let Some(file) = context.files.get_mut(prefix.id) {
-                    file.record_copy(peer_index, prefix.envelope_count, now_ms);
-                }
+            ReplicationCall::Append(call) => {
+                let prefix = call.prefix;
                 if let Some(journal) = self.intake.find_journal(prefix.id) {
-                    journal.handle_peer_write(peer_index, is_stored);
+                    journal.handle_peer_write(context, peer_index, call, is_stored);
+                } else if let Some(file) = context.files.get_mut(prefix.id)
+                    && is_stored
+                    && prefix.envelope_count >= file.envelope_count
+                {
+                    file.record_copy(peer_index, prefix.envelope_count, now_ms);
                 }
             }
             ReplicationCall::NewSegment(id) if response == Some(NEEDS_PAGES) => {
@@ -149,7 +172,10 @@ impl Replication {
                 (context.files).record_transfer(id, peer_index, is_stored, now_ms);
                 self.mixer.handle_peer_write(context, id, is_stored);
             }
-            ReplicationCall::Repair(id) => self.repair.handle_peer_write(context, id, is_stored),
+            ReplicationCall::Repair(id) => {
+                self.repair
+                    .handle_peer_write(context, &self.links, id, is_stored)
+            }
             ReplicationCall::Notice => context.peers[peer_index].is_notice_in_flight = false,
         }
     }
@@ -165,7 +191,8 @@ impl Replication {
                 self.mixer.handle_segment_built(context, id, result)
             }
             ReplicationOutput::SegmentWritten { id, result } => {
-                self.mixer.handle_local_write(context, id, result)
+                self.mixer.handle_local_write(context, id, result);
+                self.mixer.start_mixes(context, &self.links);
             }
             ReplicationOutput::CopyRead {
                 id,

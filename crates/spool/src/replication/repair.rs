@@ -3,11 +3,13 @@
 //! This one rule restores a lost or damaged copy, moves copies away from a relay that is down or
 //! leaving, and returns them when it is back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
 use super::ReplicationCall;
+use super::flight_window::FlightWindow;
+use super::links::Links;
 use crate::data::segment::read_segment;
 use crate::data::{FileId, ReadError, ReplicationOutput};
 use crate::message::Operation;
@@ -16,7 +18,13 @@ use crate::state::files::{DISCARD_DELAY_MS, File, FileState};
 use crate::state::lease::Ownership;
 use crate::state::peers::{OWN_INDEX, Peers};
 
-const MAX_TRANSFER_COUNT: usize = 2;
+/// The transfers to one peer that its window always allows.
+const MIN_TRANSFER_COUNT: usize = 2;
+/// Limit on the transfers to one peer, each of which has a connection.
+const MAX_TRANSFER_COUNT: usize = 32;
+const MAX_FLIGHT_BYTES: usize = 192 << 20;
+/// A connection needs up to this many round trips for a segment. A longer transfer shows a queue.
+const TARGET_ROUND_TRIP_COUNT: i64 = 10;
 /// Small enough that polls on the same slow link do not time out.
 const PART_SIZE_BYTES: usize = 128 << 10;
 /// A transfer that ends sooner, by success or refusal, shows no slow link.
@@ -24,13 +32,20 @@ const SLOW_TRANSFER_MS: i64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Repair {
-    /// Segments and the peers that lack them, the most urgent last.
-    transfers: Vec<(FileId, usize)>,
-    running_transfer_count: usize,
+    /// By peer index.
+    receivers: BTreeMap<usize, Receiver>,
     /// The running transfers whose segment has been read.
     outgoing_segments: BTreeMap<FileId, OutgoingSegment>,
-    /// The peers that get segments in parts, each with its own timeout.
-    slow_peer_indexes: BTreeSet<usize>,
+}
+
+struct Receiver {
+    /// The segments that it lacks, the most urgent last.
+    missing_ids: Vec<FileId>,
+    /// The size of each running transfer.
+    transfers: BTreeMap<FileId, usize>,
+    window: FlightWindow,
+    /// Whether it gets segments in parts, each with its own timeout.
+    needs_parts: bool,
 }
 
 struct OutgoingSegment {
@@ -39,6 +54,8 @@ struct OutgoingSegment {
     /// The offset of the part in flight. `None` if the request has the whole segment.
     part_offset: Option<usize>,
     start_ms: i64,
+    /// The size of the transfers to the peer at `start_ms`.
+    flight_bytes: usize,
 }
 
 enum Change {
@@ -55,32 +72,22 @@ impl Repair {
         let changes = Vec::from_iter(
             segments.filter_map(|(id, file)| Some((id, find_change(context, id, file)?))),
         );
-        self.transfers.clear();
+        (self.receivers.values_mut()).for_each(|receiver| receiver.missing_ids.clear());
         for (id, change) in changes {
             match change {
-                Change::CopyTo(index) => self.transfers.push((id, index)),
+                Change::CopyTo(index) => self
+                    .receivers
+                    .entry(index)
+                    .or_default()
+                    .missing_ids
+                    .push(id),
                 Change::Discard => context.files.discard_file(id),
             }
         }
-        (self.transfers)
-            .sort_by_cached_key(|&(id, _)| context.files[id].lacks_copy(&context.peers));
-        self.start_transfers(context);
-    }
-
-    /// A transfer keeps its segment locked until [`Self::finish_transfer`].
-    fn start_transfers(&mut self, context: &mut Context) {
-        while self.running_transfer_count < MAX_TRANSFER_COUNT
-            && let Some((id, peer_index)) = self.transfers.pop()
-        {
-            if (context.files).try_lock_file(id, |file| file.state == FileState::Complete) {
-                context.files[id].is_transferring = true;
-                self.running_transfer_count += 1;
-                context.run_job(move |disk| ReplicationOutput::CopyRead {
-                    id,
-                    peer_index,
-                    result: read_segment(disk, id),
-                });
-            }
+        for (&peer_index, receiver) in &mut self.receivers {
+            (receiver.missing_ids)
+                .sort_by_cached_key(|&id| context.files[id].lacks_copy(&context.peers));
+            receiver.start_transfers(context, peer_index);
         }
     }
 
@@ -93,17 +100,19 @@ impl Repair {
     ) {
         match result {
             Ok(pages) => {
+                let receiver = &self.receivers[&peer_index];
                 let segment = OutgoingSegment {
+                    flight_bytes: receiver.count_flight_bytes(),
                     peer_index,
                     pages,
-                    part_offset: self.slow_peer_indexes.contains(&peer_index).then_some(0),
+                    part_offset: receiver.needs_parts.then_some(0),
                     start_ms: context.now_ms(),
                 };
                 self.send_request(context, id, segment);
             }
             Err(error) => {
                 context.handle_read_error(id, &error);
-                self.finish_transfer(context, id);
+                self.finish_transfer(context, id, peer_index);
             }
         }
     }
@@ -131,7 +140,13 @@ impl Repair {
         self.outgoing_segments.insert(id, segment);
     }
 
-    pub fn handle_peer_write(&mut self, context: &mut Context, id: FileId, is_stored: bool) {
+    pub fn handle_peer_write(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        id: FileId,
+        is_stored: bool,
+    ) {
         let segment = self.outgoing_segments.remove(&id);
         let mut segment = segment.expect("a transfer outlives its call");
         let (now_ms, peer_index) = (context.now_ms(), segment.peer_index);
@@ -144,45 +159,93 @@ impl Repair {
                 segment.part_offset = Some(offset + PART_SIZE_BYTES);
                 return self.send_request(context, id, segment);
             }
-            return self.finish_transfer(context, id);
+            return self.finish_transfer(context, id, peer_index);
         }
+        let receiver = (self.receivers.get_mut(&peer_index)).expect("a receiver is never removed");
+        let timeout_ms = context.settings.get_copy_timeout_ms();
         // At this rate, concurrent segments of the full size take at most half of their timeout.
-        let max_duration_ms = context.settings.get_copy_timeout_ms() * size_bytes as i64
-            / (2 * MAX_TRANSFER_COUNT * context.settings.segment_size_bytes) as i64;
+        let max_duration_ms = timeout_ms * size_bytes as i64
+            / (2 * MIN_TRANSFER_COUNT * context.settings.segment_size_bytes) as i64;
         match (segment.part_offset, is_stored) {
-            (None, false) if duration_ms >= SLOW_TRANSFER_MS => {
-                self.slow_peer_indexes.insert(peer_index);
-            }
+            (None, false) if duration_ms >= SLOW_TRANSFER_MS => receiver.needs_parts = true,
             (_, true)
                 if duration_ms < max_duration_ms.max(SLOW_TRANSFER_MS)
                     && !context.settings.is_small_segment(size_bytes as u64) =>
             {
-                self.slow_peer_indexes.remove(&peer_index);
+                receiver.needs_parts = false
             }
             // Parts cannot distinguish latency from low bandwidth, so the next repair tests the link again.
-            (_, true) if !self.has_transfers(peer_index) => {
-                self.slow_peer_indexes.remove(&peer_index);
+            (_, true) if receiver.missing_ids.is_empty() && receiver.transfers.len() == 1 => {
+                receiver.needs_parts = false
             }
             _ => {}
         }
-        (context.files).record_transfer(id, peer_index, is_stored, now_ms);
-        if !is_stored {
-            self.transfers.retain(|&(_, index)| index != peer_index);
+        let target_ms =
+            (TARGET_ROUND_TRIP_COUNT * links.get_round_trip_ms(peer_index)).min(timeout_ms / 3);
+        if is_stored {
+            (receiver.window).record_request(segment.flight_bytes, duration_ms, target_ms);
+        } else {
+            receiver.window = create_window();
+            receiver.missing_ids.clear();
         }
-        self.finish_transfer(context, id);
+        (context.files).record_transfer(id, peer_index, is_stored, now_ms);
+        self.finish_transfer(context, id, peer_index);
     }
 
-    fn has_transfers(&self, peer_index: usize) -> bool {
-        self.transfers.iter().any(|&(_, index)| index == peer_index)
-            || (self.outgoing_segments.values()).any(|segment| segment.peer_index == peer_index)
-    }
-
-    fn finish_transfer(&mut self, context: &mut Context, id: FileId) {
+    fn finish_transfer(&mut self, context: &mut Context, id: FileId, peer_index: usize) {
         let file = &mut context.files[id];
         (file.is_locked, file.is_transferring) = (false, false);
-        self.running_transfer_count -= 1;
-        self.start_transfers(context);
+        let receiver = (self.receivers.get_mut(&peer_index)).expect("a receiver is never removed");
+        receiver.transfers.remove(&id);
+        receiver.start_transfers(context, peer_index);
     }
+}
+
+impl Default for Receiver {
+    fn default() -> Self {
+        Self {
+            missing_ids: Vec::new(),
+            transfers: BTreeMap::new(),
+            window: create_window(),
+            needs_parts: false,
+        }
+    }
+}
+
+impl Receiver {
+    /// A transfer keeps its segment locked until [`Repair::finish_transfer`].
+    fn start_transfers(&mut self, context: &mut Context, peer_index: usize) {
+        while self.has_capacity()
+            && let Some(id) = self.missing_ids.pop()
+        {
+            if (context.files).try_lock_file(id, |file| file.state == FileState::Complete) {
+                let file = &mut context.files[id];
+                file.is_transferring = true;
+                self.transfers.insert(id, file.size_bytes as usize);
+                context.run_job(move |disk| ReplicationOutput::CopyRead {
+                    id,
+                    peer_index,
+                    result: read_segment(disk, id),
+                });
+            }
+        }
+    }
+
+    fn has_capacity(&self) -> bool {
+        match self.transfers.len() {
+            ..MIN_TRANSFER_COUNT => true,
+            MAX_TRANSFER_COUNT.. => false,
+            _ => !self.needs_parts && self.count_flight_bytes() < self.window.limit_bytes(),
+        }
+    }
+
+    fn count_flight_bytes(&self) -> usize {
+        self.transfers.values().sum()
+    }
+}
+
+fn create_window() -> FlightWindow {
+    FlightWindow::new(0, 0..=MAX_FLIGHT_BYTES)
 }
 
 fn find_change(context: &Context, id: FileId, file: &File) -> Option<Change> {

@@ -316,7 +316,7 @@ impl SpoolState {
                 let neighbors = context.peers.iterate_neighbors();
                 let notices = Vec::from_iter(neighbors.filter_map(|peer| peer.received_notice));
                 let extension = PollExtension {
-                    confirmation_ms: None,
+                    confirmation_ms: self.replication.report_wait_ms(now_ms),
                     unix_ms: context.now.unix_ms,
                 };
                 Ok(Some(encode_poll_response(&response, &notices, &extension)))
@@ -345,7 +345,8 @@ impl SpoolState {
                 let Some((response, notices, extension)) =
                     response.as_ref().and_then(decode_poll_response)
                 else {
-                    return polls::handle_response(context, peer_index, sent_ms, &ids, None);
+                    polls::handle_response(context, peer_index, sent_ms, &ids, None);
+                    return self.replication.finish_poll(context, peer_index, sent_ms);
                 };
                 if let Some(extension) = &extension {
                     (context.clock).record_peer_time(peer_index, extension.unix_ms, context.now);
@@ -353,6 +354,7 @@ impl SpoolState {
                 context.peers[peer_index].extension = extension;
                 polls::handle_response(context, peer_index, sent_ms, &ids, Some(response));
                 notices::check_notices(context, &notices);
+                self.replication.finish_poll(context, peer_index, sent_ms);
             }
             Purpose::Release => {}
             Purpose::Replication(purpose) => self

@@ -27,7 +27,7 @@ fn decrypt_segment(bytes: &[u8]) -> Vec<EnvelopeId> {
     ids
 }
 
-fn read_file(disk: &dyn Disk, path: &Path) -> Vec<u8> {
+pub fn read_file(disk: &dyn Disk, path: &Path) -> Vec<u8> {
     let file = disk.open_file(path).unwrap();
     let mut bytes = vec![0; file.get_size().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();

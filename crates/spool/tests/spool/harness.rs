@@ -17,6 +17,8 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::network::{Network, RequestFault};
+
 /// The `max_delay` of [`create_settings`], and the takeover delay that follows from it.
 pub const DELAY_MS: u64 = 32_000;
 pub const TAKEOVER_MS: u64 = 3000;
@@ -34,6 +36,7 @@ pub const HANG_MS: u64 = 300_000;
 const GATEWAY_TIMEOUT_MS: u64 = 15_000;
 const UPLINK_STEPS_PER_S: usize = 10;
 const SEGMENT_PART_OPERATION: u8 = 4;
+const BUILD_SEGMENT_OPERATION: u8 = 6;
 pub const KEY: EnvelopeKey = EnvelopeKey([1; 32]);
 
 /// The upload number and the index within that upload.
@@ -47,6 +50,7 @@ pub struct World {
     pub link_delays_ms: BTreeMap<(usize, usize), u64>,
     /// The links drop larger peer requests.
     pub max_request_bytes: usize,
+    pub network: Network,
     pub segment_part_count: usize,
     pub used_links: BTreeSet<(usize, usize)>,
     pub is_cluster_up: bool,
@@ -140,6 +144,7 @@ impl World {
             broken_links: BTreeSet::new(),
             link_delays_ms: BTreeMap::new(),
             max_request_bytes: usize::MAX,
+            network: Network::default(),
             segment_part_count: 0,
             used_links: BTreeSet::new(),
             is_cluster_up: true,
@@ -461,30 +466,14 @@ impl World {
                         Input::Event(Event::DeliveryResponse { id, result }),
                     );
                 }
-                Action::CallPeer {
-                    id: action_id,
-                    peer,
-                    request,
-                } => {
-                    let request = request.concat();
-                    // The version, two names with their lengths and a flag precede the operation.
-                    let operation = request[4 + index.to_string().len() + peer.len()];
-                    self.segment_part_count += usize::from(operation == SEGMENT_PART_OPERATION);
-                    let (id, request) = (self.rng.random(), request.into());
-                    self.callers
-                        .insert(id, (index, self.relays[index].process_id, action_id));
-                    self.send_event(
-                        (index, peer.parse().unwrap()),
-                        None,
-                        Event::PeerRequest { id, request },
-                    );
-                }
+                Action::CallPeer { id, peer, request } => self.call_peer(index, id, &peer, request),
                 Action::AnswerPeer { id, result } => {
                     let ((caller, process_id, id), response) =
                         (self.callers.remove(&id).unwrap(), result.ok());
                     self.send_event(
                         (index, caller),
                         Some(process_id),
+                        0,
                         Event::PeerResponse { id, response },
                     );
                 }
@@ -492,14 +481,60 @@ impl World {
         }
     }
 
-    fn send_event(&mut self, link: (usize, usize), process_id: Option<u64>, event: Event) {
+    fn call_peer(&mut self, index: usize, id: u64, peer: &str, parts: Vec<Bytes>) {
+        let (link, mut request) = ((index, peer.parse().unwrap()), parts.concat());
+        // The version, two names with their lengths and a flag precede the operation.
+        let operation = request[4 + index.to_string().len() + peer.len()];
+        self.segment_part_count += usize::from(operation == SEGMENT_PART_OPERATION);
+        let is_recipe = operation == BUILD_SEGMENT_OPERATION;
+        if is_recipe && self.network.corrupts_recipes {
+            // The seed precedes the digest.
+            request[parts[0].len() - 33] ^= 1;
+        }
+        if request.len() > self.max_request_bytes || (is_recipe && self.network.drops_recipes) {
+            return;
+        }
+        let delay_ms =
+            (self.network).enqueue_request(link, request.len(), self.now_ms, &mut self.rng);
+        let fault = (parts.len() > 1).then(|| self.network.draw_fault(&mut self.rng));
+        let (is_reset, delays_ms) = match fault.flatten() {
+            None => (false, vec![delay_ms]),
+            Some(RequestFault::Reset) => (true, vec![]),
+            Some(RequestFault::LostResponse) => (true, vec![delay_ms]),
+            Some(RequestFault::Duplicate { delay_ms: later_ms }) => {
+                (false, vec![delay_ms, delay_ms + later_ms])
+            }
+        };
+        if is_reset {
+            let event = Event::PeerResponse { id, response: None };
+            self.schedule_input(index, 1, Input::Event(event));
+        }
+        let (caller, request) = (
+            (index, self.relays[index].process_id, id),
+            Bytes::from(request),
+        );
+        for delay_ms in delays_ms {
+            let (id, request) = (self.rng.random(), request.clone());
+            self.callers.insert(id, caller);
+            self.send_event(link, None, delay_ms, Event::PeerRequest { id, request });
+        }
+    }
+
+    fn send_event(
+        &mut self,
+        link: (usize, usize),
+        process_id: Option<u64>,
+        queue_ms: u64,
+        event: Event,
+    ) {
         self.used_links.insert(link);
-        let is_oversized = matches!(&event, Event::PeerRequest { request, .. }
-            if request.len() > self.max_request_bytes);
-        if !is_oversized && !self.broken_links.contains(&link) {
+        if !self.broken_links.contains(&link) {
             let delay_ms =
                 self.rng.random_range(1..5) + self.link_delays_ms.get(&link).unwrap_or(&0);
-            self.enqueue_entry(delay_ms, (link.1, process_id, Input::Event(event)));
+            self.enqueue_entry(
+                queue_ms + delay_ms,
+                (link.1, process_id, Input::Event(event)),
+            );
         }
     }
 

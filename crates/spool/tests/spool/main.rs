@@ -6,6 +6,8 @@ mod copies;
 mod delay;
 mod files;
 mod harness;
+mod network;
+mod pipeline;
 mod read_errors;
 mod stalls;
 mod takeover;

@@ -1,0 +1,94 @@
+//! Refuses uploads while they wait much longer here than at other relays.
+//!
+//! A refused client tries another relay at once, but one that three relays refuse waits for a minute. So
+//! a long queue alone is no reason to refuse: the neighbors must report that theirs are short.
+
+use super::links::Links;
+use crate::state::peers::Peers;
+
+/// A shorter wait, apart from the round trips, is never refused.
+const MIN_AGE_LIMIT_MS: i64 = 100;
+/// By this time after the start of a stall that all relays share, each peer has reported it.
+const SUSTAINED_DELAY_MS: i64 = 2000;
+/// The uploads that find out whether a link has recovered are slow. This pause keeps them rare.
+const REFUSAL_PERIOD_MS: i64 = 2000;
+/// A queue that is too old again this soon after a refusal period starts the next one at once.
+const PROBATION_MS: i64 = 3000;
+/// An older confirmation says nothing about the present.
+const SAMPLE_LIFETIME_MS: i64 = 2000;
+const SMOOTHING_DIVISOR: i64 = 4;
+
+#[derive(Default)]
+pub(super) struct LoadShedder {
+    /// `None` unless enough neighbors take uploads.
+    age_limit_ms: Option<i64>,
+    /// The smoothed wait of the oldest upload of each commit, and the time of the last commit.
+    mean_wait_ms: Option<(i64, i64)>,
+    /// Since when every commit has exceeded the limit.
+    slow_since_ms: Option<i64>,
+    refusal_end_ms: Option<i64>,
+}
+
+impl LoadShedder {
+    pub fn is_refusing(&self, now_ms: i64) -> bool {
+        self.age_limit_ms.is_some() && self.refusal_end_ms > Some(now_ms)
+    }
+
+    /// Derives the limit from the second fastest neighbor, because two must be able to take the load.
+    pub fn update_limit(&mut self, peers: &Peers, links: &Links) {
+        let reachable_peers = peers.iterate_neighbors().filter(|peer| peer.is_reachable());
+        let mut waits_ms = Vec::from_iter(
+            reachable_peers.map(|peer| peer.extension.as_ref()?.confirmation_ms.map(i64::from)),
+        );
+        waits_ms.sort_by_key(|wait_ms| wait_ms.unwrap_or(i64::MAX));
+        let wait_ms = waits_ms.iter().take(2).next_back().copied().flatten();
+        let round_trips_ms =
+            (peers.successors().iter()).map(|&index| links.get_round_trip_ms(index));
+        let round_trip_ms = round_trips_ms.max().unwrap_or(0);
+        self.age_limit_ms =
+            wait_ms.map(|wait_ms| MIN_AGE_LIMIT_MS.max(2 * wait_ms) + 2 * round_trip_ms);
+    }
+
+    /// Records a commit whose oldest upload has waited for `wait_ms`.
+    pub fn record_confirmation(&mut self, wait_ms: i64, now_ms: i64) {
+        let previous_ms = self.get_mean_wait_ms(now_ms);
+        let mean_ms = previous_ms.map_or(wait_ms, |mean_ms| {
+            mean_ms + (wait_ms - mean_ms) / SMOOTHING_DIVISOR
+        });
+        self.mean_wait_ms = Some((mean_ms, now_ms));
+        let since_ms = self.slow_since_ms.filter(|_| previous_ms.is_some());
+        self.slow_since_ms = self
+            .exceeds_limit(wait_ms)
+            .then_some(since_ms.unwrap_or(now_ms));
+    }
+
+    /// `age_ms` is that of the oldest unanswered upload.
+    pub fn observe_queue(&mut self, age_ms: i64, now_ms: i64) {
+        let is_sustained = (self.slow_since_ms.zip(self.mean_wait_ms))
+            .is_some_and(|(since_ms, (_, last_ms))| last_ms - since_ms >= SUSTAINED_DELAY_MS);
+        if self.exceeds_limit(age_ms) && (is_sustained || self.is_on_probation(now_ms)) {
+            (self.refusal_end_ms, self.slow_since_ms) = (Some(now_ms + REFUSAL_PERIOD_MS), None);
+        }
+    }
+
+    /// Returns [`crate::message::PollExtension::confirmation_ms`].
+    pub fn report_wait_ms(&self, queue_age_ms: i64, now_ms: i64) -> Option<u32> {
+        let mean_ms = self
+            .get_mean_wait_ms(now_ms)
+            .filter(|_| !self.is_on_probation(now_ms))?;
+        mean_ms.max(queue_age_ms).try_into().ok()
+    }
+
+    fn get_mean_wait_ms(&self, now_ms: i64) -> Option<i64> {
+        let (mean_ms, time_ms) = self.mean_wait_ms?;
+        (now_ms - time_ms < SAMPLE_LIFETIME_MS).then_some(mean_ms)
+    }
+
+    fn exceeds_limit(&self, age_ms: i64) -> bool {
+        self.age_limit_ms.is_some_and(|limit_ms| age_ms > limit_ms)
+    }
+
+    fn is_on_probation(&self, now_ms: i64) -> bool {
+        self.refusal_end_ms > Some(now_ms - PROBATION_MS)
+    }
+}

@@ -1,0 +1,210 @@
+//! Sends the commits of one journal to the successors, and tracks what each has stored.
+
+use std::cmp::Reverse;
+
+use asterism_envelope::DiskVersion;
+use bytes::Bytes;
+
+use super::ReplicationCall;
+use super::links::Links;
+use crate::data::FilePrefix;
+use crate::message::{CommitNotice, Operation};
+use crate::state::context::Context;
+
+/// The pages of one commit.
+pub(super) struct Part {
+    pub pages: Bytes,
+    pub offset: u64,
+    /// What the journal holds after it.
+    pub prefix: FilePrefix,
+}
+
+/// Identifies a request that appends to a successor's copy.
+#[derive(Clone, Copy)]
+pub(crate) struct AppendCall {
+    pub(super) prefix: FilePrefix,
+    /// The number of parts that the successor has after it.
+    part_count: usize,
+    /// The value of [`Successor::failure_count`] when it was sent.
+    failure_count: u32,
+}
+
+pub(super) struct Successors(Vec<Successor>);
+
+/// The counts are those of leading parts.
+struct Successor {
+    peer_index: usize,
+    /// As known before the first commit.
+    disk: DiskVersion,
+    confirmed_count: usize,
+    /// The parts that are confirmed or in flight. A failure resets it to `confirmed_count`.
+    sent_count: usize,
+    /// The highest value of `sent_count`.
+    offered_count: usize,
+    /// The requests that were in flight together count once.
+    failure_count: u32,
+    /// The value of `failure_count` at `progress_ms`.
+    earlier_failure_count: u32,
+    /// When it last confirmed further parts.
+    progress_ms: i64,
+}
+
+impl Successors {
+    pub fn new(context: &Context) -> Self {
+        let create_successor = |&peer_index| Successor {
+            peer_index,
+            disk: get_peer_disk(context, peer_index),
+            confirmed_count: 0,
+            sent_count: 0,
+            offered_count: 0,
+            failure_count: 0,
+            earlier_failure_count: 0,
+            progress_ms: i64::MIN,
+        };
+        Self(
+            context
+                .peers
+                .successors()
+                .iter()
+                .map(create_successor)
+                .collect(),
+        )
+    }
+
+    pub fn are_current(&self, context: &Context) -> bool {
+        (self.0.iter().map(|successor| &successor.peer_index)).eq(context.peers.successors())
+    }
+
+    pub fn has_copy(&self, part_index: usize) -> bool {
+        (self.0.iter()).any(|successor| successor.confirmed_count > part_index)
+    }
+
+    /// Returns the peer indexes of the successors to which the part is on its way.
+    pub fn iterate_receivers(&self, part_index: usize) -> impl Iterator<Item = usize> {
+        let receivers = (self.0.iter()).filter(move |successor| successor.sent_count > part_index);
+        receivers.map(|successor| successor.peer_index)
+    }
+
+    /// Returns the peer indexes of the successors that may hold more than they have confirmed.
+    pub fn iterate_uncertain_peers(&self) -> impl Iterator<Item = usize> {
+        let successors =
+            (self.0.iter()).filter(|successor| successor.offered_count > successor.confirmed_count);
+        successors.map(|successor| successor.peer_index)
+    }
+
+    /// Returns when a successor last confirmed further parts.
+    pub fn get_progress_ms(&self) -> i64 {
+        let times_ms = self.0.iter().map(|successor| successor.progress_ms);
+        times_ms.fold(i64::MIN, i64::max)
+    }
+
+    /// Returns whether the successor at `peer_index` has confirmed further parts.
+    pub fn finish_call(
+        &mut self,
+        peer_index: usize,
+        call: AppendCall,
+        is_stored: bool,
+        now_ms: i64,
+    ) -> bool {
+        let successor = self
+            .0
+            .iter_mut()
+            .find(|successor| successor.peer_index == peer_index);
+        let Some(successor) =
+            successor.filter(|successor| call.part_count > successor.confirmed_count)
+        else {
+            return false;
+        };
+        if is_stored {
+            (successor.confirmed_count, successor.progress_ms) = (call.part_count, now_ms);
+            successor.earlier_failure_count = successor.failure_count;
+            successor.sent_count = successor.sent_count.max(call.part_count);
+        } else if call.failure_count == successor.failure_count {
+            successor.failure_count += 1;
+            successor.sent_count = successor.confirmed_count;
+        }
+        is_stored
+    }
+
+    /// Returns the peer index of the best successor to which `parts[part_index]` is not on its way.
+    pub fn select_receiver(
+        &self,
+        context: &Context,
+        links: &Links,
+        parts: &[Part],
+        part_index: usize,
+    ) -> Option<usize> {
+        let epoch = parts[part_index].prefix.id.epoch;
+        let candidates = self.0.iter().filter(|successor| {
+            let peer = &context.peers[successor.peer_index];
+            // One reset connection must not fail all commits in flight, so the request is repeated once.
+            let may_repeat = successor.offered_count < parts.len()
+                || successor.failure_count <= successor.earlier_failure_count + 1;
+            // Release 0.3 refuses a request that arrives before the previous one is stored.
+            let may_send =
+                peer.extension.is_some() || successor.sent_count == successor.confirmed_count;
+            successor.sent_count <= part_index
+                && may_repeat
+                && may_send
+                && peer.accepts_new_files(epoch)
+        });
+        let successor = candidates.min_by_key(|successor| {
+            let index = successor.peer_index;
+            (
+                successor.offered_count > successor.sent_count,
+                Reverse((successor.confirmed_count, successor.sent_count)),
+                context.peers[index].status.is_disk_slow,
+                links.is_slow(index, context.now_ms()),
+            )
+        });
+        successor.map(|successor| successor.peer_index)
+    }
+
+    /// Sends the successor at `peer_index` all of `parts` that it neither has nor is about to receive.
+    pub fn send_parts(&mut self, context: &mut Context, peer_index: usize, parts: &[Part]) {
+        let successor = self
+            .0
+            .iter_mut()
+            .find(|successor| successor.peer_index == peer_index);
+        let successor = successor.expect("select_receiver has returned the index");
+        let call = AppendCall {
+            prefix: parts[parts.len() - 1].prefix,
+            part_count: parts.len(),
+            failure_count: successor.failure_count,
+        };
+        let missing_parts = &parts[successor.sent_count..];
+        (successor.sent_count, successor.offered_count) = (parts.len(), parts.len());
+        let operation = Operation::AppendJournal {
+            prefix: call.prefix,
+            offset: missing_parts[0].offset,
+        };
+        let pages = Vec::from_iter(missing_parts.iter().map(|part| part.pages.clone()));
+        context.call_peer(peer_index, ReplicationCall::Append(call), operation, &pages);
+    }
+
+    /// Tells the successors without the part that ends `prefix` which disks have it.
+    pub fn queue_notices(
+        &self,
+        context: &mut Context,
+        part_index: usize,
+        prefix: FilePrefix,
+        own_disk: DiskVersion,
+    ) {
+        let has_part = |successor: &&Successor| successor.confirmed_count > part_index;
+        let notice = self.0.iter().find(has_part).map(|holder| CommitNotice {
+            prefix,
+            disks: [own_disk, holder.disk],
+        });
+        for successor in self.0.iter().filter(|other| !has_part(other)) {
+            let peer = &mut context.peers[successor.peer_index];
+            peer.unsent_notice = notice.filter(|_| peer.is_reachable());
+        }
+    }
+}
+
+/// Returns the peer's disk with its highest known version. A peer publishes 0 just after a restart.
+fn get_peer_disk(context: &Context, peer_index: usize) -> DiskVersion {
+    let peer = &context.peers[peer_index];
+    let known_disk = context.record.peer_disks.get(&peer.name).copied();
+    (known_disk.filter(|disk| disk.is_after(peer.status.disk))).unwrap_or(peer.status.disk)
+}
