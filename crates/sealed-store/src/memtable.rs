@@ -25,6 +25,8 @@ const NO_OFFSET: u32 = u32::MAX;
 const TOMBSTONE_BYTES: usize = 32;
 /// The hardware prefetcher stops at page boundaries, so appends prefetch this far ahead.
 const APPEND_PREFETCH_BYTES: usize = 1024;
+/// The address of a record depends on the size of the previous one, so a scan prefetches too.
+const SCAN_PREFETCH_BYTES: usize = 2048;
 /// The number of records by which prefetching precedes a flush.
 const PREFETCH_DISTANCE: usize = 4;
 /// The number of record headers whose address translations overlap.
@@ -39,6 +41,8 @@ pub(crate) struct Memtable {
     sort_keys: Vec<u64>,
     /// Removed groups that have records in runs.
     tombstones: BTreeSet<Key>,
+    /// The part of `arena` that belongs to removed groups.
+    removed_bytes: usize,
 }
 
 /// One record in the arena.
@@ -91,8 +95,13 @@ impl Memtable {
     /// `limit_bytes` is the size at which the caller flushes.
     #[inline]
     pub fn insert_record(&mut self, key: Key, has_share: bool, record: &[u8], limit_bytes: usize) {
+        // The second term amortizes the reset of the buckets.
+        if self.removed_bytes > self.arena.len() / 2 + self.chain_heads.len() {
+            self.discard_removed_records();
+        }
         if self.sort_keys.len() == self.chain_heads.len() {
-            self.grow_buckets();
+            self.chain_heads = vec![NO_OFFSET; PARTITION_COUNT.max(4 * self.chain_heads.len())];
+            self.discard_removed_records();
         }
         let entry_bytes = HEADER_BYTES + record.len();
         if self.arena.len() + entry_bytes > self.arena.capacity() {
@@ -103,11 +112,7 @@ impl Memtable {
                 .clamp(size_bytes / 4, 7 * size_bytes);
             self.arena.reserve_exact(entry_bytes + growth_bytes);
         }
-        let bucket = self.select_bucket(key);
-        let previous_offset =
-            std::mem::replace(&mut self.chain_heads[bucket], self.arena.len() as u32);
-        self.sort_keys
-            .push(((key >> 96) as u64) << 32 | self.arena.len() as u64);
+        let previous_offset = self.link_record(key, self.arena.len() as u32);
         let mut header = [0; HEADER_BYTES];
         header[..PREVIOUS_FIELD].copy_from_slice(&key.to_le_bytes());
         header[PREVIOUS_FIELD..FLAGS_FIELD].copy_from_slice(&previous_offset.to_le_bytes());
@@ -146,8 +151,9 @@ impl Memtable {
         let mut offset = self.get_chain_head(self.select_bucket(key));
         while let Some(entry) = self.get_entry(offset) {
             let previous_offset = entry.previous_offset;
-            if entry.key == key {
+            if entry.key == key && entry.is_live() {
                 share_count += u64::from(entry.has_share());
+                self.removed_bytes += (entry.get_end_offset() - offset) as usize;
                 self.arena[offset as usize + FLAGS_FIELD] = REMOVED_FLAG;
             }
             offset = previous_offset;
@@ -191,6 +197,7 @@ impl Memtable {
         self.chain_heads.fill(NO_OFFSET);
         self.sort_keys.clear();
         self.tombstones.clear();
+        self.removed_bytes = 0;
     }
 
     fn select_bucket(&self, key: Key) -> usize {
@@ -240,17 +247,43 @@ impl Memtable {
         }
     }
 
+    /// Makes the record at `offset` the newest of its bucket, and returns the previous one.
+    #[inline]
+    fn link_record(&mut self, key: Key, offset: u32) -> u32 {
+        self.sort_keys
+            .push(((key >> 96) as u64) << 32 | u64::from(offset));
+        let bucket = self.select_bucket(key);
+        std::mem::replace(&mut self.chain_heads[bucket], offset)
+    }
+
+    /// Moves the live records to the start of the arena, and rebuilds the chains. Early in an epoch
+    /// most groups are revealed soon, and their records would fill the arena.
     #[cold]
-    fn grow_buckets(&mut self) {
-        self.chain_heads = vec![NO_OFFSET; PARTITION_COUNT.max(4 * self.chain_heads.len())];
-        let mut offset = 0;
-        while let Some(entry) = self.get_entry(offset) {
-            let (bucket, end_offset) = (self.select_bucket(entry.key), entry.get_end_offset());
-            let previous_offset = std::mem::replace(&mut self.chain_heads[bucket], offset);
-            self.arena[offset as usize..][PREVIOUS_FIELD..FLAGS_FIELD]
-                .copy_from_slice(&previous_offset.to_le_bytes());
-            offset = end_offset;
+    fn discard_removed_records(&mut self) {
+        self.chain_heads.fill(NO_OFFSET);
+        self.sort_keys.clear();
+        let (mut offset, mut live_bytes) = (0, 0);
+        while let Some(entry) = self.get_entry(offset as u32) {
+            let (key, range) = (entry.key, offset..entry.get_end_offset() as usize);
+            let upcoming = self.arena.get(offset + SCAN_PREFETCH_BYTES..);
+            prefetch_value(
+                upcoming
+                    .and_then(|bytes| bytes.get(..range.len()))
+                    .unwrap_or_default(),
+            );
+            offset = range.end;
+            if entry.is_live() {
+                if range.start > live_bytes {
+                    self.arena.copy_within(range.clone(), live_bytes);
+                }
+                let previous_offset = self.link_record(key, live_bytes as u32);
+                self.arena[live_bytes..][PREVIOUS_FIELD..FLAGS_FIELD]
+                    .copy_from_slice(&previous_offset.to_le_bytes());
+                live_bytes += range.len();
+            }
         }
+        self.arena.truncate(live_bytes);
+        self.removed_bytes = 0;
     }
 }
 
@@ -267,4 +300,25 @@ fn write_extent(group: &[Entry<'_>], writer: &mut RunWriter) -> Result<()> {
     group
         .iter()
         .try_for_each(|entry| writer.append_payload(entry.encoded_record))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removed_groups_free_the_arena_and_the_others_keep_their_order() {
+        const KEPT_KEY: Key = 7;
+        let mut memtable = Memtable::default();
+        for index in 0..=u8::MAX {
+            let removed_key = Key::from(index) << 120 | 1;
+            memtable.insert_record(KEPT_KEY, true, &[index], usize::MAX);
+            memtable.insert_record(removed_key, true, &[0; 1000], usize::MAX);
+            assert_eq!(memtable.remove_group(removed_key), 1);
+        }
+        let live_bytes = 256 * (HEADER_BYTES + 1);
+        assert!(memtable.get_used_bytes() <= 3 * live_bytes);
+        let records = memtable.iterate_group(KEPT_KEY);
+        assert!((records.map(|entry| entry.record()[0])).eq((0..=u8::MAX).rev()));
+    }
 }
