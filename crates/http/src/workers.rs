@@ -13,13 +13,14 @@ use std::cell::Cell;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle};
+use tokio::sync::Notify;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::ListenerError;
@@ -27,6 +28,8 @@ use crate::ListenerError;
 /// Minimum time between two wake-ups of a thread. Only `Thread::unpark` shortens it.
 const WAKE_INTERVAL: Duration = Duration::from_millis(2);
 const RESIZE_INTERVAL: Duration = Duration::from_millis(50);
+/// Below this load, a timer for the next sample would cost about as much as the requests.
+const MAX_IDLE_LOAD: f64 = 0.05;
 /// The pool grows if its active threads are busier than this.
 const MAX_UTILIZATION: f64 = 0.9;
 /// A resized pool has at most this utilization.
@@ -49,6 +52,9 @@ pub struct Workers {
     pub runtimes: Vec<Handle>,
     /// Task `n` belongs on runtime `n % active_count`.
     active_count: AtomicUsize,
+    /// True while the next sample of the load waits for `activity` instead of a timer.
+    is_idle: AtomicBool,
+    activity: Notify,
 }
 
 impl WorkerPool {
@@ -71,10 +77,7 @@ impl WorkerPool {
         let runtimes = (0..thread_count)
             .map(|index| start_thread(format!("{name}-{index}"), park_hook, stop.clone()))
             .collect::<io::Result<_>>()?;
-        let workers = Arc::new(Workers {
-            runtimes,
-            active_count: AtomicUsize::new(1),
-        });
+        let workers = Arc::new(Workers::new(runtimes));
         workers.runtimes[0].spawn(stop.run_until_cancelled_owned(workers.clone().follow_load()));
         Ok(Self {
             workers,
@@ -95,6 +98,15 @@ impl WorkerPool {
 }
 
 impl Workers {
+    fn new(runtimes: Vec<Handle>) -> Self {
+        Self {
+            runtimes,
+            active_count: AtomicUsize::new(1),
+            is_idle: AtomicBool::new(false),
+            activity: Notify::new(),
+        }
+    }
+
     /// Runs `task` on the thread of [`Self::select_runtime`], and moves it when that changes.
     pub fn assign_task(self: &Arc<Self>, task_number: usize, mut task: BoxFuture<'static, ()>) {
         let workers = self.clone();
@@ -114,6 +126,9 @@ impl Workers {
 
     /// Returns the index of the runtime on which a task belongs now.
     pub fn select_runtime(&self, task_number: usize) -> usize {
+        if self.is_idle.load(Relaxed) && self.is_idle.swap(false, Relaxed) {
+            self.activity.notify_one();
+        }
         task_number % self.active_count.load(Relaxed)
     }
 
@@ -132,8 +147,15 @@ impl Workers {
     async fn follow_load(self: Arc<Self>) {
         let mut sizer = PoolSizer::new(self.runtimes.len());
         let (mut sampled_at, mut sampled_busy_time) = (Instant::now(), Duration::ZERO);
+        let mut is_idle = false;
         loop {
-            tokio::time::sleep(RESIZE_INTERVAL).await;
+            if !is_idle {
+                tokio::time::sleep(RESIZE_INTERVAL).await;
+            }
+            while sampled_at.elapsed() < RESIZE_INTERVAL {
+                self.is_idle.store(true, Relaxed);
+                self.activity.notified().await;
+            }
             let now = Instant::now();
             let busy_time: Duration = self
                 .runtimes
@@ -142,7 +164,9 @@ impl Workers {
                 .sum();
             let load = (busy_time - sampled_busy_time).div_duration_f64(now - sampled_at);
             (sampled_at, sampled_busy_time) = (now, busy_time);
-            self.active_count.store(sizer.handle_sample(load), Relaxed);
+            let active_count = sizer.handle_sample(load);
+            self.active_count.store(active_count, Relaxed);
+            is_idle = active_count == 1 && load < MAX_IDLE_LOAD;
         }
     }
 }
@@ -252,10 +276,7 @@ mod tests {
                 start_thread(format!("worker-{index}"), delay_wake_up, stop.clone()).unwrap()
             })
             .collect();
-        let workers = Arc::new(Workers {
-            runtimes,
-            active_count: AtomicUsize::new(1),
-        });
+        let workers = Arc::new(Workers::new(runtimes));
         let (request_sender, mut requests) = mpsc::unbounded_channel();
         let (name_sender, mut thread_names) = mpsc::unbounded_channel();
         let task = async move {
@@ -280,13 +301,9 @@ mod tests {
     #[test]
     fn new_task_avoids_the_active_thread_with_more_connections() {
         let runtimes = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
-        let workers = Workers {
-            runtimes: runtimes
-                .iter()
-                .map(|runtime| runtime.handle().clone())
-                .collect(),
-            active_count: AtomicUsize::new(2),
-        };
+        let handles = runtimes.iter().map(|runtime| runtime.handle().clone());
+        let workers = Workers::new(handles.collect());
+        workers.active_count.store(2, Relaxed);
         assert_eq!(
             [4, 5].map(|number| workers.balance_task_number(number, |index| [1, 0][index])),
             [5, 5]
