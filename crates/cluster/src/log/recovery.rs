@@ -8,11 +8,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use asterism_storage::{Disk, Result, StorageError};
+use asterism_storage::{Disk, File, Result, StorageError};
 use bytes::Bytes;
 
 use super::record::{
-    RecordHeader, SEGMENT_HEADER, SYNC_MARKER_FILE, Segment, decode_sync_marker,
+    BLOCK_BYTES, RecordHeader, SEGMENT_HEADER, SYNC_MARKER_FILE, Segment, decode_sync_marker,
     find_later_version, get_padding,
 };
 use super::{RaftLog, SharedLog};
@@ -165,22 +165,24 @@ pub(crate) fn verify_segment_part(
     step_bytes: u64,
 ) -> Result<Option<u64>> {
     let file = disk.open_file(path).with_path(path)?;
-    if file.get_size().with_path(path)? < range.end {
+    let size_bytes = file.get_size().with_path(path)?;
+    if size_bytes < range.end {
         let reason = format!("the file is shorter than its {} durable bytes", range.end);
         return Err(StorageError::corrupt(path, reason));
     }
     let end_offset = range.end.min(range.start + step_bytes);
-    let mut content = vec![0; (end_offset - range.start) as usize];
-    file.read_at(range.start, &mut content).with_path(path)?;
+    let mut buffer = Vec::new();
+    let content = read_uncached(&*file, range.start..end_offset, size_bytes, &mut buffer);
+    let content = content.with_path(path)?;
     let mut valid_bytes = match range.start {
         0 if content.starts_with(SEGMENT_HEADER) => SEGMENT_HEADER.len(),
         0 => return Err(StorageError::corrupt(path, "the header is invalid")),
         _ => 0,
     };
-    let mut index = skip_padding(&content, range.start, valid_bytes);
+    let mut index = skip_padding(content, range.start, valid_bytes);
     while let Some((_, payloads)) = RecordHeader::decode_record(&content[index..]) {
         valid_bytes = index + payloads.end;
-        index = skip_padding(&content, range.start, valid_bytes);
+        index = skip_padding(content, range.start, valid_bytes);
     }
     let offset = range.start + valid_bytes as u64;
     match (end_offset == range.end, valid_bytes) {
@@ -192,6 +194,27 @@ pub(crate) fn verify_segment_part(
         (false, 0) => verify_segment_part(disk, path, range, 2 * step_bytes),
         (false, _) => Ok(Some(offset)),
     }
+}
+
+/// Reads `range` of `file`, which has `size_bytes`, from the device. A copy in the page cache would
+/// cost more than the check, and hide later damage.
+fn read_uncached<'a>(
+    file: &dyn File,
+    range: Range<u64>,
+    size_bytes: u64,
+    buffer: &'a mut Vec<u8>,
+) -> std::io::Result<&'a [u8]> {
+    let start_offset = range.start - range.start % BLOCK_BYTES as u64;
+    let end_offset = size_bytes.min(range.end.next_multiple_of(BLOCK_BYTES as u64));
+    if end_offset.is_multiple_of(BLOCK_BYTES as u64) {
+        file.enable_direct_io();
+    }
+    let length = (end_offset - start_offset) as usize;
+    *buffer = vec![0; length + BLOCK_BYTES];
+    let index = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    let blocks = &mut buffer[index..index + length];
+    file.read_at(start_offset, blocks)?;
+    Ok(&blocks[(range.start - start_offset) as usize..(range.end - start_offset) as usize])
 }
 
 fn read_file(disk: &dyn Disk, path: &Path, content: &mut Vec<u8>) -> std::io::Result<()> {
