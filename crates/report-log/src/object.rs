@@ -13,8 +13,9 @@
 //! Each stream has its own key, derived from the epoch's. The nonce is the sequence.
 
 use asterism_protocol::parse_batch;
+use asterism_storage::DIRECT_IO_ALIGNMENT_BYTES;
 use aws_lc_rs::{aead, hkdf};
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::stream::{ObjectId, StreamSummary};
@@ -78,9 +79,14 @@ impl UnsealedObject {
         let encoded = postcard::to_stdvec(header).expect("every sequence has a known length");
         let reports_offset = HEADER_OFFSET + encoded.len() + CHECKSUM_SIZE_BYTES;
         let reports_bytes = self.get_reports_bytes();
-        let mut object = Vec::with_capacity(reports_offset + reports_bytes + aead::MAX_TAG_LEN);
+        let size_bytes = reports_offset + reports_bytes + aead::MAX_TAG_LEN;
+        let mut object = BytesMut::with_capacity(size_bytes + DIRECT_IO_ALIGNMENT_BYTES);
+        // A directory writes an aligned object without a copy in the page cache.
+        let padding_bytes = object.as_ptr().addr().wrapping_neg() % DIRECT_IO_ALIGNMENT_BYTES;
+        object.resize(padding_bytes, 0);
+        object.advance(padding_bytes);
         object.extend_from_slice(MAGIC);
-        object.push(VERSION);
+        object.extend_from_slice(&[VERSION]);
         object.extend_from_slice(&(encoded.len() as u32).to_be_bytes());
         object.extend_from_slice(&encoded);
         object.extend_from_slice(&crc32fast::hash(&object).to_be_bytes());

@@ -1,20 +1,20 @@
 //! A store in a directory, which may be a shared mount.
 //!
-//! `object_store` creates an object by an fsync of a temporary file `KEY#N`, a hard link and an fsync
-//! of the directory. This module does the rest itself, because the library's listing is unordered,
+//! An object is created by an fsync of a temporary file `KEY#N`, a hard link and an fsync of the
+//! directory. `object_store` is not used: it writes through the page cache, its listing is unordered,
 //! and its deletion is not durable and misses the temporary files of a crashed writer.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use object_store::local::LocalFileSystem;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
-use super::{convert_error, create_object, limit_duration};
+use super::{convert_error, limit_duration};
 use crate::store::{ObjectEntry, Store, StoreError, StoreRequest, StoreResponse};
 
 /// A request to a hung mount keeps its thread and its content after its timeout.
@@ -41,22 +41,10 @@ impl DirectoryStore {
             StoreRequest::DeleteAll { .. } => None,
             _ => Some(0),
         };
-        let runtime = tokio::runtime::Handle::current();
         let task = spawn_blocking(move || {
             let _permit = permit;
             // Without the root, a missing object would prove nothing.
-            let root = fs::canonicalize(root)?;
-            let StoreRequest::Create { key, content } = request else {
-                return Ok(execute_request(&root, request)?);
-            };
-            let store = LocalFileSystem::new_with_prefix(&root)?.with_fsync(true);
-            let response =
-                runtime.block_on(create_object(&store, &key.as_str().into(), content))?;
-            // The write that has linked the file may not have reached its fsync.
-            if response == StoreResponse::AlreadyExists {
-                sync_parents(&root, &root.join(key))?;
-            }
-            Ok(response)
+            Ok(execute_request(&fs::canonicalize(root)?, request)?)
         });
         match size_bytes {
             Some(size_bytes) => limit_duration(size_bytes, async { task.await? }).await,
@@ -76,7 +64,9 @@ impl Store for DirectoryStore {
 
 fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreResponse> {
     match request {
-        StoreRequest::Create { .. } => unreachable!("the library creates objects"),
+        StoreRequest::Create { key, content } => {
+            return create_object(root, &root.join(key), &content);
+        }
         StoreRequest::Read { key } => {
             let content = ignore_missing(fs::read(root.join(key)))?;
             return Ok(StoreResponse::Object(content.map(Into::into)));
@@ -105,6 +95,78 @@ fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreRespon
         }
     }
     Ok(StoreResponse::Done)
+}
+
+fn create_object(root: &Path, path: &Path, content: &[u8]) -> io::Result<StoreResponse> {
+    let (file, temporary_path) = create_temporary_file(root, path)?;
+    let link_file = || {
+        let offset = write_blocks_directly(&file, content)?;
+        file.write_all_at(&content[offset..], offset as u64)?;
+        file.sync_all()?;
+        fs::hard_link(&temporary_path, path)
+    };
+    let result = link_file();
+    // The deletion of its epoch removes a file that remains.
+    let _ = fs::remove_file(&temporary_path);
+    match result {
+        Ok(()) => {
+            File::open(path.parent().unwrap_or(root))?.sync_all()?;
+            Ok(StoreResponse::Done)
+        }
+        // The write that has linked the file may not have reached its fsync.
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_file() => {
+            sync_parents(root, path).map(|()| StoreResponse::AlreadyExists)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Creates `path#N` with the first unused N, and durably creates its missing parents below `root`.
+fn create_temporary_file(root: &Path, path: &Path) -> io::Result<(File, PathBuf)> {
+    let (mut number, mut has_parents) = (1, false);
+    loop {
+        let mut temporary_path = path.as_os_str().to_owned();
+        temporary_path.push(format!("#{number}"));
+        match File::create_new(&temporary_path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
+            Err(error) if error.kind() == ErrorKind::NotFound && !has_parents => {
+                fs::create_dir_all(path.parent().unwrap_or(root))?;
+                sync_parents(root, path)?;
+                has_parents = true;
+            }
+            result => return Ok((result?, temporary_path.into())),
+        }
+    }
+}
+
+/// Writes the whole blocks of a large, aligned `content` past the page cache, and returns their size.
+/// Only a rebuild reads an object, so its pages would only displace those of the shards.
+#[cfg(target_os = "linux")]
+fn write_blocks_directly(file: &File, content: &[u8]) -> io::Result<usize> {
+    use asterism_storage::DIRECT_IO_ALIGNMENT_BYTES;
+    use rustix::fs::{OFlags, fcntl_setfl};
+
+    /// Below this size, the second request to the device costs more than the pages.
+    const MIN_DIRECT_BYTES: usize = 128 << 10;
+    let size_bytes = content.len() - content.len() % DIRECT_IO_ALIGNMENT_BYTES;
+    if size_bytes < MIN_DIRECT_BYTES
+        || !(content.as_ptr().addr()).is_multiple_of(DIRECT_IO_ALIGNMENT_BYTES)
+        || fcntl_setfl(file, OFlags::DIRECT).is_err()
+    {
+        return Ok(0);
+    }
+    let result = file.write_all_at(&content[..size_bytes], 0);
+    fcntl_setfl(file, OFlags::empty())?;
+    match result {
+        // The device needs a larger alignment.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(0),
+        result => result.map(|()| size_bytes),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn write_blocks_directly(_file: &File, _content: &[u8]) -> io::Result<usize> {
+    Ok(0)
 }
 
 /// Appends the objects below `prefix`, which ends with a separator, until `entries` is full.
@@ -184,5 +246,24 @@ fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_object_is_stored_unchanged_at_any_alignment_and_size() {
+        let directory = tempfile::tempdir().unwrap();
+        let buffer = Vec::from_iter((0..300_000).map(|index| (index % 251) as u8));
+        let aligned_index = buffer.as_ptr().addr().wrapping_neg() % 4096;
+        for (shift_bytes, size_bytes) in [(0, 256 << 10), (0, 200_001), (1, 256 << 10)] {
+            let content = &buffer[aligned_index + shift_bytes..][..size_bytes];
+            let path = (directory.path()).join(format!("{shift_bytes}/{size_bytes}"));
+            let response = create_object(directory.path(), &path, content).unwrap();
+            assert_eq!(response, StoreResponse::Done);
+            assert!(fs::read(path).unwrap() == content);
+        }
     }
 }
