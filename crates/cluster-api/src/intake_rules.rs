@@ -43,8 +43,10 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// Returns `None` if the relay must send its batch again.
-    pub fn to_delivery_result(self) -> Option<DeliveryResult> {
+    /// Returns `None` if the relay must send its batch again. Without the `current_revision` it must,
+    /// because the view may lack a recovery.
+    pub fn to_delivery_result(self, current_revision: Option<u32>) -> Option<DeliveryResult> {
+        current_revision?;
         match self {
             Self::EpochClosed(_) => Some(DeliveryResult::Closed),
             Self::UnknownKey(_) => Some(DeliveryResult::UnknownKey),
@@ -104,6 +106,19 @@ impl ClusterView {
             return Err(Refusal::UnknownKey(query.epoch));
         }
         Ok(view)
+    }
+
+    /// Returns the verdict for a batch that this view validates, once its reports are committed.
+    pub fn select_verdict(
+        &self,
+        query: &BatchQuery,
+        current_revision: Option<u32>,
+    ) -> DeliveryResult {
+        match current_revision {
+            None => DeliveryResult::Provisional(self.revision),
+            Some(revision) if query.accepts_provisional => DeliveryResult::CommittedAt(revision),
+            Some(_) => DeliveryResult::Committed,
+        }
     }
 
     /// Lists the epochs whose reports a batch of `carrier` may deliver. An epoch that has closed or

@@ -52,6 +52,8 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1700);
 /// The same for a relay's batch: nearly all of the default `gateway_timeout_ms`, because a batch that
 /// times out is only sent again.
 pub const RELAY_COMMIT_TIMEOUT: Duration = Duration::from_secs(14);
+/// How long a relay's batch waits for the cluster's revision before it gets a provisional verdict.
+pub const BATCH_REVISION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A node's connection to the cluster. Every method routes and retries by itself, and returns
 /// within its timeout.

@@ -200,6 +200,11 @@ pub enum RelayEpochState {
 pub enum DeliveryResult {
     /// Every valid report is durable.
     Committed,
+    /// As [`Self::Committed`], with the revision that the cluster had after the batch arrived.
+    CommittedAt(u32),
+    /// Every report that is valid at this revision is durable, but the collector cannot read whether
+    /// the cluster has a later one. The relay keeps the envelopes until another batch shows that.
+    Provisional(u32),
     /// As [`RelayEpochState::Closed`], for the epoch of the batch.
     Closed,
     /// The collector has another key for the epoch, and saved nothing.
@@ -207,20 +212,29 @@ pub enum DeliveryResult {
 }
 
 impl DeliveryResult {
-    /// Returns the value of the header.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Committed => "committed",
-            Self::Closed => "closed",
-            Self::UnknownKey => "unknown-key",
+    /// Parses the value of the header, which `Display` writes.
+    pub fn from_header(value: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(value).ok()?;
+        match (text, text.split_once("; revision=")) {
+            ("committed", _) => Some(Self::Committed),
+            ("closed", _) => Some(Self::Closed),
+            ("unknown-key", _) => Some(Self::UnknownKey),
+            (_, Some(("committed", revision))) => revision.parse().ok().map(Self::CommittedAt),
+            (_, Some(("provisional", revision))) => revision.parse().ok().map(Self::Provisional),
+            _ => None,
         }
     }
+}
 
-    /// Parses the value of the header.
-    pub fn from_header(value: &[u8]) -> Option<Self> {
-        [Self::Committed, Self::Closed, Self::UnknownKey]
-            .into_iter()
-            .find(|result| result.as_str().as_bytes() == value)
+impl std::fmt::Display for DeliveryResult {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Committed => write!(formatter, "committed"),
+            Self::CommittedAt(revision) => write!(formatter, "committed; revision={revision}"),
+            Self::Provisional(revision) => write!(formatter, "provisional; revision={revision}"),
+            Self::Closed => write!(formatter, "closed"),
+            Self::UnknownKey => write!(formatter, "unknown-key"),
+        }
     }
 }
 
@@ -233,6 +247,8 @@ pub struct BatchQuery {
     pub revision: u32,
     /// The key that the relay gave its clients. It is unknown for a file of release 0.2.
     pub key: Option<EnvelopeKey>,
+    /// Whether the relay understands the verdicts with a revision. Release 0.3 does not.
+    pub accepts_provisional: bool,
 }
 
 impl BatchQuery {
@@ -247,6 +263,7 @@ impl BatchQuery {
             epoch: Epoch::new(get_parameter("epoch")?.parse().ok()?),
             revision: get_parameter("revision")?.parse().ok()?,
             key: key.transpose().ok()?.map(EnvelopeKey),
+            accepts_provisional: get_parameter("provisional") == Some("1"),
         })
     }
 }
@@ -254,6 +271,9 @@ impl BatchQuery {
 impl std::fmt::Display for BatchQuery {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "epoch={}&revision={}", self.epoch, self.revision)?;
+        if self.accepts_provisional {
+            write!(formatter, "&provisional=1")?;
+        }
         (self.key.iter()).try_for_each(|key| write!(formatter, "&key={}", hex::encode(key.0)))
     }
 }

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use asterism_cluster_api::{Cause, CauseCode, Refusal};
+use asterism_cluster_api::{BATCH_REVISION_TIMEOUT, Cause, CauseCode, Refusal};
 use asterism_envelope::{
     BatchQuery, DeliveryResult, MAX_SIGNATURE_COUNT, RelaySync, SigningKey, TIME_HEADER,
     VERDICT_HEADER, VerificationKey,
@@ -153,41 +153,51 @@ impl Collector {
         body: impl Body<Data = Bytes>,
         sender: Sender,
     ) -> Result<Response, Rejection> {
-        let (mut response, result) = match self.ingest_envelopes(query, body, sender).await {
-            Ok(()) => (
-                build_empty_response(StatusCode::NO_CONTENT),
-                DeliveryResult::Committed,
-            ),
+        let current_revision = match check_relay(sender) {
+            Ok(()) => self.fetch_batch_revision(&query).await,
+            Err(rejection) => Err(rejection),
+        };
+        let result = self.ingest_envelopes(query, body, current_revision).await;
+        let (mut response, result) = match result {
+            Ok(result) => (build_empty_response(StatusCode::NO_CONTENT), result),
             Err(rejection @ Rejection::View(refusal)) => {
-                let result = refusal.to_delivery_result().ok_or(rejection)?;
+                let result = refusal.to_delivery_result(current_revision?);
+                let result = result.ok_or(rejection)?;
                 (self.finish_request(Err(rejection)), result)
             }
             Err(rejection) => return Err(rejection),
         };
-        response
-            .headers_mut()
-            .insert(VERDICT_HEADER, HeaderValue::from_static(result.as_str()));
+        let verdict = HeaderValue::try_from(result.to_string()).expect("a verdict is ASCII");
+        response.headers_mut().insert(VERDICT_HEADER, verdict);
         Ok(response)
+    }
+
+    /// Returns the cluster's revision, or `None` if the batch proceeds without it.
+    async fn fetch_batch_revision(&self, query: &BatchQuery) -> Result<Option<u32>, Rejection> {
+        let revision = self.fetch_revision(ReportSource::Envelope);
+        if !query.accepts_provisional {
+            return revision.await.map(Some);
+        }
+        let revision = tokio::time::timeout(BATCH_REVISION_TIMEOUT, revision).await;
+        Ok(revision.ok().and_then(Result::ok))
     }
 
     async fn ingest_envelopes(
         &self,
         query: BatchQuery,
         body: impl Body<Data = Bytes>,
-        sender: Sender,
-    ) -> Result<(), Rejection> {
-        let opener = async {
-            check_relay(sender)?;
-            let revision = self.fetch_revision(ReportSource::Envelope).await?;
+        current_revision: Result<Option<u32>, Rejection>,
+    ) -> Result<DeliveryResult, Rejection> {
+        let opener = current_revision.and_then(|revision| {
             let catalog = self.catalog.get_snapshot();
-            let opener = catalog.get_envelope_opener(&query, revision)?;
+            let view = catalog.view();
             Ok((
-                opener,
-                catalog.view().list_carried_epochs(query.epoch),
-                revision,
+                catalog.get_envelope_opener(&query, revision.unwrap_or(0))?,
+                view.list_carried_epochs(query.epoch),
+                revision.unwrap_or(view.revision),
+                view.select_verdict(&query, revision),
             ))
-        };
-        let opener = opener.await;
+        });
         // A refusal that depended on the envelopes would tell the relay their metrics.
         let precondition = (opener.as_ref().map_err(|&rejection| rejection))
             .and_then(|_| self.context.find_excess_flows().check_epoch(query.epoch));
@@ -200,7 +210,7 @@ impl Collector {
                 precondition,
             )
             .await?;
-        let (opener, carried_epochs, revision) = opener?;
+        let (opener, carried_epochs, revision, verdict) = opener?;
         let reports = self.open_envelopes(&opener, &carried_epochs, body).await?;
         // The relay has confirmed these reports long ago, so no client sees the response time.
         let statuses = self
@@ -229,7 +239,7 @@ impl Collector {
                 }
             }
         }
-        Ok(())
+        Ok(verdict)
     }
 
     /// Returns the batch of the reports in the envelopes of `body`.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use asterism_cluster_api::{Cause, IntakeOutcome, ScarceResource, Unavailable};
 use asterism_collector::CollectorConfig;
 use asterism_envelope::{
-    BatchQuery, CONFIGURATION_PATH, ENVELOPES_PATH, EnvelopeKey, EnvelopeSize, EpochConfiguration,
-    RELAY_SYNC_PATH, RelayDirective, RelaySync, SigningKey, TIME_HEADER, UploadLayout,
-    VERDICT_HEADER,
+    BatchQuery, CONFIGURATION_PATH, DeliveryResult, ENVELOPES_PATH, EnvelopeKey, EnvelopeSize,
+    EpochConfiguration, RELAY_SYNC_PATH, RelayDirective, RelaySync, SigningKey, TIME_HEADER,
+    UploadLayout, VERDICT_HEADER,
 };
 use asterism_protocol::{Epoch, Slot};
 use rand::rngs::StdRng;
@@ -253,12 +253,50 @@ async fn batch_for_another_key_is_not_committed() {
             epoch: EPOCH,
             revision: REVISION,
             key: Some(key),
+            accepts_provisional: false,
         };
         let url = fixture.build_url(&format!("{ENVELOPES_PATH}?{query}"));
         let request = fixture.client.post(url).bearer_auth(RELAY_TOKEN);
         let response = request.body(batch.clone()).send().await.unwrap();
         assert_eq!(get_verdict(&response), expected);
         assert_eq!(fixture.count_accepted_reports(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn verdict_is_provisional_without_the_revision_and_never_final() {
+    let mixing = MixingFixture::start().await;
+    let (fixture, key) = (&mixing.fixture, mixing.configuration.envelope_key);
+    let batch = encode_batch(&mixing.seal_reports(EPOCH, &create_reports(1)));
+    let [provisional, committed] =
+        ["provisional", "committed"].map(|name| format!("{name}; revision={REVISION}"));
+    let closed_epoch = Epoch::new(EPOCH.number() - 3);
+    for (revision_lag, epoch, key, expected, expected_count) in [
+        (None, closed_epoch, key, (410, None), 0),
+        (None, EPOCH, EnvelopeKey([7; 32]), (503, None), 0),
+        (Some(1), EPOCH, key, (503, None), 0),
+        (None, EPOCH, key, (204, Some(provisional.as_str())), 1),
+        (Some(0), EPOCH, key, (204, Some(committed.as_str())), 1),
+    ] {
+        *fixture.cluster.revision_lag.write() = revision_lag;
+        let query = BatchQuery {
+            epoch,
+            revision: REVISION,
+            key: Some(key),
+            accepts_provisional: true,
+        };
+        let url = fixture.build_url(&format!("{ENVELOPES_PATH}?{query}"));
+        let request = fixture.client.post(url).bearer_auth(RELAY_TOKEN);
+        let response = request.body(batch.clone()).send().await.unwrap();
+        assert_eq!(get_verdict(&response), expected);
+        assert_eq!(fixture.count_accepted_reports(), expected_count);
+        let verdict = expected
+            .1
+            .and_then(|text| DeliveryResult::from_header(text.as_bytes()));
+        assert_eq!(
+            verdict.map(|result| result.to_string()).as_deref(),
+            expected.1
+        );
     }
 }
 

@@ -99,10 +99,8 @@ fn relayed_reports_count_without_a_minority_of_the_metadata_group() {
     assert!(publishes_relayed_value(2));
 }
 
-/// See `journal/batches-without-a-metadata-majority.md`.
 #[test]
-#[should_panic(expected = "P3: the relayed value is not published")]
-fn known_issue_relayed_reports_wait_for_the_metadata_majority() {
+fn relayed_reports_count_without_the_metadata_majority() {
     assert!(
         publishes_relayed_value(3),
         "P3: the relayed value is not published"

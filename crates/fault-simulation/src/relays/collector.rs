@@ -1,11 +1,15 @@
 //! A collector's answers to a relay. The node's view makes every decision.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use asterism_cluster::Event;
-use asterism_cluster_api::{IntakeOutcome, NodeId, TimeReading};
+use asterism_cluster_api::{BATCH_REVISION_TIMEOUT, IntakeOutcome, NodeId, TimeReading};
 use asterism_envelope::{BatchQuery, DeliveryResult, RelayDirective, RelaySync, SigningKey};
 use asterism_protocol::{Epoch, PublicKeyBytes, Slot};
 use bytes::Bytes;
 
+use super::Address;
 use super::network::Responder;
 use crate::simulation::{Process, Simulation};
 
@@ -68,10 +72,17 @@ impl Simulation {
         respond: Responder<DeliveryResult>,
     ) {
         let (process, batch) = (self.get_collector(node).id, batch.to_vec());
-        let reply = self.create_reply(move |simulation: &mut Self, revision| match revision {
-            Some(revision) => simulation.commit_envelopes(node, query, revision, &batch, respond),
-            None => respond(simulation, None),
-        });
+        // The revision or its timeout, whichever comes first, takes the request.
+        let request = Rc::new(Cell::new(Some((batch, respond))));
+        let handle_revision = move |simulation: &mut Self, revision| {
+            if let Some((batch, respond)) = request.take() {
+                simulation.commit_envelopes(node, query, revision, &batch, respond)
+            }
+        };
+        let reply = self.create_reply(handle_revision.clone());
+        let expire_read = Box::new(move |simulation: &mut Self| handle_revision(simulation, None));
+        let timeout_ms = BATCH_REVISION_TIMEOUT.as_millis() as u64;
+        self.schedule_at(Address::Node(node), timeout_ms, expire_read);
         self.schedule_input(process, 0, Event::FetchRevision(Box::new(reply)));
     }
 
@@ -79,18 +90,18 @@ impl Simulation {
         &mut self,
         node: NodeId,
         query: BatchQuery,
-        current_revision: u32,
+        current_revision: Option<u32>,
         batch: &[u8],
         respond: Responder<DeliveryResult>,
     ) {
         let process = self.get_collector(node);
         let (process, view) = (process.id, process.view.clone());
-        let epoch_view = match view.check_batch(&query, current_revision) {
+        let epoch_view = match view.check_batch(&query, current_revision.unwrap_or(0)) {
             Ok(_) if self.relays.unavailable_epoch == Some(query.epoch) => {
                 return respond(self, None);
             }
             Ok(epoch_view) => epoch_view,
-            Err(refusal) => return respond(self, refusal.to_delivery_result()),
+            Err(refusal) => return respond(self, refusal.to_delivery_result(current_revision)),
         };
         let key = epoch_view.derive_envelope_secret().to_public_key();
         let envelope_indexes = self.find_envelopes(query.epoch, key, batch);
@@ -98,13 +109,14 @@ impl Simulation {
         let report_indexes = Vec::from_iter(
             (envelope_indexes.iter()).filter_map(|&index| envelopes[index].report_index),
         );
+        let verdict = view.select_verdict(&query, current_revision);
         let finish_batch = move |simulation: &mut Self, outcome| {
             let result = match outcome {
                 IntakeOutcome::Accepted => {
                     simulation.record_commit(&envelope_indexes);
-                    Some(DeliveryResult::Committed)
+                    Some(verdict)
                 }
-                IntakeOutcome::Closed => Some(DeliveryResult::Closed),
+                IntakeOutcome::Closed => current_revision.and(Some(DeliveryResult::Closed)),
                 IntakeOutcome::NotStarted | IntakeOutcome::Unavailable(_) => None,
             };
             respond(simulation, result);

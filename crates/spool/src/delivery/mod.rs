@@ -5,6 +5,7 @@ mod congestion;
 mod departures;
 pub(crate) mod lag;
 mod pipeline;
+mod provisional;
 pub(crate) mod schedule;
 mod selection;
 pub(crate) mod sender;

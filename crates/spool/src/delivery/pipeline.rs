@@ -5,10 +5,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use asterism_envelope::DeliveryResult;
 use asterism_protocol::Epoch;
 use bytes::Bytes;
 
 use super::congestion::{CongestionWindow, Transmission};
+use super::provisional::ProvisionalEnvelopes;
 use super::selection::{Backlog, Cursors};
 use crate::Action;
 use crate::data::delivery::{SegmentRead, read_batches, split_off_envelopes};
@@ -24,6 +26,8 @@ const MAX_RETRY_DELAY_MS: i64 = 2000;
 pub(super) struct Pipeline {
     epoch: Epoch,
     cursors: Cursors,
+    /// They precede the envelopes of `steps`.
+    provisional: Option<ProvisionalEnvelopes>,
     steps: VecDeque<Step>,
     /// Whether a job reads the next step.
     is_reading: bool,
@@ -34,6 +38,7 @@ pub(super) struct Pipeline {
     retry_ms: i64,
 }
 
+#[derive(Default)]
 struct Step {
     ranges: Vec<FileRange>,
     size_bytes: usize,
@@ -41,6 +46,10 @@ struct Step {
     /// By action ID.
     sent_batches: BTreeMap<u64, (Bytes, Transmission)>,
     has_committed_batch: bool,
+    /// The lowest revision of a provisional verdict.
+    provisional_revision: Option<u32>,
+    /// The revision of a final verdict.
+    current_revision: Option<u32>,
 }
 
 impl Pipeline {
@@ -48,6 +57,7 @@ impl Pipeline {
         Self {
             epoch,
             cursors: Cursors::default(),
+            provisional: None,
             steps: VecDeque::new(),
             is_reading: false,
             has_gap: false,
@@ -62,6 +72,11 @@ impl Pipeline {
 
     pub fn get_backlog(&self) -> Option<Backlog> {
         (!self.is_idle()).then(|| self.cursors.backlog())
+    }
+
+    /// Returns since when the verdicts have been provisional.
+    pub fn get_provisional_since_ms(&self) -> Option<i64> {
+        self.provisional.as_ref().map(|each| each.since_ms)
     }
 
     /// Iterates over the files of each step, and tells whether a collector may be committing it.
@@ -81,8 +96,11 @@ impl Pipeline {
     }
 
     pub fn expire_cursors(&mut self, context: &Context) {
-        self.has_gap &= !self.is_idle();
-        self.cursors.expire_cursors(&context.files, !self.is_idle());
+        if self.is_idle() && std::mem::take(&mut self.has_gap) {
+            self.provisional = None;
+        }
+        let has_steps = !self.is_idle() || self.provisional.is_some();
+        self.cursors.expire_cursors(&context.files, has_steps);
     }
 
     /// Starts to read envelopes that depart until `due_ms`. Beside other steps it waits until half of a
@@ -137,16 +155,36 @@ impl Pipeline {
                 None => ranges.push(read.range),
             }
         }
-        if self.steps.is_empty() {
-            (self.progress_ms, self.retry_ms) = (context.now_ms(), context.now_ms());
+        if ranges.is_empty() {
+            return;
         }
-        self.steps.extend((!ranges.is_empty()).then(|| Step {
-            ranges,
-            size_bytes: batches.iter().map(Bytes::len).sum(),
-            unsent_batches: batches,
-            sent_batches: BTreeMap::new(),
-            has_committed_batch: false,
-        }));
+        self.push_step(
+            context.now_ms(),
+            Step {
+                ranges,
+                size_bytes: batches.iter().map(Bytes::len).sum(),
+                unsent_batches: batches,
+                ..Step::default()
+            },
+        );
+    }
+
+    /// Asks for the cluster's revision with an empty batch, if provisional envelopes wait for it.
+    pub fn request_revision(&mut self, now_ms: i64) {
+        if self.provisional.is_some() && self.is_idle() {
+            let step = Step {
+                unsent_batches: vec![Bytes::new()],
+                ..Step::default()
+            };
+            self.push_step(now_ms, step);
+        }
+    }
+
+    fn push_step(&mut self, now_ms: i64, step: Step) {
+        if self.steps.is_empty() {
+            (self.progress_ms, self.retry_ms) = (now_ms, now_ms);
+        }
+        self.steps.push_back(step);
     }
 
     /// Sends the unsent batches if that is due, until `limit_bytes` are unanswered. Drops the steps
@@ -194,15 +232,27 @@ impl Pipeline {
         });
     }
 
-    /// Returns `None` if the action `id` has sent no batch of this epoch.
+    /// Returns the batch of the action `id` and whether it is stored, if it belongs to this epoch.
     pub fn finish_batch(
         &mut self,
         id: u64,
-        is_committed: bool,
+        result: Option<DeliveryResult>,
         now_ms: i64,
-    ) -> Option<Transmission> {
+    ) -> Option<(Transmission, bool)> {
         let ((batch, transmission), step) = (self.steps.iter_mut())
             .find_map(|step| Some((step.sent_batches.remove(&id)?, step)))?;
+        let mut is_committed = true;
+        match result {
+            Some(DeliveryResult::Committed) => {}
+            Some(DeliveryResult::CommittedAt(revision)) => step.current_revision = Some(revision),
+            Some(DeliveryResult::Provisional(revision)) => {
+                let lowest = step.provisional_revision.get_or_insert(revision);
+                *lowest = revision.min(*lowest);
+            }
+            Some(DeliveryResult::Closed | DeliveryResult::UnknownKey) | None => {
+                is_committed = false
+            }
+        }
         if is_committed {
             (step.has_committed_batch, self.progress_ms) = (true, now_ms);
         } else {
@@ -210,14 +260,26 @@ impl Pipeline {
             self.retry_ms =
                 now_ms + (now_ms - self.progress_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
         }
-        Some(transmission)
+        Some((transmission, is_committed))
     }
 
-    /// Removes the first step if the cluster has committed all of it, and returns its envelopes.
-    pub fn take_committed_step(&mut self) -> Option<Vec<FileRange>> {
+    /// Removes the first step if the cluster has stored all of it, and returns the envelopes that are now
+    /// final, in the order of each file.
+    pub fn take_committed_step(&mut self, now_ms: i64) -> Option<Vec<FileRange>> {
         let step = (self.steps)
-            .pop_front_if(|step| step.unsent_batches.is_empty() && step.sent_batches.is_empty());
-        step.map(|step| step.ranges)
+            .pop_front_if(|step| step.unsent_batches.is_empty() && step.sent_batches.is_empty())?;
+        if let Some(revision) = step.provisional_revision {
+            (self.provisional)
+                .get_or_insert_with(|| ProvisionalEnvelopes::new(now_ms))
+                .add_ranges(step.ranges, revision);
+            return Some(Vec::new());
+        }
+        let Some(provisional) = self.provisional.take() else {
+            return Some(step.ranges);
+        };
+        let confirmed_ranges = provisional.confirm_ranges(step.current_revision);
+        self.has_gap |= confirmed_ranges.is_none();
+        Some([confirmed_ranges.unwrap_or_default(), step.ranges].concat())
     }
 }
 

@@ -45,9 +45,10 @@ impl Sender {
         }
         self.pipelines.retain(|epoch, pipeline| {
             pipeline.send_batches(context, self.window.limit_bytes());
-            self.delivered_envelope_total += release_steps(context, pipeline);
+            self.delivered_envelope_total += release_steps(context, pipeline).unwrap_or(0);
             pipeline.expire_cursors(context);
             pipeline.start_step(context, &self.window, self.due_ms);
+            pipeline.request_revision(self.due_ms);
             !pipeline.is_idle() || context.record.epochs.contains_key(epoch)
         });
     }
@@ -75,14 +76,24 @@ impl Sender {
         !self.stall_times_ms.is_empty()
     }
 
-    /// Returns how far the steps are behind the departure times.
+    /// Returns how far the steps are behind the departure times. Provisional verdicts count as a slow
+    /// link, because a peer may reach a collector that gives final ones.
     pub fn measure_lag(&self, now_ms: i64) -> Lag {
-        let backlogs = Vec::from_iter(self.pipelines.values().filter_map(Pipeline::get_backlog));
-        Lag {
-            duration_ms: (backlogs.iter().map(|each| now_ms - each.selected_ms)).fold(0, i64::max),
-            size_bytes: backlogs.iter().map(|backlog| backlog.size_bytes).sum(),
+        let mut lag = Lag {
             is_link_slow: self.window.is_reduced(),
+            ..Lag::default()
+        };
+        for pipeline in self.pipelines.values() {
+            if let Some(backlog) = pipeline.get_backlog() {
+                lag.duration_ms = lag.duration_ms.max(now_ms - backlog.selected_ms);
+                lag.size_bytes += backlog.size_bytes;
+            }
+            if let Some(since_ms) = pipeline.get_provisional_since_ms() {
+                (lag.duration_ms, lag.is_link_slow) =
+                    (lag.duration_ms.max(now_ms - since_ms), true);
+            }
         }
+        lag
     }
 
     pub fn handle_batches(
@@ -107,14 +118,10 @@ impl Sender {
         id: u64,
         result: Option<DeliveryResult>,
     ) {
-        let (now_ms, is_committed) = (context.now_ms(), result == Some(DeliveryResult::Committed));
-        let Some((transmission, &epoch, pipeline)) =
+        let now_ms = context.now_ms();
+        let Some(((transmission, is_committed), &epoch, pipeline)) =
             self.pipelines.iter_mut().find_map(|(epoch, pipeline)| {
-                Some((
-                    pipeline.finish_batch(id, is_committed, now_ms)?,
-                    epoch,
-                    pipeline,
-                ))
+                Some((pipeline.finish_batch(id, result, now_ms)?, epoch, pipeline))
             })
         else {
             return;
@@ -131,29 +138,30 @@ impl Sender {
         if context.can_deliver {
             pipeline.send_batches(context, self.window.limit_bytes());
         }
-        let envelope_count = release_steps(context, pipeline);
-        if envelope_count > 0 {
+        if let Some(envelope_count) = release_steps(context, pipeline) {
             self.delivered_envelope_total += envelope_count;
             pipeline.start_step(context, &self.window, self.due_ms);
         }
     }
 }
 
-/// Releases the committed steps, and returns their number of envelopes. It tells the other holders at
-/// once, so that a takeover repeats only the steps in flight.
-fn release_steps(context: &mut Context, pipeline: &mut Pipeline) -> u64 {
-    let mut envelope_count = 0;
-    while let Some(mut ranges) = pipeline.take_committed_step() {
+/// Releases the committed steps, and returns their number of envelopes if there are any steps. It tells
+/// the other holders at once, so that a takeover repeats only the steps in flight.
+fn release_steps(context: &mut Context, pipeline: &mut Pipeline) -> Option<u64> {
+    let (now_ms, mut envelope_count) = (context.now_ms(), None);
+    while let Some(mut ranges) = pipeline.take_committed_step(now_ms) {
         // The envelopes after a dropped step are sent again with it.
         ranges.retain(|range| {
-            (context.files.get(range.id))
-                .is_none_or(|file| file.released_count >= range.indexes.start)
+            let is_next = (context.files.get(range.id))
+                .is_none_or(|file| file.released_count >= range.indexes.start);
+            if is_next {
+                context.files.release_prefix(range.to_prefix(), now_ms);
+            }
+            is_next
         });
         announce_release(context, &ranges);
-        for range in ranges {
-            (context.files).release_prefix(range.to_prefix(), context.now_ms());
-            envelope_count += range.indexes.len() as u64;
-        }
+        let counts = ranges.iter().map(|range| range.indexes.len() as u64);
+        *envelope_count.get_or_insert(0) += counts.sum::<u64>();
     }
     envelope_count
 }

@@ -169,6 +169,7 @@ impl Record {
             epoch,
             revision: self.revision,
             key: record.key,
+            accepts_provisional: true,
         };
         (!record.is_closed && !record.is_undeliverable()).then_some(query)
     }
