@@ -18,6 +18,8 @@ pub const MAX_PEER_REQUEST_BYTES: usize = 32 << 20;
 pub(crate) const VERSION: u8 = 2;
 /// The answer to an [`Operation::BuildSegment`] whose receiver cannot build the same bytes.
 pub(crate) const NEEDS_PAGES: Bytes = Bytes::from_static(&[VERSION, 1]);
+/// The answer to an [`Operation::PollChanges`] whose list its receiver does not have.
+pub(crate) const NEEDS_LIST: Bytes = Bytes::from_static(&[VERSION, 2]);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Request {
@@ -50,6 +52,16 @@ pub(crate) enum Operation {
     /// Like [`Self::WriteSegment`] for a new segment, with only its header as the file bytes. The peer
     /// builds the rest from its own files, or answers [`NEEDS_PAGES`].
     BuildSegment { id: FileId, recipe: Recipe },
+    /// Like [`Self::Poll`]. The answer has [`ListChanges`] instead of its `files`, or is [`NEEDS_LIST`].
+    PollChanges(FileChanges),
+}
+
+/// How the sender's files differ from those of the answer `list_id`. The IDs are sorted.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FileChanges {
+    pub list_id: u64,
+    pub added: Vec<FileId>,
+    pub removed: Vec<FileId>,
 }
 
 /// Says that `prefix` of a journal was durable on two disks.
@@ -78,6 +90,15 @@ pub(crate) struct PollExtension {
     pub confirmation_ms: Option<u32>,
     /// The reading of its system clock.
     pub unix_ms: u64,
+    /// `None` if it keeps no list for the sender.
+    pub list_changes: Option<ListChanges>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListChanges {
+    pub list_id: u64,
+    /// The statuses that differ from the previous answer, with their indexes in the sorted list.
+    pub statuses: Vec<(usize, FileStatus)>,
 }
 
 /// What a relay tells another about itself.
@@ -99,7 +120,7 @@ pub(crate) struct PeerStatus {
 }
 
 /// What a relay tells another about a file.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileStatus {
     pub held_count: u32,
     pub released_count: u32,

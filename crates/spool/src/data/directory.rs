@@ -8,7 +8,7 @@ use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File, StorageError, eras
 
 use super::format::{DIRECTORY, KEY_END_OFFSET, Source, split_batch};
 use super::journal::{Tail, classify_tail, read_journal};
-use super::segment::read_trim_mark;
+use super::segment::{SegmentReader, read_trim_mark};
 use super::{FileDecoder, FileId, Header, Layout, ReadError};
 
 const TEMPORARY_EXTENSION: &str = "tmp";
@@ -21,6 +21,8 @@ pub(crate) struct LoadedFile {
     pub trimmed_count: u32,
     pub size_bytes: u64,
     pub tail: Tail,
+    /// Whether it is a segment, and has the size that its header and its trim mark require.
+    pub is_whole_segment: bool,
 }
 
 /// The files that could not be loaded.
@@ -108,9 +110,12 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
             )
         }
     };
+    let header = decoder.header.clone();
     Ok(Some(LoadedFile {
         id,
-        header: decoder.header,
+        is_whole_segment: matches!(header.layout, Layout::Segment { .. })
+            && size_bytes >= SegmentReader::new(decoder).get_trimmed_size(trimmed_count),
+        header,
         envelope_count,
         trimmed_count,
         size_bytes,

@@ -50,6 +50,9 @@ pub(crate) struct Record {
     /// `erased_journals` may lack journals that were created before this version, or any if `None`.
     #[serde(skip)]
     pub first_erasure_version: Option<u64>,
+    /// The number of starts since a process last ran for some seconds.
+    #[serde(skip)]
+    pub recent_start_count: u8,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +73,8 @@ struct Trailer {
     erased_journals: BTreeMap<FileId, ErasedJournal>,
     #[serde(deserialize_with = "deserialize_or_default")]
     first_erasure_version: Option<u64>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    recent_start_count: u8,
 }
 
 /// The counts that change too often to be saved at once.
@@ -171,6 +176,7 @@ impl Record {
         record.checked_version = trailer.checked_version.unwrap_or(record.disk.version);
         record.erased_journals = trailer.erased_journals;
         record.first_erasure_version = trailer.first_erasure_version;
+        record.recent_start_count = trailer.recent_start_count;
         if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
             progress.stored.clear();
             record.first_erasure_version = None;
@@ -199,6 +205,7 @@ impl Record {
             checked_version: Some(self.checked_version),
             erased_journals: self.erased_journals.clone(),
             first_erasure_version: self.first_erasure_version,
+            recent_start_count: self.recent_start_count,
         };
         let payload =
             postcard::to_stdvec(&(self, progress, trailer)).expect("a record has an encoding");

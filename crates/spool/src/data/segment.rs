@@ -180,7 +180,7 @@ impl SegmentReader {
     }
 
     /// Returns the size of the file without the blocks of its first `count` envelopes.
-    fn get_trimmed_size(&self, count: u32) -> u64 {
+    pub(super) fn get_trimmed_size(&self, count: u32) -> u64 {
         let block = self.blocks.iter().find(|block| block.indexes.end > count);
         let empty_size_bytes = self.decoder.body_offset + TRIM_MARK_BYTES as u64;
         let size_bytes = block.map_or(empty_size_bytes, |block| {

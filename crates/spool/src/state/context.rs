@@ -13,6 +13,7 @@ use super::disk_health::DiskHealth;
 use super::files::{File, FileState, Files};
 use super::lease::{Arbiter, ClusterLease, Ownership};
 use super::peers::Peers;
+use super::poll_lists::FileStatuses;
 use super::receipts::Receipts;
 use super::sources::Sources;
 use super::witnesses::UncheckedStart;
@@ -68,7 +69,7 @@ pub(crate) struct Call {
 }
 
 pub(crate) enum Purpose {
-    Poll(Vec<FileId>),
+    Poll(FileStatuses),
     Release,
     Replication(ReplicationCall),
 }

@@ -78,7 +78,7 @@ pub(crate) enum FileState {
     Open,
     /// A segment that is not durable yet.
     Creating,
-    /// A segment of an earlier process, whose blocks have not been read yet.
+    /// A segment of an earlier process that must be read before the peers can rely on this relay.
     Unverified,
     Complete,
     /// Its reads have failed since this time. It counts as no copy until one succeeds.

@@ -194,6 +194,14 @@ impl<'a> Arbiter<'a> {
                 {
                     false
                 }
+                // A relay in a restart loop may answer only once between two gaps, so the claim outlasts them.
+                (_, Contact::Partitioned)
+                    if !self.peers[index].status.can_deliver
+                        && matches!(file.ownership, Ownership::Claimed { .. }) =>
+                {
+                    is_confirmed = false;
+                    false
+                }
                 (_, Contact::Partitioned) | (None, Contact::Current) => !is_owner,
                 // The peer is creating the file, or has replaced it with a segment that it copies next.
                 (Some(status), Contact::Current) if status.held_count <= file.released_count => {

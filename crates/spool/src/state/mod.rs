@@ -9,6 +9,7 @@ pub(crate) mod files;
 pub(crate) mod lease;
 pub(crate) mod merge;
 pub(crate) mod peers;
+mod poll_lists;
 mod polls;
 mod receipts;
 mod report;
@@ -28,11 +29,8 @@ use self::peers::OWN_INDEX;
 pub use self::report::SpoolStatus;
 use crate::data::Output;
 use crate::delivery::{lag, schedule, sender};
-use crate::message::{
-    Operation, PollExtension, Request, decode_message, decode_poll_response, encode_message,
-    encode_poll_response,
-};
-use crate::replication::{Answer, Replication, notices};
+use crate::message::{NEEDS_LIST, Operation, Request, decode_message, encode_message};
+use crate::replication::{Answer, Replication};
 use crate::{Action, Event, Now, PeerError, SpoolSettings};
 
 pub(crate) const POLL_TIMEOUT_MS: i64 = 2000;
@@ -41,12 +39,14 @@ pub(crate) const POLL_TIMEOUT_MS: i64 = 2000;
 pub struct SpoolState {
     context: Context,
     replication: Replication,
+    polls: polls::Polls,
     sender: sender::Sender,
     verifier: verification::Verifier,
     cleanup: cleanup::Cleanup,
     checkpoint: checkpoint::Checkpoint,
     summary: report::Summary,
     lag: lag::LagMonitor,
+    start_ms: i64,
     next_tick_ms: i64,
     next_repair_ms: i64,
 }
@@ -63,13 +63,15 @@ impl SpoolState {
         let context = startup::load_context(settings, disk, seed, now)?;
         Ok(Self {
             checkpoint: checkpoint::Checkpoint::new(&context.record),
+            verifier: verification::Verifier::new(&context.files),
             context,
             replication: Default::default(),
+            polls: Default::default(),
             sender: Default::default(),
-            verifier: Default::default(),
             cleanup: Default::default(),
             summary: Default::default(),
             lag: Default::default(),
+            start_ms: now.monotonic_ms as i64,
             next_tick_ms: now.monotonic_ms as i64,
             next_repair_ms: 0,
         })
@@ -130,6 +132,7 @@ impl SpoolState {
     fn handle_tick(&mut self) {
         self.expire_calls();
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
+        let is_in_restart_loop = startup::detect_restart_loop(context, self.start_ms);
         let settings = &context.settings;
         self.next_tick_ms = now_ms + settings.get_tick_interval_ms();
         let lease = (context.lease).filter(|lease| lease.is_valid(settings, now_ms));
@@ -140,7 +143,8 @@ impl SpoolState {
             && context.disk.find_failure(now_ms).is_none()
             // Reclaiming files between two retries would keep a peer from ever owning them.
             && !context.disk.has_error_since(now_ms - settings.get_takeover_delay_ms())
-            && !is_stalled;
+            && !is_stalled
+            && !is_in_restart_loop;
         let lag = match context.can_deliver {
             true => self.sender.measure_lag(now_ms),
             false => Default::default(),
@@ -171,7 +175,7 @@ impl SpoolState {
         self.update_summary();
 
         let context = &mut self.context;
-        polls::send_polls(context);
+        self.polls.send_polls(context);
         self.replication.advance_mixes(context);
         self.sender.advance_steps(context);
         if now_ms >= self.next_repair_ms {
@@ -312,14 +316,12 @@ impl SpoolState {
         }
         match operation {
             Operation::Poll(ids) => {
-                let response = polls::answer_poll(context, sender_index, &ids);
-                let neighbors = context.peers.iterate_neighbors();
-                let notices = Vec::from_iter(neighbors.filter_map(|peer| peer.received_notice));
-                let extension = PollExtension {
-                    confirmation_ms: self.replication.report_wait_ms(now_ms),
-                    unix_ms: context.now.unix_ms,
-                };
-                Ok(Some(encode_poll_response(&response, &notices, &extension)))
+                let wait_ms = self.replication.report_wait_ms(now_ms);
+                Ok(Some((self.polls).answer_poll(context, sender_index, ids, wait_ms)))
+            }
+            Operation::PollChanges(changes) => {
+                let wait_ms = self.replication.report_wait_ms(now_ms);
+                Ok(Some((self.polls).answer_changes(context, sender_index, changes, wait_ms)))
             }
             Operation::Release(prefixes) => {
                 for prefix in prefixes {
@@ -341,19 +343,11 @@ impl SpoolState {
             purpose,
         } = call;
         match purpose {
-            Purpose::Poll(ids) => {
-                let Some((response, notices, extension)) =
-                    response.as_ref().and_then(decode_poll_response)
-                else {
-                    polls::handle_response(context, peer_index, sent_ms, &ids, None);
-                    return self.replication.finish_poll(context, peer_index, sent_ms);
-                };
-                if let Some(extension) = &extension {
-                    (context.clock).record_peer_time(peer_index, extension.unix_ms, context.now);
-                }
-                context.peers[peer_index].extension = extension;
-                polls::handle_response(context, peer_index, sent_ms, &ids, Some(response));
-                notices::check_notices(context, &notices);
+            Purpose::Poll(_) if response == Some(NEEDS_LIST) => {
+                self.polls.send_poll(context, peer_index)
+            }
+            Purpose::Poll(files) => {
+                (self.polls).handle_response(context, peer_index, sent_ms, files, response);
                 self.replication.finish_poll(context, peer_index, sent_ms);
             }
             Purpose::Release => {}

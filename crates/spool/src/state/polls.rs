@@ -1,36 +1,152 @@
 //! Asks each neighbor what it knows of this relay's files, and answers the same question.
 
 use asterism_envelope::RelayRole;
+use bytes::Bytes;
+use rand::RngExt;
 
 use super::context::{Context, Purpose};
 use super::files::FileState;
 use super::peers::{OWN_INDEX, Peer};
+use super::poll_lists::{FileStatuses, PollLists, add_statuses};
 use super::witnesses;
 use crate::data::{FileId, FilePrefix};
-use crate::message::{FileStatus, Operation, PeerStatus, PollResponse};
+use crate::message::{
+    FileChanges, FileStatus, ListChanges, NEEDS_LIST, PeerStatus, PollExtension, PollResponse,
+    decode_poll_response, encode_poll_response,
+};
+use crate::replication::notices;
 
-pub(super) fn send_polls(context: &mut Context) {
-    let now_ms = context.now_ms();
-    for index in context.peers.neighbors().to_vec() {
-        if context.peers[index]
-            .next_poll_ms
-            .take_if(|time_ms| *time_ms <= now_ms)
-            .is_some()
-        {
-            let files = context
-                .files
-                .iter()
-                .filter(|(_, file)| file.state != FileState::Obsolete);
-            let ids = Vec::from_iter(files.map(|(id, _)| id));
-            context.call_peer(index, Purpose::Poll(ids.clone()), Operation::Poll(ids), &[]);
+#[derive(Default)]
+pub(super) struct Polls {
+    lists: PollLists,
+}
+
+impl Polls {
+    pub fn send_polls(&mut self, context: &mut Context) {
+        let now_ms = context.now_ms();
+        self.lists.retain_neighbors(context.peers.neighbors());
+        for index in context.peers.neighbors().to_vec() {
+            let next_poll_ms = &mut context.peers[index].next_poll_ms;
+            if next_poll_ms.take_if(|time_ms| *time_ms <= now_ms).is_some() {
+                self.send_poll(context, index);
+            }
         }
+    }
+
+    pub fn send_poll(&mut self, context: &mut Context, peer_index: usize) {
+        let files = (context.files.iter()).filter(|(_, file)| file.state != FileState::Obsolete);
+        let ids = files.map(|(id, _)| id).collect();
+        let (operation, files) = self.lists.create_request(peer_index, ids);
+        context.call_peer(peer_index, Purpose::Poll(files), operation, &[]);
+    }
+
+    pub fn answer_poll(
+        &mut self,
+        context: &mut Context,
+        sender_index: Option<usize>,
+        ids: Vec<FileId>,
+        confirmation_ms: Option<u32>,
+    ) -> Bytes {
+        let mut files = add_statuses(ids);
+        update_statuses(context, &mut files);
+        let statuses = files.iter().map(|&(_, status)| status).collect();
+        let response = create_response(context, sender_index, statuses);
+        let list_changes = self.keep_list(context, sender_index, files, Vec::new());
+        encode_answer(context, &response, list_changes, confirmation_ms)
+    }
+
+    pub fn answer_changes(
+        &mut self,
+        context: &mut Context,
+        sender_index: Option<usize>,
+        changes: FileChanges,
+        confirmation_ms: Option<u32>,
+    ) -> Bytes {
+        let files = sender_index.and_then(|index| self.lists.resolve_request(index, changes));
+        let Some(mut files) = files else {
+            return NEEDS_LIST;
+        };
+        let statuses = update_statuses(context, &mut files);
+        let response = create_response(context, sender_index, Vec::new());
+        let list_changes = self.keep_list(context, sender_index, files, statuses);
+        encode_answer(context, &response, list_changes, confirmation_ms)
+    }
+
+    fn keep_list(
+        &mut self,
+        context: &mut Context,
+        sender_index: Option<usize>,
+        files: FileStatuses,
+        statuses: Vec<(usize, FileStatus)>,
+    ) -> Option<ListChanges> {
+        let (index, list_id) = (sender_index?, context.rng.random());
+        self.lists.record_answer(index, list_id, files);
+        Some(ListChanges { list_id, statuses })
+    }
+
+    /// Applies the `answer` to the poll about `files` that was sent at `sent_ms`.
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        peer_index: usize,
+        sent_ms: i64,
+        mut files: FileStatuses,
+        answer: Option<Bytes>,
+    ) {
+        let answer = answer.as_ref().and_then(decode_poll_response);
+        let peer = &mut context.peers[peer_index];
+        peer.next_poll_ms = Some(sent_ms + context.settings.get_poll_interval_ms());
+        peer.is_responsive = Some(answer.is_some());
+        let Some((response, notices, mut extension)) = answer else {
+            return;
+        };
+        for (file, &status) in files.iter_mut().zip(&response.files) {
+            file.1 = status;
+        }
+        if let Some(extension) = &mut extension {
+            (context.clock).record_peer_time(peer_index, extension.unix_ms, context.now);
+            if let Some(changes) = extension.list_changes.take() {
+                self.lists.apply_changes(peer_index, &mut files, &changes);
+            }
+        }
+        context.peers[peer_index].extension = extension;
+        apply_response(context, peer_index, sent_ms, files, response);
+        notices::check_notices(context, &notices);
     }
 }
 
-pub(super) fn answer_poll(
+fn encode_answer(
+    context: &Context,
+    response: &PollResponse,
+    list_changes: Option<ListChanges>,
+    confirmation_ms: Option<u32>,
+) -> Bytes {
+    let neighbors = context.peers.iterate_neighbors();
+    let notices = Vec::from_iter(neighbors.filter_map(|peer| peer.received_notice));
+    let extension = PollExtension {
+        confirmation_ms,
+        unix_ms: context.now.unix_ms,
+        list_changes,
+    };
+    encode_poll_response(response, &notices, &extension)
+}
+
+/// Gives `files` their current statuses, and returns those that have changed, with their indexes.
+fn update_statuses(context: &Context, files: &mut FileStatuses) -> Vec<(usize, FileStatus)> {
+    let changes = files
+        .iter_mut()
+        .enumerate()
+        .filter_map(|(index, (id, status))| {
+            let previous_status = std::mem::replace(status, describe_file(context, *id));
+            (*status != previous_status).then_some((index, *status))
+        });
+    changes.collect()
+}
+
+fn create_response(
     context: &Context,
     sender_index: Option<usize>,
-    ids: &[FileId],
+    statuses: Vec<FileStatus>,
 ) -> PollResponse {
     let Context {
         record,
@@ -69,7 +185,7 @@ pub(super) fn answer_poll(
             })
             .map(|peer| peer.status.instance_id),
         sender_disk: sender.and_then(|peer| record.peer_disks.get(&peer.name).copied()),
-        files: ids.iter().map(|&id| describe_file(context, id)).collect(),
+        files: statuses,
     }
 }
 
@@ -88,22 +204,15 @@ fn describe_file(context: &Context, id: FileId) -> FileStatus {
     status
 }
 
-/// Applies the `response` to the poll about `ids` that was sent at `sent_ms`.
-pub(super) fn handle_response(
+fn apply_response(
     context: &mut Context,
     peer_index: usize,
     sent_ms: i64,
-    ids: &[FileId],
-    response: Option<PollResponse>,
+    files: FileStatuses,
+    response: PollResponse,
 ) {
     let now_ms = context.now_ms();
-    let peer = &mut context.peers[peer_index];
-    peer.next_poll_ms = Some(sent_ms + context.settings.get_poll_interval_ms());
-    peer.is_responsive = Some(response.is_some());
-    let Some(response) = response else {
-        return;
-    };
-    for (&id, &status) in ids.iter().zip(&response.files) {
+    for (id, status) in files {
         if let Some(file) = context.files.get_mut(id) {
             file.record_answer(peer_index, status, sent_ms);
         }

@@ -17,6 +17,10 @@ use crate::{Now, SpoolSettings};
 /// More than any file has. The mixer reads a damaged file up to its end.
 const UNKNOWN_ENVELOPE_COUNT: u32 = 1 << 20;
 
+/// A process owns its files after about three poll intervals. It counts as stable after this many.
+const STABLE_POLL_COUNT: i64 = 10;
+const RESTART_LOOP_START_COUNT: u8 = 3;
+
 /// Loads every file as a backup. The peers then tell which are released, and who owns the rest.
 pub(super) fn load_context(
     settings: SpoolSettings,
@@ -45,6 +49,7 @@ pub(super) fn load_context(
             .map(|(prefix, _)| prefix.envelope_count)
             .or_else(|| read_envelope_count(disk, id))
     };
+    let mut whole_segments = Vec::new();
     let FailedFiles {
         mut damaged_paths,
         mut unreadable_ids,
@@ -53,6 +58,7 @@ pub(super) fn load_context(
             Layout::Segment { .. } => FileState::Unverified,
             _ => FileState::Complete,
         };
+        whole_segments.extend(loaded.is_whole_segment.then_some(loaded.id));
         let file = context.add_file(loaded.id, loaded.header, state);
         (file.envelope_count, file.trimmed_count) = (loaded.envelope_count, loaded.trimmed_count);
         if let Some((_, details)) = saved_files.get(&loaded.id) {
@@ -97,8 +103,16 @@ pub(super) fn load_context(
     for prefix in progress.released {
         context.files.record_release(prefix, now_ms, now_ms);
     }
+    // A segment is read before it replaces a file that is still here. The others can wait for the scrub.
+    whole_segments.retain(|&id| {
+        (context.files[id].inputs.iter()).all(|input| context.files.get(input.id).is_none())
+    });
+    for id in whole_segments {
+        context.files.complete_segment(id, now_ms);
+    }
 
     let record = &mut context.record;
+    record.recent_start_count = record.recent_start_count.saturating_add(1);
     // An unknown origin is no loss, but the peers must confirm the disk, as after a boot.
     let origin = Origin::read(disk)
         .inspect_err(|error| tracing::warn!(%error, "cannot read the origin of the spool"))
@@ -153,6 +167,15 @@ pub(super) fn load_context(
     }
     context.disk.available_bytes = disk.get_available_bytes().unwrap_or(0);
     Ok(context)
+}
+
+/// Returns whether the last processes have ended so early that this one may deliver nothing either.
+/// Its peers must then own the files, although it always returns before their takeover delay ends.
+pub(super) fn detect_restart_loop(context: &mut Context, start_ms: i64) -> bool {
+    if context.now_ms() - start_ms >= STABLE_POLL_COUNT * context.settings.get_poll_interval_ms() {
+        context.record.recent_start_count = 0;
+    }
+    context.record.recent_start_count >= RESTART_LOOP_START_COUNT
 }
 
 /// Keeps a file without a known header until it is replaced.

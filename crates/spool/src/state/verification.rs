@@ -1,33 +1,65 @@
 //! Reads the files of an earlier process, and those whose last read has failed.
+//!
+//! A spool may hold the uploads of a whole outage, so the start waits only for the segments that it has
+//! a reason to doubt. A *scrub* reads the others in the background, and a delivery or a transfer finds
+//! their damage as it does at any other time.
+
+use std::collections::BTreeSet;
 
 use super::context::Context;
-use super::files::{File, FileState};
+use super::files::{File, FileState, Files};
 use crate::data::directory::{LoadedFile, reload_file};
 use crate::data::mix::verify_journal;
 use crate::data::segment::read_segment;
 use crate::data::{FileId, FileRange, Output, ReadError};
 
-#[derive(Default)]
+/// The scrub reads this much per poll interval, which leaves the disk to the uploads.
+const SCRUB_STEP_BYTES: u64 = 32 << 20;
+/// What the scrub counts for opening a file.
+const FILE_COST_BYTES: u64 = 128 << 10;
+
 pub(super) struct Verifier {
+    /// The next to read is the last.
     unverified_files: Vec<FileId>,
+    /// The segments of earlier processes that the scrub has yet to read.
+    unscrubbed_files: BTreeSet<FileId>,
     is_verifying: bool,
 }
 
 impl Verifier {
-    pub fn plan_verifications(&mut self, context: &mut Context) {
-        if !self.is_verifying {
-            let files = (context.files.iter())
-                .filter(|(_, file)| needs_verification(file) && context.now_ms() >= file.retry_ms);
-            self.unverified_files = files.map(|(id, _)| id).collect();
-            self.verify_next_file(context);
+    pub fn new(files: &Files) -> Self {
+        let segments = files.iter().filter(|(_, file)| is_complete_segment(file));
+        Self {
+            unverified_files: Vec::new(),
+            unscrubbed_files: segments.map(|(id, _)| id).collect(),
+            is_verifying: false,
         }
+    }
+
+    pub fn plan_verifications(&mut self, context: &mut Context) {
+        if self.is_verifying {
+            return;
+        }
+        let files = &context.files;
+        (self.unscrubbed_files).retain(|&id| files.get(id).is_some_and(is_complete_segment));
+        let mut size_bytes = 0;
+        let scrub_ids = self.unscrubbed_files.iter().copied().take_while(|&id| {
+            let has_budget = size_bytes < SCRUB_STEP_BYTES;
+            size_bytes += files[id].size_bytes + FILE_COST_BYTES;
+            has_budget
+        });
+        let doubted_files = (files.iter())
+            .filter(|(_, file)| needs_verification(file) && context.now_ms() >= file.retry_ms);
+        self.unverified_files = scrub_ids.chain(doubted_files.map(|(id, _)| id)).collect();
+        self.verify_next_file(context);
     }
 
     fn verify_next_file(&mut self, context: &mut Context) {
         while !self.is_verifying
             && let Some(id) = self.unverified_files.pop()
         {
-            if context.files.try_lock_file(id, needs_verification) {
+            let is_readable = |file: &File| needs_verification(file) || is_complete_segment(file);
+            if context.files.try_lock_file(id, is_readable) {
                 self.is_verifying = true;
                 let file = &context.files[id];
                 if file.lacks_header {
@@ -89,6 +121,7 @@ impl Verifier {
         (context.files[id].is_locked, self.is_verifying) = (false, false);
         match result {
             Ok(()) => {
+                self.unscrubbed_files.remove(&id);
                 let (now_ms, file) = (context.now_ms(), &mut context.files[id]);
                 if file.is_unreadable() {
                     // The other copy may have become readable too since the last poll.
@@ -106,4 +139,8 @@ impl Verifier {
 
 fn needs_verification(file: &File) -> bool {
     file.state == FileState::Unverified || file.is_unreadable()
+}
+
+fn is_complete_segment(file: &File) -> bool {
+    file.is_segment && file.state == FileState::Complete
 }

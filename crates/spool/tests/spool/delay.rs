@@ -431,7 +431,7 @@ fn assert_restart_loop_keeps_the_deadline(uptime_ms: u64) {
         world.run_for(TAKEOVER_MS / 2);
         world.restart_relay(0);
     }
-    world.count_duplicates();
+    assert_deliveries_are_spread(&world);
 }
 
 #[test]
@@ -439,11 +439,11 @@ fn restart_loop_does_not_extend_the_delay() {
     assert_restart_loop_keeps_the_deadline(2500);
 }
 
-/// See `journal/relay-in-a-restart-loop.md`.
 #[test]
-#[should_panic(expected = "upload 0 is incomplete")]
-fn known_issue_relay_that_dies_right_after_each_start_keeps_its_files() {
-    assert_restart_loop_keeps_the_deadline(1500);
+fn peers_deliver_for_a_relay_that_dies_right_after_each_start() {
+    for uptime_ms in [1500, 1000, 600] {
+        assert_restart_loop_keeps_the_deadline(uptime_ms);
+    }
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn peer_delivers_a_journal_whose_segment_is_only_on_a_hung_disk() {
     for hang_ms in (1900..17_000).step_by(250) {
         let mut world = World::start_with(hang_ms, 2, create_settings());
         world.send_uploads(0, 0..100);
-        world.max_request_bytes = 4096;
+        (world.max_request_bytes, world.network.drops_recipes) = (4096, true);
         world.run_for(hang_ms);
         world.relays[0].job_duration_ms = HANG_MS;
         world.run_for(DELAY_MS + JOB_TIMEOUT_MS);
