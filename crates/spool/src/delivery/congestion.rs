@@ -14,6 +14,8 @@ const INITIAL_LIMIT_BYTES: usize = 16 << 20;
 /// Enough for 300,000 envelopes of 384 bytes per second, if each batch takes a second.
 const MAX_LIMIT_BYTES: usize = 128 << 20;
 const DECREASE_DIVISOR: usize = 4;
+/// An outage leaves the lowest limit, from which fast batches recover in five round trips.
+const FAST_INCREASE_FACTOR: usize = 3;
 /// Near the link's capacity, the limit grows by this fraction per round trip instead of doubling.
 const SLOW_INCREASE_DIVISOR: usize = 16;
 /// A batch may take this long, plus [`ROUND_TRIP_FACTOR`] times the fastest recent batch, before it
@@ -29,6 +31,7 @@ pub(super) struct CongestionWindow {
     limit_bytes: usize,
     /// The duration of the last batch that timed out.
     timeout_ms: i64,
+    last_duration_ms: i64,
     /// The duration of the fastest recent batch, and when it ended.
     fastest_batch: Option<(i64, i64)>,
 }
@@ -47,6 +50,7 @@ impl Default for CongestionWindow {
         Self {
             limit_bytes: INITIAL_LIMIT_BYTES,
             timeout_ms: 0,
+            last_duration_ms: 0,
             fastest_batch: None,
         }
     }
@@ -57,21 +61,29 @@ impl CongestionWindow {
         self.limit_bytes
     }
 
-    /// Returns whether the limit has yet to recover from a timeout.
-    pub fn is_reduced(&self) -> bool {
+    /// Returns whether batches time out, or have done so and still take seconds.
+    pub fn is_link_slow(&self) -> bool {
+        self.is_reduced() && self.last_duration_ms >= MIN_TIMEOUT_MS
+    }
+
+    fn is_reduced(&self) -> bool {
         self.limit_bytes < INITIAL_LIMIT_BYTES
     }
 
     pub fn record_commit(&mut self, batch: Transmission, now_ms: i64) {
         let duration_ms = now_ms - batch.sent_ms;
+        self.last_duration_ms = duration_ms;
         self.fastest_batch.take_if(|&mut (fastest_ms, end_ms)| {
             duration_ms <= fastest_ms || now_ms - end_ms > FASTEST_BATCH_LIFETIME_MS
         });
         let (fastest_ms, _) = *self.fastest_batch.get_or_insert((duration_ms, now_ms));
         if self.is_reduced() {
-            self.limit_bytes += match duration_ms < MAX_COMMIT_TIME_MS.max(self.timeout_ms / 3) {
-                true => batch.size_bytes,
-                false => batch.size_bytes / SLOW_INCREASE_DIVISOR,
+            self.limit_bytes += if duration_ms < MIN_TIMEOUT_MS {
+                FAST_INCREASE_FACTOR * batch.size_bytes
+            } else if duration_ms < MAX_COMMIT_TIME_MS.max(self.timeout_ms / 3) {
+                batch.size_bytes
+            } else {
+                batch.size_bytes / SLOW_INCREASE_DIVISOR
             };
         } else if duration_ms
             > QUEUE_TIME_MS + ROUND_TRIP_FACTOR * fastest_ms.min(MAX_ROUND_TRIP_MS)
@@ -87,7 +99,7 @@ impl CongestionWindow {
         let duration_ms = now_ms - batch.sent_ms;
         let min_limit_bytes = match duration_ms >= MIN_TIMEOUT_MS {
             true => {
-                self.timeout_ms = duration_ms;
+                (self.timeout_ms, self.last_duration_ms) = (duration_ms, duration_ms);
                 MIN_LIMIT_BYTES
             }
             false => INITIAL_LIMIT_BYTES,

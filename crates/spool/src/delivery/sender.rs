@@ -80,7 +80,7 @@ impl Sender {
     /// link, because a peer may reach a collector that gives final ones.
     pub fn measure_lag(&self, now_ms: i64) -> Lag {
         let mut lag = Lag {
-            is_link_slow: self.window.is_reduced(),
+            is_link_slow: self.window.is_link_slow(),
             ..Lag::default()
         };
         for pipeline in self.pipelines.values() {
