@@ -22,7 +22,7 @@ pub(crate) struct Lag {
     pub duration_ms: i64,
     /// The size of the overdue envelopes.
     pub size_bytes: f64,
-        pub is_link_slow: bool,
+    pub is_link_slow: bool,
 }
 
 impl LagMonitor {

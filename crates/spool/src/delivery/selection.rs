@@ -12,7 +12,7 @@ use crate::state::context::Context;
 use crate::state::files::{File, FileState, Files};
 use crate::state::lease::Ownership;
 
-/// The position of the sender in each segment of an epoch that it has started to deliver.
+/// The position of the sender in each segment of an epoch that this relay owns.
 #[derive(Default)]
 pub(super) struct Cursors {
     entries: BTreeMap<FileId, Cursor>,
@@ -39,7 +39,9 @@ struct Candidate<'a> {
     id: FileId,
     file: &'a File,
     departure_ms: f64,
-    remaining_bytes: f64,
+    envelope_bytes: f64,
+    /// The number of its envelopes after the one at `departure_ms`.
+    later_count: u32,
 }
 
 impl Cursors {
@@ -72,7 +74,7 @@ impl Cursors {
         }
         let first_ms = (candidates.iter().map(|each| each.departure_ms)).fold(due_ms, f64::min);
         let (mut span_ms, mut end_ms, mut size_bytes) = (due_ms - first_ms, due_ms, due_bytes);
-        while size_bytes > max_bytes as f64 {
+        while size_bytes > max_bytes as f64 && end_ms > first_ms {
             span_ms *= (max_bytes as f64 / size_bytes).sqrt().min(0.9);
             end_ms = first_ms + span_ms;
             candidates.retain(|candidate| candidate.departure_ms <= end_ms);
@@ -82,23 +84,19 @@ impl Cursors {
             selected_ms: end_ms as i64,
             size_bytes: due_bytes - size_bytes,
         };
-        let reads = candidates
-            .into_iter()
-            .filter_map(|Candidate { id, file, .. }| {
-                let cursor = self.get_cursor(id, file);
-                let start_index = cursor.departures.index();
-                // Rounding must not leave the envelope that has made the segment a candidate.
-                if file.window.to_time_ms(cursor.departures.get_fraction()) <= end_ms {
-                    cursor.departures.skip_to(start_index + 1);
-                }
-                cursor.departures.skip_due(file.window.to_fraction(end_ms));
-                let indexes = start_index..cursor.departures.index();
-                (!indexes.is_empty()).then(|| SegmentRead {
-                    range: FileRange { id, indexes },
-                    reader: cursor.reader.take(),
-                    error: None,
-                })
-            });
+        let reads = candidates.into_iter().map(|Candidate { id, file, .. }| {
+            let cursor = self.get_cursor(id, file);
+            let start_index = cursor.departures.index();
+            // Rounding must not leave the envelope that has made the segment a candidate.
+            cursor.departures.skip_to(start_index + 1);
+            cursor.departures.skip_due(file.window.to_fraction(end_ms));
+            let indexes = start_index..cursor.departures.index();
+            SegmentRead {
+                range: FileRange { id, indexes },
+                reader: cursor.reader.take(),
+                error: None,
+            }
+        });
         reads.collect()
     }
 
@@ -126,23 +124,16 @@ impl Cursors {
         file: &'a File,
         due_ms: f64,
     ) -> Option<Candidate<'a>> {
-        // Most segments of a large backlog are far from their first step, and need no cursor yet.
-        let (fraction, remaining_count) = match self.entries.contains_key(&id) {
-            false if file.released_count == 0 => (0.0, file.envelope_count),
-            _ => {
-                let departures = &self.get_cursor(id, file).departures;
-                (departures.get_fraction(), departures.count_remaining())
-            }
-        };
+        let departures = &self.get_cursor(id, file).departures;
         let stored_count = file.envelope_count - file.trimmed_count;
         let candidate = Candidate {
             id,
             file,
-            departure_ms: file.window.to_time_ms(fraction),
-            remaining_bytes: file.size_bytes as f64 * f64::from(remaining_count)
-                / f64::from(stored_count),
+            departure_ms: file.window.to_time_ms(departures.get_fraction()),
+            envelope_bytes: file.size_bytes as f64 / f64::from(stored_count),
+            later_count: departures.count_remaining().checked_sub(1)?,
         };
-        (remaining_count > 0 && candidate.departure_ms <= due_ms).then_some(candidate)
+        (candidate.departure_ms <= due_ms).then_some(candidate)
     }
 
     fn get_cursor(&mut self, id: FileId, file: &File) -> &mut Cursor {
@@ -160,7 +151,8 @@ impl Candidate<'_> {
     fn estimate_bytes(&self, time_ms: f64) -> f64 {
         let elapsed_ms = time_ms - self.departure_ms;
         let remaining_ms = self.file.window.to_time_ms(1.0) - self.departure_ms;
-        self.remaining_bytes * (elapsed_ms / remaining_ms.max(f64::EPSILON)).clamp(0.0, 1.0)
+        let later_share = (elapsed_ms / remaining_ms.max(f64::EPSILON)).clamp(0.0, 1.0);
+        self.envelope_bytes * (1.0 + later_share * f64::from(self.later_count))
     }
 }
 

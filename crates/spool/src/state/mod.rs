@@ -317,11 +317,21 @@ impl SpoolState {
         match operation {
             Operation::Poll(ids) => {
                 let wait_ms = self.replication.report_wait_ms(now_ms);
-                Ok(Some((self.polls).answer_poll(context, sender_index, ids, wait_ms)))
+                Ok(Some((self.polls).answer_poll(
+                    context,
+                    sender_index,
+                    ids,
+                    wait_ms,
+                )))
             }
             Operation::PollChanges(changes) => {
                 let wait_ms = self.replication.report_wait_ms(now_ms);
-                Ok(Some((self.polls).answer_changes(context, sender_index, changes, wait_ms)))
+                Ok(Some((self.polls).answer_changes(
+                    context,
+                    sender_index,
+                    changes,
+                    wait_ms,
+                )))
             }
             Operation::Release(prefixes) => {
                 for prefix in prefixes {

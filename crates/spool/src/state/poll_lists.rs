@@ -47,7 +47,11 @@ impl PollLists {
             })
         }));
         removed.extend(previous.map(|(id, _)| id));
-        let operation = Operation::PollChanges(FileChanges { list_id: list.id, added, removed });
+        let operation = Operation::PollChanges(FileChanges {
+            list_id: list.id,
+            added,
+            removed,
+        });
         (operation, files)
     }
 

@@ -56,6 +56,11 @@ pub struct World {
     pub is_cluster_up: bool,
     /// The collectors refuse all batches after this many further ones.
     pub batch_permit_count: u64,
+    /// The range of the time until a batch's answer.
+    pub commit_ms: Range<u64>,
+    pub refusal_probability: f64,
+    /// The answer to a batch that is stored.
+    pub verdict: DeliveryResult,
     pub epochs: BTreeMap<Epoch, RelayEpochState>,
     pub version: u64,
     /// The relays that were removed by force, and whose handover has not ended.
@@ -149,6 +154,9 @@ impl World {
             used_links: BTreeSet::new(),
             is_cluster_up: true,
             batch_permit_count: u64::MAX,
+            commit_ms: 10..11,
+            refusal_probability: 0.0,
+            verdict: DeliveryResult::Committed,
             epochs: [EPOCH, NEXT_EPOCH]
                 .map(|epoch| (epoch, RelayEpochState::Open(KEY)))
                 .into(),
@@ -460,9 +468,14 @@ impl World {
                 }
                 Action::Deliver { id, query, batch } => {
                     let result = self.commit_batch(index, query, &batch);
+                    // Only the tests that set a range consume random numbers here.
+                    let delay_ms = match self.commit_ms.end - self.commit_ms.start {
+                        1 => self.commit_ms.start,
+                        _ => self.rng.random_range(self.commit_ms.clone()),
+                    };
                     self.schedule_input(
                         index,
-                        10,
+                        delay_ms,
                         Input::Event(Event::DeliveryResponse { id, result }),
                     );
                 }
@@ -628,7 +641,10 @@ impl World {
     ) -> Option<DeliveryResult> {
         self.batch_permit_count = self.batch_permit_count.checked_sub(1)?;
         let relay = &self.relays[index];
-        let is_reachable = self.is_cluster_up && relay.reaches_cluster && !relay.is_refused;
+        let is_reachable = self.is_cluster_up
+            && relay.reaches_cluster
+            && !relay.is_refused
+            && !(self.refusal_probability > 0.0 && self.rng.random_bool(self.refusal_probability));
         Some(
             match self.epochs.get(&query.epoch).filter(|_| is_reachable)? {
                 RelayEpochState::Closed => DeliveryResult::Closed,
@@ -644,7 +660,7 @@ impl World {
                     );
                     self.deliveries
                         .extend(ids.map(|id| Delivery { id, time_ms }));
-                    DeliveryResult::Committed
+                    self.verdict
                 }
             },
         )

@@ -4,6 +4,7 @@ mod admission;
 mod close;
 mod copies;
 mod delay;
+mod delivery;
 mod files;
 mod harness;
 mod network;
