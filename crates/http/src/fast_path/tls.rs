@@ -5,6 +5,8 @@ use std::net::TcpStream;
 
 use rustls::ServerConnection;
 
+use super::batch_sender::send_before_close;
+
 /// Processes all of `input`. Returns the size of the plaintext, for which `buffer` must have space.
 pub(super) fn decrypt_input(
     session: &mut ServerConnection,
@@ -48,6 +50,9 @@ pub(super) fn send_pending_records(session: &mut ServerConnection, mut stream: &
 
 /// Announces the end of the output, if `stream` can take that without blocking.
 pub(super) fn send_close_notify(session: &mut ServerConnection, stream: &TcpStream) {
+    let mut output = Vec::new();
     session.send_close_notify();
-    send_pending_records(session, stream);
+    if encrypt_output(session, &[], &mut output).is_ok() {
+        let _ = send_before_close(stream, &output);
+    }
 }

@@ -1,4 +1,4 @@
-//! Selects a randomness replica for each merged request, by health and load, and fails over.
+//! Selects a randomness replica for each merged request, by health, latency and load, and fails over.
 
 use std::io;
 use std::sync::Arc;
@@ -10,9 +10,12 @@ use asterism_http::{Problem, StatusCode, read_body};
 use asterism_oprf::{ELEMENT_SIZE_BYTES, format_merged_evaluation_path};
 use asterism_protocol::Epoch;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use reqwest::Client;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, timeout_at};
 
 use super::{BoxError, ForwardingFile};
@@ -22,8 +25,12 @@ use crate::routes::build_unavailable;
 use crate::upstream::parse_base_url;
 
 const MAX_ATTEMPT_COUNT: usize = 3;
-/// Leaves time for a second replica when the first is frozen.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A further replica gets the request after this time, in case the previous one is frozen.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Replicas that are at most this much slower than the fastest share the load evenly.
+const LATENCY_TOLERANCE: Duration = Duration::from_millis(20);
+/// The estimated delay that each of this relay's pending elements adds at its replica.
+const ELEMENT_DURATION: Duration = Duration::from_micros(10);
 
 pub(crate) struct Replicas {
     replicas: Vec<Replica>,
@@ -42,6 +49,19 @@ struct Replica {
     is_unresponsive: AtomicBool,
     /// The latest request has succeeded, which replaces the next poll.
     has_succeeded: AtomicBool,
+    /// The smoothed duration of requests and polls. It includes the replica's queue while this relay
+    /// uses the replica, and otherwise falls to the round trip.
+    latency: Mutex<Option<Duration>>,
+}
+
+impl Replica {
+    /// A slow sample may include a new connection's handshake, so it counts less than a fast one.
+    fn record_latency(&self, sample: Duration) {
+        let mut latency = self.latency.lock();
+        let previous = latency.unwrap_or(sample);
+        let weight = if sample < previous { 2 } else { 8 };
+        *latency = Some((previous * (weight - 1) + sample) / weight);
+    }
 }
 
 impl Replicas {
@@ -76,33 +96,39 @@ impl Replicas {
     /// Returns a response of the length of `elements`. 503 tells clients that the service itself
     /// cannot serve them now, and 502 that only this relay may be unable to use it.
     pub(super) async fn evaluate_elements(
-        &self,
+        self: &Arc<Self>,
         epoch: Epoch,
         elements: Bytes,
         deadline: Instant,
     ) -> Result<Bytes, Problem> {
         let detail = "no randomness replica accepts this relay's request";
         let mut problem = Problem::new(StatusCode::BAD_GATEWAY, detail);
-        let candidates = self.rank_replicas().into_iter().take(MAX_ATTEMPT_COUNT);
-        for replica in candidates.take_while(|_| Instant::now() < deadline) {
-            let attempt = self.request_evaluation(replica, epoch, elements.clone());
-            replica.pending_bytes.fetch_add(elements.len(), Relaxed);
-            let result = timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), attempt).await;
-            replica.pending_bytes.fetch_sub(elements.len(), Relaxed);
-            if !matches!(result, Ok(Ok(_))) {
-                replica.is_unresponsive.store(true, Relaxed);
+        let mut candidates = self.rank_replicas().into_iter().take(MAX_ATTEMPT_COUNT);
+        let mut attempts = FuturesUnordered::new();
+        while Instant::now() < deadline {
+            let index = candidates.next();
+            attempts.extend(index.map(|index| self.start_attempt(index, epoch, elements.clone())));
+            let hedge_time = deadline.min(Instant::now() + HEDGE_DELAY);
+            let result = match timeout_at(hedge_time, attempts.next()).await {
+                Ok(None) => break,
+                Ok(Some(result)) => Ok(result.ok().and_then(Result::ok)),
+                Err(error) => Err(error),
+            };
+            if let (Some(index), Err(_)) = (index, &result) {
+                self.replicas[index].is_unresponsive.store(true, Relaxed);
             }
-            (replica.has_succeeded).store(matches!(result, Ok(Ok((StatusCode::OK, _)))), Relaxed);
             problem = match result {
-                Ok(Ok((StatusCode::OK, body))) if body.len() == elements.len() => return Ok(body),
-                Ok(Ok((status @ StatusCode::GONE, _))) => {
+                Ok(Some((StatusCode::OK, body))) if body.len() == elements.len() => {
+                    return Ok(body);
+                }
+                Ok(Some((status @ StatusCode::GONE, _))) => {
                     return Err(Problem::new(status, format!("epoch {epoch} has ended")));
                 }
                 // Another replica's clock may be ahead.
-                Ok(Ok((status @ StatusCode::TOO_EARLY, _))) => {
+                Ok(Some((status @ StatusCode::TOO_EARLY, _))) => {
                     Problem::new(status, format!("epoch {epoch} has not started"))
                 }
-                Ok(Ok((StatusCode::SERVICE_UNAVAILABLE, _))) | Err(_) => {
+                Ok(Some((StatusCode::SERVICE_UNAVAILABLE, _))) | Err(_) => {
                     build_unavailable("the randomness service is overloaded or unhealthy")
                 }
                 Ok(_) => problem,
@@ -111,21 +137,59 @@ impl Replicas {
         Err(problem)
     }
 
-    /// Returns the replicas in the order of preference.
-    fn rank_replicas(&self) -> Vec<&Replica> {
-        let (mut replicas, failures) = (
-            Vec::from_iter(&self.replicas),
-            self.health.failures.borrow(),
-        );
-        replicas.shuffle(&mut rand::rng());
-        replicas.sort_by_cached_key(|replica| {
-            (
+    /// Returns the indexes of the replicas in the order of preference.
+    fn rank_replicas(&self) -> Vec<usize> {
+        let failures = self.health.failures.borrow();
+        let mut ranks = Vec::from_iter(self.replicas.iter().enumerate().map(|(index, replica)| {
+            let faults = (
                 failures.contains_key(&replica.url),
                 replica.is_unresponsive.load(Relaxed),
-                replica.pending_bytes.load(Relaxed),
+            );
+            (
+                faults,
+                replica.latency.lock().unwrap_or(POLL_TIMEOUT),
+                index,
+            )
+        }));
+        let (_, best_latency, _) = *ranks.iter().min().expect("`new` requires a replica");
+        ranks.shuffle(&mut rand::rng());
+        ranks.sort_by_cached_key(|&(faults, latency, index)| {
+            let element_count =
+                self.replicas[index].pending_bytes.load(Relaxed) / ELEMENT_SIZE_BYTES;
+            let excess_latency = latency.saturating_sub(best_latency + LATENCY_TOLERANCE);
+            (
+                faults,
+                excess_latency + ELEMENT_DURATION * element_count as u32,
             )
         });
-        replicas
+        Vec::from_iter(ranks.into_iter().map(|(.., index)| index))
+    }
+
+    /// The attempt outlives its clients' deadline. Cancelling it would close its connection, and to
+    /// a distant replica only a connection that is already open is fast enough.
+    fn start_attempt(
+        self: &Arc<Self>,
+        index: usize,
+        epoch: Epoch,
+        elements: Bytes,
+    ) -> JoinHandle<Result<(StatusCode, Bytes), Failure>> {
+        let (replicas, size_bytes, start_time) = (self.clone(), elements.len(), Instant::now());
+        self.replicas[index]
+            .pending_bytes
+            .fetch_add(size_bytes, Relaxed);
+        tokio::spawn(async move {
+            let replica = &replicas.replicas[index];
+            let result = replicas.request_evaluation(replica, epoch, elements).await;
+            replica.pending_bytes.fetch_sub(size_bytes, Relaxed);
+            let has_succeeded = matches!(result, Ok((StatusCode::OK, _)));
+            replica.has_succeeded.store(has_succeeded, Relaxed);
+            if has_succeeded {
+                replica.record_latency(start_time.elapsed());
+            } else if result.is_err() {
+                replica.is_unresponsive.store(true, Relaxed);
+            }
+            result
+        })
     }
 
     async fn request_evaluation(
@@ -158,7 +222,7 @@ impl Replicas {
 
     /// For the last epoch, a replica answers 425 at once if it accepts the token and is healthy.
     async fn check_replica(&self, replica: &Replica) -> Result<(), Failure> {
-        let element = Bytes::from_static(&[0; ELEMENT_SIZE_BYTES]);
+        let (element, start_time) = (Bytes::from_static(&[0; ELEMENT_SIZE_BYTES]), Instant::now());
         let response = self
             .post_elements(replica, Epoch::new(u32::MAX), element)
             .await?;
@@ -166,6 +230,7 @@ impl Replicas {
             check_status(response).await?;
             return Err(io::Error::other("the server is no randomness replica").into());
         }
+        replica.record_latency(start_time.elapsed());
         Ok(response.bytes().await.map(drop)?)
     }
 
@@ -178,5 +243,48 @@ impl Replicas {
         let url = replica.url.clone() + &format_merged_evaluation_path(epoch.number());
         let request = self.client.post(url).bearer_auth(&self.token);
         request.body(elements).send().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::num::NonZeroU32;
+
+    use super::*;
+
+    impl Replicas {
+        pub fn get_latency(&self, index: usize) -> Option<Duration> {
+            *self.replicas[index].latency.lock()
+        }
+    }
+
+    #[test]
+    fn distant_replica_is_first_only_while_the_near_ones_are_slower() {
+        let file = ForwardingFile {
+            urls: Vec::from_iter((1..4).map(|port| format!("http://127.0.0.1:{port}"))),
+            ca_certificate: None,
+            token: String::new(),
+            evaluations_per_s: NonZeroU32::MIN,
+            burst_evaluations: 1024,
+        };
+        let replicas = Replicas::new(&file).unwrap();
+        for (replica, latency_ms) in replicas.replicas.iter().zip([1, 15, 150]) {
+            replicas.health.record_result(&replica.url, Ok(()));
+            replica.record_latency(Duration::from_millis(latency_ms));
+        }
+        let list_first = || BTreeSet::from_iter((0..100).map(|_| replicas.rank_replicas()[0]));
+        let [first, second, _] = &replicas.replicas[..] else {
+            panic!("expected 3 replicas");
+        };
+        assert_eq!(list_first(), [0, 1].into());
+        first
+            .pending_bytes
+            .store(20_000 * ELEMENT_SIZE_BYTES, Relaxed);
+        assert_eq!(list_first(), [1].into());
+        (0..20).for_each(|_| second.record_latency(Duration::from_millis(250)));
+        assert_eq!(list_first(), [2].into());
+        (0..2).for_each(|_| second.record_latency(Duration::from_millis(15)));
+        assert_eq!(list_first(), [1].into());
     }
 }

@@ -19,6 +19,8 @@ const FROZEN: u16 = 0;
 struct MockReplica {
     url: String,
     status: AtomicU16,
+    /// The delay of each response, like a round trip.
+    delay: Mutex<Duration>,
     /// The path and the element count of each evaluation.
     requests: Mutex<Vec<(String, usize)>>,
 }
@@ -43,6 +45,10 @@ impl MockReplica {
     ) -> Result<asterism_http::Response, Infallible> {
         let (head, body) = request.into_parts();
         let body = body.read_to_end(1 << 20).await.unwrap();
+        let delay = *self.delay.lock();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         let status = match head.uri.path() {
             _ if head.headers["authorization"] != format!("Bearer {TOKEN}") => 401,
             "/v1/epochs/4294967295/evaluate-merged" => 425,
@@ -191,6 +197,28 @@ async fn requests_go_to_the_least_loaded_replica_and_an_excess_is_refused_at_onc
     assert!((0..128).all(|_| start_request().is_none()));
     assert_eq!(start_request(), Some(503));
     wait_until(|| (replicas.iter()).all(|replica| replica.requests.lock().len() >= 32)).await;
+}
+
+#[tokio::test]
+async fn polls_and_requests_measure_the_latency() {
+    let replicas = [MockReplica::start(200)];
+    *replicas[0].delay.lock() = Duration::from_millis(40);
+    let forwarder = start_forwarder(&replicas).await;
+    assert!(forwarder.replicas.get_latency(0) >= Some(Duration::from_millis(40)));
+    // Without polls, only the request can set it.
+    let unpolled = Arc::new(Replicas::new(&build_file(&replicas)).unwrap());
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+    let result = unpolled.evaluate_elements(Epoch::new(7), vec![1; 32].into(), deadline);
+    result.await.unwrap();
+    assert!(unpolled.get_latency(0) >= Some(Duration::from_millis(40)));
+}
+
+#[tokio::test]
+async fn answer_after_the_hedge_delay_is_used() {
+    let replicas = [MockReplica::start(200)];
+    let forwarder = start_forwarder(&replicas).await;
+    *replicas[0].delay.lock() = Duration::from_millis(520);
+    assert_eq!(send_elements(&forwarder, 1, 7, 1).await, 200);
 }
 
 #[tokio::test]
