@@ -4,6 +4,7 @@
 //! ignores bits 52 to 63 of a factor, so a value that is only multiplied needs no masks.
 
 use std::marker::PhantomData;
+use std::ops::Range;
 
 use super::{INTEGER_LIMB_BITS, Multiplier, truncate};
 use crate::vector::Multiply52;
@@ -13,6 +14,9 @@ const TOP_LIMB_BITS: u32 = 47;
 pub(crate) const MAX_TOP_LIMB: u64 = (1 << TOP_LIMB_BITS) + (1 << 8);
 /// 2^260 modulo p: the weight of a sixth limb.
 const FOLD_FACTOR: u64 = 19 << 5;
+/// From this column of a product on, each sum starts from the previous column's carry. That saves an
+/// addition, but the column must wait for the previous one.
+const FIRST_CHAINED_COLUMN: usize = 8;
 /// A multiple of p, each limb of which exceeds that of any product.
 const BIAS: [u64; 5] = {
     let limb = (1 << 57) - 32;
@@ -84,11 +88,7 @@ impl<V: Multiply52> Multiplier for IfmaMultiplier<V> {
         if HAS_BIAS {
             unroll!(i in [0 1 2 3 4] { columns[i] = V::splat(BIAS[i]); });
         }
-        // The upper columns come first, because the fold waits for them.
-        unroll!(i in [4 3 2 1 0] { unroll!(j in [4 3 2 1 0] {
-            add_product(&mut columns, i + j, left[i], right[j]);
-        }); });
-        fold_columns(columns)
+        finish_product::<V, false>(columns, left, right)
     }
 
     #[inline(always)]
@@ -98,17 +98,14 @@ impl<V: Multiply52> Multiplier for IfmaMultiplier<V> {
             columns[0] = V::splat(BIAS[0]);
             unroll!(i in [1 2 3 4] { columns[i] = V::splat(BIAS[i] / 2); });
         }
+        // Only the top limb can be doubled as a factor, so the other products are doubled as sums.
         unroll!(i in [2 1 0] { unroll!(j in [3 2 1] {
             if i < j {
                 add_product(&mut columns, i + j, limbs[i], limbs[j]);
             }
         }); });
         unroll!(i in [1 2 3 4 5 6] { columns[i] = columns[i].add(columns[i]); });
-        // Only the top limb can be doubled before the multiplication.
-        let doubled_top = limbs[4].add(limbs[4]);
-        unroll!(i in [3 2 1 0] { add_product(&mut columns, i + 4, limbs[i], doubled_top); });
-        unroll!(i in [4 3 2 1 0] { add_product(&mut columns, 2 * i, limbs[i], limbs[i]); });
-        fold_columns(columns)
+        finish_product::<V, true>(columns, limbs, limbs)
     }
 
     #[inline(always)]
@@ -128,15 +125,50 @@ fn add_product<V: Multiply52>(columns: &mut [V; 10], index: usize, left: V, righ
     columns[index] = columns[index].add_product_low(left, right);
 }
 
-/// Adds [`FOLD_FACTOR`] times the upper five columns to the lower five.
+/// Adds the products of limbs that `columns` lacks, and then [`FOLD_FACTOR`] times the upper five
+/// columns to the lower five.
 #[inline(always)]
-fn fold_columns<V: Multiply52>(mut columns: [V; 10]) -> [V; 5] {
+fn finish_product<V: Multiply52, const IS_SQUARE: bool>(
+    mut columns: [V; 10],
+    left: &[V; 5],
+    right: &[V; 5],
+) -> [V; 5] {
+    add_products::<V, IS_SQUARE>(&mut columns, left, right, 0..FIRST_CHAINED_COLUMN);
     let factor = V::splat(FOLD_FACTOR);
     unroll!(i in [5 6 7 8] {
-        columns[i + 1] = columns[i + 1].add(columns[i].shift_right(LIMB_BITS));
+        let carry = columns[i].shift_right(LIMB_BITS);
+        if i + 1 < FIRST_CHAINED_COLUMN {
+            columns[i - 4] = columns[i - 4].add_small_product(carry, factor);
+        } else {
+            columns[i + 1] = carry;
+            add_products::<V, IS_SQUARE>(&mut columns, left, right, i + 1..i + 2);
+        }
         let upper = columns[i].truncate_factor();
         add_product(&mut columns, i - 5, upper, factor);
     });
     let top = columns[4].add_small_product(columns[9], factor);
     [columns[0], columns[1], columns[2], columns[3], top]
+}
+
+/// Adds the halves of products that belong to the columns in `range`. For a square, these are only
+/// the squares of limbs and the products with the top limb.
+#[inline(always)]
+fn add_products<V: Multiply52, const IS_SQUARE: bool>(
+    columns: &mut [V; 10],
+    left: &[V; 5],
+    right: &[V; 5],
+    range: Range<usize>,
+) {
+    // The upper columns come first, because the fold waits for them.
+    unroll!(j in [4 3 2 1 0] { unroll!(i in [4 3 2 1 0] {
+        if !IS_SQUARE || i == j || j == 4 {
+            let factor = if IS_SQUARE && i != j { right[j].add(right[j]) } else { right[j] };
+            if range.contains(&(i + j + 1)) {
+                columns[i + j + 1] = columns[i + j + 1].add_product_high(left[i], factor);
+            }
+            if range.contains(&(i + j)) {
+                columns[i + j] = columns[i + j].add_product_low(left[i], factor);
+            }
+        }
+    }); });
 }
