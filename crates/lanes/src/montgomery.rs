@@ -92,7 +92,7 @@ pub(crate) fn run_ladder<M: Multiplier>(
                 Product::new(&Element::zero()),
             );
             let (mut x_3, mut z_3) = (Product::<M, true>::new(x_1), Product::new(&Element::one()));
-            let x_1 = Factor::new(x_1);
+            let x_1 = M::prepare_factor(&x_1.0);
             let mut previous_bit = M::Vector::splat(0);
             for index in (0..bit_count).rev() {
                 let bit = scalars.get_bits(index, 1);
@@ -115,7 +115,7 @@ pub(crate) fn run_ladder<M: Multiplier>(
                 z_2 = e.multiply(&f);
                 let difference_squared = difference_squared.to_factor();
                 x_3 = sum.square();
-                z_3 = difference_squared.multiply(&x_1);
+                z_3 = difference_squared.multiply_fixed(&x_1);
             }
             let swap = previous_bit.mask_equal(1);
             let (x_2, z_2) = (x_2.to_element(), z_2.to_element());

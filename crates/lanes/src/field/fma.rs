@@ -11,25 +11,20 @@
 use std::marker::PhantomData;
 
 use super::{INTEGER_MODULUS, Multiplier};
-use crate::vector::{FloatConstant, LIMB_UNIT, MultiplyFloat};
+use crate::vector::{LIMB_UNIT, MultiplyFloat};
 
 /// A carry adds less than 2^22 units to a rounded limb.
 pub(crate) const MAX_CARRIED_LIMB: f64 = 0.5 + (1 << 22) as f64 * LIMB_UNIT;
 /// From this value up to its double, a float's mantissa counts units.
 const MIN_SUM: f64 = 2.0;
-/// When each column of a product is summed. Each step of a sum waits for the previous one, so the
-/// columns of a stage alternate. Larger stages hide more latency, but need more registers.
-const STAGES: [usize; 9] = [1, 1, 1, 1, 0, 0, 0, 0, 0];
-
-static LOW_SCALE: FloatConstant = FloatConstant::new(1.0 / LIMB_UNIT);
-static CARRY_WEIGHT: FloatConstant = FloatConstant::new(LIMB_UNIT);
-static TOP_CARRY_WEIGHT: FloatConstant = FloatConstant::new(19.0 * LIMB_UNIT);
 
 #[derive(Clone, Copy)]
 pub(crate) struct FmaMultiplier<V>(PhantomData<V>);
 
 impl<V: MultiplyFloat> Multiplier for FmaMultiplier<V> {
     type Vector = V;
+    /// With precomputed multiples, every column would have five products, which saves nothing.
+    type FixedFactor = [V; 5];
 
     const IS_PRODUCT_CARRIED: bool = true;
 
@@ -85,6 +80,16 @@ impl<V: MultiplyFloat> Multiplier for FmaMultiplier<V> {
     }
 
     #[inline(always)]
+    fn prepare_factor(limbs: &[V; 5]) -> [V; 5] {
+        *limbs
+    }
+
+    #[inline(always)]
+    fn multiply_fixed(left: &[V; 5], right: &[V; 5]) -> [V; 5] {
+        multiply_limbs::<V, false>(left, right)
+    }
+
+    #[inline(always)]
     fn add_multiple(addend: &[V; 5], limbs: &[V; 5], factor: u32) -> [V; 5] {
         let (mut parts, factor) = ([(limbs[0], limbs[0]); 5], V::splat_float(factor.into()));
         unroll!(i in [0 1 2 3 4] { parts[i] = addend[i].add_product_and_split(limbs[i], factor); });
@@ -97,43 +102,18 @@ fn multiply_limbs<V: MultiplyFloat, const IS_SQUARE: bool>(
     left: &[V; 5],
     right: &[V; 5],
 ) -> [V; 5] {
-    let mut factors = *left;
-    unroll!(i in [0 1 2 3 4] {
-        let limb = left[i].load();
-        factors[i] = if IS_SQUARE { limb.add_float(limb) } else { limb };
-    });
-    let mut columns = [Column::<V>::new(0); 9];
+    let columns = sum_columns::<V, IS_SQUARE>(left, right);
     let mut parts = [(left[0], left[0]); 5];
-    unroll!(stage in [0 1 2 3 4] {
-        unroll!(step in [0 1 2 3 4] { unroll!(index in [4 5 6 7 8 0 1 2 3] {
-            let i = step + index.saturating_sub(4);
-            let j = index.wrapping_sub(i);
-            if STAGES[index] == stage && i < 5 && j < 5 && (i <= j || !IS_SQUARE) {
-                let factor = if IS_SQUARE && i == j { left[i].load() } else { factors[i] };
-                let column = if step == 0 { Column::new(index) } else { columns[index] };
-                let (high, error) = column.high.accumulate_product(factor, &right[j]);
-                let low = if step == 0 { error } else { column.low.add_float(error) }.pin();
-                columns[index] = Column { high, low };
-            }
-        }); });
-        unroll!(index in [4 5 6 7 8 0 1 2 3] {
-            if STAGES[index] == stage {
-                columns[index].remove_offset(index);
-            }
-        });
-        // Column `i + 5` counts 19 times in limb `i`.
-        unroll!(i in [0 1 2 3 4] {
-            if STAGES[i.min(3)] == stage {
-                let (upper, factor) = match i {
-                    4 => (columns[8].high, -19.0),
-                    _ => (join_halves(&columns, i + 5), 19.0),
-                };
-                parts[i] = join_halves(&columns, i).add_product_and_split(upper, V::splat_float(factor));
-                if i > 0 {
-                    parts[i].1 = add_carry(&parts, i);
-                }
-            }
-        });
+    // Column `i + 5` counts 19 times in limb `i`.
+    unroll!(i in [0 1 2 3 4] {
+        let (upper, factor) = match i {
+            4 => (columns[8].high, -19.0),
+            _ => (join_halves(&columns, i + 5), 19.0),
+        };
+        parts[i] = join_halves(&columns, i).add_product_and_split(upper, V::splat_float(factor));
+        if i > 0 {
+            parts[i].1 = add_carry(&parts, i);
+        }
     });
     [
         add_carry(&parts, 0),
@@ -142,6 +122,36 @@ fn multiply_limbs<V: MultiplyFloat, const IS_SQUARE: bool>(
         parts[3].1,
         parts[4].1,
     ]
+}
+
+/// Returns the columns of a product, with negated high halves.
+#[inline(always)]
+fn sum_columns<V: MultiplyFloat, const IS_SQUARE: bool>(
+    left: &[V; 5],
+    right: &[V; 5],
+) -> [Column<V>; 9] {
+    let mut columns = [Column::<V>::new(0); 9];
+    // Each step of a column's sum waits for the previous one, so the columns alternate. The
+    // registers suffice for five of them.
+    unroll!(is_lower in [0 1] {
+        unroll!(step in [0 1 2 3 4] { unroll!(index in [4 5 6 7 8 0 1 2 3] {
+            let i = step + index.saturating_sub(4);
+            let j = index.wrapping_sub(i);
+            if usize::from(index < 4) == is_lower && i < 5 && j < 5 && (i <= j || !IS_SQUARE) {
+                let factor = if IS_SQUARE && i < j { left[i].add_float(left[i]) } else { left[i] };
+                let column = if step == 0 { Column::new(index) } else { columns[index] };
+                let (high, error) = column.high.accumulate_product(factor, right[j]);
+                let low = if step == 0 { error } else { column.low.add_float(error) };
+                columns[index] = Column { high, low };
+            }
+        }); });
+        unroll!(index in [4 5 6 7 8 0 1 2 3] {
+            if usize::from(index < 4) == is_lower {
+                columns[index].remove_offset(index);
+            }
+        });
+    });
+    columns
 }
 
 /// The two halves of the sum of the products whose limb indices add up to the column's index.
@@ -184,7 +194,7 @@ fn join_halves<V: MultiplyFloat>(columns: &[Column<V>; 9], index: usize) -> V {
     } else {
         columns[index - 1].high
     };
-    negated_high.subtract_from_exact_product(columns[index].low, V::load_constant(&LOW_SCALE))
+    negated_high.subtract_from_exact_product(columns[index].low, V::splat_float(1.0 / LIMB_UNIT))
 }
 
 /// Takes the integer and the fraction of each limb, and adds each integer to the next fraction.
@@ -197,13 +207,13 @@ fn add_carries<V: MultiplyFloat>(parts: &[(V, V); 5]) -> [V; 5] {
 
 #[inline(always)]
 fn add_carry<V: MultiplyFloat>(parts: &[(V, V); 5], index: usize) -> V {
-    let weight = V::load_constant(if index == 0 {
-        &TOP_CARRY_WEIGHT
+    let weight = V::splat_float(if index == 0 {
+        19.0 * LIMB_UNIT
     } else {
-        &CARRY_WEIGHT
+        LIMB_UNIT
     });
     let limb = parts[index]
         .1
         .add_exact_product(parts[(index + 4) % 5].0, weight);
-    limb.pin().declare_float_bound(MAX_CARRIED_LIMB)
+    limb.declare_float_bound(MAX_CARRIED_LIMB)
 }

@@ -28,6 +28,8 @@ pub(crate) struct IfmaMultiplier<V>(PhantomData<V>);
 
 impl<V: Multiply52> Multiplier for IfmaMultiplier<V> {
     type Vector = V;
+    /// The factor times the weight of each limb, so that a product has only six columns.
+    type FixedFactor = [[V; 5]; 5];
 
     const IS_PRODUCT_CARRIED: bool = false;
 
@@ -109,6 +111,29 @@ impl<V: Multiply52> Multiplier for IfmaMultiplier<V> {
     }
 
     #[inline(always)]
+    fn prepare_factor(limbs: &[V; 5]) -> [[V; 5]; 5] {
+        let mut multiples = [*limbs; 5];
+        for index in 1..5 {
+            let [first, second, third, fourth, top] = multiples[index - 1];
+            let mut shifted = [V::splat(0), first, second, third, fourth];
+            add_product(&mut shifted, 0, top, V::splat(FOLD_FACTOR));
+            multiples[index] = Self::carry::<false>(&shifted);
+        }
+        multiples
+    }
+
+    #[inline(always)]
+    fn multiply_fixed(left: &[V; 5], multiples: &[[V; 5]; 5]) -> [V; 5] {
+        let mut columns = [V::splat(0); 6];
+        unroll!(i in [0 1 2 3 4] { unroll!(j in [4 3 2 1 0] {
+            add_product(&mut columns, j, left[i], multiples[i][j]);
+        }); });
+        let [mut limbs @ .., sixth_limb] = columns;
+        add_product(&mut limbs, 0, sixth_limb, V::splat(FOLD_FACTOR));
+        limbs
+    }
+
+    #[inline(always)]
     fn add_multiple(addend: &[V; 5], limbs: &[V; 5], factor: u32) -> [V; 5] {
         let (mut sum, factor) = (*addend, V::splat(factor.into()));
         let sixth_limb = V::splat(0).add_product_high(limbs[4], factor);
@@ -120,7 +145,7 @@ impl<V: Multiply52> Multiplier for IfmaMultiplier<V> {
 }
 
 #[inline(always)]
-fn add_product<V: Multiply52>(columns: &mut [V; 10], index: usize, left: V, right: V) {
+fn add_product<V: Multiply52>(columns: &mut [V], index: usize, left: V, right: V) {
     columns[index + 1] = columns[index + 1].add_product_high(left, right);
     columns[index] = columns[index].add_product_low(left, right);
 }

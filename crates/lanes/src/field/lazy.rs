@@ -33,6 +33,11 @@ impl<M: Multiplier> Factor<M> {
     }
 
     #[inline(always)]
+    pub fn multiply_fixed(&self, other: &M::FixedFactor) -> Product<M, false> {
+        Product(M::multiply_fixed(&self.0, other))
+    }
+
+    #[inline(always)]
     pub fn square<const HAS_BIAS: bool>(&self) -> Product<M, HAS_BIAS> {
         Product(M::square::<HAS_BIAS>(&self.0))
     }

@@ -40,8 +40,10 @@ pub(crate) type Limbs<M> = [<M as Multiplier>::Vector; LIMB_COUNT];
 /// instructions. In every format, limbs whose bits are all zero represent zero.
 pub(crate) trait Multiplier: Copy {
     type Vector: Vector;
+    /// A factor that is prepared for many multiplications.
+    type FixedFactor;
 
-    /// Whether the results of `multiply`, `square` and `add_multiple` need no carry.
+    /// Whether products, and the results of `add_multiple`, need no carry.
     const IS_PRODUCT_CARRIED: bool;
 
     /// Converts integer limbs below 2^51. The result is carried.
@@ -58,6 +60,9 @@ pub(crate) trait Multiplier: Copy {
     /// If `HAS_BIAS`, the result contains the bias, at no cost.
     fn multiply<const HAS_BIAS: bool>(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self>;
     fn square<const HAS_BIAS: bool>(limbs: &Limbs<Self>) -> Limbs<Self>;
+    /// `limbs` must be carried.
+    fn prepare_factor(limbs: &Limbs<Self>) -> Self::FixedFactor;
+    fn multiply_fixed(left: &Limbs<Self>, right: &Self::FixedFactor) -> Limbs<Self>;
     /// Returns `addend + limbs * factor`, for a `factor` below 2^17.
     fn add_multiple(addend: &Limbs<Self>, limbs: &Limbs<Self>, factor: u32) -> Limbs<Self>;
 }

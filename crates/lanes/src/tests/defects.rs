@@ -145,6 +145,8 @@ struct DefectiveMultiplier<M>(PhantomData<M>);
 
 impl<M: Multiplier> Multiplier for DefectiveMultiplier<M> {
     type Vector = M::Vector;
+    /// Not prepared, so that defects reach these multiplications too.
+    type FixedFactor = Limbs<M>;
 
     const IS_PRODUCT_CARRIED: bool = M::IS_PRODUCT_CARRIED;
 
@@ -167,6 +169,14 @@ impl<M: Multiplier> Multiplier for DefectiveMultiplier<M> {
             _ => {}
         }
         product
+    }
+
+    fn prepare_factor(limbs: &Limbs<M>) -> Limbs<M> {
+        *limbs
+    }
+
+    fn multiply_fixed(left: &Limbs<M>, right: &Limbs<M>) -> Limbs<M> {
+        Self::multiply::<false>(left, right)
     }
 
     #[inline(always)]

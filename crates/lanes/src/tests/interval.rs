@@ -1,7 +1,7 @@
 //! A vector whose lanes are intervals. An operation panics if any values in its operands' intervals
 //! could wrap, exceed the input of a multiplier, or be rounded where the result must be exact.
 
-use crate::vector::{FloatConstant, LIMB_UNIT, Multiply52, MultiplyFloat, Vector, Words};
+use crate::vector::{LIMB_UNIT, Multiply52, MultiplyFloat, Vector, Words};
 
 /// The values that any lane can hold.
 ///
@@ -199,7 +199,7 @@ impl<const N: usize> MultiplyFloat for Interval<N> {
         Self::from_magnitude(self.get_magnitude(), self.unit).add_exact_product(left, right)
     }
 
-    fn accumulate_product(self, left: Self, &right: &Self) -> (Self, Self) {
+    fn accumulate_product(self, left: Self, right: Self) -> (Self, Self) {
         // Rounding is monotonic, and the ends of the range are floats.
         let (min, max) = self.compute_sum_range(left, right);
         assert!(
@@ -242,18 +242,6 @@ impl<const N: usize> MultiplyFloat for Interval<N> {
     fn declare_float_bound(self, bound: f64) -> Self {
         assert!(self.unit >= LIMB_UNIT, "{self:?} is not a limb");
         self.declare_bound(bound.to_bits())
-    }
-
-    fn load(&self) -> Self {
-        *self
-    }
-
-    fn load_constant(constant: &FloatConstant) -> Self {
-        Self::splat_float(constant.0[0])
-    }
-
-    fn pin(self) -> Self {
-        self
     }
 
     fn add_rounded_product(self, _left: Self, _right: Self) -> Self {

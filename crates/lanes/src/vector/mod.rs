@@ -54,16 +54,6 @@ pub(crate) trait Vector: Copy {
 /// The value of the last bit of a float between 2 and 4.
 pub(crate) const LIMB_UNIT: f64 = 1.0 / (1_u64 << 51) as f64;
 
-/// One float in every lane, in memory.
-#[repr(C, align(64))]
-pub(crate) struct FloatConstant(pub [f64; MAX_LANE_COUNT]);
-
-impl FloatConstant {
-    pub const fn new(value: f64) -> Self {
-        Self([value; MAX_LANE_COUNT])
-    }
-}
-
 /// Operations on lanes that hold double-precision floats. Every result must be exact, unless it is
 /// stated to be rounded.
 pub(crate) trait MultiplyFloat: Vector {
@@ -75,14 +65,6 @@ pub(crate) trait MultiplyFloat: Vector {
     fn subtract_from_product(self, left: Self, right: Self) -> Self;
     /// Rounds to the nearest integer.
     fn round(self) -> Self;
-    /// Returns `self`, but makes the compiler compute it here. It would otherwise reorder the
-    /// products until most intermediate values spill from the 16 registers.
-    fn pin(self) -> Self;
-    /// Returns `*self`, but makes the compiler read it here. It then becomes a memory operand, which
-    /// takes neither an instruction nor a register.
-    fn load(&self) -> Self;
-    /// [`load`](Self::load) of a constant, which the compiler would otherwise broadcast before each use.
-    fn load_constant(constant: &FloatConstant) -> Self;
 
     #[inline(always)]
     fn splat_float(value: f64) -> Self {
@@ -102,13 +84,9 @@ pub(crate) trait MultiplyFloat: Vector {
     /// Returns `self + left * right`, rounded, and what the rounding removed. `self` and the sum must
     /// be between 2 and 8.
     #[inline(always)]
-    fn accumulate_product(self, left: Self, right: &Self) -> (Self, Self) {
-        let sum = self.add_rounded_product(left, right.load());
-        (
-            sum,
-            self.subtract_float(sum)
-                .add_exact_product(left, right.load()),
-        )
+    fn accumulate_product(self, left: Self, right: Self) -> (Self, Self) {
+        let sum = self.add_rounded_product(left, right);
+        (sum, self.subtract_float(sum).add_exact_product(left, right))
     }
 
     /// Returns the nearest integer, and the rest.

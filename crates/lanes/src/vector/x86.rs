@@ -3,11 +3,10 @@
 //! The vector types are private, and only [`run_with_ifma`] and [`run_with_avx2`] name them, after
 //! detecting the processor's features. That makes every intrinsic below safe to execute.
 
-use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{FloatConstant, Multiply52, MultiplyFloat, Vector, Words};
+use super::{Multiply52, MultiplyFloat, Vector, Words};
 use crate::backend::Kernel;
 use crate::field::{FmaMultiplier, IfmaMultiplier};
 
@@ -159,22 +158,6 @@ impl Avx2 {
 }
 
 impl MultiplyFloat for Avx2 {
-    #[inline(always)]
-    fn load_constant(constant: &FloatConstant) -> Self {
-        // SAFETY: The constant is at least as large and as aligned as the vector.
-        Self(bytemuck::cast(unsafe {
-            (&raw const *constant).cast::<__m256d>().read_volatile()
-        }))
-    }
-
-    #[inline(always)]
-    fn load(&self) -> Self {
-        // SAFETY: A reference is valid and aligned, and the two vector types have the same layout.
-        Self(bytemuck::cast(unsafe {
-            (&raw const self.0).cast::<__m256d>().read_volatile()
-        }))
-    }
-
     define_methods! {
         fn add_float(self, other: Self) {
             _mm256_castpd_si256(_mm256_add_pd(self.to_floats(), other.to_floats()))
@@ -188,18 +171,9 @@ impl MultiplyFloat for Avx2 {
         fn subtract_from_product(self, left: Self, right: Self) {
             _mm256_castpd_si256(_mm256_fmsub_pd(left.to_floats(), right.to_floats(), self.to_floats()))
         }
-        fn pin(self) { _mm256_castpd_si256(pin_register(self.to_floats())) }
         fn round(self) {
             const MODE: i32 = _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC;
             _mm256_castpd_si256(_mm256_round_pd::<MODE>(self.to_floats()))
         }
     }
-}
-
-#[target_feature(enable = "avx2")]
-#[inline]
-fn pin_register(mut value: __m256d) -> __m256d {
-    // SAFETY: The assembly is empty.
-    unsafe { asm!("/* {} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
-    value
 }
