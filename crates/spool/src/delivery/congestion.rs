@@ -31,6 +31,7 @@ pub(super) struct CongestionWindow {
     limit_bytes: usize,
     /// The duration of the last batch that timed out.
     timeout_ms: i64,
+    /// The duration of the last batch that was committed.
     last_duration_ms: i64,
     /// The duration of the fastest recent batch, and when it ended.
     fastest_batch: Option<(i64, i64)>,
@@ -61,9 +62,10 @@ impl CongestionWindow {
         self.limit_bytes
     }
 
-    /// Returns whether batches time out, or have done so and still take seconds.
+    /// Returns whether batches have timed out, and those that commit take seconds. An outage causes only
+    /// the first.
     pub fn is_link_slow(&self) -> bool {
-        self.is_reduced() && self.last_duration_ms >= MIN_TIMEOUT_MS
+        self.is_reduced() && self.last_duration_ms >= MAX_COMMIT_TIME_MS
     }
 
     fn is_reduced(&self) -> bool {
@@ -99,7 +101,7 @@ impl CongestionWindow {
         let duration_ms = now_ms - batch.sent_ms;
         let min_limit_bytes = match duration_ms >= MIN_TIMEOUT_MS {
             true => {
-                (self.timeout_ms, self.last_duration_ms) = (duration_ms, duration_ms);
+                self.timeout_ms = duration_ms;
                 MIN_LIMIT_BYTES
             }
             false => INITIAL_LIMIT_BYTES,

@@ -66,6 +66,20 @@ fn backlog_that_shrinks_stays_with_its_relay() {
 }
 
 #[test]
+fn backlog_stays_with_its_relay_after_an_outage_in_which_batches_timed_out() {
+    let mut world = create_backlog(1, 8000, 4 << 10);
+    world.relays[0].uplink_bytes_per_s = Some(0);
+    world.run_for(20_000);
+    world.relays[0].uplink_bytes_per_s = Some(1 << 30);
+    world.run_for(200);
+    world.relays[0].uplink_bytes_per_s = None;
+    (world.commit_ms, world.is_cluster_up) = (1200..1201, true);
+    world.run_for(10 * TAKEOVER_MS);
+    let totals = [0, 1].map(|index| world.get_status(index).delivered_envelope_total);
+    assert!(totals[0] > 4000 && totals[1] == 0, "{totals:?}");
+}
+
+#[test]
 fn provisional_envelopes_are_sent_again_only_if_the_revision_has_changed() {
     for (verdict, is_repeated) in [
         (DeliveryResult::CommittedAt(7), false),
