@@ -7,7 +7,14 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from asterism_check.client.delivery import SUITE, Upload, encode_info, encrypt_upload, verify_configuration
+from asterism_check.client.delivery import (
+    SUITE,
+    Upload,
+    encode_info,
+    encrypt_upload,
+    verify_configuration,
+    verify_response,
+)
 from asterism_check.client.endpoints import Schedule
 
 pytestmark = pytest.mark.short
@@ -30,6 +37,20 @@ def test_configuration_matches_the_vectors(key):
     assert [metric_id.hex() for metric_id in configuration.metric_ids] == VECTORS["metric_ids"]
     with pytest.raises(ValueError, match="signatures verifies"):
         verify_configuration(DOCUMENT[:-1] + b"\xff", key)
+
+
+@pytest.mark.parametrize("key", KEYS)
+def test_summary_matches_the_full_list_of_the_vectors(key):
+    short_body, full_body = (
+        bytes.fromhex(VECTORS["long_list"][f"{name}_response"]) for name in ("summary", "full")
+    )
+    (short, summary), (full, expected_summary) = (
+        verify_response(body, key) for body in (short_body, full_body)
+    )
+    assert (short.clear_variable_fields(), summary) == (full.clear_variable_fields(), expected_summary)
+    assert (len(full.metric_ids), len(full.retired_metric_ids)) == (30, 2)
+    with pytest.raises(ValueError, match="signatures verifies"):
+        verify_response(short_body[:-1] + b"\xff", key)
 
 
 def test_retired_metrics_follow_a_zero_separator():

@@ -18,6 +18,7 @@ ENVELOPE_COUNTS = (8, 16, 32, 64, 128, 256)
 ENVELOPE_OVERHEAD_BYTES = 50
 ID_SEPARATOR = bytes(8)
 SIGNATURE_BYTES = 64
+SUMMARY_FLAG = 2
 CONTENT_HEADER = struct.Struct(">QQQIHI32s32s")
 
 
@@ -52,7 +53,21 @@ class Upload:
         return b"".join(map(prefix_length, self.envelopes))
 
 
-def verify_configuration(document: bytes, verification_key: bytes) -> Configuration:
+def verify_response(body: bytes, verification_key: bytes) -> tuple[Configuration, bytes]:
+    """Returns the default schedule's configuration in a response of version 3, and its list's summary."""
+    version, flags, heads_size, head_size = struct.unpack_from(">BBHH", body)
+    if version != 3:
+        raise ValueError(f"response version is {version}, expected 3")
+    head, tail = body[6 : 6 + head_size], body[4 + heads_size :]
+    if flags & SUMMARY_FLAG:
+        return verify_configuration(head, verification_key, tail), tail
+    configuration = verify_configuration(head + tail, verification_key)
+    return configuration, hashlib.sha256(tail).digest() + len(configuration.retired_metric_ids).to_bytes(4)
+
+
+def verify_configuration(document: bytes, verification_key: bytes, summary: bytes = b"") -> Configuration:
+    """With `summary`, `document` is a head, and the result has no metric IDs."""
+    context = b"asterism-v2 configuration" if summary else b"asterism-v1 configuration"
     version, signature_count = document[:2]
     if version != 1 or not 1 <= signature_count <= 4:
         raise ValueError(f"version is {version} with {signature_count} signatures, expected 1 with 1 to 4")
@@ -61,7 +76,7 @@ def verify_configuration(document: bytes, verification_key: bytes) -> Configurat
         with suppress(InvalidSignature):
             signature = document[offset : offset + SIGNATURE_BYTES]
             key = Ed25519PublicKey.from_public_bytes(verification_key)
-            key.verify(signature, b"asterism-v1 configuration" + content)
+            key.verify(signature, context + content + summary)
             break
     else:
         raise ValueError(f"none of {signature_count} signatures verifies under {verification_key.hex()}")
@@ -81,9 +96,9 @@ def encode_info(epoch: int) -> bytes:
     return b"asterism-v1 envelope" + epoch.to_bytes(4)
 
 
-def encrypt_upload(configuration: Configuration, reports: list[bytes]) -> Upload:
-    """The envelope size follows from the largest of `reports`."""
-    size_bytes = -(-(ENVELOPE_OVERHEAD_BYTES + max(map(len, reports))) // 128) * 128
+def encrypt_upload(configuration: Configuration, reports: list[bytes], unit_bytes: int = 128) -> Upload:
+    """The envelope size follows from the largest of `reports`, and the unit of its layout."""
+    size_bytes = -(-(ENVELOPE_OVERHEAD_BYTES + max(map(len, reports))) // unit_bytes) * unit_bytes
     envelope_count = next(count for count in ENVELOPE_COUNTS if count >= len(reports))
     key = X25519PublicKey.from_public_bytes(configuration.envelope_key)
     plaintexts = [

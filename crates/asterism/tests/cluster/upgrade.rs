@@ -16,6 +16,8 @@ use crate::harness::{
 use crate::relay_setup::format_relay_options;
 
 pub const LAST_RELEASE: &str = "78918b20";
+/// The released client must keep working beside this metric, which it cannot parse.
+const COMPACT_DEFINITION: &str = "[[metric]]\nname = 'b'\nattributes = [{ name = 'c', values = ['x'] }]";
 const THRESHOLD: u64 = 50;
 const LOAD_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -63,7 +65,11 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_across_closes() {
             .cluster
             .wait_for_field("/v1/epochs/0", "/state", "closed"))
         .await;
+        let (directory, command) = (&upgrade.cluster.directory, "metrics apply b.toml");
+        directory.write_file("b.toml", COMPACT_DEFINITION);
+        directory.assert_failure(command, "expected 5 for this command").await;
         upgrade.upgrade_remainder(sender).await;
+        upgrade.cluster.directory.run_command(command).await;
         (upgrade
             .cluster
             .wait_for_field("/v1/epochs/1", "/state", "closed"))
