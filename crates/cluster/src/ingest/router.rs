@@ -25,13 +25,15 @@ use crate::message::{Request, Response};
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::ReplicaSet;
-use crate::tuning::{HEARTBEAT_INTERVAL_MS, TICK_INTERVAL_MS};
+use crate::tuning::{DEFERRAL_INTERVAL_MS, TICK_INTERVAL_MS};
 
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 2;
 /// An intake adds 1 to `hedge_credit`, and a hedge subtracts this. A hedge that commits first adds it
 /// again, so a frozen node causes any number of hedges, and an evenly slow cluster few.
 const HEDGE_COST: u32 = 20;
 const MAX_HEDGE_CREDIT: u32 = 32 * HEDGE_COST;
+/// No client waits for a relay's batch, so its hedge only has to precede the relay's timeout.
+const DEFERRED_HEDGE_DELAY_MS: u64 = DEFERRAL_INTERVAL_MS + 2000;
 /// How long the parts of split intakes avoid a stalled node.
 const STALLED_NODE_BACKOFF_MS: u64 = 1000;
 /// Only an attempt shows the credit of another node. The delay between attempts grows to this.
@@ -104,8 +106,8 @@ struct Task {
     preferred_shard: Option<ShardId>,
     reply: Reply<IntakeResult>,
     start_ms: u64,
-    /// For how long a leader may hold an attempt before it proposes it.
-    max_deferral_ms: u64,
+    /// Whether a leader may hold an attempt before it proposes it.
+    is_deferrable: bool,
     last_attempt_ms: u64,
     attempt_count: u64,
     /// The nodes with an attempt in progress.
@@ -155,7 +157,7 @@ impl IntakeRouter {
                 preferred_shard,
                 reply: Box::new(reply),
                 start_ms: context.now_ms(),
-                max_deferral_ms: u64::from(is_deferrable) * HEARTBEAT_INTERVAL_MS,
+                is_deferrable,
                 last_attempt_ms: context.now_ms(),
                 attempt_count: 0,
                 targets: Vec::new(),
@@ -269,7 +271,7 @@ impl IntakeRouter {
                 group,
                 metric_count: task.intake.metric_count,
                 intake: task.intake.payload.clone(),
-                is_deferrable: task.max_deferral_ms > 0,
+                is_deferrable: task.is_deferrable,
                 key_positions: (self.key_positions).get_dependencies(task.intake.epoch),
             };
             let attempt = IntakeAttempt {
@@ -284,9 +286,12 @@ impl IntakeRouter {
     }
 
     fn is_hedge_due(&self, context: &Context, task: &Task) -> bool {
+        let delay_ms = match task.is_deferrable {
+            true => DEFERRED_HEDGE_DELAY_MS,
+            false => self.hedge_delay.get_delay_ms(),
+        };
         task.targets.len() < MAX_CONCURRENT_ATTEMPT_COUNT
-            && context.now_ms()
-                >= task.last_attempt_ms + task.max_deferral_ms + self.hedge_delay.get_delay_ms()
+            && context.now_ms() >= task.last_attempt_ms + delay_ms
             && self.hedge_credit >= HEDGE_COST
     }
 
@@ -369,8 +374,9 @@ impl IntakeRouter {
         task.targets.retain(|&node| node != target);
         match response {
             Response::Committed | Response::IntakeCommitted(..) => {
-                let latency_ms = (context.now_ms() - start_ms).saturating_sub(task.max_deferral_ms);
-                self.hedge_delay.record_latency(latency_ms);
+                if !task.is_deferrable {
+                    self.hedge_delay.record_latency(context.now_ms() - start_ms);
+                }
                 let positions = match response {
                     Response::IntakeCommitted(shard, position) => vec![(shard, position)],
                     _ => Vec::new(),

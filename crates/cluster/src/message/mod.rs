@@ -287,7 +287,7 @@ pub(crate) enum Request {
         group: RaftGroupId,
         metric_count: u32,
         intake: Bytes,
-        /// Whether the leader may hold it for up to one heartbeat interval.
+        /// Whether the leader may hold it until its next exchange.
         #[serde(default, with = "asterism_storage::since_v3")]
         is_deferrable: bool,
         /// The positions of the keys with which the collector may have opened layers.

@@ -244,7 +244,7 @@ impl Node {
                         if let Some(record) = metadata.and_then(|own| own.epochs.get(&epoch)) {
                             replica.check_read(record, &query)?;
                         }
-                        replica.start_read(caller, ReadQuery::Shard(query))?
+                        replica.start_query(context.now_ms(), caller, query)?
                     }
                 }
             }

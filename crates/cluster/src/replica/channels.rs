@@ -14,14 +14,14 @@ use bytes::Bytes;
 use super::Replica;
 use super::channel_ends::{Inbox, Outbox};
 use super::consensus::Consensus;
-use super::exchange_schedule::ExchangeSchedule;
+use super::exchange_schedule::{ExchangeSchedule, Urgency};
 use crate::checkpoint::Phase;
 use crate::context::Context;
 use crate::ids::RaftGroupId;
 use crate::log::EntryKind;
 use crate::message::Message;
 use crate::metadata::EpochRecord;
-use crate::tuning::{MIB, Tuning};
+use crate::tuning::MIB;
 
 const MAX_EXCHANGE_BYTES: usize = 2 * MIB as usize;
 /// For how long the shards of a stopped epoch exchange their backlog before they freeze.
@@ -359,9 +359,11 @@ impl Replica {
         {
             self.channels.proposed.phase = phase;
         }
-        let is_urgent = self.is_exchange_urgent(&context.tuning);
-        if (self.channels.schedule).is_due(context.now_ms(), is_urgent, context.is_heartbeat_tick())
-        {
+        let urgency = match self.get_exchange_urgency(context) {
+            Urgency::Low if epoch.drain.is_some() => Urgency::Medium,
+            urgency => urgency,
+        };
+        if (self.channels.schedule).is_due(context.now_ms(), urgency, context.tick_count) {
             self.propose_deferred_intakes(context);
             while self.get_credit(&context.tuning).permits_delivery
                 && self
@@ -378,16 +380,30 @@ impl Replica {
         }
     }
 
-    /// Returns whether the shard is closing, or has enough work to amortize an exchange.
-    pub(super) fn is_exchange_urgent(&self, tuning: &Tuning) -> bool {
+    pub(super) fn get_exchange_urgency(&self, context: &Context) -> Urgency {
         let sizes = self
             .channels
             .deliveries
             .iter()
             .map(|batch| batch.payload.len() as u64);
         let queued_bytes = sizes.sum::<u64>() + self.deferred_intakes.size_bytes();
-        self.channels.proposed.phase.max(self.consensus.state.phase) != Phase::Open
-            || self.get_backlog_bytes() + queued_bytes >= tuning.get_full_exchange_bytes()
+        let pending_bytes = self.get_backlog_bytes() + queued_bytes;
+        let full_bytes = context.tuning.get_full_exchange_bytes();
+        // The backlog holds the output of several exchanges, so longer intervals enlarge it.
+        let max_pending_bytes = match self.channels.schedule.has_token(context.now_ms()) {
+            true => full_bytes,
+            false => 4 * full_bytes,
+        };
+        if self.channels.proposed.phase.max(self.consensus.state.phase) != Phase::Open
+            || queued_bytes >= full_bytes
+            || pending_bytes >= max_pending_bytes
+        {
+            Urgency::High
+        } else if pending_bytes >= max_pending_bytes / 2 {
+            Urgency::Medium
+        } else {
+            Urgency::Low
+        }
     }
 
     /// Returns the age of the oldest batch that its destination is not known to have applied. A

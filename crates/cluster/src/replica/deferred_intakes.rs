@@ -8,6 +8,7 @@ use asterism_shard::Command;
 use bytes::Bytes;
 
 use super::Replica;
+use super::exchange_schedule::Urgency;
 use crate::context::Context;
 use crate::message::{Caller, Response};
 
@@ -48,7 +49,7 @@ impl Replica {
             self.channels.schedule.refill_tokens();
         }
         if !is_deferrable
-            || self.is_exchange_urgent(&context.tuning)
+            || self.get_exchange_urgency(context) == Urgency::High
             || !self.has_intake_credit(&context.tuning)
             || !self.consensus.can_propose()
         {

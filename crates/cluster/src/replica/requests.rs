@@ -89,6 +89,19 @@ impl Replica {
         Ok(())
     }
 
+    /// Like [`Self::start_read`]. The reader may wait for new counts, so it causes an exchange.
+    pub fn start_query(
+        &mut self,
+        now_ms: u64,
+        caller: Caller,
+        query: ShardQuery,
+    ) -> Result<(), Unavailable> {
+        if let ShardQuery::Rows { .. } | ShardQuery::DeltaProgress | ShardQuery::BarrierProgress = query {
+            self.channels.schedule.add_token(now_ms);
+        }
+        self.start_read(caller, ReadQuery::Shard(query))
+    }
+
     /// Starts a read. All but the key feed, which may lag, go through the leader's read index.
     pub fn start_read(&mut self, caller: Caller, query: ReadQuery) -> Result<(), Unavailable> {
         let is_leader =

@@ -53,11 +53,12 @@ fn batches_of_relays_share_the_log_writes_of_the_exchanges() {
     simulation.run_for(6000);
     WRITE_COUNT.set(0);
     simulation.run_for(10_000);
-    assert_eq!(ACCEPTED_COUNT.get(), 1500);
-    // In a second, each of 3 nodes writes the 4 rounds of each of 3 leaders, and its sync marker.
     let write_count = WRITE_COUNT.get();
+    simulation.run_for(500);
+    assert_eq!(ACCEPTED_COUNT.get(), 1500);
+    // In a second, each of 3 nodes writes one round of each of 3 leaders, and its sync marker.
     assert!(
-        (100..=3 * 13 * 10).contains(&write_count),
+        (30..=3 * 4 * 10).contains(&write_count),
         "write_count={write_count}"
     );
 }
