@@ -16,7 +16,7 @@ use asterism_storage::FormatVersion;
 use asterism_transport::TrafficClass;
 use bytes::Bytes;
 pub(crate) use generations::GenerationIds;
-pub(crate) use raft_message::RaftMessage;
+pub(crate) use raft_message::{OmittedPayload, RaftMessage};
 pub(crate) use rollback::{Evidence, RollbackPing, RollbackRisk, UnverifiedVote, UnwitnessedStart};
 use serde::{Deserialize, Serialize};
 
@@ -151,6 +151,9 @@ pub(crate) enum Message {
         /// The position of the source from which the batch comes, or a later one.
         #[serde(default, with = "asterism_storage::since_v5")]
         position: Option<Position>,
+        /// Names the payload in an [`OmittedPayload`], as its call ID names that of a request.
+        #[serde(default, with = "asterism_storage::since_v5")]
+        payload_id: Option<u64>,
     },
     /// `destination` has applied the batches of `source` through `sequence`.
     BatchAcknowledgement {

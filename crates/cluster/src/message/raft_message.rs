@@ -24,10 +24,23 @@ pub(crate) struct RaftMessage {
     snapshot_index: u64,
     context: Bytes,
     /// The entries after `index`.
-    entries: Vec<LogEntry>,
+    pub entries: Vec<LogEntry>,
     /// Those of the sender's log, if the receiver must compare them with its own.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub timelines: Timelines,
+    /// In the order of their positions. See [`crate::peers::EchoFilter`].
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub omitted_payloads: Vec<OmittedPayload>,
+}
+
+/// A part of an entry that the receiver has sent itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OmittedPayload {
+    /// The index in [`RaftMessage::entries`].
+    pub entry_index: usize,
+    /// The offset in the transmitted data of that entry.
+    pub offset: usize,
+    pub payload_id: u64,
 }
 
 impl RaftMessage {
@@ -85,6 +98,7 @@ impl RaftMessage {
                 .map(LogEntry::from_raft)
                 .collect(),
             timelines: Timelines::default(),
+            omitted_payloads: Vec::new(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Routes each message to the component that handles it, and each response to its caller.
 
 use asterism_cluster_api::{AdminCommand, EpochState, NodeCommand, NodeId, Unavailable};
+use asterism_storage::FormatVersion;
 use bytes::Bytes;
 
 use super::{
@@ -56,6 +57,11 @@ impl Node {
             for mut message in frame.messages {
                 let own_ids = &self.state.current.generation_ids;
                 if message.retain_common_generations(own_ids, &frame.generation_ids) {
+                    let is_member = |group| {
+                        (self.replicas.get(&group)).is_some_and(|own| own.has_member(sender))
+                    };
+                    let now_ms = self.context.now_ms();
+                    (self.echoes).filter_incoming(sender, &mut message, is_member, now_ms);
                     self.handle_message(sender, message);
                 } else if let Message::Request(call_id, _) = message {
                     let response = Response::Failed(Unavailable::NotReady);
@@ -138,6 +144,7 @@ impl Node {
                 metric_count,
                 batch,
                 position,
+                ..
             } => {
                 let group = RaftGroupId::Shard(epoch, batch.destination);
                 if let Some((replica, metadata)) =
@@ -550,9 +557,15 @@ impl Node {
         has_delivered
     }
 
-    pub(super) fn send_frames(&mut self, messages: Vec<(NodeId, Message)>) {
+    pub(super) fn send_frames(&mut self, mut messages: Vec<(NodeId, Message)>) {
         if messages.is_empty() {
             return;
+        }
+        for (peer, message) in &mut messages {
+            if self.peers.get_version(*peer) >= FormatVersion::V5 {
+                let is_member = |group| self.replicas.get(&group).is_some();
+                (self.echoes).filter_outgoing(*peer, message, is_member, self.context.now_ms());
+            }
         }
         let has_ping = messages.iter().any(|(_, message)| message.is_ping());
         let header = FrameHeader {

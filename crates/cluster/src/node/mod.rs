@@ -24,7 +24,7 @@ use crate::files::{Deleter, Downloader, ReadProber, ResultStore, Scrubber, Uploa
 use crate::ingest::IntakeRouter;
 use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
-use crate::peers::PeerTable;
+use crate::peers::{EchoFilter, PeerTable};
 use crate::rebuild::Replayer;
 use crate::recovery::Scope;
 use crate::relay_versions::RelayVersions;
@@ -46,6 +46,7 @@ pub struct Node {
     state: StateFile,
     sync: MetadataSync,
     peers: PeerTable,
+    echoes: EchoFilter,
     disk: DiskMonitor,
     replicas: ReplicaSet,
     results: ResultStore,
@@ -158,6 +159,7 @@ impl Node {
             disk: DiskMonitor::new(&context, stored.available_bytes, stored.reserve_file_bytes),
             results: ResultStore::new(stored.results),
             deleter: Deleter::new(stored.epochs),
+            echoes: EchoFilter::default(),
             uploader: Uploader::default(),
             downloader: Downloader::default(),
             scrubber: Scrubber::default(),
@@ -319,6 +321,7 @@ impl Node {
         let witness_ms = self.read_service_time();
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
         context.tick_count += 1;
+        self.echoes.remove_expired(now_ms);
         self.clock
             .handle_tick(context.now, &mut self.state, witness_ms);
         if self.disk.poll_check(now_ms) {

@@ -306,6 +306,7 @@ impl Channels {
             };
             let window_bytes = outbox.get_window_bytes(total_window_bytes, shard_count);
             for batch in outbox.poll_batches(leader, window_bytes, context.now_ms()) {
+                let payload_id = Some(context.calls.allocate_id());
                 context.send_message(
                     leader,
                     Message::Batch {
@@ -313,6 +314,7 @@ impl Channels {
                         metric_count,
                         batch,
                         position,
+                        payload_id,
                     },
                 );
             }
