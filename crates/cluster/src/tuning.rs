@@ -59,6 +59,11 @@ impl Tuning {
         self.backlog_limit_bytes / 2
     }
 
+    /// Replaces `intake_part_bytes` for a relay's batch, whose parts need no commit of their own.
+    pub(crate) fn get_deferred_part_bytes(&self) -> u64 {
+        self.intake_part_bytes / 8
+    }
+
     /// Returns the backlog that amortizes the fixed cost of an exchange.
     pub(crate) fn get_full_exchange_bytes(&self) -> u64 {
         self.backlog_limit_bytes / 16

@@ -149,7 +149,11 @@ impl IntakeRouter {
         // Only a relay's batch has more time than a client's request.
         let is_deferrable =
             intake.deadline_ms > context.now_ms() + REQUEST_TIMEOUT.as_millis() as u64;
-        let parts = Self::divide_intake(context, inputs, intake.epoch, intake.payload);
+        let min_part_bytes = match is_deferrable {
+            true => context.tuning.get_deferred_part_bytes(),
+            false => context.tuning.intake_part_bytes,
+        };
+        let parts = Self::divide_intake(inputs, intake.epoch, intake.payload, min_part_bytes);
         let replies = split_reply(parts.len(), reply);
         for ((preferred_shard, payload), reply) in parts.into_iter().zip(replies) {
             let task = Task {
@@ -173,17 +177,17 @@ impl IntakeRouter {
 
     /// Returns the parts of `intake` with their preferred shards.
     fn divide_intake(
-        context: &Context,
         inputs: &RoutingInputs,
         epoch: Epoch,
         intake: Bytes,
+        min_part_bytes: u64,
     ) -> Vec<(Option<ShardId>, Bytes)> {
         let parts = inputs.sync.metadata().and_then(|metadata| {
             let identity = metadata.get_shard_identity(epoch, ShardId(0))?;
             split_intake(
                 &intake,
                 &identity,
-                context.tuning.intake_part_bytes as usize,
+                min_part_bytes as usize,
             )
         });
         match parts {

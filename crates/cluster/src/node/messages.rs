@@ -17,6 +17,7 @@ use crate::metadata::Change;
 use crate::node_state::ReplicaRecord;
 use crate::peers::{self, FrameHeader};
 use crate::recovery::{RecoveryRequest, RecoveryResponse};
+use crate::replica::IntakeRequest;
 use crate::requests;
 
 /// What arrives.
@@ -218,16 +219,13 @@ impl Node {
             } => {
                 replicas.check_intake_space(&self.disk, group)?;
                 let metrics = &self.sync.metadata().ok_or(Unavailable::NotReady)?.metrics;
-                let replica = replicas.wake_replica(group)?;
-                replica.propose_key_positions(&key_positions)?;
-                replica.handle_intake(
-                    context,
-                    caller,
-                    metrics,
+                let request = IntakeRequest {
                     metric_count,
                     intake,
                     is_deferrable,
-                )?;
+                    key_positions,
+                };
+                (replicas.wake_replica(group)?).handle_intake(context, caller, metrics, request)?;
             }
             Request::ReadShard(epoch, shard, query) => {
                 let group = RaftGroupId::Shard(epoch, shard);

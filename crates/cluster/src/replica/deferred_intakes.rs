@@ -10,12 +10,23 @@ use bytes::Bytes;
 use super::Replica;
 use super::exchange_schedule::Urgency;
 use crate::context::Context;
+use crate::history::Dependencies;
 use crate::message::{Caller, Response};
 
 #[derive(Default)]
 pub(super) struct DeferredIntakes {
     intakes: Vec<(Caller, Bytes)>,
     size_bytes: u64,
+    /// Those of all `intakes`. Proposing them earlier would cost a commit of its own.
+    key_positions: Dependencies,
+}
+
+/// A collector's request to commit reports.
+pub(crate) struct IntakeRequest {
+    pub metric_count: u32,
+    pub intake: Bytes,
+    pub is_deferrable: bool,
+    pub key_positions: Dependencies,
 }
 
 impl DeferredIntakes {
@@ -41,10 +52,14 @@ impl Replica {
         context: &mut Context,
         caller: Caller,
         metrics: &[Metric],
-        metric_count: u32,
-        intake: Bytes,
-        is_deferrable: bool,
+        request: IntakeRequest,
     ) -> Result<(), Unavailable> {
+        let IntakeRequest {
+            metric_count,
+            intake,
+            is_deferrable,
+            key_positions,
+        } = request;
         if !is_deferrable {
             self.channels.schedule.refill_tokens();
         }
@@ -53,6 +68,7 @@ impl Replica {
             || !self.has_intake_credit(&context.tuning)
             || !self.consensus.can_propose()
         {
+            self.propose_key_positions(&key_positions)?;
             return self.propose_intake(
                 context,
                 caller,
@@ -65,17 +81,22 @@ impl Replica {
             .channels
             .define_metrics(&mut self.consensus, &self.progress, metrics, metric_count))
         .ok_or(Unavailable::NoQuorum)?;
+        for (shard, position) in key_positions.iterate_all() {
+            self.deferred_intakes.key_positions.insert(shard, position);
+        }
         self.deferred_intakes.size_bytes += intake.len() as u64;
         self.deferred_intakes.intakes.push((caller, intake));
         Ok(())
     }
 
     pub(super) fn propose_deferred_intakes(&mut self, context: &mut Context) {
-        for (caller, intake) in std::mem::take(&mut self.deferred_intakes).intakes {
+        let deferred = std::mem::take(&mut self.deferred_intakes);
+        let positions_result = self.propose_key_positions(&deferred.key_positions);
+        for (caller, intake) in deferred.intakes {
             // `handle_intake` has defined its metrics in this term.
-            if let Err(cause) =
-                self.propose_intake(context, caller, &[], 0, Command::Intake(intake))
-            {
+            let result = positions_result
+                .and_then(|()| self.propose_intake(context, caller, &[], 0, Command::Intake(intake)));
+            if let Err(cause) = result {
                 context.send_response(caller, Response::Failed(cause));
             }
         }

@@ -32,6 +32,7 @@ use asterism_storage::{FileSet, Result, StorageError};
 
 use consensus::Decision;
 use credit::{Credit, Throttle};
+pub(crate) use deferred_intakes::IntakeRequest;
 use raft_group::RaftGroup;
 pub(crate) use set::ReplicaSet;
 
