@@ -133,7 +133,8 @@ impl Frame {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     Ping(Box<Ping>),
-    /// A frame that a third node forwards, because the direct link is broken.
+    /// A frame that a third node forwards, because the direct link is broken or that node needs the
+    /// payload too.
     Forward {
         source: NodeId,
         destination: NodeId,

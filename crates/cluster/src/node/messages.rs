@@ -22,7 +22,13 @@ use crate::requests;
 
 /// What arrives.
 impl Node {
-    pub(super) fn handle_frame(&mut self, sender: NodeId, frame: &Bytes, is_forwarded: bool) {
+    pub(super) fn handle_frame(
+        &mut self,
+        sender: NodeId,
+        frame: &Bytes,
+        forwarder: Option<NodeId>,
+    ) {
+        let (is_forwarded, last_hop) = (forwarder.is_some(), forwarder.unwrap_or(sender));
         let is_lost = (self.sync.metadata()).is_some_and(|metadata| metadata.is_lost_node(sender));
         let mut frame = match Frame::decode(frame) {
             Ok(frame) if self.peers.admit_version(sender, frame.version, is_lost) => frame,
@@ -59,10 +65,15 @@ impl Node {
                 let own_ids = &self.state.current.generation_ids;
                 if message.retain_common_generations(own_ids, &frame.generation_ids) {
                     let is_member = |group| {
-                        (self.replicas.get(&group)).is_some_and(|own| own.has_member(sender))
+                        (self.replicas.get(&group)).is_some_and(|own| own.has_member(last_hop))
                     };
                     let now_ms = self.context.now_ms();
-                    (self.echoes).filter_incoming(sender, &mut message, is_member, now_ms);
+                    (self.echoes).filter_incoming(
+                        (sender, last_hop),
+                        &mut message,
+                        is_member,
+                        now_ms,
+                    );
                     self.handle_message(sender, message);
                 } else if let Message::Request(call_id, _) = message {
                     let response = Response::Failed(Unavailable::NotReady);
@@ -102,7 +113,7 @@ impl Node {
                 frame,
                 ..
             } if destination == self.context.node_id => {
-                self.handle_frame(source, &frame, true);
+                self.handle_frame(source, &frame, Some(sender));
             }
             Message::Forward { destination, .. } => self.context.send_message(destination, message),
             Message::Raft(group, message) => {
@@ -576,6 +587,7 @@ impl Node {
                 false => Default::default(),
             },
         };
-        peers::send_frames(&mut self.context, &self.peers, &header, messages);
+        let metadata = self.sync.metadata().map(|metadata| &**metadata);
+        peers::send_frames(&mut self.context, &self.peers, metadata, &header, messages);
     }
 }

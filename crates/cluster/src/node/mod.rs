@@ -192,7 +192,7 @@ impl Node {
             Event::Tick => self.handle_tick(),
             Event::Frame(peer, frame) => {
                 self.peers.record_direct_frame(peer, now.monotonic_ms);
-                self.handle_frame(peer, &frame, false);
+                self.handle_frame(peer, &frame, None);
             }
             Event::Disconnect(peer) => {
                 if self.peers.record_disconnect(peer, now.monotonic_ms) {

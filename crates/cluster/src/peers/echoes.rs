@@ -3,7 +3,8 @@
 //! An intake or a channel batch travels to a shard's leader, and then in a log entry to each
 //! follower. If its sender is one of them, that *echo* is replaced by the sender's ID of the payload,
 //! once. A follower that no longer has the payload treats the entry as lost, and Raft repeats it in
-//! full. See `journal/node-traffic.md`.
+//! full. A collector without a replica sends a relay's batch through a follower in its own zone, so
+//! that it enters each other zone once. See `journal/node-traffic.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,9 +12,12 @@ use asterism_cluster_api::NodeId;
 use asterism_shard::Command;
 use bytes::Bytes;
 
+use super::PeerTable;
+use crate::context::Context;
 use crate::ids::RaftGroupId;
 use crate::log::{EntryKind, LogEntry};
-use crate::message::{Message, OmittedPayload, Request};
+use crate::message::{Frame, Message, OmittedPayload, Request};
+use crate::metadata::Metadata;
 use crate::rebuild::ReplayInput;
 use crate::tuning::{DEFERRAL_INTERVAL_MS, MIB};
 
@@ -41,7 +45,7 @@ struct PayloadQueue {
 }
 
 struct Payload {
-    /// Unique among those of its sender, also across restarts.
+    /// A call ID of its origin. Those of each process start at a random value.
     id: u64,
     content: Bytes,
     expiry_ms: u64,
@@ -57,9 +61,16 @@ impl EchoFilter {
         is_member: impl Fn(RaftGroupId) -> bool,
         now_ms: u64,
     ) {
-        if let Some(payload) = find_payload(message, is_member, now_ms + SENT_LIFETIME_MS) {
-            self.sent.entry(peer).or_default().push_payload(payload);
-        } else if let Message::Raft(RaftGroupId::Shard(..), message) = message
+        let forwarded = match message {
+            Message::Forward { frame, .. } => Frame::decode(frame).ok(),
+            _ => None,
+        };
+        for message in (forwarded.iter().flat_map(|frame| &frame.messages)).chain([&*message]) {
+            if let Some(payload) = find_payload(message, &is_member, now_ms + SENT_LIFETIME_MS) {
+                self.sent.entry(peer).or_default().push_payload(payload);
+            }
+        }
+        if let Message::Raft(RaftGroupId::Shard(..), message) = message
             && let Some(queue) = self.received.get_mut(&peer)
         {
             for (entry_index, entry) in message.entries.iter_mut().enumerate() {
@@ -68,17 +79,20 @@ impl EchoFilter {
         }
     }
 
-    /// Remembers the payload of `message`, or restores the echoes in it. `is_member` tells whether
-    /// `peer` has a replica of a group.
+    /// Remembers the payload of `message`, or restores the echoes in it. `last_hop` is `peer` or
+    /// its forwarder, and `is_member` tells whether that node has a replica of a group.
     pub fn filter_incoming(
         &mut self,
-        peer: NodeId,
+        (peer, last_hop): (NodeId, NodeId),
         message: &mut Message,
         is_member: impl Fn(RaftGroupId) -> bool,
         now_ms: u64,
     ) {
         if let Some(payload) = find_payload(message, is_member, now_ms + RECEIVED_LIFETIME_MS) {
-            self.received.entry(peer).or_default().push_payload(payload);
+            self.received
+                .entry(last_hop)
+                .or_default()
+                .push_payload(payload);
         } else if let Message::Raft(_, message) = message {
             let omitted = std::mem::take(&mut message.omitted_payloads);
             for omitted in omitted.chunk_by(|left, right| left.entry_index == right.entry_index) {
@@ -121,6 +135,42 @@ impl PayloadQueue {
         self.size_bytes -= payload.content.len();
         Some(payload)
     }
+}
+
+/// Returns the follower in this node's zone through which `message` should go to `leader`. A channel's
+/// batches must arrive in order and a client may wait for other intakes, so those go directly.
+pub(super) fn find_zone_follower(
+    context: &Context,
+    peers: &PeerTable,
+    metadata: &Metadata,
+    leader: NodeId,
+    message: &Message,
+) -> Option<NodeId> {
+    let Message::Request(
+        _,
+        Request::Intake {
+            group,
+            is_deferrable: true,
+            ..
+        },
+    ) = message
+    else {
+        return None;
+    };
+    let get_zone = |node| Some(&metadata.members.get(&node)?.member.zone);
+    let zone = get_zone(context.node_id).filter(|zone| !zone.is_empty())?;
+    let replicas = &metadata.get_placement(*group)?.replicas;
+    if replicas.contains(&context.node_id) || get_zone(leader) == Some(zone) {
+        return None;
+    }
+    let hears = |receiver, sender| {
+        (peers.get_ping(receiver, context.now_ms())).is_some_and(|(ping, _)| {
+            ping.link_penalty == 0 && !ping.unreachable_peers.contains(&sender)
+        })
+    };
+    replicas.iter().copied().find(|&node| {
+        get_zone(node) == Some(zone) && hears(node, context.node_id) && hears(leader, node)
+    })
 }
 
 /// Returns the payload of `message`, if it will be in the log of a group that passes `is_member`.
@@ -252,7 +302,7 @@ mod tests {
             let (mut leader, mut follower) = <(EchoFilter, EchoFilter)>::default();
             for mut message in messages.into_iter().chain([Message::Request(4, request)]) {
                 follower.filter_outgoing(LEADER, &mut message, |_| true, 0);
-                leader.filter_incoming(FOLLOWER, &mut message, |_| true, 0);
+                leader.filter_incoming((FOLLOWER, FOLLOWER), &mut message, |_| true, 0);
             }
             let exchange = Command::Exchange {
                 elapsed_ms: Some(1),
@@ -283,7 +333,7 @@ mod tests {
             let mut message = Message::Raft(GROUP, append);
             (self.leader).filter_outgoing(receiver, &mut message, |_| true, 0);
             let payload_count = message.compute_size_bytes() / 1000;
-            (self.follower).filter_incoming(LEADER, &mut message, |_| true, 0);
+            (self.follower).filter_incoming((LEADER, LEADER), &mut message, |_| true, 0);
             let Message::Raft(_, append) = message else {
                 unreachable!("a filter keeps the variant");
             };

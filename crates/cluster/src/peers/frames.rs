@@ -6,10 +6,12 @@ use asterism_cluster_api::{NodeId, Unavailable};
 use asterism_transport::TrafficClass;
 
 use super::PeerTable;
+use super::echoes::find_zone_follower;
 use crate::context::Context;
 use crate::event::Action;
 use crate::ids::LogPositions;
 use crate::message::{Frame, GenerationIds, Message, Response};
+use crate::metadata::Metadata;
 use crate::version::Versioned;
 
 /// A frame is closed at this size, far below the transport's limit.
@@ -36,6 +38,7 @@ struct Route {
 pub(crate) fn send_frames(
     context: &mut Context,
     peers: &PeerTable,
+    metadata: Option<&Metadata>,
     header: &FrameHeader,
     messages: Vec<(NodeId, Message)>,
 ) {
@@ -51,7 +54,8 @@ pub(crate) fn send_frames(
         };
         let mut route = direct_route;
         if !matches!(message, Message::Forward { .. }) {
-            route.forwarder = peers.find_forwarder(destination, context.now_ms());
+            route.forwarder = (peers.find_forwarder(destination, context.now_ms()))
+                .or_else(|| find_zone_follower(context, peers, metadata?, destination, &message));
         }
         // A ping also probes the direct link, to notice when it works again.
         if let (Message::Ping(ping), Some(_)) = (&message, route.forwarder) {

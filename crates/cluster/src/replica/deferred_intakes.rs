@@ -81,9 +81,7 @@ impl Replica {
             .channels
             .define_metrics(&mut self.consensus, &self.progress, metrics, metric_count))
         .ok_or(Unavailable::NoQuorum)?;
-        for (shard, position) in key_positions.iterate_all() {
-            self.deferred_intakes.key_positions.insert(shard, position);
-        }
+        self.deferred_intakes.key_positions.merge(&key_positions);
         self.deferred_intakes.size_bytes += intake.len() as u64;
         self.deferred_intakes.intakes.push((caller, intake));
         Ok(())
@@ -94,8 +92,9 @@ impl Replica {
         let positions_result = self.propose_key_positions(&deferred.key_positions);
         for (caller, intake) in deferred.intakes {
             // `handle_intake` has defined its metrics in this term.
-            let result = positions_result
-                .and_then(|()| self.propose_intake(context, caller, &[], 0, Command::Intake(intake)));
+            let result = positions_result.and_then(|()| {
+                self.propose_intake(context, caller, &[], 0, Command::Intake(intake))
+            });
             if let Err(cause) = result {
                 context.send_response(caller, Response::Failed(cause));
             }

@@ -6,7 +6,9 @@
 
 use asterism_shard::compute_exchange_interval_ms;
 
-use crate::tuning::{DEFERRAL_INTERVAL_MS, DEFERRAL_TICKS, HEARTBEAT_INTERVAL_MS, HEARTBEAT_TICKS, TICK_INTERVAL_MS};
+use crate::tuning::{
+    DEFERRAL_INTERVAL_MS, DEFERRAL_TICKS, HEARTBEAT_INTERVAL_MS, HEARTBEAT_TICKS, TICK_INTERVAL_MS,
+};
 
 /// After an idle period, this many exchanges are not deferred. That covers the first
 /// reveals of an epoch through all layers.

@@ -96,7 +96,9 @@ impl Replica {
         caller: Caller,
         query: ShardQuery,
     ) -> Result<(), Unavailable> {
-        if let ShardQuery::Rows { .. } | ShardQuery::DeltaProgress | ShardQuery::BarrierProgress = query {
+        if let ShardQuery::Rows { .. } | ShardQuery::DeltaProgress | ShardQuery::BarrierProgress =
+            query
+        {
             self.channels.schedule.add_token(now_ms);
         }
         self.start_read(caller, ReadQuery::Shard(query))

@@ -83,11 +83,15 @@ impl Host {
     }
 }
 
+pub(super) fn get_zone_index(id: NodeId) -> u16 {
+    id.0 % 3
+}
+
 pub(crate) fn create_member(id: NodeId, is_storage: bool) -> Member {
     Member {
         id,
         peer_address: format!("host-{id}:1"),
-        zone: format!("zone-{}", id.0 % 3),
+        zone: format!("zone-{}", get_zone_index(id)),
         is_storage,
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::Simulation;
+use super::host::get_zone_index;
 
 #[derive(Default)]
 pub(crate) struct Network {
@@ -26,6 +27,8 @@ pub(crate) struct Network {
     pub corrupted_payload: Option<(NodeId, Bytes)>,
     /// The size of all frames so far.
     pub sent_bytes: usize,
+    /// The part of `sent_bytes` that has left its sender's zone.
+    pub cross_zone_bytes: usize,
     /// The arrival time of the last frame of each connection.
     last_arrival_ms: BTreeMap<(NodeId, NodeId, TrafficClass), u64>,
 }
@@ -60,6 +63,9 @@ impl Simulation {
         hasher.update(&frame);
         self.summary.trace_checksum = hasher.finalize();
         self.network.sent_bytes += frame.len();
+        if get_zone_index(source) != get_zone_index(destination) {
+            self.network.cross_zone_bytes += frame.len();
+        }
 
         let is_active =
             |until_ms: Option<&u64>| until_ms.is_some_and(|&until_ms| self.now_ms < until_ms);
