@@ -29,6 +29,9 @@ use crate::server::envelopes::EnvelopeOpener;
 const PUBLIC_KEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Few large commits save the CPU that refusals take. See `journal/unread-queue.md`.
 const BACKLOG_FLUSH_INTERVAL: Duration = REQUEST_TIMEOUT.checked_div(8).unwrap();
+/// No client waits for a relay's batch. A large intake is one object of the report log, and can be
+/// split among many shards. See `journal/node-traffic.md`.
+const ENVELOPE_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The latest [`Catalog`].
 pub(crate) struct SharedCatalog {
@@ -339,7 +342,7 @@ impl OpenEpoch {
             pending_keys: PendingKeys::new().into(),
             direct_queue: create_queue(flush_interval),
             backlog_queue: create_queue(BACKLOG_FLUSH_INTERVAL),
-            envelope_queue: create_queue(flush_interval),
+            envelope_queue: create_queue(ENVELOPE_FLUSH_INTERVAL),
             _feed_task: AbortOnDropHandle::new(
                 context.runtime.spawn(feed.fill_cache(miss_count_receiver)),
             ),
