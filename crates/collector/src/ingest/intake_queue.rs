@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use asterism_cluster_api::{IntakeOutcome, REQUEST_TIMEOUT, Submission};
 use asterism_http::run_without_wake_delay;
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, append_to_batch};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
 
 use crate::Context;
+use crate::ingest::catalog::ValidReport;
 use crate::ingest::opening::OpeningCounts;
 use crate::rejection::Rejection;
 
@@ -24,8 +25,8 @@ const FULL_INTAKE_BYTES: usize = 512 << 10;
 /// The same for its reports as received, which are many times larger if their layers are opened.
 const FULL_REPORTS_BYTES: usize = 4 << 20;
 
-pub(crate) fn is_intake_full(payload: &[u8], received_reports: &[u8]) -> bool {
-    payload.len() >= FULL_INTAKE_BYTES || received_reports.len() >= FULL_REPORTS_BYTES
+pub(crate) fn is_intake_full(payload_bytes: usize, received_bytes: usize) -> bool {
+    payload_bytes >= FULL_INTAKE_BYTES || received_bytes >= FULL_REPORTS_BYTES
 }
 
 pub(crate) struct IntakeQueue {
@@ -97,13 +98,13 @@ impl IntakeQueue {
         }
     }
 
-    /// Appends `payload`, the output of an `IntakeBuilder`, to the next intake. `received_reports`
-    /// is the batch of the same reports. Without a `deadline`, the request's time starts with that
+    /// Appends `payload`, the output of an `IntakeBuilder`, to the next intake. `reports` are the
+    /// same reports as received. Without a `deadline`, the request's time starts with that
     /// intake.
     pub fn append_reports(
         self: &Arc<Self>,
         payload: &[u8],
-        received_reports: &[u8],
+        reports: &[ValidReport<'_>],
         counts: OpeningCounts,
         sealed_layers: &[(u32, u32)],
         metric_count: u32,
@@ -115,13 +116,20 @@ impl IntakeQueue {
         let [payload_bytes, reports_bytes] = state.last_sizes_bytes;
         let sizes_bytes = [
             payload_bytes.max(payload.len()),
-            reports_bytes.max(received_reports.len()),
+            reports_bytes.max(
+                reports
+                    .iter()
+                    .map(|report| size_of::<u16>() + report.bytes.len())
+                    .sum(),
+            ),
         ];
         let intake = state
             .intake
             .get_or_insert_with(|| Intake::new(sizes_bytes, deadline));
         intake.payload.extend_from_slice(payload);
-        intake.received_reports.extend_from_slice(received_reports);
+        for report in reports {
+            append_to_batch(&mut intake.received_reports, report.bytes);
+        }
         intake.counts += counts;
         intake.sealed_layers.extend_from_slice(sealed_layers);
         intake.metric_count = intake.metric_count.max(metric_count);
@@ -130,7 +138,7 @@ impl IntakeQueue {
         state.last_sizes_bytes = [intake.payload.len(), intake.received_reports.len()];
         if let Some(intake) = state
             .intake
-            .take_if(|intake| is_intake_full(&intake.payload, &intake.received_reports))
+            .take_if(|intake| is_intake_full(intake.payload.len(), intake.received_reports.len()))
         {
             drop(state);
             runtime.spawn(self.clone().submit_intake(intake));

@@ -257,8 +257,12 @@ impl Collector {
                         true => &epoch.backlog_queue,
                         false => epoch.get_queue(source),
                     };
-                    let pending =
-                        opener.enqueue_reports(queue, catalog.metric_count(), Some(body.deadline));
+                    let pending = opener.enqueue_reports(
+                        &reports[encoded_range.clone()],
+                        queue,
+                        catalog.metric_count(),
+                        Some(body.deadline),
+                    );
                     parts.push((Ok(pending), indexes[encoded_range.clone()].to_vec()));
                     encoded_range.start = encoded_range.end;
                 }
@@ -290,7 +294,7 @@ fn enqueue_single_reports(
     SINGLE_REPORT_OPENER.with_borrow_mut(|opener| {
         opener.encode_reports(reports, epoch, opening);
         let queue = epoch.get_queue(ReportSource::Direct);
-        opener.enqueue_reports(queue, catalog.metric_count(), None)
+        opener.enqueue_reports(reports, queue, catalog.metric_count(), None)
     })
 }
 

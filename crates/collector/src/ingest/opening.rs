@@ -3,7 +3,7 @@
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use asterism_protocol::{InvalidLayer, LayerContext, Tag, append_to_batch, read_tag, split_report};
+use asterism_protocol::{InvalidLayer, LayerContext, Tag, read_tag, split_report};
 use asterism_shard::IntakeBuilder;
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -30,8 +30,8 @@ pub(crate) enum Opening {
 #[derive(Default)]
 pub(crate) struct ReportOpener {
     builder: IntakeBuilder,
-    /// The reports of `builder` as received, for the report log.
-    received_reports: Vec<u8>,
+    /// The size of the reports of `builder` as received.
+    received_bytes: usize,
     plaintext: Vec<u8>,
     counts: OpeningCounts,
     /// The metric index and the size of each sealed layer in `builder`.
@@ -49,12 +49,13 @@ pub(crate) struct CacheMiss {
 
 impl ReportOpener {
     pub fn is_full(&self) -> bool {
-        is_intake_full(self.builder.as_bytes(), &self.received_reports)
+        is_intake_full(self.builder.size_bytes(), self.received_bytes)
     }
 
-    /// Moves the encoded reports to the next intake of `queue`.
+    /// Moves `reports`, which are those encoded since the last call, to the next intake of `queue`.
     pub fn enqueue_reports(
         &mut self,
+        reports: &[ValidReport<'_>],
         queue: &Arc<IntakeQueue>,
         metric_count: u32,
         deadline: Option<Instant>,
@@ -62,38 +63,25 @@ impl ReportOpener {
         let counts = std::mem::take(&mut self.counts);
         let pending = queue.append_reports(
             self.builder.as_bytes(),
-            &self.received_reports,
+            reports,
             counts,
             &self.sealed_layers,
             metric_count,
             deadline,
         );
         self.sealed_layers.clear();
-        self.received_reports.clear();
+        self.received_bytes = 0;
         self.builder.clear();
         pending
     }
 
-    /// Appends `reports`, which belong to `epoch`, to the pending intake.
-    pub fn encode_reports(
-        &mut self,
-        reports: &[ValidReport<'_>],
-        epoch: &OpenEpoch,
-        opening: Opening,
-    ) {
-        for report in reports {
-            append_to_batch(&mut self.received_reports, report.bytes);
-        }
-        self.encode_logged_reports(reports, epoch, opening);
-    }
-
-    /// Returns the output of [`Self::encode_logged_reports`].
+    /// Returns the output of [`Self::encode_reports`].
     pub fn take_intake(mut self) -> Bytes {
         self.builder.take_payload()
     }
 
-    /// Like [`Self::encode_reports`], for reports that the report log has already.
-    pub fn encode_logged_reports(
+    /// Appends `reports`, which belong to `epoch`, to the pending intake.
+    pub fn encode_reports(
         &mut self,
         reports: &[ValidReport<'_>],
         epoch: &OpenEpoch,
@@ -104,6 +92,7 @@ impl ReportOpener {
         for report in reports {
             self.plaintext.extend_from_slice(report.bytes);
         }
+        self.received_bytes += self.plaintext.len();
         let mut remainder = &mut self.plaintext[..];
         let mut states = SmallVec::<[OpeningState<'_>; 1]>::with_capacity(reports.len());
         for report in reports {

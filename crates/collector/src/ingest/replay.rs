@@ -36,7 +36,7 @@ fn open_batch(catalog: &Catalog, batch: ReplayBatch) -> Option<ReplayOutput> {
             Vec::from_iter(frames.filter_map(|bytes| catalog.validate_logged_report(bytes, epoch)));
         has_damage |= reports.len() < frame_count;
         for chunk in reports.chunks(REPORTS_PER_LOCK) {
-            opener.encode_logged_reports(chunk, epoch, Opening::AtCollector);
+            opener.encode_reports(chunk, epoch, Opening::AtCollector);
             miss_count += opener.misses.len() as u64;
         }
     }
