@@ -80,11 +80,7 @@ impl UnsealedObject {
         let reports_offset = HEADER_OFFSET + encoded.len() + CHECKSUM_SIZE_BYTES;
         let reports_bytes = self.get_reports_bytes();
         let size_bytes = reports_offset + reports_bytes + aead::MAX_TAG_LEN;
-        let mut object = BytesMut::with_capacity(size_bytes + DIRECT_IO_ALIGNMENT_BYTES);
-        // A directory writes an aligned object without a copy in the page cache.
-        let padding_bytes = object.as_ptr().addr().wrapping_neg() % DIRECT_IO_ALIGNMENT_BYTES;
-        object.resize(padding_bytes, 0);
-        object.advance(padding_bytes);
+        let mut object = allocate_aligned_buffer(size_bytes);
         object.extend_from_slice(MAGIC);
         object.extend_from_slice(&[VERSION]);
         object.extend_from_slice(&(encoded.len() as u32).to_be_bytes());
@@ -103,6 +99,15 @@ impl UnsealedObject {
     }
 }
 
+/// Returns an empty buffer that a directory can read or write past the page cache.
+pub(crate) fn allocate_aligned_buffer(capacity_bytes: usize) -> BytesMut {
+    let mut buffer = BytesMut::with_capacity(capacity_bytes + DIRECT_IO_ALIGNMENT_BYTES);
+    let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % DIRECT_IO_ALIGNMENT_BYTES;
+    buffer.resize(padding_bytes, 0);
+    buffer.advance(padding_bytes);
+    buffer
+}
+
 /// Returns the header of the object that was read from the key of `id`, without decrypting it.
 pub fn decode_header(id: ObjectId, object: &[u8]) -> Result<ObjectHeader, ObjectError> {
     Ok(split_header(id, object)?.0)
@@ -116,7 +121,7 @@ pub fn open_object(
     object: Bytes,
 ) -> Result<(ObjectHeader, Bytes), ObjectError> {
     let (header, reports_offset) = split_header(id, &object)?;
-    let mut object = Vec::from(object);
+    let mut object = BytesMut::from(object);
     let (associated_data, ciphertext) = object.split_at_mut(reports_offset);
     let (key, nonce) = derive_cipher(epoch_key, id);
     let reports = key
@@ -124,7 +129,7 @@ pub fn open_object(
         .map_err(|_| ObjectError::DamagedReports)?;
     parse_batch(reports).map_err(|_| ObjectError::DamagedReports)?;
     let range = reports_offset..reports_offset + reports.len();
-    Ok((header, Bytes::from(object).slice(range)))
+    Ok((header, object.freeze().slice(range)))
 }
 
 /// Returns the header, and the offset of the reports.

@@ -6,15 +6,18 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::{convert_error, limit_duration};
+use crate::object::allocate_aligned_buffer;
 use crate::store::{ObjectEntry, Store, StoreError, StoreRequest, StoreResponse};
 
 /// A request to a hung mount keeps its thread and its content after its timeout.
@@ -68,8 +71,8 @@ fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreRespon
             return create_object(root, &root.join(key), &content);
         }
         StoreRequest::Read { key } => {
-            let content = ignore_missing(fs::read(root.join(key)))?;
-            return Ok(StoreResponse::Object(content.map(Into::into)));
+            let content = ignore_missing(read_object(&root.join(key)))?;
+            return Ok(StoreResponse::Object(content));
         }
         StoreRequest::List {
             prefix,
@@ -100,7 +103,9 @@ fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreRespon
 fn create_object(root: &Path, path: &Path, content: &[u8]) -> io::Result<StoreResponse> {
     let (file, temporary_path) = create_temporary_file(root, path)?;
     let link_file = || {
-        let offset = write_blocks_directly(&file, content)?;
+        let offset = transfer_blocks(&file, content.as_ptr_range(), |size_bytes| {
+            file.write_all_at(&content[..size_bytes], 0)
+        })?;
         file.write_all_at(&content[offset..], offset as u64)?;
         file.sync_all()?;
         fs::hard_link(&temporary_path, path)
@@ -121,6 +126,18 @@ fn create_object(root: &Path, path: &Path, content: &[u8]) -> io::Result<StoreRe
     }
 }
 
+fn read_object(path: &Path) -> io::Result<Bytes> {
+    let file = File::open(path)?;
+    let size_bytes = file.metadata()?.len() as usize;
+    let mut content = allocate_aligned_buffer(size_bytes);
+    content.resize(size_bytes, 0);
+    let offset = transfer_blocks(&file, content.as_ptr_range(), |size_bytes| {
+        file.read_exact_at(&mut content[..size_bytes], 0)
+    })?;
+    file.read_exact_at(&mut content[offset..], offset as u64)?;
+    Ok(content.freeze())
+}
+
 /// Creates `path#N` with the first unused N, and durably creates its missing parents below `root`.
 fn create_temporary_file(root: &Path, path: &Path) -> io::Result<(File, PathBuf)> {
     let (mut number, mut has_parents) = (1, false);
@@ -139,23 +156,29 @@ fn create_temporary_file(root: &Path, path: &Path) -> io::Result<(File, PathBuf)
     }
 }
 
-/// Writes the whole blocks of a large, aligned `content` past the page cache, and returns their size.
-/// Only a rebuild reads an object, so its pages would only displace those of the shards.
+/// If `buffer` is large and aligned, passes the size of its whole blocks to `transfer` while `file`
+/// bypasses the page cache. Returns the transferred size. An object is read at most once, so its
+/// pages would only displace those of the shards.
 #[cfg(target_os = "linux")]
-fn write_blocks_directly(file: &File, content: &[u8]) -> io::Result<usize> {
+fn transfer_blocks(
+    file: &File,
+    buffer: Range<*const u8>,
+    transfer: impl FnOnce(usize) -> io::Result<()>,
+) -> io::Result<usize> {
     use asterism_storage::DIRECT_IO_ALIGNMENT_BYTES;
     use rustix::fs::{OFlags, fcntl_setfl};
 
     /// Below this size, the second request to the device costs more than the pages.
     const MIN_DIRECT_BYTES: usize = 128 << 10;
-    let size_bytes = content.len() - content.len() % DIRECT_IO_ALIGNMENT_BYTES;
+    let buffer_bytes = buffer.end.addr() - buffer.start.addr();
+    let size_bytes = buffer_bytes - buffer_bytes % DIRECT_IO_ALIGNMENT_BYTES;
     if size_bytes < MIN_DIRECT_BYTES
-        || !(content.as_ptr().addr()).is_multiple_of(DIRECT_IO_ALIGNMENT_BYTES)
+        || !(buffer.start.addr()).is_multiple_of(DIRECT_IO_ALIGNMENT_BYTES)
         || fcntl_setfl(file, OFlags::DIRECT).is_err()
     {
         return Ok(0);
     }
-    let result = file.write_all_at(&content[..size_bytes], 0);
+    let result = transfer(size_bytes);
     fcntl_setfl(file, OFlags::empty())?;
     match result {
         // The device needs a larger alignment.
@@ -165,7 +188,11 @@ fn write_blocks_directly(file: &File, content: &[u8]) -> io::Result<usize> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn write_blocks_directly(_file: &File, _content: &[u8]) -> io::Result<usize> {
+fn transfer_blocks(
+    _file: &File,
+    _buffer: Range<*const u8>,
+    _transfer: impl FnOnce(usize) -> io::Result<()>,
+) -> io::Result<usize> {
     Ok(0)
 }
 
@@ -263,7 +290,8 @@ mod tests {
             let path = (directory.path()).join(format!("{shift_bytes}/{size_bytes}"));
             let response = create_object(directory.path(), &path, content).unwrap();
             assert_eq!(response, StoreResponse::Done);
-            assert!(fs::read(path).unwrap() == content);
+            assert!(fs::read(&path).unwrap() == content);
+            assert!(read_object(&path).unwrap() == content);
         }
     }
 }
