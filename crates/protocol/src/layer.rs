@@ -3,6 +3,7 @@
 //! A *record* is a layer detached from its report: its [`LayerContext`] followed by the layer.
 
 use std::fmt;
+use std::sync::LazyLock;
 
 use sha2::{Digest, Sha256};
 
@@ -10,7 +11,8 @@ use crate::gcm::{GcmTag, KeySchedule, Nonce};
 use crate::layout::MIN_LAYER_SIZE_BYTES;
 use crate::report::copy_prefix;
 use crate::{
-    HEADER_SIZE_BYTES, LayerFormat, LayerKey, Layout, NONCE_SIZE_BYTES, TAG_SIZE_BYTES, Tag,
+    HEADER_SIZE_BYTES, LayerFormat, LayerKey, Layout, MAX_ATTRIBUTE_COUNT, NONCE_SIZE_BYTES, Share,
+    TAG_SIZE_BYTES, Tag,
 };
 
 /// Size of a [`LayerContext`].
@@ -43,6 +45,15 @@ pub fn read_tag(layer: &[u8]) -> Option<Tag> {
     layer.first_chunk().copied().map(Tag)
 }
 
+#[inline]
+fn extend_share_digest(parent_digest: &[u8], share: &[u8]) -> [u8; SHARE_DIGEST_SIZE_BYTES] {
+    copy_prefix(
+        &Sha256::new_with_prefix(parent_digest)
+            .chain_update(share)
+            .finalize(),
+    )
+}
+
 /// The data outside a layer that it authenticates: `header || parent_tag || parent_share_digest`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct LayerContext(pub [u8; LAYER_CONTEXT_SIZE_BYTES]);
@@ -56,6 +67,22 @@ impl LayerContext {
         Self(bytes)
     }
 
+    /// Returns the `parent_share_digest` of a compact layer at `layer_index` whose enclosing layers have
+    /// no share, as in most of a client's later reports.
+    #[inline]
+    pub fn get_shareless_digest(layer_index: usize) -> &'static [u8; SHARE_DIGEST_SIZE_BYTES] {
+        static DIGESTS: LazyLock<[[u8; SHARE_DIGEST_SIZE_BYTES]; MAX_ATTRIBUTE_COUNT]> =
+            LazyLock::new(|| {
+                let mut digest = [0; SHARE_DIGEST_SIZE_BYTES];
+                std::array::from_fn(|_| {
+                    let next =
+                        extend_share_digest(&digest, Layout::Compact.encode_share(&Share::ABSENT));
+                    std::mem::replace(&mut digest, next)
+                })
+            });
+        &DIGESTS[layer_index]
+    }
+
     /// Returns the tag of the enclosing layer, or [`Tag::ROOT`] at depth 1.
     #[inline]
     pub fn parent_tag(&self) -> Tag {
@@ -64,10 +91,8 @@ impl LayerContext {
 
     #[inline]
     pub(crate) fn build_aad(&self, layer: &[u8], layout: Layout) -> LayerAad {
-        let mut hasher = Sha256::new();
-        hasher.update(&self.0[SHARE_DIGEST_OFFSET..]);
-        hasher.update(&layer[TAG_SIZE_BYTES..layout.ciphertext_offset()]);
-        let share_digest: [u8; SHARE_DIGEST_SIZE_BYTES] = copy_prefix(&hasher.finalize());
+        let share = &layer[TAG_SIZE_BYTES..layout.ciphertext_offset()];
+        let share_digest = extend_share_digest(&self.0[SHARE_DIGEST_OFFSET..], share);
 
         let mut aad = [0; AAD_SIZE_BYTES];
         aad[..SHARE_DIGEST_OFFSET].copy_from_slice(&self.0[..SHARE_DIGEST_OFFSET]);

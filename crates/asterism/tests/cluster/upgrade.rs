@@ -17,7 +17,8 @@ use crate::relay_setup::format_relay_options;
 
 pub const LAST_RELEASE: &str = "78918b20";
 /// The released client must keep working beside this metric, which it cannot parse.
-const COMPACT_DEFINITION: &str = "[[metric]]\nname = 'b'\nattributes = [{ name = 'c', values = ['x'] }]";
+const COMPACT_DEFINITION: &str =
+    "[[metric]]\nname = 'b'\nattributes = [{ name = 'c', values = ['x'] }]";
 const THRESHOLD: u64 = 50;
 const LOAD_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -67,7 +68,9 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_across_closes() {
         .await;
         let (directory, command) = (&upgrade.cluster.directory, "metrics apply b.toml");
         directory.write_file("b.toml", COMPACT_DEFINITION);
-        directory.assert_failure(command, "expected 5 for this command").await;
+        directory
+            .assert_failure(command, "expected 5 for this command")
+            .await;
         upgrade.upgrade_remainder(sender).await;
         upgrade.cluster.directory.run_command(command).await;
         (upgrade
