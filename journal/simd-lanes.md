@@ -13,6 +13,8 @@ All figures are from a shared AMD EPYC VM (family 26) at load averages of 50 to 
 Variants therefore ran at once on one core, each charged its own CPU time, and only figures within one row are comparable. The program is
 the example `curve_cost`. AVX2 is forced on the same processor; no processor without AVX-512 was measured.
 
+The field arithmetic was [later rewritten](limb-formats.md).
+
 ## Result
 
 µs per point, medians of 101 alternating batches, built without flags. The OPRF includes its proof and the library's check.
