@@ -24,6 +24,8 @@ mod client_address;
 mod compression;
 mod config;
 mod connection;
+#[cfg(feature = "upstream")]
+pub mod connection_pool;
 pub mod cors;
 mod eviction;
 mod fast_path;

@@ -2,9 +2,15 @@
 
 use std::error::Error;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::{Certificate, Client, ClientBuilder, Url, redirect};
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::sync::watch;
 
 /// Appends `path`, which starts with a slash, to `base_url`.
@@ -112,25 +118,11 @@ impl ReloadingClient {
         ca_certificate_path: Option<&Path>,
         timeout: Duration,
     ) -> Result<Self, UpstreamError> {
-        let mut content = ca_certificate_path.and_then(|path| std::fs::read(path).ok());
-        let (sender, receiver) = watch::channel(build_clients(urls, ca_certificate_path, timeout)?);
-        if let Some(path) = ca_certificate_path.map(Path::to_owned) {
-            tokio::spawn(async move {
-                while tokio::time::timeout(CA_RELOAD_INTERVAL, sender.closed())
-                    .await
-                    .is_err()
-                {
-                    let new_content = tokio::fs::read(&path).await.ok();
-                    if std::mem::replace(&mut content, new_content) != content {
-                        match build_clients(&[], Some(&path), timeout) {
-                            Ok(clients) => drop(sender.send_replace(clients)),
-                            Err(error) => tracing::error!("{error}"),
-                        }
-                    }
-                }
-            });
-        }
-        Ok(Self(receiver))
+        let urls = urls.to_vec();
+        watch_certificates(ca_certificate_path, move |path| {
+            build_clients(&urls, path, timeout)
+        })
+        .map(Self)
     }
 
     /// Returns the client with the current certificates.
@@ -139,7 +131,53 @@ impl ReloadingClient {
     }
 }
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Returns the TLS settings of [`build_client`], which follow changes of the CA file.
+pub(crate) fn watch_tls_config(
+    urls: &[Url],
+    ca_certificate_path: Option<&Path>,
+) -> Result<watch::Receiver<Arc<ClientConfig>>, UpstreamError> {
+    // Plain HTTP must work on a system without root certificates.
+    let needs_roots = urls.iter().any(|url| url.scheme() != "http");
+    watch_certificates(ca_certificate_path, move |path| {
+        let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default versions");
+        let builder = match read_certificate_file(path, parse_roots)? {
+            None if needs_roots => (builder.with_platform_verifier())
+                .map_err(|error| UpstreamError::Client(describe_root_cause(&error)))?,
+            roots => builder.with_root_certificates(roots.unwrap_or_else(RootCertStore::empty)),
+        };
+        Ok(Arc::new(builder.with_no_client_auth()))
+    })
+}
+
+/// Calls `build_value` now, and after each change of the file until the last receiver is dropped.
+fn watch_certificates<T: Send + Sync + 'static>(
+    ca_certificate_path: Option<&Path>,
+    build_value: impl Fn(Option<&Path>) -> Result<T, UpstreamError> + Send + 'static,
+) -> Result<watch::Receiver<T>, UpstreamError> {
+    let mut content = ca_certificate_path.and_then(|path| std::fs::read(path).ok());
+    let (sender, receiver) = watch::channel(build_value(ca_certificate_path)?);
+    if let Some(path) = ca_certificate_path.map(Path::to_owned) {
+        tokio::spawn(async move {
+            while tokio::time::timeout(CA_RELOAD_INTERVAL, sender.closed())
+                .await
+                .is_err()
+            {
+                let new_content = tokio::fs::read(&path).await.ok();
+                if std::mem::replace(&mut content, new_content) != content {
+                    match build_value(Some(&path)) {
+                        Ok(value) => drop(sender.send_replace(value)),
+                        Err(error) => tracing::error!("{error}"),
+                    }
+                }
+            }
+        });
+    }
+    Ok(receiver)
+}
+
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const CA_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -175,8 +213,15 @@ pub enum UpstreamError {
 }
 
 fn read_certificates(path: Option<&Path>) -> Result<Option<Vec<Certificate>>, UpstreamError> {
+    read_certificate_file(path, parse_certificates)
+}
+
+fn read_certificate_file<T>(
+    path: Option<&Path>,
+    parse_pem: fn(&[u8]) -> Result<T, crate::BoxError>,
+) -> Result<Option<T>, UpstreamError> {
     let Some(path) = path else { return Ok(None) };
-    let result = (std::fs::read(path).map_err(Into::into)).and_then(|pem| parse_certificates(&pem));
+    let result = (std::fs::read(path).map_err(Into::into)).and_then(|pem| parse_pem(&pem));
     result
         .map(Some)
         .map_err(|error| UpstreamError::Certificate {
@@ -186,8 +231,22 @@ fn read_certificates(path: Option<&Path>) -> Result<Option<Vec<Certificate>>, Up
 }
 
 fn parse_certificates(pem: &[u8]) -> Result<Vec<Certificate>, crate::BoxError> {
-    let certificates =
-        Certificate::from_pem_bundle(asterism_credentials::decode_text(pem).as_bytes())?;
+    let certificates = decode_pem(pem)?
+        .into_iter()
+        .map(|der| Certificate::from_der(&der));
+    Ok(certificates.collect::<Result<_, _>>()?)
+}
+
+fn parse_roots(pem: &[u8]) -> Result<RootCertStore, crate::BoxError> {
+    let mut roots = RootCertStore::empty();
+    (decode_pem(pem)?.into_iter()).try_for_each(|der| roots.add(der))?;
+    Ok(roots)
+}
+
+fn decode_pem(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, crate::BoxError> {
+    let text = asterism_credentials::decode_text(pem);
+    let certificates: Vec<_> =
+        CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
     if certificates.is_empty() {
         return Err("expected a certificate in PEM format".into());
     }

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::configuration_store::{ConfigurationStore, read_clocks};
 use self::environment::RelayEnvironment;
-use self::peers::{NAME_PATH, Peers, SPOOL_PATH_PREFIX, read_message};
+use self::peers::{NAME_PATH, Peers, SPOOL_PATH_PREFIX, WARM_UP_PATH, read_message};
 use crate::gateways::Gateways;
 use crate::routes::{build_unavailable, mark_as_refusal};
 use crate::{MixingConfig, RelayError};
@@ -122,14 +122,19 @@ impl Mixing {
             return self.serve_health();
         }
         let is_for_spool = path.strip_prefix(SPOOL_PATH_PREFIX) == Some(&peers.own_name);
-        if request.method() != Method::POST || !(is_for_spool || path == NAME_PATH) {
+        if request.method() != Method::POST
+            || !(is_for_spool || [NAME_PATH, WARM_UP_PATH].contains(&path))
+        {
             return Err(Problem::not_found());
         }
         peers.authenticate_sender(&request)?;
-        if !is_for_spool {
+        if path == NAME_PATH {
             return Ok(build_response("text/plain", peers.own_name.clone()));
         }
         let body = read_message(request).await?;
+        if !is_for_spool {
+            return Ok(build_response("text/plain", ""));
+        }
         match self.spool.handle_peer_request(body).await {
             Ok(response) => Ok(build_response(OCTET_STREAM, response)),
             Err(error @ (PeerError::Refused(_) | PeerError::Write(_))) => {

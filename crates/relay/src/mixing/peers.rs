@@ -6,25 +6,27 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use asterism_credentials::{BearerToken, TokenFile};
-use asterism_http::upstream::HttpVersion;
-use asterism_http::{BodyError, Method, Problem, Request, StatusCode};
+use asterism_http::connection_pool::ConnectionPool;
+use asterism_http::{BodyError, Problem, Request, StatusCode};
 use asterism_spool::{MAX_PEER_REQUEST_BYTES, PooledBuffer};
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::FuturesUnordered;
 use http_body_util::{BodyExt, Limited};
 use parking_lot::Mutex;
-use reqwest::header::{AUTHORIZATION, CONTENT_LENGTH};
-use reqwest::{Body, RequestBuilder};
+use reqwest::header::{AUTHORIZATION, CONTENT_LENGTH, HeaderMap, HeaderValue};
 
 use crate::failures::{Failure, FailureTable, check_status};
 use crate::gateways::POLL_TIMEOUT;
-use crate::upstream::{Upstream, parse_base_url, watch_token_file};
+use crate::upstream::{parse_base_url, watch_token_file};
 use crate::{MixingConfig, RelayError};
 
+/// Discards the body, which has opened the window of its connection.
+pub(crate) const WARM_UP_PATH: &str = "/v1/warm-up";
 /// Returns the relay's name.
 pub(crate) const NAME_PATH: &str = "/v1/name";
 /// Precedes the name of the relay whose spool a message is for.
@@ -35,8 +37,10 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Peers {
     pub own_name: String,
-    own_url: String,
-    upstream: Upstream,
+    /// The name and the URL of this relay.
+    sender_headers: HeaderMap,
+    base_urls: Vec<String>,
+    connections: Arc<ConnectionPool>,
     tokens: TokenFile,
     urls_by_name: Mutex<BTreeMap<String, String>>,
     pub health: FailureTable,
@@ -45,17 +49,31 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(config: &MixingConfig) -> Result<Self, RelayError> {
         let tokens = watch_token_file(&config.peer_token_path).map_err(RelayError::PeerToken)?;
-        let upstream = Upstream::new(
-            &config.peer_urls,
+        let base_urls = config.peer_urls.iter().map(|url| parse_base_url(url));
+        let base_urls: Vec<_> = base_urls
+            .collect::<Result<_, _>>()
+            .map_err(RelayError::Peer)?;
+        let urls = Vec::from_iter(base_urls.iter().flat_map(|url| url.parse()));
+        let connections = ConnectionPool::new(
+            &urls,
             config.peer_ca_certificate_path.as_deref(),
-            Some(tokens.clone()),
             PEER_TIMEOUT,
         );
         let own_url = config.peer_url.as_deref().map(parse_base_url).transpose();
+        let own_url = own_url.map_err(RelayError::Peer)?.unwrap_or_default();
+        let mut sender_headers = HeaderMap::new();
+        for (name, value) in [
+            (SENDER_NAME_HEADER, &config.name),
+            (SENDER_URL_HEADER, &own_url),
+        ] {
+            let value = HeaderValue::from_str(value).expect("a valid name or URL is visible ASCII");
+            sender_headers.insert(name, value);
+        }
         Ok(Self {
             own_name: config.name.clone(),
-            own_url: own_url.map_err(RelayError::Peer)?.unwrap_or_default(),
-            upstream: upstream.map_err(RelayError::Peer)?,
+            sender_headers,
+            base_urls,
+            connections: Arc::new(connections.map_err(RelayError::Peer)?),
             tokens,
             urls_by_name: Mutex::default(),
             health: FailureTable::new("peer", &[]),
@@ -64,25 +82,22 @@ impl Peers {
 
     /// Returns the number of relays in the configuration, this one included.
     pub fn count_relays(&self) -> u8 {
-        u8::try_from(self.upstream.base_urls().len() + 1).unwrap_or(u8::MAX)
+        u8::try_from(self.base_urls.len() + 1).unwrap_or(u8::MAX)
     }
 
     /// Returns the answer of the spool of the relay `name` to the concatenation of `message`.
     pub async fn call_peer(&self, name: &str, message: Vec<Bytes>) -> Option<Bytes> {
         let result = async {
             let (url, path) = (self.resolve_name(name).await?, [SPOOL_PATH_PREFIX, name]);
-            let request = self
-                .build_request(&url, &path.concat())
-                .header(
-                    CONTENT_LENGTH,
-                    message.iter().map(Bytes::len).sum::<usize>(),
-                )
-                .body(Body::wrap_stream(stream::iter(message).map(io::Result::Ok)));
-            let response = request.send().await?;
+            let headers = self.build_headers();
+            (self.connections).start_warm_ups(&url, WARM_UP_PATH, &headers);
+            let response = (self.connections)
+                .post_request(&url, &path.concat(), headers, message)
+                .await?;
             if response.status() == StatusCode::NOT_FOUND {
                 self.urls_by_name.lock().remove(name);
             }
-            Ok(check_status(response).await?.bytes().await?)
+            Ok(check_status(response.into()).await?.bytes().await?)
         };
         self.health.record_result(name, result.await)
     }
@@ -96,10 +111,14 @@ impl Peers {
             let detail = "expected a token of relay.mixing.peer_token_path";
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
-        if let Some(name) = get_header(SENDER_NAME_HEADER)
-            && let Some(Ok(url)) = get_header(SENDER_URL_HEADER).map(parse_base_url)
+        let mut known_urls = self.urls_by_name.lock();
+        if let Some((name, url)) = get_header(SENDER_NAME_HEADER).zip(get_header(SENDER_URL_HEADER))
+            && known_urls
+                .get(name)
+                .is_none_or(|known_url| known_url != url)
+            && let Ok(url) = parse_base_url(url)
         {
-            self.urls_by_name.lock().insert(name.into(), url);
+            known_urls.insert(name.into(), url);
         }
         Ok(())
     }
@@ -110,7 +129,7 @@ impl Peers {
             if let Some(url) = known_urls.get(name) {
                 return Ok(url.clone());
             }
-            let urls = self.upstream.base_urls().iter();
+            let urls = self.base_urls.iter();
             let unknown_urls = urls.filter(|&url| known_urls.values().all(|known| known != url));
             FuturesUnordered::from_iter(unknown_urls.map(|url| self.fetch_name(url)))
         };
@@ -125,17 +144,23 @@ impl Peers {
     }
 
     async fn fetch_name(&self, url: &str) -> Result<(), Failure> {
-        let request = self.build_request(url, NAME_PATH).timeout(POLL_TIMEOUT);
-        let name = check_status(request.send().await?).await?.text().await?;
+        let response =
+            (self.connections).post_request(url, NAME_PATH, self.build_headers(), Vec::new());
+        let response = tokio::time::timeout(POLL_TIMEOUT, response).await??;
+        let name = check_status(response.into()).await?.text().await?;
         self.urls_by_name.lock().insert(name, url.into());
         Ok(())
     }
 
-    fn build_request(&self, url: &str, path: &str) -> RequestBuilder {
-        (self.upstream)
-            .build_request(HttpVersion::Http1, Method::POST, url, path)
-            .header(SENDER_NAME_HEADER, &self.own_name)
-            .header(SENDER_URL_HEADER, &self.own_url)
+    /// Adds the newest token to `sender_headers`.
+    fn build_headers(&self) -> HeaderMap {
+        let mut headers = self.sender_headers.clone();
+        headers.extend(
+            self.tokens
+                .get_authorization()
+                .map(|value| (AUTHORIZATION, value)),
+        );
+        headers
     }
 }
 
