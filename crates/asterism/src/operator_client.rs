@@ -150,14 +150,20 @@ impl OperatorClient {
     }
 
     /// Returns a list that is stale for `selector` only if no node has another within [`RETRY_PERIOD`].
-    pub async fn list_epochs(&self, selector: EpochSelector) -> Result<EpochList> {
+    pub async fn list_epochs(
+        &self,
+        selector: EpochSelector,
+        schedule: Option<&str>,
+    ) -> Result<EpochList> {
         // The shards of the current epoch are readable without a metadata leader.
         let uses_local_clock =
             matches!(selector, EpochSelector::Current) && !self.prefer_confirmed_node().await?;
         let deadline = Instant::now() + RETRY_PERIOD;
         loop {
             let mut list: EpochList = self.get_json("/v1/epochs", &[]).await?;
-            if uses_local_clock && let Some(last) = list.epochs.last() {
+            let last =
+                (list.epochs.iter()).rfind(|summary| summary.schedule.as_deref() == schedule);
+            if uses_local_clock && let Some(last) = last {
                 list.is_stale &= last.end_ms <= get_unix_ms();
             }
             if !list.is_stale || deadline <= Instant::now() {

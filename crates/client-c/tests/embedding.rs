@@ -266,7 +266,7 @@ fn perform_actions(
 
 fn sign_configuration(randomness_key: &ServerKey) -> Vec<u8> {
     let configuration = EpochConfiguration {
-        schedule: EpochSchedule::default(),
+        schedule: EpochSchedule::default().into(),
         epoch: Epoch::new(1),
         slot: Slot(0),
         revision: 1,

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use asterism_envelope::VerificationKey;
-use asterism_protocol::{DEFAULT_THRESHOLD, EpochSchedule, Metric, is_confidential_hop};
+use asterism_protocol::{
+    DEFAULT_THRESHOLD, EpochSchedule, Metric, NamedSchedule, Schedule, Schedules,
+    is_confidential_hop,
+};
 use url::Url;
 
 use crate::{ClientError, Result};
@@ -29,8 +32,10 @@ pub struct ClientConfig {
     pub collector_urls: Vec<String>,
     /// Base URLs of the randomness replicas.
     pub randomness_urls: Vec<String>,
-    /// The deployment's epoch parameters.
+    /// The deployment's default schedule.
     pub schedule: EpochSchedule,
+    /// The deployment's other schedules, which metrics select by name. Default: none.
+    pub named_schedules: Vec<NamedSchedule>,
     /// The metrics that the application records.
     pub metrics: Vec<Metric>,
     /// A metric with a lower threshold is refused. Default: 50.
@@ -84,6 +89,7 @@ impl ClientConfig {
             collector_urls,
             randomness_urls,
             schedule,
+            named_schedules: Vec::new(),
             metrics,
             minimum_threshold: DEFAULT_THRESHOLD,
             max_send_delay: DEFAULT_MAX_SEND_DELAY,
@@ -117,6 +123,9 @@ impl ClientConfig {
         if self.hold_until_key_destroyed && self.schedule.grace_period_s == 0 {
             return refuse("hold_until_key_destroyed needs a grace_period_s above 0".into());
         }
+        if let Err(error) = self.schedules().validate() {
+            return refuse(format!("named_schedules: {error}"));
+        }
         let mut names = BTreeSet::new();
         for metric in &self.metrics {
             let (name, threshold, minimum) =
@@ -126,14 +135,57 @@ impl ClientConfig {
                     "threshold of metric {name} is {threshold}, below minimum_threshold {minimum}"
                 ));
             }
-            if metric.schedule().is_some() {
-                return refuse(format!("metric {name} has a schedule, expected none"));
-            }
+            self.find_schedule(metric)?;
             if !names.insert(name) {
                 return refuse(format!("metric {name} is defined twice"));
             }
         }
         Ok(())
+    }
+
+    /// Returns the default schedule and the named ones.
+    pub fn schedules(&self) -> Schedules<'_> {
+        Schedules::new(self.schedule, &self.named_schedules)
+    }
+
+    /// Returns the schedule of `metric`.
+    pub fn find_schedule(&self, metric: &Metric) -> Result<Schedule> {
+        self.schedules().find(metric.schedule()).ok_or_else(|| {
+            ClientError::Config(format!(
+                "metric {} has schedule {:?}, expected one of named_schedules",
+                metric.name(),
+                metric.schedule().unwrap_or_default()
+            ))
+        })
+    }
+
+    /// Checks the settings that only a client of one user profile lacks support for.
+    pub(crate) fn check_named_schedules(&self) -> Result<()> {
+        let conflict = match (self.has_relays(), self.hold_until_key_destroyed) {
+            _ if self.named_schedules.is_empty() => return Ok(()),
+            (true, false) => return Ok(()),
+            (false, _) => "a client without relay_urls",
+            // Each schedule's reports would leave by themselves, at the end of its epoch.
+            (true, true) => "hold_until_key_destroyed",
+        };
+        Err(ClientError::Config(format!(
+            "named_schedules is not empty, but {conflict} supports only the default schedule"
+        )))
+    }
+
+    /// Iterates over the schedules that have metrics.
+    pub(crate) fn iterate_used_schedules(&self) -> impl Iterator<Item = Schedule> {
+        self.schedules().iter().filter(|schedule| {
+            let name = self.schedules().get_name(schedule.id);
+            self.metrics.iter().any(|metric| metric.schedule() == name)
+        })
+    }
+
+    /// Returns the schedule whose windows have the sessions: the shortest with metrics, at most the default.
+    pub(crate) fn get_session_schedule(&self) -> Schedule {
+        let select_shorter =
+            |first, second| std::cmp::min_by_key(first, second, Schedule::get_min_length_ms);
+        (self.iterate_used_schedules()).fold(self.schedule.into(), select_shorter)
     }
 
     pub(crate) fn has_relays(&self) -> bool {

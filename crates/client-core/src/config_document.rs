@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
-use crate::{ClientConfig, ClientError, EpochSchedule, Metric, Result, VerificationKey};
+use crate::{
+    ClientConfig, ClientError, EpochSchedule, Metric, NamedSchedule, Result, VerificationKey,
+};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,6 +19,8 @@ struct Document {
     root_certificates: Option<String>,
     #[serde(default, alias = "schedule")]
     epochs: EpochSchedule,
+    #[serde(default)]
+    named_schedules: Vec<NamedSchedule>,
     metrics: Vec<Metric>,
     minimum_threshold: Option<u16>,
     max_send_delay_ms: Option<u64>,
@@ -44,6 +48,7 @@ impl ClientConfig {
         Ok(Self {
             standby_verification_keys: document.standby_verification_keys,
             root_certificates: document.root_certificates,
+            named_schedules: document.named_schedules,
             minimum_threshold: (document.minimum_threshold).unwrap_or(defaults.minimum_threshold),
             max_send_delay: max_send_delay.unwrap_or(defaults.max_send_delay),
             hold_until_key_destroyed: document.hold_until_key_destroyed,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use asterism_envelope::{ConfigurationError, UploadError};
 use asterism_oprf::OprfError;
-use asterism_protocol::{Epoch, ValueError};
+use asterism_protocol::{Epoch, ScheduleId, ValueError};
 
 /// Why an operation failed. No variant contains a measured value or a secret.
 #[derive(Debug, thiserror::Error)]
@@ -74,6 +74,9 @@ pub enum ClientError {
     /// One service lacks the public key of this epoch, or they have different ones.
     #[error("the randomness service and the collector do not agree on the public key of epoch {0}")]
     KeyDisagreement(Epoch),
+    /// A relay or the randomness service does not serve one of the client's schedules.
+    #[error("a server has no current epoch of the schedule with id {0}")]
+    ScheduleUnavailable(ScheduleId),
     /// With `hold_until_key_destroyed`, a randomness replica may still have the key of this epoch.
     #[error(
         "reports of epoch {0} are held, because not every randomness replica has confirmed that its key is destroyed"

@@ -44,7 +44,9 @@ pub mod services;
 mod state;
 
 pub use asterism_envelope::VerificationKey;
-pub use asterism_protocol::{Attribute, Buckets, Epoch, EpochSchedule, Metric, Mode, Scale};
+pub use asterism_protocol::{
+    Attribute, Buckets, Epoch, EpochSchedule, Metric, Mode, NamedSchedule, Scale,
+};
 pub use client::{Action, ClientCore, DropReason, DroppedMeasurement, Event, RequestId};
 pub use config::ClientConfig;
 pub use content_coding::{ACCEPTED_ENCODING, MAX_RESPONSE_BYTES, decode_content};

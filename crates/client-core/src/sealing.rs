@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use asterism_oprf::Output;
 use asterism_protocol::{
-    ClientSecret, Epoch, EpochSchedule, Header, LayerSecrets, Metric, Mode, Share, Slot, Tag,
+    ClientSecret, Epoch, Header, LayerSecrets, Metric, Mode, Schedule, Share, Slot, Tag,
     build_oprf_input, seal_report,
 };
 use bytes::Bytes;
@@ -218,7 +218,7 @@ impl ShareSet {
 }
 
 /// Returns the slot of a report that is sealed at `unix_ms` on the local clock.
-pub fn select_slot(schedule: &EpochSchedule, epoch: Epoch, unix_ms: u64) -> Slot {
+pub fn select_slot(schedule: &Schedule, epoch: Epoch, unix_ms: u64) -> Slot {
     if unix_ms < schedule.close_ms(epoch) {
         schedule.slot_at(epoch, unix_ms)
     } else {

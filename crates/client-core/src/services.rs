@@ -6,6 +6,7 @@ use std::time::Duration;
 use asterism_oprf::PublicKey;
 use asterism_protocol::{
     CollectorConfigDocument, Epoch, EpochSchedule, KeysDocument, ProblemType, PublicKeyBytes,
+    Schedule, ScheduleId,
 };
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -39,21 +40,27 @@ impl EpochKey {
     /// Returns the current epoch's key. Either service alone could mark a client with an epoch or a
     /// key of its own, so they must agree on both.
     pub fn from_documents(
-        schedule: &EpochSchedule,
+        schedule: &Schedule,
         keys: &KeysDocument,
         config: &CollectorConfigDocument,
     ) -> Result<Self> {
-        let remote = config.schedule();
+        let mut current_epochs = [&config.current_epoch]
+            .into_iter()
+            .chain(&config.named_current_epochs);
+        let current_epoch = current_epochs.find(|epoch| epoch.schedule_id() == schedule.id);
+        let (&current_epoch, remote) = (current_epoch.zip(config.schedules().get(schedule.id)))
+            .ok_or(ClientError::ScheduleUnavailable(schedule.id))?;
         if Numbering::from(schedule) != Numbering::from(&remote) {
             return Err(ClientError::Config(format!(
                 "schedule is {schedule:?}, but the collector has {remote:?}"
             )));
         }
+        let keys = select_keys(keys, schedule.id)?;
         let epoch = keys.current_epoch;
-        if epoch != config.current_epoch {
+        if epoch != current_epoch {
             return Err(ClientError::EpochDisagreement {
                 randomness: epoch,
-                collector: config.current_epoch,
+                collector: current_epoch,
             });
         }
         let public_key = keys
@@ -94,6 +101,13 @@ impl EpochKey {
     }
 }
 
+/// Returns the part of `keys` that describes the schedule with `id`.
+pub fn select_keys(keys: &KeysDocument, id: ScheduleId) -> Result<&KeysDocument> {
+    let mut documents = [keys].into_iter().chain(&keys.named_schedules);
+    (documents.find(|keys| keys.current_epoch.schedule_id() == id))
+        .ok_or(ClientError::ScheduleUnavailable(id))
+}
+
 /// The part of a schedule that numbers its epochs. Epochs of two numberings are not comparable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Numbering {
@@ -104,13 +118,22 @@ pub struct Numbering {
 }
 
 impl Numbering {
-    pub(crate) fn get_start_ms(self, epoch: Epoch) -> u64 {
-        let schedule = EpochSchedule {
+    pub(crate) fn to_schedule(self, id: ScheduleId) -> Schedule {
+        Schedule {
+            id,
             origin_s: self.origin_s,
             length_s: self.length_s,
             grace_period_s: 0,
-        };
-        schedule.start_ms(epoch)
+        }
+    }
+}
+
+impl From<&Schedule> for Numbering {
+    fn from(schedule: &Schedule) -> Self {
+        Self {
+            origin_s: schedule.origin_s,
+            length_s: schedule.length_s,
+        }
     }
 }
 

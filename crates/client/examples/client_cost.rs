@@ -101,6 +101,8 @@ impl Servers {
         let key = ServerKey::derive(&rand::random(), b"");
         let current_epoch = config.schedule.epoch_at(SystemClock.read_unix_ms());
         let config_document = serde_json::to_vec(&CollectorConfigDocument {
+            named_schedules: Vec::new(),
+            named_current_epochs: Vec::new(),
             retired_metric_ids: [].into(),
             epoch_origin: config.schedule.origin_s,
             epoch_length_s: config.schedule.length_s,
@@ -111,7 +113,7 @@ impl Servers {
         })?;
         let configuration = EpochConfiguration {
             retired_metric_ids: [].into(),
-            schedule: config.schedule,
+            schedule: config.schedule.into(),
             epoch: current_epoch,
             slot: Slot(0),
             revision: 0,

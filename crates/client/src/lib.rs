@@ -44,7 +44,8 @@ mod transport;
 
 pub use asterism_client_core::{
     Attribute, Buckets, ClientConfig, ClientError, DropReason, DroppedMeasurement, Epoch,
-    EpochSchedule, HttpRequest, HttpResponse, Metric, Mode, Scale, Service, VerificationKey,
+    EpochSchedule, HttpRequest, HttpResponse, Metric, Mode, NamedSchedule, Scale, Service,
+    VerificationKey,
 };
 pub use bulk::{BulkSubmitter, Measurement, UnconfirmedAction};
 pub use client::{Client, Progress};

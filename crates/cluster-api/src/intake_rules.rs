@@ -167,15 +167,20 @@ impl ClusterView {
         let randomness_key = self.public_keys.get(&epoch);
         // Relays never return to an earlier slot, and clients drop reports on its evidence.
         let slot = schedule.slot_at(epoch, time.confirmed_ms.min(schedule.end_ms(epoch) - 1));
+        let is_listed = |_: &_| schedule.id.is_default();
         Ok(EpochConfiguration {
-            schedule: self.settings.schedule,
+            schedule,
             epoch,
             slot: Slot(slot.0.min(max_slot.unwrap_or(slot).0)),
             revision: self.revision,
             randomness_key: *randomness_key.ok_or(Refusal::NoRandomnessKey(epoch))?,
             envelope_key,
-            metric_ids: self.iterate_active_metrics().map(Metric::id).collect(),
-            retired_metric_ids: self.retired_metrics.keys().copied().collect(),
+            metric_ids: (self.iterate_active_metrics().map(Metric::id))
+                .filter(is_listed)
+                .collect(),
+            retired_metric_ids: (self.retired_metrics.keys().copied())
+                .filter(is_listed)
+                .collect(),
         })
     }
 

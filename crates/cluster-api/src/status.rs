@@ -273,6 +273,17 @@ mod optional_since_v2 {
     }
 }
 
+impl ClusterStatus {
+    /// Returns the current epoch of each schedule.
+    pub fn get_current_epochs(&self) -> crate::EpochVector {
+        self.settings
+            .select_epochs(|schedule| match schedule.id.is_default() {
+                true => self.current_epoch,
+                false => schedule.epoch_at(self.cluster_time_ms),
+            })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

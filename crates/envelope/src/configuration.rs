@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-use asterism_protocol::{Epoch, EpochSchedule, MetricId, PublicKeyBytes, Slot};
+use asterism_protocol::{Epoch, MetricId, PublicKeyBytes, Schedule, Slot};
 use ed25519_dalek::{Signature, Signer};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -29,8 +29,8 @@ const ID_SEPARATOR: [u8; 8] = [0; 8];
 /// What a client needs to report in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EpochConfiguration {
-    /// The cluster's epoch parameters. A client compares them with its own.
-    pub schedule: EpochSchedule,
+    /// The schedule of `epoch`. A client compares it with its own.
+    pub schedule: Schedule,
     /// The current epoch.
     pub epoch: Epoch,
     /// The current slot. Reports use it, so that they do not disclose the error of a client's clock.
@@ -41,7 +41,8 @@ pub struct EpochConfiguration {
     pub randomness_key: PublicKeyBytes,
     /// The key to which the reports of `epoch` are encrypted.
     pub envelope_key: EnvelopeKey,
-    /// The metrics that the cluster accepts until `epoch` closes.
+    /// The metrics that the cluster accepts until their current epoch closes. Only the default
+    /// schedule's document lists metrics, and it lists those of all schedules.
     pub metric_ids: BTreeSet<MetricId>,
     /// The metrics that the cluster no longer collects.
     pub retired_metric_ids: BTreeSet<MetricId>,
@@ -60,7 +61,7 @@ impl EpochConfiguration {
     /// Like [`Self::sign_without_summary`], followed by each key's signature of the [`ListSummary`] if there is room.
     /// A client ignores the signatures that do not verify, so those of release 0.3 accept the result.
     pub fn sign(&self, keys: &[SigningKey]) -> Vec<u8> {
-        match 2 * keys.len() <= MAX_SIGNATURE_COUNT {
+        match self.schedule.id.is_default() && 2 * keys.len() <= MAX_SIGNATURE_COUNT {
             true => self.sign_messages(keys, &[false, true]),
             false => self.sign_without_summary(keys),
         }
@@ -122,13 +123,18 @@ impl EpochConfiguration {
 
     fn decode_content(mut fixed_content: &[u8], mut list: &[u8]) -> Option<Self> {
         let bytes = &mut fixed_content;
+        let mut take_seconds = || take_array(bytes).map(u64::from_be_bytes);
+        let (origin_s, length_s, grace_period_s) =
+            (take_seconds()?, take_seconds()?, take_seconds()?);
+        let epoch = Epoch::new(u32::from_be_bytes(take_array(bytes)?));
         Some(Self {
-            schedule: EpochSchedule {
-                origin_s: u64::from_be_bytes(take_array(bytes)?),
-                length_s: u64::from_be_bytes(take_array(bytes)?),
-                grace_period_s: u64::from_be_bytes(take_array(bytes)?),
+            schedule: Schedule {
+                id: epoch.schedule_id(),
+                origin_s,
+                length_s,
+                grace_period_s,
             },
-            epoch: Epoch::new(u32::from_be_bytes(take_array(bytes)?)),
+            epoch,
             slot: Slot(u16::from_be_bytes(take_array(bytes)?)),
             revision: u32::from_be_bytes(take_array(bytes)?),
             randomness_key: PublicKeyBytes(take_array(bytes)?),
@@ -316,9 +322,6 @@ pub enum ConfigurationError {
     /// The document is truncated, or has too many signatures.
     #[error("configuration has an invalid length or signature count")]
     Malformed,
-    /// The documents of a relay's schedules are not from the same state of the cluster.
-    #[error("the configurations of two schedules have different metric lists")]
-    ListMismatch,
     /// The document was altered, or belongs to another cluster.
     #[error("configuration has no valid signature by the verification key")]
     Signature,

@@ -1,7 +1,7 @@
 //! A relay's response to a request for the configuration.
 //!
 //! The list of metric IDs is the only part of a document that grows with the cluster. A response of
-//! version 3 has it once for all documents, or only its [`ListSummary`].
+//! version 3 has it or only its [`ListSummary`]. It belongs to the default schedule's document.
 
 use asterism_protocol::{append_to_batch, parse_batch};
 
@@ -72,14 +72,14 @@ impl ServedDocuments {
         let parts = (documents.iter()).map(|document| SignedParts::parse(document.as_ref()));
         let parts = parts.collect::<Result<Vec<_>, _>>()?;
         let list = parts.first().ok_or(ConfigurationError::Malformed)?.list;
-        if parts.iter().any(|other| other.list != list) {
-            return Err(ConfigurationError::ListMismatch);
+        if parts[1..].iter().any(|other| !other.list.is_empty()) {
+            return Err(ConfigurationError::Malformed);
         }
         let encode_response = |flags, tail: &[u8]| {
             let mut heads = Vec::new();
-            for &document in &parts {
+            for (index, &document) in parts.iter().enumerate() {
                 let document = match flags {
-                    SUMMARY_FLAG => document.select_summary_signatures(),
+                    SUMMARY_FLAG if index == 0 => document.select_summary_signatures(),
                     _ => document,
                 };
                 append_to_batch(&mut heads, &document.encode_head());
@@ -143,13 +143,19 @@ impl<'a> ConfigurationResponse<'a> {
         let (heads, list, summary) =
             split_tail(rest, flags & SUMMARY_FLAG != 0).ok_or(ConfigurationError::Malformed)?;
         let heads = parse_batch(heads).map_err(|_| ConfigurationError::Malformed)?;
-        let documents = heads.map(|head| match SignedParts::parse(head)? {
-            parts @ SignedParts { list: [], .. } => Ok(SignedDocument {
-                parts: SignedParts { list, ..parts },
-                summary,
-            }),
-            _ => Err(ConfigurationError::Malformed),
-        });
+        let documents = heads
+            .enumerate()
+            .map(|(index, head)| match SignedParts::parse(head)? {
+                parts @ SignedParts { list: [], .. } if index > 0 => Ok(SignedDocument {
+                    parts,
+                    summary: None,
+                }),
+                parts @ SignedParts { list: [], .. } => Ok(SignedDocument {
+                    parts: SignedParts { list, ..parts },
+                    summary,
+                }),
+                _ => Err(ConfigurationError::Malformed),
+            });
         Ok(Self {
             features: RelayFeatures::from_flags(flags),
             documents: documents.collect::<Result<_, _>>()?,

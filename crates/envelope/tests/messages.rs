@@ -5,7 +5,7 @@ use asterism_envelope::{
     FEATURES_QUERY, FULL_LIST_QUERY, InvalidEnvelope, RelayFeatures, SUMMARY_QUERY,
     ServedDocuments, SigningKey, Upload, UploadError, UploadLayout, VerificationKey,
 };
-use asterism_protocol::{Epoch, EpochSchedule, MetricId, PublicKeyBytes, Slot};
+use asterism_protocol::{Epoch, EpochSchedule, MetricId, PublicKeyBytes, Schedule, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
@@ -20,7 +20,7 @@ fn create_secret() -> EnvelopeSecret {
 fn create_configuration() -> EpochConfiguration {
     EpochConfiguration {
         retired_metric_ids: [].into(),
-        schedule: EpochSchedule::default(),
+        schedule: EpochSchedule::default().into(),
         epoch: EPOCH,
         slot: Slot(107),
         revision: 3,
@@ -55,7 +55,7 @@ fn build_vectors(upload: &[u8]) -> Value {
     json!({
         "signing_seeds": [hex::encode([1; 32]), hex::encode([5; 32])],
         "verification_keys": keys.each_ref().map(SigningKey::to_verification_key),
-        "schedule": configuration.schedule,
+        "schedule": EpochSchedule::default(),
         "epoch": configuration.epoch,
         "slot": configuration.slot,
         "revision": configuration.revision,
@@ -147,24 +147,38 @@ fn altered_or_truncated_summary_response_is_refused() {
 }
 
 #[test]
-fn documents_of_several_schedules_share_one_list() {
+fn only_the_default_schedule_has_the_metric_list() {
     let keys = [SigningKey::from_seed(&[1; 32])];
     let first = create_long_configuration(30);
+    let schedule = Schedule {
+        id: 2.try_into().unwrap(),
+        origin_s: 0,
+        length_s: Schedule::CALENDAR_MONTH,
+        grace_period_s: 60,
+    };
     let second = EpochConfiguration {
-        epoch: EPOCH.next(),
+        schedule,
+        epoch: schedule.id.get_epoch(684),
+        metric_ids: Default::default(),
+        retired_metric_ids: Default::default(),
         ..first.clone()
     };
-    let documents = [&first, &second, &create_configuration()].map(|each| each.sign(&keys));
-    let response = (ServedDocuments::new(&documents[..2]).unwrap())
-        .encode_response(Some(FULL_LIST_QUERY), RelayFeatures::default());
-    let served = ConfigurationResponse::parse(&response).unwrap().documents;
-    let served = served
-        .iter()
-        .map(|each| each.verify(&keys[0].to_verification_key()).unwrap());
-    assert_eq!(Vec::from_iter(served), [first, second]);
+    let documents = [&first, &second, &first].map(|each| each.sign(&keys));
+    for query in [FULL_LIST_QUERY, SUMMARY_QUERY] {
+        let response = (ServedDocuments::new(&documents[..2]).unwrap())
+            .encode_response(Some(query), RelayFeatures::default());
+        let served = ConfigurationResponse::parse(&response).unwrap().documents;
+        let served = Vec::from_iter(
+            served
+                .iter()
+                .map(|each| each.verify(&keys[0].to_verification_key()).unwrap()),
+        );
+        assert_eq!(served[0] == first, query == FULL_LIST_QUERY);
+        assert_eq!(served[1..], *std::slice::from_ref(&second));
+    }
     assert_eq!(
         ServedDocuments::new(&documents).err(),
-        Some(ConfigurationError::ListMismatch)
+        Some(ConfigurationError::Malformed)
     );
 }
 

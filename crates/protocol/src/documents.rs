@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, EpochSchedule, Metric, MetricId};
+use crate::{Epoch, EpochSchedule, Metric, MetricId, NamedSchedule, Schedules};
 
 /// RFC 9497 encoding of an epoch's public key. It is a hexadecimal string in JSON.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +40,12 @@ pub struct CollectorConfigDocument {
     pub grace_period_s: u64,
     /// The current epoch according to the collector's clock.
     pub current_epoch: Epoch,
+    /// The schedules besides the default one, which the members above describe.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub named_schedules: Vec<NamedSchedule>,
+    /// The current epoch of each of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub named_current_epochs: Vec<Epoch>,
     /// The randomness keys. Those through `current_epoch` are committed, and never change.
     pub public_keys: BTreeMap<Epoch, PublicKeyBytes>,
     /// The metrics that the cluster collects.
@@ -51,7 +57,12 @@ pub struct CollectorConfigDocument {
 }
 
 impl CollectorConfigDocument {
-    /// Returns the epoch parameters.
+    /// Returns the default schedule and the named ones.
+    pub fn schedules(&self) -> Schedules<'_> {
+        Schedules::new(self.schedule(), &self.named_schedules)
+    }
+
+    /// Returns the default schedule.
     pub fn schedule(&self) -> EpochSchedule {
         EpochSchedule {
             origin_s: self.epoch_origin,

@@ -112,7 +112,7 @@ impl<'a> Schedules<'a> {
         self,
         name: &str,
         length_s: u64,
-        grace_period_s: Option<u64>,
+        grace_period_s: u64,
     ) -> Result<NamedSchedule, ScheduleError> {
         let known = self.find(Some(name));
         let number = known.map_or(self.named.len() as u8 + 1, |known| known.id.number());
@@ -123,7 +123,7 @@ impl<'a> Schedules<'a> {
             origin_s: (lead_s.checked_div(length_s))
                 .map_or(0, |count| self.default.origin_s + count * length_s),
             length_s,
-            grace_period_s: grace_period_s.unwrap_or(self.default.grace_period_s),
+            grace_period_s,
         };
         self.check_addition(&schedule)?;
         Ok(schedule)

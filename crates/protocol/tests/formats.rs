@@ -56,6 +56,8 @@ fn config_document_separates_metrics_that_release_0_1_cannot_parse() {
         Metric::new(name, 50, vec![Attribute::new(attribute, max_bytes)]).unwrap()
     });
     let document = CollectorConfigDocument {
+        named_schedules: Vec::new(),
+        named_current_epochs: Vec::new(),
         epoch_origin: 0,
         epoch_length_s: 1,
         grace_period_s: 1,

@@ -1,6 +1,9 @@
 //! Epoch numbers, calendar months and the names of periods.
 
-use asterism_protocol::{Epoch, EpochSchedule, Schedule, ScheduleId, Slot};
+use asterism_protocol::{
+    Epoch, EpochSchedule, NamedSchedule, Schedule, ScheduleError, ScheduleId, Schedules, Slot,
+};
+use serde_json::{Value, json};
 
 const DAY_S: u64 = 86_400;
 /// 2027-01-10T05:00:00Z, a Sunday.
@@ -82,4 +85,61 @@ fn periods_have_iso_8601_names() {
         let epoch = schedule.epoch_at(NOW_MS - days_ago * DAY_S * 1000);
         assert_eq!(schedule.format_period(epoch), expected);
     }
+}
+
+#[test]
+fn epochs_and_carriers_match_the_test_vectors() {
+    let vectors: Value = serde_json::from_str(include_str!("data/schedule-vectors.json")).unwrap();
+    let named: Vec<NamedSchedule> =
+        serde_json::from_value(vectors["named_schedules"].clone()).unwrap();
+    let schedules = Schedules::new(
+        serde_json::from_value(vectors["schedule"].clone()).unwrap(),
+        &named,
+    );
+    for case in vectors["cases"].as_array().unwrap() {
+        let unix_ms = case["unix_s"].as_u64().unwrap() * 1000;
+        let epochs = Vec::from_iter(schedules.iter().map(|schedule| schedule.epoch_at(unix_ms)));
+        let actual = schedules.iter().zip(&epochs).map(|(schedule, &epoch)| {
+            json!({
+                "epoch": epoch,
+                "period": schedules.format_period(epoch),
+                "slot": schedule.slot_at(epoch, unix_ms),
+                "start_s": schedules.start_ms(epoch) / 1000,
+                "close_s": schedules.close_ms(epoch) / 1000,
+                "can_carry": Vec::from_iter(epochs.iter().filter(|&&other| schedules.can_carry(epoch, other))),
+            })
+        });
+        assert_eq!(Value::from_iter(actual), case["epochs"]);
+    }
+}
+
+#[test]
+fn named_schedules_are_immutable_and_limited() {
+    let (default, mut named) = (EpochSchedule::default(), Vec::new());
+    for length_s in 1..=7 {
+        let schedule = Schedules::new(default, &named)
+            .create_named(&format!("s{length_s}"), length_s, 0)
+            .unwrap();
+        // Its epochs have the default schedule's phase, and their indexes fit.
+        assert_eq!((schedule.origin_s - default.origin_s) % length_s, 0);
+        assert!(Schedule::from(&schedule).epoch_at(NOW_MS).index() < 1 << 25);
+        named.push(schedule);
+    }
+    let schedules = Schedules::new(default, &named);
+    assert_eq!(schedules.create_named("s2", 2, 0).as_ref(), Ok(&named[1]));
+    assert_eq!(
+        schedules.create_named("s2", 3, 0),
+        Err(ScheduleError::Conflict("s2".into()))
+    );
+    assert_eq!(
+        schedules.create_named("s8", 8, 0),
+        Err(ScheduleError::Count)
+    );
+    for name in ["", "default", "Daily", "a/b", &"a".repeat(33)] {
+        assert_eq!(
+            Schedules::new(default, &[]).create_named(name, 1, 0),
+            Err(ScheduleError::Name(name.into()))
+        );
+    }
+    assert!(Schedules::new(default, &named[1..]).validate().is_err());
 }

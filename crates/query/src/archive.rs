@@ -130,8 +130,12 @@ impl Archive {
 
     /// Returns once the archive holds all of the closed epoch, writing it unless it already does.
     pub async fn store_epoch(&self, source: &EpochSource) -> Result<()> {
-        let epoch = source.read_document().await?;
-        let mut directory = Path::from(source.summary.epoch.to_string());
+        let mut epoch = source.read_document().await?;
+        if epoch.summary.schedule.is_none() {
+            // The manifest then equals that of release 0.3, whose nodes may share the archive.
+            epoch.summary.period.clear();
+        }
+        let mut directory = Path::from(source.summary.format_file_name());
         // After a recovery, the archive may have the smaller of an epoch's two closes.
         let has_two_closes = source.restored_shard_count.is_some();
         let mut state =

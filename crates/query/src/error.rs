@@ -14,6 +14,8 @@ pub enum QueryError {
     Unavailable(#[from] Unavailable),
     #[error("metric {0:?} is not registered")]
     UnknownMetric(String),
+    #[error("metric {0:?} has another schedule than epoch {1}")]
+    WrongSchedule(String, Epoch),
     #[error(
         "epoch {0} became incomplete or was rebuilt, or its results were discarded or restored, during the read"
     )]
@@ -52,7 +54,9 @@ impl From<QueryError> for Problem {
         use QueryError::*;
         let detail = error.to_string();
         let status = match error {
-            Read(ReadError::UnknownEpoch(_)) | UnknownMetric(_) => StatusCode::NOT_FOUND,
+            Read(ReadError::UnknownEpoch(_)) | UnknownMetric(_) | WrongSchedule(..) => {
+                StatusCode::NOT_FOUND
+            }
             RankingTooLarge(_) => StatusCode::UNPROCESSABLE_ENTITY,
             MalformedResponse(_) | Write(_) | Parquet(_) => StatusCode::INTERNAL_SERVER_ERROR,
             Read(_) | Unavailable(_) | ForceClosed(_) | TooManyScans(_) => {

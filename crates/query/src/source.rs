@@ -1,5 +1,6 @@
 //! Typed reads of the shards of one epoch.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
@@ -13,7 +14,7 @@ use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use crate::documents::{
-    EpochDocument, EpochList, EpochSummary, Finality, MetricReports, ReportCounts,
+    EpochDocument, EpochList, EpochSummary, Finality, MetricReports, ReportCounts, ShortName,
 };
 use crate::error::QueryError;
 
@@ -63,8 +64,12 @@ impl EpochSource {
         })
     }
 
+    /// Iterates over the metrics of the epoch's schedule.
     pub fn list_metrics(&self) -> impl Iterator<Item = MetricSource> {
-        (0..self.view.metrics.len() as u32).map(|metric_index| MetricSource {
+        let metrics = (0..).zip(&self.view.metrics);
+        let metrics =
+            metrics.filter(|(_, metric)| metric.schedule() == self.summary.schedule.as_deref());
+        metrics.map(|(metric_index, _)| MetricSource {
             epoch: self.clone(),
             metric_index,
         })
@@ -89,7 +94,12 @@ impl EpochSource {
     pub fn select_metric(&self, name: &str) -> Result<MetricSource, QueryError> {
         self.list_metrics()
             .find(|source| source.metric().name() == name)
-            .ok_or_else(|| QueryError::UnknownMetric(name.to_owned()))
+            .ok_or_else(
+                || match self.view.metrics.iter().any(|metric| metric.name() == name) {
+                    true => QueryError::WrongSchedule(name.to_owned(), self.summary.epoch),
+                    false => QueryError::UnknownMetric(name.to_owned()),
+                },
+            )
     }
 
     pub async fn read_document(&self) -> Result<EpochDocument, QueryError> {
@@ -322,6 +332,10 @@ pub async fn fetch_epoch_list(
     }
     let list = EpochList {
         current_epoch: view.current_epoch.get_default(),
+        named_current_epochs: BTreeMap::from_iter(
+            (view.settings.named_schedules.iter())
+                .map(|schedule| (schedule.name.clone(), view.current_epoch.get(schedule.id))),
+        ),
         epochs,
         is_stale: !is_confirmed,
     };
@@ -347,6 +361,9 @@ fn summarize_epoch(view: &ClusterView, epoch: Epoch, epoch_view: &EpochView) -> 
     let schedules = view.settings.schedules();
     EpochSummary {
         epoch,
+        schedule: (schedules.get_name(epoch.schedule_id()))
+            .and_then(|name| ShortName::from(name).ok()),
+        period: ShortName::from(&schedules.format_period(epoch)).unwrap_or_default(),
         state: epoch_view.state,
         is_incomplete: epoch_view.is_incomplete,
         is_stale: false,

@@ -35,8 +35,8 @@ pub(crate) struct Relay {
     pub gateways: Arc<Gateways>,
     pub mixing: Option<Arc<Mixing>>,
     forwarder: ForwarderWatch,
-    /// The latest signed document, and the responses that follow from it.
-    served_documents: Mutex<Option<(Bytes, ServedDocuments)>>,
+    /// The latest signed documents, and the responses that follow from them.
+    served_documents: Mutex<Option<(Vec<Bytes>, ServedDocuments)>>,
     quota: Quota,
     address_resolver: AddressResolver,
     start_time: Instant,
@@ -148,18 +148,24 @@ impl Relay {
         mixing: &Mixing,
         query: Option<&str>,
     ) -> Result<Vec<u8>, Problem> {
-        let document = mixing.serve_configuration().map_err(build_unavailable)?;
+        let current = mixing.serve_configuration().map_err(build_unavailable)?;
         let features = RelayFeatures {
             forwards_evaluations: self.count_healthy_replicas() > Some(0),
         };
         let mut cache = self.served_documents.lock();
         // The cache keeps its buffer alive, so the same address is the same document.
-        cache.take_if(|(cached, _)| cached.as_ptr() != document.as_ptr());
+        let get_address = |document: &Bytes| document.as_ptr();
+        cache.take_if(|(cached, _)| {
+            cached
+                .iter()
+                .map(get_address)
+                .ne(current.iter().map(get_address))
+        });
         let (_, documents) = match &mut *cache {
             Some(entry) => entry,
             empty => {
-                let documents = ServedDocuments::new(&[&document]).map_err(build_unavailable)?;
-                empty.insert((document, documents))
+                let documents = ServedDocuments::new(&current).map_err(build_unavailable)?;
+                empty.insert((current, documents))
             }
         };
         Ok(documents.encode_response(query, features))

@@ -26,7 +26,7 @@ fn build_time(elapsed_s: u64) -> Now {
 
 fn build_configuration((epoch, slot, revision, key_byte): Fields) -> EpochConfiguration {
     EpochConfiguration {
-        schedule: EpochSchedule::default(),
+        schedule: EpochSchedule::default().into(),
         epoch: Epoch::new(epoch),
         slot: Slot(slot),
         revision,
@@ -55,7 +55,7 @@ impl TestCache {
     }
 
     fn serve_document(&mut self, now: Now) -> Result<Fields, ConfigurationFault> {
-        let document = self.0.serve_document(now, drop)?.1;
+        let document = self.0.serve_documents(now, drop)?.1.remove(0);
         let served = EpochConfiguration::parse_unverified(&document).unwrap();
         let key_byte = served.envelope_key.0[0];
         Ok((
@@ -75,7 +75,11 @@ impl TestCache {
         let mut configuration = build_configuration((8, slot, 5, 1));
         configuration.randomness_key.0[0] = key_byte;
         self.offer_document(configuration, elapsed_s);
-        let document = self.0.serve_document(build_time(elapsed_s), drop)?.1;
+        let document = self
+            .0
+            .serve_documents(build_time(elapsed_s), drop)?
+            .1
+            .remove(0);
         let served = EpochConfiguration::parse_unverified(&document).unwrap();
         Ok(served.randomness_key.0[0])
     }

@@ -90,7 +90,7 @@ fn start_spool(directory: &std::path::Path, relay_index: usize, max_delay: Durat
     let (schedule, envelope_key) = (EpochSchedule::default(), EnvelopeKey([1; 32]));
     let epoch = schedule.epoch_at(read_unix_ms());
     spool.handle_configuration(EpochConfiguration {
-        schedule,
+        schedule: schedule.into(),
         epoch,
         slot: Slot(0),
         revision: 0,

@@ -40,15 +40,21 @@ pub async fn run_command(directory: &Path) -> Result<()> {
         true => own_urls,
         false => public_urls,
     };
-    print_json(&json!({
+    let settings = client.get_status().await?.settings;
+    let mut document = json!({
         "relay_urls": select_urls(file.public_relay_urls, file.relay_urls),
         "verification_key": verification_key,
         "standby_verification_keys": file.standby_verification_keys,
         "randomness_urls": select_urls(file.public_randomness_urls, file.randomness_urls),
         "root_certificates": certificates,
-        "epochs": client.get_status().await?.settings.schedule,
+        "epochs": settings.schedule,
         "metrics": metrics,
-    }))
+    });
+    // Clients of release 0.3 refuse an unknown member.
+    if !settings.named_schedules.is_empty() {
+        document["named_schedules"] = json!(settings.named_schedules);
+    }
+    print_json(&document)
 }
 
 /// Fails if the cluster does not sign with `key`, because a release with it could never report.

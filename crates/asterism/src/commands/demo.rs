@@ -53,6 +53,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             origin_s: UNIX_EPOCH.elapsed()?.as_secs(),
             length_s: u64::from(arguments.duration_s) + STARTUP_ALLOWANCE_S,
             grace_period_s: Some(GRACE_PERIOD_S),
+            named_schedules: Vec::new(),
         },
         // The temporary directory may be on a file system that is smaller than the default reserve.
         assignments: vec!["cluster.disk_reserve_mib=64".to_owned()],

@@ -4,7 +4,9 @@ use anyhow::{Result, bail, ensure};
 use asterism_cluster_api::EpochState;
 use asterism_deployment::get_response_status;
 use asterism_protocol::Epoch;
-use asterism_query::documents::{ConfirmTimeRequest, EpochDocument, EpochSelector, ExpireRequest};
+use asterism_query::documents::{
+    ConfirmTimeRequest, EpochDocument, EpochSelector, EpochSummary, ExpireRequest,
+};
 use clap::Subcommand;
 use reqwest::{Method, StatusCode};
 
@@ -19,7 +21,10 @@ pub enum Arguments {
     Show {
         #[command(flatten)]
         cluster: DirectoryArgument,
-        /// An epoch number, "current" or "last-closed".
+        /// The schedule of the epoch [default: the default schedule]
+        #[arg(long, value_name = "NAME")]
+        schedule: Option<String>,
+        /// "current", "last-closed", a period such as 2027-01-10, 2027-W01 or 2027-01, or an epoch number.
         #[arg(default_value = "current")]
         epoch: EpochSelector,
     },
@@ -45,7 +50,7 @@ pub enum Arguments {
     Expire {
         #[command(flatten)]
         cluster: DirectoryArgument,
-        /// The last epoch whose results are deleted.
+        /// The last epoch whose results are deleted. The epochs of other schedules stay.
         #[arg(long, value_name = "EPOCH")]
         through: u32,
         /// Delete the results although a node that is down or failing may not have archived them,
@@ -60,9 +65,17 @@ pub enum Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments {
-        Arguments::Show { cluster, epoch } => {
+        Arguments::Show {
+            cluster,
+            schedule,
+            epoch,
+        } => {
             let client = OperatorClient::load(&cluster.directory)?;
-            print_totals(&client, resolve_epoch(&client, epoch).await?).await
+            print_totals(
+                &client,
+                resolve_epoch(&client, epoch, schedule.as_deref()).await?,
+            )
+            .await
         }
         Arguments::ConfirmTime { cluster, yes } => {
             let client = OperatorClient::load(&cluster.directory)?;
@@ -166,7 +179,7 @@ pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {
         ""
     };
     let row = [
-        epoch.to_string(),
+        format_epoch(&summary),
         format_state(summary.state, summary.is_incomplete) + suffix,
         reports.accepted.to_string(),
         reports.counted.to_string(),
@@ -193,4 +206,12 @@ pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {
 pub fn format_state(state: EpochState, is_incomplete: bool) -> String {
     let suffix = if is_incomplete { ", incomplete" } else { "" };
     format!("{state:?}{suffix}").to_lowercase()
+}
+
+/// Names an epoch in a table. The number of an epoch of a named schedule says nothing to a reader.
+pub fn format_epoch(summary: &EpochSummary) -> String {
+    match summary.schedule {
+        None => summary.epoch.to_string(),
+        Some(_) => summary.period.to_string(),
+    }
 }

@@ -22,6 +22,7 @@ mod recover;
 mod relay;
 mod report_log;
 mod rows;
+mod schedule;
 mod selection;
 mod settings;
 mod signing_key;
@@ -94,6 +95,9 @@ pub enum Command {
     /// Configure the store of the report log.
     #[command(subcommand)]
     ReportLog(report_log::Arguments),
+    /// Show the schedules, or add one.
+    #[command(subcommand)]
+    Schedule(schedule::Arguments),
     /// Change the replication factor, the shard count or the drain timeout.
     Settings(settings::Arguments),
     /// Show and rotate the tokens of operators, senders and relays.
@@ -156,6 +160,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Epoch(arguments) => block_on(epoch::run_command(arguments)),
         Command::Recover(arguments) => block_on(recover::run_command(arguments)),
         Command::ReportLog(arguments) => block_on(report_log::run_command(arguments)),
+        Command::Schedule(arguments) => block_on(schedule::run_command(arguments)),
         Command::Settings(arguments) => block_on(settings::run_command(arguments)),
         Command::Tokens(arguments) => block_on(tokens::run_command(arguments)),
         Command::Certificates(arguments) => certificates::run_command(arguments),

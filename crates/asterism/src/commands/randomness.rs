@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use asterism_deployment::ClusterFile;
-use asterism_protocol::Epoch;
-use asterism_randomness::{AdminClient, RateLimitConfig, Seeding};
+use asterism_protocol::{Epoch, Schedule, ScheduleId};
+use asterism_randomness::{AdminClient, Clock, RateLimitConfig, Seeding, SystemClock};
 use clap::{Args, Subcommand, value_parser};
 
 use super::DirectoryArgument;
@@ -46,14 +46,14 @@ pub enum Arguments {
     ConfirmEpoch {
         #[command(flatten)]
         replica: ReplicaArgument,
-        /// The current epoch.
+        /// The current epoch of the default schedule.
         epoch: u32,
     },
     /// Derive the keys of future epochs from a new seed.
     Reseed {
         #[command(flatten)]
         replica: ReplicaArgument,
-        /// The first epoch of the new seed [default: the next epoch]
+        /// The first epoch of the new seed, which reseeds only its schedule [default: the next epoch of each]
         #[arg(long, value_name = "EPOCH")]
         first_epoch: Option<u32>,
         /// Reseed although one replica is unreachable. That replica must be stopped.
@@ -90,11 +90,15 @@ pub struct ReplicaArgument {
 }
 
 impl ReplicaArgument {
-    fn create_client(&self) -> Result<AdminClient> {
+    /// Returns a client for each schedule, the default one first.
+    fn create_clients(&self) -> Result<Vec<(Schedule, AdminClient)>> {
         let config = Config::load(&self.config)?.randomness;
         let config = config
             .with_context(|| format!("{} has no [randomness] section", self.config.display()))?;
-        Ok(AdminClient::new(&config)?)
+        let schedules = config.schedules().iter();
+        schedules
+            .map(|schedule| Ok((schedule, AdminClient::with_schedule(&config, schedule)?)))
+            .collect()
     }
 }
 
@@ -123,23 +127,42 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 "Removed randomness-{number}. Stop it, and erase its disk, which yields all future keys.\n{RESTART_STEP}"
             ))
         }
-        Arguments::Status(replica) => print_statuses(&replica.create_client()?).await,
-        Arguments::ConfirmEpoch { replica, epoch } => print_line(
-            replica
-                .create_client()?
-                .confirm_epoch(Epoch::new(epoch))
-                .await?,
-        ),
+        Arguments::Status(replica) => {
+            for (_, client) in replica.create_clients()? {
+                print_statuses(&client).await?;
+            }
+            Ok(())
+        }
+        Arguments::ConfirmEpoch { replica, epoch } => {
+            // The default schedule's epoch confirms the clock, which all schedules share.
+            for (schedule, client) in replica.create_clients()? {
+                let epoch = match schedule.id {
+                    ScheduleId::DEFAULT => Epoch::new(epoch),
+                    _ => schedule.epoch_at(SystemClock.read_time().wall_ms),
+                };
+                print_line(client.confirm_epoch(epoch).await?)?;
+            }
+            Ok(())
+        }
         Arguments::Reseed {
             replica,
             first_epoch,
             force,
         } => {
-            let epoch = replica
-                .create_client()?
-                .reseed(first_epoch.map(Epoch::new), force)
-                .await?;
-            print_line(format_args!("The new seed applies from epoch {epoch}."))
+            let (first_epoch, mut clients) =
+                (first_epoch.map(Epoch::new), replica.create_clients()?);
+            clients.retain(|(schedule, _)| {
+                first_epoch.is_none_or(|epoch| epoch.schedule_id() == schedule.id)
+            });
+            ensure!(
+                !clients.is_empty(),
+                "--first-epoch is of no schedule of the service"
+            );
+            for (_, client) in clients {
+                let epoch = client.reseed(first_epoch, force).await?;
+                print_line(format_args!("The new seed applies from epoch {epoch}."))?;
+            }
+            Ok(())
         }
     }
 }
@@ -168,7 +191,7 @@ fn create_service(arguments: &InitArguments) -> Result<()> {
         create_randomness_service(
             directory,
             &endpoints,
-            arguments.schedule.to_schedule()?,
+            &arguments.schedule,
             &rate_limit,
             Seeding::AtFirstStart,
         )

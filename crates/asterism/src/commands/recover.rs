@@ -83,7 +83,8 @@ async fn wait_for_relays(client: &OperatorClient) -> Result<ClusterStatus> {
     loop {
         let status = client.get_status().await?;
         // A collector that is not ready records a relay's report, but answers it with 503.
-        let is_ready = (status.epochs.iter()).any(|entry| entry.epoch >= status.current_epoch)
+        let is_ready = (status.epochs.iter())
+            .any(|entry| status.current_epoch.precedes(entry.epoch.next()))
             && status.health.find_cause(CauseCode::NoCollector).is_none();
         ready_time = is_ready.then(|| ready_time.unwrap_or_else(Instant::now));
         let max_age = ready_time.and_then(|time| time.elapsed().checked_sub(RELAY_SYNC_DELAY));

@@ -12,7 +12,7 @@ pub struct RowSelection {
     /// Name of the metric.
     #[arg(long, value_name = "NAME")]
     metric: String,
-    /// An epoch number, "current" or "last-closed".
+    /// "current", "last-closed", a period such as 2027-01-10, 2027-W01 or 2027-01, or an epoch number.
     #[arg(long, default_value = "current")]
     epoch: EpochSelector,
     /// The value of the first attribute. Repeat the option for each further attribute.
@@ -30,8 +30,8 @@ impl RowSelection {
         client: &OperatorClient,
         resource: &str,
     ) -> Result<(Epoch, String)> {
-        let epoch = resolve_epoch(client, self.epoch).await?;
-        client.find_metric(&self.metric).await?;
+        let metric = client.find_metric(&self.metric).await?;
+        let epoch = resolve_epoch(client, self.epoch, metric.schedule()).await?;
         Ok((epoch, self.build_path(epoch, resource)))
     }
 
@@ -52,13 +52,18 @@ impl RowSelection {
     }
 }
 
-pub async fn resolve_epoch(client: &OperatorClient, selector: EpochSelector) -> Result<Epoch> {
+/// `schedule` is the name of the schedule, or `None` for the default one.
+pub async fn resolve_epoch(
+    client: &OperatorClient,
+    selector: EpochSelector,
+    schedule: Option<&str>,
+) -> Result<Epoch> {
     if let EpochSelector::Number(epoch) = selector {
         client.prefer_confirmed_node().await?;
         return Ok(epoch);
     }
-    let list = client.list_epochs(selector).await?;
-    selector.find_epoch(&list).map_err(Error::msg)
+    let list = client.list_epochs(selector, schedule).await?;
+    selector.find_epoch(&list, schedule).map_err(Error::msg)
 }
 
 #[cfg(test)]
@@ -81,6 +86,8 @@ mod tests {
     fn serve_epochs_until(current_epoch: u32, closed_count: u32, is_stale: bool) -> String {
         let epochs = (0..=current_epoch).map(|epoch| EpochSummary {
             epoch: Epoch::new(epoch),
+            schedule: None,
+            period: Default::default(),
             state: match epoch < closed_count {
                 true => EpochState::Closed,
                 false => EpochState::Grace,
@@ -93,6 +100,7 @@ mod tests {
         });
         let list = EpochList {
             current_epoch: Epoch::new(current_epoch),
+            named_current_epochs: Default::default(),
             epochs: epochs.collect(),
             is_stale,
         };
@@ -120,12 +128,12 @@ mod tests {
                 ..ClusterFile::default()
             };
             let client = OperatorClient::new(cluster).unwrap();
-            let epoch = resolve_epoch(&client, EpochSelector::Number(Epoch::new(1))).await;
+            let epoch = resolve_epoch(&client, EpochSelector::Number(Epoch::new(1)), None).await;
             assert_eq!(epoch.unwrap(), Epoch::new(1));
             if let Some(index) = stale_flags.iter().position(|is_stale| !is_stale) {
                 assert_eq!(client.preferred_url(), urls[index]);
             }
-            let epoch = resolve_epoch(&client, EpochSelector::Current).await;
+            let epoch = resolve_epoch(&client, EpochSelector::Current, None).await;
             assert_eq!(epoch.unwrap(), Epoch::new(3));
         }
     }
@@ -139,7 +147,7 @@ mod tests {
                 ..ClusterFile::default()
             };
             let client = OperatorClient::new(cluster).unwrap();
-            let epoch = resolve_epoch(&client, EpochSelector::Current).await;
+            let epoch = resolve_epoch(&client, EpochSelector::Current, None).await;
             assert_eq!(epoch.unwrap(), Epoch::new(3));
         }
     }
@@ -153,7 +161,7 @@ mod tests {
                 ..ClusterFile::default()
             };
             let client = OperatorClient::new(cluster).unwrap();
-            let epoch = resolve_epoch(&client, EpochSelector::LastClosed).await;
+            let epoch = resolve_epoch(&client, EpochSelector::LastClosed, None).await;
             assert_eq!(epoch.unwrap(), Epoch::new(2));
             assert_eq!(
                 client.preferred_url(),

@@ -122,8 +122,7 @@ fn print_tables(status: &ClusterStatus, include_all: bool) -> Result<()> {
     }
     let is_listed = |entry: &&EpochStatus| {
         include_all
-            || entry.epoch.number().saturating_add(RECENT_EPOCH_COUNT)
-                > status.current_epoch.number()
+            || entry.epoch.saturating_add(RECENT_EPOCH_COUNT) > status.get_current_epochs()
             || !is_complete(entry)
     };
     let rows = status
@@ -248,18 +247,21 @@ fn format_deletion(entry: &EpochStatus) -> String {
 }
 
 fn format_epoch(status: &ClusterStatus, entry: &EpochStatus) -> [String; 7] {
-    let schedule = status.settings.schedule;
+    let (epoch, schedules) = (entry.epoch, status.settings.schedules());
     [
-        entry.epoch.to_string(),
-        if entry.epoch > status.current_epoch {
+        match schedules.get_name(epoch.schedule_id()) {
+            None => epoch.to_string(),
+            Some(name) => format!("{epoch} ({name} {})", schedules.format_period(epoch)),
+        },
+        if epoch > status.get_current_epochs() {
             "prepared".to_owned()
         } else if entry.is_draining {
             format_state(entry.state, entry.is_incomplete) + ", draining"
         } else {
             format_state(entry.state, entry.is_incomplete)
         },
-        format_time(schedule.start_ms(entry.epoch)),
-        format_time(schedule.close_ms(entry.epoch)),
+        format_time(schedules.start_ms(epoch)),
+        format_time(schedules.close_ms(epoch)),
         entry.shards.len().to_string(),
         match entry.tolerated_failure_count {
             ..0 if entry.availability == Availability::Preparing => String::new(),

@@ -6,6 +6,7 @@ use asterism_query::documents::{EpochList, Trend, ValuesPage};
 use clap::Args;
 
 use super::DirectoryArgument;
+use super::epoch::format_epoch;
 use super::figures::{
     MEAN_DEFINITION, SHARE_DEFINITION, describe_absence, format_change, format_counts, format_mean,
     format_quantile, format_share, name_count_columns,
@@ -110,7 +111,7 @@ impl Arguments {
     ) -> Result<Vec<String>> {
         let list: EpochList = client.get_json("/v1/epochs", &[]).await?;
         let epochs = list.epochs.iter().rev().map(|summary| summary.epoch);
-        let earlier_epochs = epochs.filter(|&epoch| epoch < last_epoch);
+        let earlier_epochs = epochs.filter(|&epoch| epoch.precedes(last_epoch));
         let resource = self.attribute.as_ref().map_or("values", |_| "breakdown");
         let mut query = self.build_query();
         query.push(("limit", DEFAULT_VALUE_COUNT.to_string()));
@@ -165,7 +166,7 @@ fn print_statistics(trend: &Trend) -> Result<()> {
         let [p25, p50, p75, p90, p95, p99] = [25, 50, 75, 90, 95, 99].map(format_percent);
         let summary = point.summary;
         [
-            summary.epoch.to_string(),
+            format_epoch(&summary),
             format_time(summary.start_ms),
             summary.finality().to_string(),
             format_mean(statistics.mean),
@@ -195,7 +196,7 @@ fn print_trend(trend: &Trend) -> Result<()> {
             };
             [
                 escape_value(value),
-                point.summary.epoch.to_string(),
+                format_epoch(&point.summary),
                 format_time(point.summary.start_ms),
                 clients,
                 reports,

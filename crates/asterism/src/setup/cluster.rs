@@ -16,8 +16,8 @@ use super::relay::select_relay_settings;
 use super::tokens::generate_token;
 use super::{
     ClusterOptions, Endpoint, Gateways, NodePlan, NodeRole, NodeTemplate, PortAllocator,
-    RandomnessService, RelayService, create_randomness_service, create_submit_store,
-    initialize_forwarding, layout,
+    RandomnessService, RelayService, SubmitStore, create_randomness_service, initialize_forwarding,
+    layout,
 };
 use crate::files::{populate_directory, write_json_file};
 use crate::input::read_metrics;
@@ -52,7 +52,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
                 create_randomness_service(
                     directory,
                     &endpoints,
-                    options.schedule.to_schedule()?,
+                    &options.schedule,
                     &rate_limit,
                     seeding,
                 )?
@@ -65,7 +65,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
                 replication_factor: options.replication_factor,
                 shard_count: options.shard_count,
                 drain_timeout_s: None,
-                named_schedules: Vec::new(),
+                named_schedules: service.named_schedules.clone(),
             },
             members: plans.iter().map(NodePlan::to_member).collect(),
             metrics,
@@ -111,14 +111,16 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
             0
         };
         save_cluster_file(directory, &cluster)?;
-        create_submit_store(directory)?;
+        for schedule in genesis.settings.schedules().iter() {
+            SubmitStore::new(directory, schedule.id).create()?;
+        }
         let endpoints = ports.allocate_endpoints(&options.relay_hosts, local_count)?;
         ensure!(
             options.relay_zones.is_empty() || !endpoints.is_empty(),
             "--relay-zones needs relays, from --relay-hosts or --relays"
         );
         if let Some(first) = endpoints.first() {
-            let settings = select_relay_settings(genesis.settings.schedule, first.is_loopback());
+            let settings = select_relay_settings(genesis.settings.schedules(), first.is_loopback());
             let gateways = Gateways::describe_cluster(directory)?;
             RelayService::create(
                 directory,

@@ -31,7 +31,6 @@ pub const RELAY_SERVICE_FILE: &str = "relays.json";
 pub const GATEWAYS_FILE: &str = "gateways.json";
 pub const REPORT_LOG_DIRECTORY: &str = "report-log";
 pub const SUBMIT_DIRECTORY: &str = "submit";
-pub const SUBMIT_MARKER_FILE: &str = "submit.marker";
 
 pub const CONFIG_FILE: &str = "config.toml";
 /// Holds a node's `Member` until `node add` has registered it and recorded its URLs.

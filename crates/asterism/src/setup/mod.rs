@@ -31,10 +31,10 @@ pub use forwarding::{
 pub use gateways::{Gateways, publish_gateways};
 pub use node::{NodePlan, NodeRole, NodeTemplate};
 pub use node_urls::remove_node_urls;
-pub use options::{ClusterOptions, ScheduleOptions};
+pub use options::{ClusterOptions, ScheduleArgument, ScheduleOptions};
 pub use party::{Party, print_copy_instruction};
 pub use randomness::{RandomnessService, create_randomness_service};
 pub use relay::RelayService;
-pub use replicas::{add_replica, remove_replica};
+pub use replicas::{add_replica, add_service_schedule, remove_replica};
 pub use report_log::{BucketOptions, LogLocation};
-pub use submit_store::{create_submit_store, has_store_or_marker, open_submit_store};
+pub use submit_store::SubmitStore;

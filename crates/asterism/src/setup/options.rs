@@ -1,9 +1,13 @@
 //! The parameters of a new cluster. They are also the arguments of `init`.
 
 use std::path::PathBuf;
+use std::str::FromStr;
 
-use anyhow::{Result, ensure};
-use asterism_protocol::{DEFAULT_THRESHOLD, EpochSchedule, MAX_THRESHOLD, MIN_THRESHOLD};
+use anyhow::{Context, Result, ensure};
+use asterism_protocol::{
+    DEFAULT_THRESHOLD, EpochSchedule, MAX_THRESHOLD, MIN_THRESHOLD, NamedSchedule, Schedule,
+    Schedules,
+};
 use clap::{Args, Parser, value_parser};
 
 use super::{BucketOptions, Host, LogLocation};
@@ -145,9 +149,70 @@ pub struct ScheduleOptions {
     #[arg(long = "epoch-origin", value_name = "UNIX_TIME", default_value_t = EpochSchedule::default().origin_s)]
     #[arg(value_parser = value_parser!(u64).range(..=u64::from(u32::MAX)))]
     pub origin_s: u64,
+    /// A further schedule, such as daily=1d or monthly=month/48h. GRACE defaults to the grace period. Repeatable.
+    #[arg(long = "schedule", value_name = "NAME=LENGTH[/GRACE]")]
+    pub named_schedules: Vec<ScheduleArgument>,
+}
+
+/// A named schedule on the command line.
+#[derive(Clone)]
+pub struct ScheduleArgument {
+    name: String,
+    length_s: u64,
+    grace_period_s: Option<u64>,
+}
+
+impl FromStr for ScheduleArgument {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, durations) = text
+            .split_once('=')
+            .context("expected NAME=LENGTH[/GRACE], where LENGTH is a duration or \"month\"")?;
+        let (length, grace_period) = durations
+            .split_once('/')
+            .map_or((durations, None), |(length, grace)| (length, Some(grace)));
+        Ok(Self {
+            name: name.to_owned(),
+            length_s: match length {
+                "month" => Schedule::CALENDAR_MONTH,
+                _ => parse_seconds::<1>(length)?,
+            },
+            grace_period_s: grace_period.map(parse_seconds::<0>).transpose()?,
+        })
+    }
+}
+
+impl ScheduleArgument {
+    /// Returns the schedule after the `known` ones. Its default grace period shrinks to the limit.
+    pub fn to_schedule(&self, known: Schedules<'_>) -> Result<NamedSchedule> {
+        let default_s = known.find(None).map_or(0, |default| default.grace_period_s);
+        let max_grace_period_s = match self.length_s {
+            Schedule::CALENDAR_MONTH => u64::MAX,
+            length_s => MAX_GRACE_EPOCH_COUNT * length_s,
+        };
+        let grace_period_s = self
+            .grace_period_s
+            .unwrap_or(default_s.min(max_grace_period_s));
+        ensure!(
+            grace_period_s <= max_grace_period_s,
+            "schedule {} has a grace period of {grace_period_s}s, expected at most {MAX_GRACE_EPOCH_COUNT} times its length, which is {max_grace_period_s}s",
+            self.name
+        );
+        Ok(known.create_named(&self.name, self.length_s, grace_period_s)?)
+    }
 }
 
 impl ScheduleOptions {
+    pub fn to_named_schedules(&self) -> Result<Vec<NamedSchedule>> {
+        let (default, mut named) = (self.to_schedule()?, Vec::new());
+        for argument in &self.named_schedules {
+            named.push(argument.to_schedule(Schedules::new(default, &named))?);
+        }
+        Schedules::new(default, &named).validate()?;
+        Ok(named)
+    }
+
     /// The default grace period shrinks to the limit, but an explicit one must be within it.
     pub fn to_schedule(&self) -> Result<EpochSchedule> {
         let max_grace_period_s = MAX_GRACE_EPOCH_COUNT * self.length_s;

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use asterism_deployment::ClusterFile;
-use asterism_protocol::EpochSchedule;
+use asterism_protocol::{EpochSchedule, NamedSchedule, Schedules};
 use asterism_randomness::{
     RandomnessConfig, RateLimitConfig, ReplicaPaths, Seeding, initialize_replicas,
 };
@@ -14,7 +14,7 @@ use super::authority::Authority;
 use super::config_file::set_config_value;
 use super::exchange::{check_servers, check_urls, load_exchanged_file};
 use super::party::{print_copy_instruction, write_ca_files};
-use super::{Endpoint, Party, layout, save_cluster_file, update_forwarding};
+use super::{Endpoint, Party, ScheduleOptions, layout, save_cluster_file, update_forwarding};
 use crate::config::Config;
 use crate::files::{create_private_directory, write_json_file, write_private_file};
 use crate::input::read_toml;
@@ -27,6 +27,8 @@ pub struct RandomnessService {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_urls: Vec<String>,
     pub epochs: EpochSchedule,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub named_schedules: Vec<NamedSchedule>,
     /// Absent if the replicas use plain HTTP or publicly trusted certificates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_certificate: Option<String>,
@@ -39,9 +41,14 @@ impl RandomnessService {
                 service.epochs.length_s > 0,
                 "epochs.length_s is 0, expected at least 1"
             );
+            service.schedules().validate()?;
             check_servers(&service.urls, service.ca_certificate.as_deref())?;
             check_urls(&service.public_urls)
         })
+    }
+
+    pub fn schedules(&self) -> Schedules<'_> {
+        Schedules::new(self.epochs, &self.named_schedules)
     }
 
     /// Loads the file of the randomness operator's `directory`.
@@ -131,10 +138,14 @@ impl RandomnessService {
 pub fn create_randomness_service(
     directory: &Path,
     endpoints: &[Endpoint],
-    epochs: EpochSchedule,
+    schedule_options: &ScheduleOptions,
     loopback_rate_limit: &RateLimitConfig,
     seeding: Seeding,
 ) -> Result<RandomnessService> {
+    let (epochs, named_schedules) = (
+        schedule_options.to_schedule()?,
+        schedule_options.to_named_schedules()?,
+    );
     let has_tls = endpoints.iter().any(|endpoint| endpoint.has_tls);
     let authority = has_tls
         .then(|| Authority::generate("randomness"))
@@ -148,6 +159,8 @@ pub fn create_randomness_service(
         create_private_directory(&replica_directory)?;
         Party::Randomness.issue_identity(directory, &replica_directory, endpoint, &[])?;
         let mut randomness = build_replica_config(endpoints, index, epochs);
+        randomness.named_schedules.clone_from(&named_schedules);
+        randomness.generates_seeds = index == 0 && !named_schedules.is_empty();
         if endpoint.is_loopback() {
             randomness.rate_limit = loopback_rate_limit.clone();
         }
@@ -170,6 +183,7 @@ pub fn create_randomness_service(
         urls: endpoints.iter().map(Endpoint::format_url).collect(),
         public_urls: Vec::new(),
         epochs,
+        named_schedules,
         ca_certificate: authority.map(|authority| authority.certificate_pem().to_owned()),
     };
     write_json_file(&directory.join(layout::RANDOMNESS_SERVICE_FILE), &service)?;

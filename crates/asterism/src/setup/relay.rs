@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use asterism_deployment::ClusterFile;
-use asterism_protocol::EpochSchedule;
+use asterism_protocol::Schedules;
 use asterism_relay::{MixingConfig, RateLimitConfig, RelayConfig};
 use serde::{Deserialize, Serialize};
 
@@ -64,10 +64,12 @@ pub struct RelayEntry {
 }
 
 /// Returns the settings of the relays that `init` creates together with a cluster.
-pub fn select_relay_settings(schedule: EpochSchedule, is_loopback: bool) -> RelayConfig {
+pub fn select_relay_settings(schedules: Schedules<'_>, is_loopback: bool) -> RelayConfig {
     let (mut config, mut mixing) = (RelayConfig::default(), MixingConfig::default());
-    mixing.max_delay_ms = (schedule.length_s * 1000 / MIN_DELAYS_PER_EPOCH)
-        .clamp(LOOPBACK_DELAY_MS, mixing.max_delay_ms);
+    let length_ms =
+        (schedules.iter()).fold(u64::MAX, |min_ms, own| own.get_min_length_ms().min(min_ms));
+    mixing.max_delay_ms =
+        (length_ms / MIN_DELAYS_PER_EPOCH).clamp(LOOPBACK_DELAY_MS, mixing.max_delay_ms);
     if is_loopback {
         // All simulated clients share one address.
         (mixing.max_delay_ms, mixing.min_sources) = (LOOPBACK_DELAY_MS, 1);

@@ -7,9 +7,13 @@ use asterism_randomness::RandomnessConfig;
 
 use super::config_file::{retire_config, set_config_value};
 use super::randomness::get_admin_endpoint;
-use super::{Endpoint, Host, Party, RandomnessService, allocate_added_endpoint, layout};
+use super::{
+    Endpoint, Host, Party, RandomnessService, ScheduleArgument, allocate_added_endpoint, layout,
+};
 use crate::config::Config;
-use crate::files::{create_private_directory, populate_directory, read_file, write_private_file};
+use crate::files::{
+    create_private_directory, populate_directory, read_file, write_json_file, write_private_file,
+};
 use crate::input::read_toml;
 
 /// The master copy of one replica's files.
@@ -41,6 +45,7 @@ pub fn add_replica(directory: &Path, host: Option<&Host>) -> Result<usize> {
             admin_listener: admin_endpoint.to_listener_config(),
             peer_urls: [&[template_url], &template.config.peer_urls[..]].concat(),
             secret_path: layout::REPLICA_SECRET_FILE.into(),
+            generates_seeds: false,
             ..template.config.clone()
         }),
         ..endpoint.copy_settings(&template.settings, endpoints)
@@ -105,6 +110,34 @@ pub fn remove_replica(directory: &Path, number: usize) -> Result<()> {
     retire_config(&replica_directory)?;
     service.urls.remove(index);
     service.publish(directory)
+}
+
+/// Adds a schedule to each replica's configuration and to `randomness.json`. Returns whether a
+/// configuration has changed.
+pub fn add_service_schedule(directory: &Path, argument: &ScheduleArgument) -> Result<bool> {
+    let (mut service, replicas) = load_replicas(directory)?;
+    let schedule = argument.to_schedule(service.schedules())?;
+    if !service.schedules().check_addition(&schedule)? {
+        return Ok(false);
+    }
+    service.named_schedules.push(schedule);
+    let list: toml_edit::Value = toml::Value::try_from(&service.named_schedules)?
+        .to_string()
+        .parse()?;
+    for (index, replica) in replicas.iter().enumerate() {
+        set_config_value(
+            &replica.directory,
+            "randomness.named_schedules",
+            list.clone(),
+        )?;
+        set_config_value(
+            &replica.directory,
+            "randomness.generates_seeds",
+            (index == 0).into(),
+        )?;
+    }
+    write_json_file(&directory.join(layout::RANDOMNESS_SERVICE_FILE), &service)?;
+    Ok(true)
 }
 
 /// Returns the service of `directory`, and the files of each of its `urls`.

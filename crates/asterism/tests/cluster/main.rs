@@ -36,6 +36,7 @@ mod relay_latency;
 mod relay_lifecycle;
 mod relay_setup;
 mod report_log;
+mod schedules;
 mod setup;
 mod simulation;
 mod stale_responses;

@@ -15,7 +15,7 @@ use std::io;
 use std::time::Duration;
 
 use asterism_oprf::BlindedBatch;
-use asterism_protocol::{Epoch, Mode};
+use asterism_protocol::{Mode, Schedule};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -27,7 +27,7 @@ use self::reports::ReportStep;
 use self::timers::Timers;
 use crate::failover::Failure;
 use crate::services::{Endpoints, EpochKey, RequestResult};
-use crate::state::{Drops, State};
+use crate::state::{Carrier, Drops, Partition, State};
 use crate::{ClientConfig, ClientError, Generator, HttpRequest, Result, Service, StoredState};
 
 const MAX_QUEUED_DROP_COUNT: usize = 4096;
@@ -37,6 +37,8 @@ const MAX_QUEUED_DROP_COUNT: usize = 4096;
 /// Every `now_ms` is the Unix time in milliseconds. It may be wrong or jump.
 pub struct ClientCore {
     config: ClientConfig,
+    /// See [`ClientConfig::get_session_schedule`].
+    session_schedule: Schedule,
     generator: Box<Generator>,
     state: State,
     /// The encoding of the state that is known to be in the store.
@@ -139,9 +141,10 @@ impl ClientCore {
         mut generator: Box<Generator>,
     ) -> Result<Self> {
         config.validate()?;
+        config.check_named_schedules()?;
         let mut drops = Drops::new();
         let state = State::open(stored_state, &config, &mut drops)?;
-        let is_lost = state.active.has_lost_secret();
+        let is_lost = state.iterate_partitions().any(Partition::has_lost_secret);
         let saved_state = match stored_state {
             StoredState::New => Some(state.encode(&drops)),
             StoredState::Saved(bytes) => Some(bytes.to_vec().into()),
@@ -160,6 +163,7 @@ impl ClientCore {
             mixing: Mixing::new(&config, &timers, &mut *generator),
             timers,
             uptime_ms: None,
+            session_schedule: config.get_session_schedule(),
             config,
             generator,
             state,
@@ -196,7 +200,10 @@ impl ClientCore {
         if !self.state.is_enabled {
             return Ok(());
         }
-        let (partition, max_count) = (&mut self.state.active, self.config.max_pending_count);
+        let partition = self
+            .state
+            .get_partition_mut(self.config.find_schedule(metric)?.id);
+        let max_count = self.config.max_pending_count;
         let has_budget = self.config.has_session_budget();
         if self.preparation.is_retired(metric) {
             if self.drops.len() >= MAX_QUEUED_DROP_COUNT {
@@ -206,20 +213,20 @@ impl ClientCore {
             return Ok(());
         }
         if partition.count_pending(metric) >= max_count {
-            let numbering = (&self.config.schedule).into();
-            partition.expire_measurements(numbering, has_budget, None, now_ms, &mut self.drops);
+            partition.expire_measurements(has_budget, None, now_ms, &mut self.drops);
         }
         if partition.count_pending(metric) >= max_count {
             return Err(ClientError::QueueFull(max_count));
         }
-        let is_redundant = partition.is_redundant(metric, &self.config.schedule, now_ms);
+        let is_redundant = partition.is_redundant(metric, now_ms);
         partition.push_measurement(metric, values, is_redundant, self.uptime_ms, now_ms);
         if metric.mode() != Mode::AllValues && self.timers.earliest_rollover_ms <= now_ms {
             // Otherwise the next epoch's first value could be dropped as this epoch's second.
             self.timers.invalidate_epoch();
         }
         if has_budget && !is_redundant {
-            (partition.get_session_budget()).observe_activity(&self.config.schedule, now_ms);
+            let budget = self.state.active.get_session_budget();
+            budget.observe_activity(&self.session_schedule, now_ms);
         }
         self.mixing.observe_measurement(now_ms);
         self.timers.cancel_save_delay();
@@ -252,7 +259,9 @@ impl ClientCore {
     /// keeps any step of the Unix time from changing the age of this process's measurements.
     pub fn observe_uptime(&mut self, uptime_ms: u64, now_ms: u64) {
         self.uptime_ms = Some(uptime_ms);
-        (self.state.active).correct_recording_times(&self.config, uptime_ms, now_ms);
+        for partition in self.state.iterate_partitions_mut() {
+            partition.correct_recording_times(&self.config, uptime_ms, now_ms);
+        }
     }
 
     /// Uploads the pending measurements without waiting for more, as before a shutdown. Without
@@ -278,7 +287,8 @@ impl ClientCore {
     /// as a failure to record.
     pub fn retract_measurement(&mut self, metric_name: &str) {
         if let Ok(metric) = self.config.find_metric(metric_name) {
-            self.state.active.pop_measurement(metric);
+            (self.state.iterate_partitions_mut())
+                .for_each(|partition| partition.pop_measurement(metric));
         }
     }
 
@@ -307,9 +317,7 @@ impl ClientCore {
     /// Returns the number of measurements that are neither acknowledged nor dropped.
     pub fn count_pending(&self) -> usize {
         let metrics = self.config.metrics.iter();
-        metrics
-            .map(|metric| self.state.active.count_pending(metric))
-            .sum()
+        metrics.map(|metric| self.state.count_pending(metric)).sum()
     }
 
     /// Returns the next action.
@@ -459,7 +467,7 @@ impl ClientCore {
                 self.start_epoch_probe(relay_index, key)
             }
             PlannedRequest::DestructionCheck => self.start_destruction_check(),
-            PlannedRequest::Upload(relay_index, epoch) => self.start_upload(relay_index, epoch),
+            PlannedRequest::Upload(relay_index, carrier) => self.start_upload(relay_index, carrier),
         };
         let id = (self.queues).push_request(step, destination, now_ms, &mut *self.generator);
         Action::SendRequest(id, request)
@@ -501,7 +509,7 @@ enum PlannedRequest {
     /// With the index of the relay.
     Configuration(usize),
     EpochProbe(usize, EpochKey),
-    Upload(usize, Epoch),
+    Upload(usize, Carrier),
     /// With the index of the randomness replica.
     Time(usize),
     DestructionCheck,

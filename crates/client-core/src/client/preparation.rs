@@ -1,10 +1,10 @@
 //! Pinning the current epoch, and obtaining the randomness of the recorded measurements.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use asterism_oprf::BlindedBatch;
 use asterism_protocol::{
-    CollectorConfigDocument, Epoch, EpochSchedule, KeysDocument, Metric, MetricId, Slot,
+    CollectorConfigDocument, Epoch, EpochSchedule, KeysDocument, Metric, MetricId, ScheduleId, Slot,
 };
 use zeroize::Zeroizing;
 
@@ -19,6 +19,9 @@ use crate::{
     ClientError, HttpRequest, MAX_CLOCK_OFFSET_MS, MAX_UNVERIFIED_AGE_MS, Result, Service,
 };
 
+/// Fills a request up to the size of the others of its round. It is blinded like any input.
+const PADDING_INPUT: &[u8] = b"padding";
+
 /// What the services have announced in this process.
 #[derive(Default)]
 pub(super) struct Preparation {
@@ -32,9 +35,25 @@ pub(super) struct Preparation {
     registered_ids: BTreeSet<MetricId>,
     /// They are not stored, so that one wrong announcement cannot end a metric for good.
     retired_ids: BTreeSet<MetricId>,
+    round: EvaluationRound,
+}
+
+/// One request of the same size for each schedule that has metrics. The path names the epoch, so
+/// other sizes would show which schedules have new values.
+#[derive(Default)]
+struct EvaluationRound {
+    input_count: usize,
+    /// The schedules whose request has not succeeded yet.
+    remaining_ids: VecDeque<ScheduleId>,
+    has_started: bool,
 }
 
 impl Preparation {
+    /// Returns whether some requests of a round have succeeded, and others have not.
+    pub fn is_in_round(&self) -> bool {
+        self.round.has_started && !self.round.remaining_ids.is_empty()
+    }
+
     pub fn is_registered(&self, metric: &Metric) -> bool {
         self.registered_ids.contains(&metric.id())
     }
@@ -77,12 +96,34 @@ impl ClientCore {
         }
         let is_registered = |metric: &&Metric| self.preparation.is_registered(metric);
         let metrics = self.config.metrics.iter().filter(is_registered);
-        let inputs =
-            Zeroizing::new((self.state.active).assign_measurements(metrics, &mut self.drops));
+        let mut batches = Zeroizing::new(Vec::from_iter(
+            (self.state.iterate_partitions_mut())
+                .map(|partition| partition.assign_measurements(metrics.clone(), &mut self.drops)),
+        ));
+        let input_count = batches.iter().map(Vec::len).max()?;
+        let is_in_round = self.preparation.is_in_round();
+        let round = &mut self.preparation.round;
+        if round.remaining_ids.is_empty() {
+            round.remaining_ids = self
+                .config
+                .iterate_used_schedules()
+                .map(|schedule| schedule.id)
+                .collect();
+        }
+        if !is_in_round {
+            (round.input_count, round.has_started) = (input_count, false);
+        }
+        let id = *round.remaining_ids.front()?;
+        let mut inputs = Zeroizing::new(std::mem::take(&mut batches[usize::from(id.number())]));
+        inputs.resize(round.input_count, PADDING_INPUT.to_vec());
         // A session has a backoff for each replica instead.
         let is_due = !inputs.is_empty()
             && (server.is_some() || self.timers.get_preparation_due_ms() <= now_ms);
-        let plan = Plan::Evaluation(self.state.active.get_pinned_key()?, inputs, server);
+        let plan = Plan::Evaluation(
+            self.state.get_partition(id).get_pinned_key()?,
+            inputs,
+            server,
+        );
         is_due.then_some(PlannedRequest::Preparation(plan))
     }
 
@@ -146,6 +187,9 @@ impl ClientCore {
         let Err(error) = result else {
             return;
         };
+        // A schedule whose key is unavailable must not hold up the others.
+        let remaining_ids = &mut self.preparation.round.remaining_ids;
+        remaining_ids.rotate_left(remaining_ids.len().min(1));
         if is_epoch_request {
             self.expire_by_local_clock(now_ms);
         } else if server.0 == Service::Randomness {
@@ -178,11 +222,12 @@ impl ClientCore {
         now_ms: u64,
     ) -> Result<()> {
         let (schedule, generator) = (&self.config.schedule, &mut *self.generator);
-        let key = EpochKey::from_documents(schedule, keys, config).inspect_err(|_| {
-            // The faulty side is unknown, and advancing both in step could skip every good pair.
-            self.collector.select_random_url(generator);
-            self.randomness.advance_url();
-        })?;
+        let key =
+            EpochKey::from_documents(&(*schedule).into(), keys, config).inspect_err(|_| {
+                // The faulty side is unknown, and advancing both in step could skip every good pair.
+                self.collector.select_random_url(generator);
+                self.randomness.advance_url();
+            })?;
         let (keys_ms, start_ms) = (self.preparation.keys_ms, schedule.start_ms(key.epoch));
         let time_ms = match read_service_time_ms(keys, schedule, key.epoch, keys_ms) {
             Some(time_ms) => time_ms.saturating_add(now_ms.saturating_sub(keys_ms)),
@@ -198,8 +243,8 @@ impl ClientCore {
             has_clock_offset: keys.unix_time_s.is_some_and(is_distant),
         };
         let registered_ids = config.metrics.iter().map(Metric::id).collect();
-        self.apply_announcement(
-            &announcement,
+        self.apply_announcements(
+            &[announcement],
             registered_ids,
             config.retired_metric_ids.clone(),
             now_ms,
@@ -208,55 +253,44 @@ impl ClientCore {
 
     /// Without the services, the local clock decides what is erased.
     pub(super) fn expire_by_local_clock(&mut self, now_ms: u64) {
-        let (partition, schedule) = (&mut self.state.active, &self.config.schedule);
-        partition.expire_secrets(now_ms);
-        partition.expire_measurements(
-            schedule.into(),
-            self.config.has_session_budget(),
-            None,
-            now_ms,
-            &mut self.drops,
-        );
+        let has_budget = self.config.has_session_budget();
+        for partition in self.state.iterate_partitions_mut() {
+            partition.expire_secrets(now_ms);
+            partition.expire_measurements(has_budget, None, now_ms, &mut self.drops);
+        }
     }
 
-    pub(super) fn apply_announcement(
+    /// `announcements` has one entry for each schedule.
+    pub(super) fn apply_announcements(
         &mut self,
-        announcement: &Announcement,
+        announcements: &[Announcement],
         registered_ids: BTreeSet<MetricId>,
         retired_ids: BTreeSet<MetricId>,
         now_ms: u64,
     ) -> Result<()> {
-        let (partition, schedule) = (&mut self.state.active, &self.config.schedule);
-        let (epoch, is_pinned) = (
-            announcement.key.epoch,
-            partition.get_pinned_key() == Some(announcement.key),
-        );
-        partition.pin_epoch(announcement, schedule, now_ms, &mut *self.generator)?;
-        partition.drop_retired_metrics(&retired_ids, &mut self.drops);
-        partition.retire_ended_epochs(announcement, &self.config, now_ms, &mut self.drops);
-        partition.expire_single_values(
-            &announcement.time_ms,
-            &self.config,
-            self.uptime_ms,
-            now_ms,
-            &mut self.drops,
-        );
-        partition.expire_measurements(
-            schedule.into(),
-            self.config.has_session_budget(),
-            Some(epoch),
-            now_ms,
-            &mut self.drops,
-        );
-        self.timers.validate_epoch(schedule.end_ms(epoch), now_ms);
-        let latest_ms = (announcement.time_ms.end()).saturating_add(MAX_CLOCK_OFFSET_MS);
-        self.timers.earliest_rollover_ms =
-            now_ms.saturating_add(schedule.end_ms(epoch).saturating_sub(latest_ms));
-        if !is_pinned {
-            self.timers.reset_preparation();
-            self.mixing.replicas.clear_backoffs();
+        let (config, drops) = (&self.config, &mut self.drops);
+        let (mut ends_ms, mut rollover_delay_ms) = (Vec::new(), u64::MAX);
+        for (partition, announcement) in self.state.iterate_partitions_mut().zip(announcements) {
+            let (epoch, time_ms) = (announcement.key.epoch, &announcement.time_ms);
+            let is_pinned = partition.get_pinned_key() == Some(announcement.key);
+            partition.pin_epoch(announcement, now_ms, &mut *self.generator)?;
+            partition.drop_retired_metrics(&retired_ids, drops);
+            partition.retire_ended_epochs(announcement, config, now_ms, drops);
+            partition.expire_single_values(time_ms, config, self.uptime_ms, now_ms, drops);
+            partition.expire_measurements(config.has_session_budget(), Some(epoch), now_ms, drops);
+            let end_ms = partition.schedule.end_ms(epoch);
+            let latest_ms = time_ms.end().saturating_add(MAX_CLOCK_OFFSET_MS);
+            rollover_delay_ms = rollover_delay_ms.min(end_ms.saturating_sub(latest_ms));
+            ends_ms.extend((now_ms < end_ms).then_some(end_ms));
+            if !is_pinned {
+                self.timers.reset_preparation();
+                self.mixing.replicas.clear_backoffs();
+            }
         }
-
+        self.timers
+            .validate_epoch(ends_ms.into_iter().min(), now_ms);
+        self.timers.earliest_rollover_ms = now_ms.saturating_add(rollover_delay_ms);
+        self.preparation.round = EvaluationRound::default();
         self.preparation.registered_ids = registered_ids;
         self.preparation.retired_ids = retired_ids;
         if let Some(metric) = self.find_unregistered_metric() {
@@ -269,7 +303,7 @@ impl ClientCore {
     /// Returns a metric that has pending measurements, and that the latest announcement lacks.
     pub(super) fn find_unregistered_metric(&self) -> Option<&Metric> {
         self.config.metrics.iter().find(|metric| {
-            self.state.active.count_pending(metric) > 0 && !self.preparation.is_registered(metric)
+            self.state.count_pending(metric) > 0 && !self.preparation.is_registered(metric)
         })
     }
 
@@ -282,9 +316,12 @@ impl ClientCore {
     ) -> Result<()> {
         let outputs = (batch.finalize(&key.decode_public_key()?, response))
             .inspect_err(|_| self.randomness.advance_url())?;
-        self.state
-            .active
-            .insert_outputs(key.epoch, inputs, &outputs);
+        let id = key.epoch.schedule_id();
+        // The padding's output is cached too, so every schedule has secrets to erase after its epoch.
+        (self.state.get_partition_mut(id)).insert_outputs(key.epoch, inputs, &outputs);
+        let round = &mut self.preparation.round;
+        round.remaining_ids.retain(|&other| other != id);
+        round.has_started = true;
         self.timers.reset_preparation();
         self.preparation.is_key_suspect = false;
         self.queues.clear_evaluation();

@@ -155,11 +155,8 @@ impl ClientCore {
 
     fn plan_report(&mut self, now_ms: u64) -> Option<PlannedRequest> {
         let (_, metric_index) = self.find_next_report().filter(|&(ms, _)| ms <= now_ms)?;
-        let (metric, schedule) = (&self.config.metrics[metric_index], &self.config.schedule);
-        let slot = self
-            .state
-            .active
-            .select_local_slot(metric, schedule, now_ms)?;
+        let metric = &self.config.metrics[metric_index];
+        let slot = self.state.active.select_local_slot(metric, now_ms)?;
         let (epoch, report) =
             (self.state.active).seal_measurement(metric, 0, slot, &mut *self.generator)?;
         if report.is_empty() {

@@ -35,8 +35,9 @@ pub(super) struct Timers {
 
 impl Timers {
     pub fn new(config: &ClientConfig) -> Self {
-        let grace_fraction =
-            Duration::from_secs(config.schedule.grace_period_s) / GRACE_PERIOD_DIVISOR;
+        let schedules = config.schedules().iter();
+        let grace_period_s = schedules.fold(u64::MAX, |min_s, own| own.grace_period_s.min(min_s));
+        let grace_fraction = Duration::from_secs(grace_period_s) / GRACE_PERIOD_DIVISOR;
         let max_send_delay = match config.max_send_delay {
             Duration::MAX if !config.has_relays() => DEFAULT_MAX_SEND_DELAY,
             delay => delay,
@@ -79,13 +80,10 @@ impl Timers {
         self.epoch_validity_ms.contains(&now_ms)
     }
 
-    pub fn validate_epoch(&mut self, end_ms: u64, now_ms: u64) {
+    /// `end_ms` is the next end of an announced epoch on the local clock.
+    pub fn validate_epoch(&mut self, end_ms: Option<u64>, now_ms: u64) {
         let expiry_ms = self.get_recheck_ms(now_ms);
-        self.epoch_validity_ms = now_ms..if now_ms < end_ms {
-            expiry_ms.min(end_ms)
-        } else {
-            expiry_ms
-        };
+        self.epoch_validity_ms = now_ms..expiry_ms.min(end_ms.unwrap_or(u64::MAX));
     }
 
     pub fn invalidate_epoch(&mut self) {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use asterism_envelope::EnvelopeKey;
 use asterism_oprf::Output;
-use asterism_protocol::{Epoch, EpochSchedule, SLOTS_PER_EPOCH, Slot};
+use asterism_protocol::{Epoch, SLOTS_PER_EPOCH, Schedule, Slot};
 use rand::RngExt;
 use zeroize::Zeroizing;
 
@@ -50,7 +50,7 @@ impl Partition {
 
     /// Whether a measurement, or secrets that are due for erasure, depend on the current epoch.
     pub fn needs_current_epoch(&self, config: &ClientConfig, now_ms: u64) -> bool {
-        let local_epoch = config.schedule.epoch_at(now_ms);
+        let local_epoch = self.schedule.epoch_at(now_ms);
         let is_outdated = |(&epoch, state): (&Epoch, &EpochState)| {
             (epoch != local_epoch || state.local_close_ms <= now_ms)
                 && state.randomness.count_outputs() > 0
@@ -74,11 +74,10 @@ impl Partition {
     pub fn pin_epoch(
         &mut self,
         announcement: &Announcement,
-        schedule: &EpochSchedule,
         now_ms: u64,
         generator: &mut Generator,
     ) -> Result<()> {
-        let key = announcement.key;
+        let (key, schedule) = (announcement.key, &self.schedule);
         // A relay can serve a signed key that a reseed has replaced. No evaluation passes under it.
         if let Some(state) = self.epochs.values_mut().next_back()
             && (state.key.epoch == key.epoch && announcement.envelope_key.is_some())
@@ -112,8 +111,8 @@ impl Partition {
         now_ms: u64,
         drops: &mut Drops,
     ) {
-        let (schedule, current_epoch) = (&config.schedule, announcement.key.epoch);
-        let announced_ms = get_slot_start_ms(schedule, current_epoch, announcement.slot);
+        let (schedule, current_epoch) = (self.schedule, announcement.key.epoch);
+        let announced_ms = get_slot_start_ms(&schedule, current_epoch, announcement.slot);
         for epoch in (self.list_epochs().into_iter()).filter(|&epoch| epoch < current_epoch) {
             let close_ms = schedule.close_ms(epoch);
             // The local clock may be wrong, so it only moves measurements and drops no report.
@@ -157,6 +156,7 @@ impl Partition {
     pub(super) fn erase_content(&mut self) {
         self.queues.clear();
         self.session_budget = None;
+        (self.epochs.values_mut()).for_each(|state| state.unanswered_upload = None);
         self.expire_secrets(u64::MAX);
         self.erase_unused_state();
     }
@@ -174,14 +174,14 @@ impl Partition {
     }
 }
 
-pub(crate) fn get_slot_start_ms(schedule: &EpochSchedule, epoch: Epoch, slot: Slot) -> u64 {
+pub(crate) fn get_slot_start_ms(schedule: &Schedule, epoch: Epoch, slot: Slot) -> u64 {
     let elapsed_ms =
-        schedule.length_s.saturating_mul(1000 * u64::from(slot.0)) / u64::from(SLOTS_PER_EPOCH);
+        schedule.get_length_ms(epoch).saturating_mul(slot.0.into()) / u64::from(SLOTS_PER_EPOCH);
     schedule.start_ms(epoch).saturating_add(elapsed_ms)
 }
 
 /// A clock that disagrees with the announced `epoch` is wrong, so the epoch may have just started.
-fn estimate_local_close_ms(schedule: &EpochSchedule, epoch: Epoch, now_ms: u64) -> u64 {
+fn estimate_local_close_ms(schedule: &Schedule, epoch: Epoch, now_ms: u64) -> u64 {
     if schedule.epoch_at(now_ms) == epoch {
         return schedule.close_ms(epoch);
     }

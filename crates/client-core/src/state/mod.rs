@@ -6,6 +6,7 @@
 //! A secret is created only when a later epoch than any before is pinned, and the latest pinned
 //! epoch of a schedule is never forgotten. So no sequence of calls yields two secrets in one epoch.
 
+mod carriers;
 mod epochs;
 mod expiry;
 mod metric_list;
@@ -22,10 +23,11 @@ mod version_2;
 use std::collections::BTreeMap;
 
 use asterism_envelope::{EnvelopeKey, VerificationKey};
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Metric, ScheduleId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+pub(crate) use self::carriers::Carrier;
 pub(crate) use self::epochs::{Announcement, get_slot_start_ms};
 pub(crate) use self::metric_list::{ListVersion, MetricList};
 pub(crate) use self::partition::{Drops, Partition};
@@ -36,13 +38,14 @@ use crate::sealing::{RandomnessCache, SealedReport, SecretBytes, ShareSet};
 use crate::services::{EpochKey, Numbering};
 use crate::{ClientConfig, Result, StoredState};
 
-const STATE_VERSION: u8 = 3;
+/// A state with named schedules. Any other is stored in version 3, which release 0.3 reads too.
+const STATE_VERSION: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
-    /// The partition of the configured schedule.
+    /// The partition of the configured default schedule. It also has the session budget.
     pub active: Partition,
-    /// The partitions of the other schedules with which the store was used.
+    /// The partitions of the other default schedules with which the store was used.
     inactive: BTreeMap<Numbering, Partition>,
     numbering: Numbering,
     /// An earlier state was lost. It may have held a secret for any schedule.
@@ -53,6 +56,12 @@ pub(crate) struct State {
     /// Stored after the drops, where release 0.3.1 ignores it.
     #[serde(skip)]
     pub metric_list: Option<MetricList>,
+    /// The partitions of the configured named schedules, by ID from 1.
+    #[serde(skip)]
+    named: Vec<Partition>,
+    /// Those of the other named schedules with which the store was used.
+    #[serde(skip)]
+    inactive_named: BTreeMap<(ScheduleId, Numbering), Partition>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,6 +152,16 @@ impl State {
             StoredState::Saved(bytes) => match read_version(bytes, STATE_VERSION)? {
                 Some(1) => decode_state(bytes).map(|old: version_1::State| old.migrate(numbering)),
                 Some(2) => decode_state(bytes).map(version_2::State::migrate),
+                Some(STATE_VERSION) => {
+                    decode_state(bytes).map(|(state, stored_drops, metric_list, inactive_named)| {
+                        *drops = stored_drops;
+                        Self {
+                            metric_list,
+                            inactive_named,
+                            ..state
+                        }
+                    })
+                }
                 _ => decode_state(bytes)
                     .map(|(state, drops, list)| (state, drops, Some(list)))
                     .or_else(|| decode_state(bytes).map(|(state, drops)| (state, drops, None)))
@@ -158,35 +177,92 @@ impl State {
         };
         let mut state = state.unwrap_or_else(|| Self::new(numbering, true));
         state.activate_partition(numbering);
-        state.active.apply_metrics(&config.metrics, drops);
+        for schedule in config.schedules().iter().skip(1) {
+            let partition = state
+                .inactive_named
+                .remove(&(schedule.id, Numbering::from(&schedule)));
+            state
+                .named
+                .push(partition.unwrap_or_else(|| Partition::new(state.has_lost_state)));
+        }
+        for (partition, schedule) in state
+            .iterate_partitions_mut()
+            .zip(config.schedules().iter())
+        {
+            (partition.schedule, partition.is_shared) =
+                (schedule, !config.named_schedules.is_empty());
+            partition.apply_metrics(&config.metrics, drops);
+        }
         Ok(state)
     }
 
     /// Includes the `drops` of which the application has not been told, because it may exit first.
     pub fn encode(&self, drops: &Drops) -> Zeroizing<Vec<u8>> {
+        let named = self
+            .named
+            .iter()
+            .map(|own| ((own.schedule.id, Numbering::from(&own.schedule)), own));
+        let named = BTreeMap::from_iter(
+            named.chain(self.inactive_named.iter().map(|(&key, own)| (key, own))),
+        );
         match &self.metric_list {
-            Some(list) => encode_state(STATE_VERSION, &(self, drops, list)),
-            None => encode_state(STATE_VERSION, &(self, drops)),
+            list if !named.is_empty() => encode_state(STATE_VERSION, &(self, drops, list, named)),
+            Some(list) => encode_state(3, &(self, drops, list)),
+            None => encode_state(3, &(self, drops)),
         }
+    }
+
+    /// Iterates over the partitions of the configured schedules, the default one first.
+    pub fn iterate_partitions(&self) -> impl Iterator<Item = &Partition> + Clone {
+        [&self.active].into_iter().chain(&self.named)
+    }
+
+    pub fn iterate_partitions_mut(&mut self) -> impl Iterator<Item = &mut Partition> {
+        [&mut self.active].into_iter().chain(&mut self.named)
+    }
+
+    pub fn get_partition(&self, id: ScheduleId) -> &Partition {
+        (self.iterate_partitions().nth(id.number().into())).expect("the schedule is configured")
+    }
+
+    pub fn get_partition_mut(&mut self, id: ScheduleId) -> &mut Partition {
+        (self.iterate_partitions_mut().nth(id.number().into())).expect("the schedule is configured")
+    }
+
+    pub fn count_pending(&self, metric: &Metric) -> usize {
+        self.iterate_partitions()
+            .map(|own| own.count_pending(metric))
+            .sum()
     }
 
     /// Erases every value, report and secret. The pinned epochs remain.
     pub fn erase_partitions(&mut self) {
         self.metric_list = None;
-        self.active.erase_content();
-        self.inactive
-            .values_mut()
+        self.iterate_partitions_mut()
             .for_each(Partition::erase_content);
+        let inactive = self
+            .inactive
+            .values_mut()
+            .chain(self.inactive_named.values_mut());
+        inactive.for_each(Partition::erase_content);
     }
 
     /// No service announces the epochs of another schedule, so the local clock expires them.
     pub fn expire_inactive_partitions(&mut self, now_ms: u64, drops: &mut Drops) {
-        for (numbering, partition) in &mut self.inactive {
+        let defaults = self
+            .inactive
+            .iter_mut()
+            .map(|(&numbering, own)| ((ScheduleId::DEFAULT, numbering), own));
+        let named = self.inactive_named.iter_mut().map(|(&key, own)| (key, own));
+        for ((id, numbering), partition) in defaults.chain(named) {
+            partition.schedule = numbering.to_schedule(id);
             partition.expire_secrets(now_ms);
             let has_budget = partition.session_budget.is_some();
-            partition.expire_measurements(*numbering, has_budget, None, now_ms, drops);
+            partition.expire_measurements(has_budget, None, now_ms, drops);
         }
         self.inactive.retain(|_, partition| !partition.is_empty());
+        self.inactive_named
+            .retain(|_, partition| !partition.is_empty());
     }
 
     fn new(numbering: Numbering, has_lost_state: bool) -> Self {
@@ -197,6 +273,8 @@ impl State {
             has_lost_state,
             is_enabled: true,
             active_standby_key: None,
+            named: Vec::new(),
+            inactive_named: BTreeMap::new(),
             metric_list: None,
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use asterism_oprf::MAX_INPUT_COUNT;
-use asterism_protocol::{Epoch, EpochSchedule, Metric, MetricId, Mode, Slot};
+use asterism_protocol::{Epoch, EpochSchedule, Metric, MetricId, Mode, Schedule, Slot};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -17,8 +17,14 @@ use crate::{DropReason, Generator};
 /// The measurements that were dropped, for the application.
 pub(crate) type Drops = VecDeque<(MetricId, DropReason)>;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Partition {
+    /// It is set when the state is opened.
+    #[serde(skip, default = "get_default_schedule")]
+    pub schedule: Schedule,
+    /// The client has several schedules, so this one's epoch may carry the reports of others.
+    #[serde(skip)]
+    pub(super) is_shared: bool,
     /// The last entry is the current epoch. It stays until a later one is pinned.
     pub(super) epochs: BTreeMap<Epoch, EpochState>,
     /// No queue is empty.
@@ -32,16 +38,25 @@ pub(crate) struct Partition {
 /// A measurement that can be uploaded.
 pub(crate) struct AssignedMeasurement<'a> {
     pub metric: &'a Metric,
+    pub epoch: Epoch,
     /// Its index in the metric's queue.
     pub index: usize,
     pub is_sealed: bool,
 }
 
+fn get_default_schedule() -> Schedule {
+    EpochSchedule::default().into()
+}
+
 impl Partition {
     pub(super) fn new(has_lost_secret: bool) -> Self {
         Self {
+            schedule: get_default_schedule(),
+            is_shared: false,
+            epochs: BTreeMap::new(),
+            queues: BTreeMap::new(),
             has_lost_secret,
-            ..Self::default()
+            session_budget: None,
         }
     }
 
@@ -170,9 +185,8 @@ impl Partition {
         })
     }
 
-    /// Returns the measurements of `metrics` that are assigned to `epoch`, in the order of delivery:
-    /// the sealed ones, whose shares later reports omit, and then the oldest of each metric in turn.
-    pub fn list_assigned<'a>(
+    /// Returns the measurements of `metrics` that are assigned to `epoch`.
+    pub(super) fn list_assigned<'a>(
         &self,
         metrics: impl Iterator<Item = &'a Metric>,
         epoch: Epoch,
@@ -188,24 +202,19 @@ impl Partition {
             let entries = entries.filter(|(_, entry)| entry.epoch == Some(epoch));
             assigned.extend(entries.map(|(index, entry)| AssignedMeasurement {
                 metric,
+                epoch,
                 index,
                 is_sealed: entry.is_sealed(),
             }));
         }
-        assigned.sort_by_key(|measurement| (!measurement.is_sealed, measurement.index));
         assigned
     }
 
     /// Returns the slot that the local clock gives to the first measurement of `metric`.
-    pub fn select_local_slot(
-        &self,
-        metric: &Metric,
-        schedule: &EpochSchedule,
-        now_ms: u64,
-    ) -> Option<Slot> {
+    pub fn select_local_slot(&self, metric: &Metric, now_ms: u64) -> Option<Slot> {
         let epoch = self.queues.get(&metric.id())?.front()?.epoch?;
         Some(match self.epochs.get(&epoch) {
-            Some(state) if !state.is_clock_wrong => select_slot(schedule, epoch, now_ms),
+            Some(state) if !state.is_clock_wrong => select_slot(&self.schedule, epoch, now_ms),
             _ => WRONG_CLOCK_SLOT,
         })
     }
@@ -310,8 +319,11 @@ impl Partition {
         let current_epoch = self.epochs.keys().next_back().copied();
         self.epochs.retain(|&epoch, state| {
             let is_used = used_epochs.contains(&epoch);
-            state.unanswered_upload.take_if(|_| !is_used);
-            is_used || Some(epoch) == current_epoch
+            let is_current = Some(epoch) == current_epoch;
+            state
+                .unanswered_upload
+                .take_if(|_| !(is_used || is_current && self.is_shared));
+            is_used || is_current
         });
     }
 }

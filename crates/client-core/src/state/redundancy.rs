@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use asterism_protocol::{EpochSchedule, Metric, MetricId, Mode};
+use asterism_protocol::{Metric, MetricId, Mode};
 use serde::{Serialize, Serializer};
 
 use super::{Entry, Partition};
@@ -16,14 +16,14 @@ use crate::sealing::derive_mark;
 
 impl Partition {
     /// Returns whether a measurement of `metric` at `now_ms` is redundant.
-    pub fn is_redundant(&self, metric: &Metric, schedule: &EpochSchedule, now_ms: u64) -> bool {
+    pub fn is_redundant(&self, metric: &Metric, now_ms: u64) -> bool {
         let Some((&epoch, state)) = self.epochs.last_key_value() else {
             return false;
         };
         let is_marked = |secret| state.shares.contains_share(&derive_mark(metric, secret));
         let mut entries = self.queues.get(&metric.id()).into_iter().flatten();
         metric.mode() != Mode::AllValues
-            && schedule.epoch_at(now_ms) == epoch
+            && self.schedule.epoch_at(now_ms) == epoch
             && (state.secret.as_deref().is_some_and(is_marked)
                 || entries.any(|entry| entry.epoch == Some(epoch)))
     }

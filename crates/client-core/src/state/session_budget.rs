@@ -1,4 +1,4 @@
-//! How a client spends its 8 sessions per epoch. `journal/session-budget.md` compares the options.
+//! How a client spends an epoch's sessions. `journal/session-budget.md` compares the options.
 //!
 //! One session is reserved for each window that has not started, so that every day's first run
 //! delivers. The others are *spare*, and are spread over the expected duration of the current *visit*:
@@ -7,13 +7,12 @@
 
 use std::ops::Range;
 
-use asterism_protocol::{Epoch, EpochSchedule, SLOTS_PER_EPOCH};
+use asterism_protocol::{Epoch, SLOTS_PER_EPOCH, Schedule};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::Generator;
 
-const SESSIONS_PER_EPOCH: u8 = 8;
 /// Less than a day, so that daily use at varying hours is one visit per day.
 const MAX_VISIT_SLOTS: u64 = 16;
 /// Before the jitter, unless the visit is expected to be too short for it.
@@ -43,6 +42,8 @@ pub(crate) struct SessionBudget {
 /// The windows after that of a session.
 pub(crate) struct LaterWindows {
     pub epoch: Epoch,
+    /// The number of all windows of an epoch, which is also its limit on sessions.
+    pub max_session_count: u8,
     /// Their number in `epoch`.
     pub count: u8,
     pub next_ms: Range<u64>,
@@ -60,13 +61,13 @@ impl SessionBudget {
         self.epoch.is_some()
     }
 
-    pub fn is_exhausted(&self, epoch: Epoch) -> bool {
-        self.epoch == Some(epoch) && self.session_count == SESSIONS_PER_EPOCH
+    pub fn is_exhausted(&self, windows: &LaterWindows) -> bool {
+        self.epoch == Some(windows.epoch) && self.session_count == windows.max_session_count
     }
 
-    pub fn observe_activity(&mut self, schedule: &EpochSchedule, now_ms: u64) {
-        let max_visit_ms =
-            schedule.length_s.saturating_mul(1000 * MAX_VISIT_SLOTS) / u64::from(SLOTS_PER_EPOCH);
+    pub fn observe_activity(&mut self, schedule: &Schedule, now_ms: u64) {
+        let max_visit_ms = schedule.get_min_length_ms().saturating_mul(MAX_VISIT_SLOTS)
+            / u64::from(SLOTS_PER_EPOCH);
         let elapsed_ms = now_ms.abs_diff(self.visit_ms.start);
         if elapsed_ms >= max_visit_ms {
             self.previous_duration_ms = self.visit_ms.end - self.visit_ms.start;
@@ -79,7 +80,7 @@ impl SessionBudget {
     /// Counts a successful session, and returns the time of a running application's next one.
     pub fn observe_session(
         &mut self,
-        schedule: &EpochSchedule,
+        schedule: &Schedule,
         windows: &LaterWindows,
         is_flush: bool,
         now_ms: u64,
@@ -90,16 +91,18 @@ impl SessionBudget {
             self.previous_visit_count = Some(self.visit_count.saturating_sub(1));
             (self.session_count, self.visit_count) = (0, 1);
         }
-        self.session_count = SESSIONS_PER_EPOCH.min(self.session_count + u8::from(!is_flush));
-        let window_ms = match self.session_count {
-            SESSIONS_PER_EPOCH => &windows.next_epoch_ms,
-            _ => &windows.next_ms,
+        self.session_count = windows
+            .max_session_count
+            .min(self.session_count + u8::from(!is_flush));
+        let window_ms = match self.session_count == windows.max_session_count {
+            true => &windows.next_epoch_ms,
+            false => &windows.next_ms,
         };
         let mut due_ms = generator.random_range(window_ms.clone());
         let used_count = self.session_count + self.count_reserved(windows, now_ms);
-        if used_count < SESSIONS_PER_EPOCH {
-            let delay_ms =
-                self.compute_spare_delay_ms((SESSIONS_PER_EPOCH - used_count).into(), now_ms);
+        if used_count < windows.max_session_count {
+            let delay_ms = self
+                .compute_spare_delay_ms((windows.max_session_count - used_count).into(), now_ms);
             due_ms = due_ms
                 .min(now_ms.saturating_add(generator.random_range(delay_ms / 5 * 4..=delay_ms)));
         }
@@ -110,7 +113,7 @@ impl SessionBudget {
     fn count_reserved(&self, windows: &LaterWindows, now_ms: u64) -> u8 {
         let remaining_ms = windows.next_epoch_ms.start.saturating_sub(now_ms);
         // A client that runs all day has more visits than sessions.
-        let visit_count = self.visit_count.min(SESSIONS_PER_EPOCH - 1);
+        let visit_count = self.visit_count.min(windows.max_session_count - 1);
         let is_last_visit = self
             .previous_visit_count
             .is_some_and(|count| count <= visit_count)

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use asterism_protocol::Mode;
 
 use super::{Drops, Entry, Partition};
-use crate::services::Numbering;
+
 use crate::{ClientConfig, DropReason, MAX_CLOCK_OFFSET_MS};
 
 impl Partition {
@@ -25,8 +25,7 @@ impl Partition {
         let Some(epoch) = self.get_pinned_key().map(|key| key.epoch) else {
             return;
         };
-        let numbering = Numbering::from(&config.schedule);
-        let start_ms = numbering.get_start_ms(epoch);
+        let start_ms = self.schedule.start_ms(epoch);
         let is_exact = service_ms.start() == service_ms.end();
         for metric in (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues) {
             let Some(queue) = self.queues.get_mut(&metric.id()) else {
@@ -36,7 +35,7 @@ impl Partition {
             for index in (0..queue.len()).rev() {
                 let entry = &mut queue[index];
                 let elapsed_ms = uptime_ms.and_then(|ms| ms.checked_sub(entry.uptime_ms?));
-                let age_ms = entry.get_age_ms(numbering, now_ms).max(elapsed_ms);
+                let age_ms = entry.get_age_ms(self.schedule, now_ms).max(elapsed_ms);
                 let is_current = match age_ms {
                     _ if entry.is_restored_single_value => {
                         check_restored_entry(entry, start_ms, service_ms, now_ms)

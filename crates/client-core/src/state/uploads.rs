@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::session_budget::SessionBudget;
-use super::{Entry, Partition};
+use super::{Entry, Partition, State};
 
 /// It is saved before each attempt, because the application may exit before the answer.
 #[derive(Serialize, Deserialize)]
@@ -17,12 +17,19 @@ pub(crate) struct UnansweredUpload {
     pub envelopes: Bytes,
 }
 
-impl Partition {
+impl State {
     /// The budget does not apply to sealed reports, because they cannot move to a later epoch.
     pub fn find_applicable_budget(&self, metrics: &[Metric]) -> Option<&SessionBudget> {
-        (self.session_budget.as_ref()).filter(|_| !self.has_sealed_report(metrics))
+        (self.active.session_budget.as_ref()).filter(|_| !self.has_sealed_report(metrics))
     }
 
+    pub fn has_sealed_report(&self, metrics: &[Metric]) -> bool {
+        self.iterate_partitions()
+            .any(|partition| partition.has_sealed_report(metrics))
+    }
+}
+
+impl Partition {
     pub fn has_sealed_report(&self, metrics: &[Metric]) -> bool {
         let queues = metrics
             .iter()
@@ -46,11 +53,10 @@ impl Partition {
         }
     }
 
-    /// Whether no relay can have stored any sealed report of `epoch`.
-    pub fn are_all_reports_refused(&self, epoch: Epoch) -> bool {
+    /// Iterates over the sealed reports of `epoch`.
+    pub(super) fn iterate_sealed(&self, epoch: Epoch) -> impl Iterator<Item = &Entry> {
         let entries = self.queues.values().flatten();
-        let sealed = entries.filter(|entry| entry.epoch == Some(epoch) && entry.is_sealed());
-        (self.epochs.get(&epoch)).is_some_and(|state| state.refused_count == Some(sealed.count()))
+        entries.filter(move |entry| entry.epoch == Some(epoch) && entry.is_sealed())
     }
 
     /// Returns the relay of the oldest unanswered upload.

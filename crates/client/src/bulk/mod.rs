@@ -16,7 +16,7 @@ use asterism_client_core::sealing::{
 };
 use asterism_client_core::services::{EpochKey, KEY_DESTROYED_STATUS, Numbering};
 use asterism_oprf::MAX_INPUT_COUNT;
-use asterism_protocol::{Epoch, EpochSchedule, Header, Metric, MetricId, Mode, ReportStatus, Tag};
+use asterism_protocol::{Epoch, Header, Metric, MetricId, Mode, ReportStatus, Schedule, Tag};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sha2::{Digest, Sha256};
@@ -75,7 +75,7 @@ impl BulkSubmitter {
     ) -> Result<Self> {
         let services = Services::new(&config, transport)?;
         let state = BulkState::load(&mut store)?;
-        let numbering = Numbering::from(&config.schedule);
+        let numbering = Numbering::from(&services.schedule);
         if let Some(stored) = state.numbering.filter(|&stored| stored != numbering) {
             return Err(ClientError::Config(format!(
                 "schedule has {numbering:?}, but the store was used with {stored:?}; each cluster needs its own store"
@@ -217,7 +217,7 @@ impl BulkSubmitter {
         if !document.metrics.contains(metric) {
             return Err(ClientError::MetricNotRegistered(metric.name().into()));
         }
-        let numbering = Numbering::from(&self.config.schedule);
+        let numbering = Numbering::from(&self.services.schedule);
         if self.state.pin_epoch(key, numbering, &mut *self.store)? {
             self.randomness = RandomnessCache::default();
         }
@@ -330,7 +330,7 @@ impl BulkSubmitter {
         let sealer = &Sealer {
             metric,
             epoch,
-            schedule: &self.config.schedule,
+            schedule: &self.services.schedule,
             randomness: &self.randomness,
             root_secret: &self.get_root_secret().clone(),
             shares: &self.state.shares,
@@ -403,7 +403,7 @@ impl BulkSubmitter {
     }
 
     fn has_epoch_closed(&self, report: &SealedReport) -> bool {
-        let schedule = &self.config.schedule;
+        let schedule = &self.services.schedule;
         let (header, key) = (Header::parse(&report.bytes).ok(), self.state.key);
         header.zip(key).is_none_or(|(header, key)| {
             schedule.close_ms(header.epoch) <= schedule.start_ms(key.epoch)
@@ -415,7 +415,7 @@ impl BulkSubmitter {
 struct Sealer<'a> {
     metric: &'a Metric,
     epoch: Epoch,
-    schedule: &'a EpochSchedule,
+    schedule: &'a Schedule,
     randomness: &'a RandomnessCache,
     root_secret: &'a SecretBytes,
     shares: &'a SegmentedShareSet,

@@ -10,7 +10,7 @@ use asterism_client_core::services::{
 };
 use asterism_oprf::{BlindedBatch, Output};
 use asterism_protocol::{
-    CollectorConfigDocument, EpochSchedule, ReportStatus, append_to_batch, decode_statuses,
+    CollectorConfigDocument, ReportStatus, Schedule, append_to_batch, decode_statuses,
 };
 use tokio::time::Instant;
 
@@ -31,7 +31,7 @@ const MIN_BATCH_SIZE_BYTES: usize = BATCH_SIZE_BYTES / BATCH_SIZE_DIVISOR.pow(2)
 pub struct Services {
     collector: Endpoints,
     randomness: Endpoints,
-    schedule: EpochSchedule,
+    pub schedule: Schedule,
     transport: Arc<dyn Transport>,
     /// A batch ends with the report that reaches this size.
     batch_size_bytes: AtomicUsize,
@@ -48,7 +48,7 @@ impl Services {
         Ok(Self {
             collector: Endpoints::new(Service::Collector, &config.collector_urls, generator),
             randomness: Endpoints::new(Service::Randomness, &config.randomness_urls, generator),
-            schedule: config.schedule,
+            schedule: find_common_schedule(config)?,
             transport,
             batch_size_bytes: BATCH_SIZE_BYTES.into(),
         })
@@ -120,5 +120,20 @@ impl Services {
         let result = self.transport.send_request(request).await;
         let result = result.map_err(|error| describe_error(&*error));
         endpoints.decode_response(destination, result, OK_STATUS, decode)
+    }
+}
+
+/// A store has one pinned epoch, so a submitter serves the metrics of one schedule.
+fn find_common_schedule(config: &ClientConfig) -> Result<Schedule> {
+    let Some(first) = config.metrics.first() else {
+        return Ok(config.schedule.into());
+    };
+    match (config.metrics.iter()).find(|other| other.schedule() != first.schedule()) {
+        Some(other) => Err(ClientError::Config(format!(
+            "metrics {} and {} have different schedules, expected one schedule per bulk submitter and store",
+            first.name(),
+            other.name()
+        ))),
+        None => config.find_schedule(first),
     }
 }

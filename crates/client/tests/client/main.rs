@@ -11,6 +11,7 @@ mod measurement_loss;
 mod metric_list;
 mod mock;
 mod mock_relays;
+mod named_schedules;
 mod oblivious;
 mod opt_out;
 mod persistence;

@@ -274,6 +274,8 @@ impl MockState {
                 let mut metrics = create_config_with_mode(self.mode).metrics;
                 metrics.retain(|metric| Some(metric) != self.unregistered_metric.as_ref());
                 let document = CollectorConfigDocument {
+                    named_schedules: Vec::new(),
+                    named_current_epochs: Vec::new(),
                     retired_metric_ids: [].into(),
                     epoch_origin: schedule.origin_s,
                     epoch_length_s: schedule.length_s,

@@ -138,7 +138,7 @@ impl MockRelays {
         metrics.retain(|metric| !retired_metrics.contains(metric));
         let configuration = EpochConfiguration {
             retired_metric_ids: retired_metrics.iter().map(Metric::id).collect(),
-            schedule,
+            schedule: schedule.into(),
             epoch,
             slot: schedule.slot_at(epoch, now_ms),
             revision: 25,

@@ -10,9 +10,7 @@ use asterism_cluster_api::{
 };
 use asterism_envelope::BatchQuery;
 use asterism_http::CompressibleJson;
-use asterism_protocol::{
-    CollectorConfigDocument, Epoch, Header, Metric, MetricId, ScheduleId, Slot,
-};
+use asterism_protocol::{CollectorConfigDocument, Epoch, Header, Metric, MetricId, Slot};
 use asterism_shard::ReportIdHasher;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
@@ -259,12 +257,11 @@ impl Catalog {
                 epoch_length_s: schedule.length_s,
                 grace_period_s: schedule.grace_period_s,
                 current_epoch: self.view.current_epoch.get_default(),
-                public_keys: (self
-                    .view
-                    .public_keys
-                    .range(ScheduleId::DEFAULT.get_epochs()))
-                .map(|(&epoch, &key)| (epoch, key))
-                .collect(),
+                named_schedules: self.view.settings.named_schedules.clone(),
+                named_current_epochs: (self.view.settings.iterate_entries(self.view.current_epoch))
+                    .skip(1)
+                    .collect(),
+                public_keys: self.view.public_keys.clone(),
                 metrics: self.view.iterate_active_metrics().cloned().collect(),
                 retired_metric_ids: self.view.retired_metrics.keys().copied().collect(),
             };

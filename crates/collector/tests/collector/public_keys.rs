@@ -44,6 +44,8 @@ async fn config_has_the_committed_key_whatever_the_replicas_serve() {
         ..CollectorConfig::default()
     });
     let expected_config = CollectorConfigDocument {
+        named_schedules: Vec::new(),
+        named_current_epochs: Vec::new(),
         retired_metric_ids: [].into(),
         epoch_origin: 5,
         epoch_length_s: 1,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use asterism_client_core::{
     Action, ClientConfig, ClientCore, HttpRequest, HttpResponse, Service, StoredState,
 };
-use asterism_envelope::Upload;
+use asterism_envelope::{FULL_LIST_QUERY, RelayFeatures, ServedDocuments, Upload};
 use asterism_protocol::ProblemType;
 use asterism_spool::{Refusal, UploadFailure};
 use rand::rngs::StdRng;
@@ -175,7 +175,7 @@ impl Simulation {
             Some(body) => simulation.receive_upload(client, relay, &body, respond),
             None => {
                 let response = match simulation.serve_relay_configuration(relay) {
-                    Some(document) => build_response(200, document),
+                    Some(documents) => build_response(200, encode_documents(&documents)),
                     None => build_response(503, []),
                 };
                 respond(simulation, Some(response));
@@ -227,6 +227,11 @@ impl Simulation {
         };
         self.serve_upload(relay, upload, client as u64, Box::new(finish_upload));
     }
+}
+
+fn encode_documents(documents: &[bytes::Bytes]) -> Vec<u8> {
+    let documents = ServedDocuments::new(documents).expect("a collector has signed them");
+    documents.encode_response(Some(FULL_LIST_QUERY), RelayFeatures::default())
 }
 
 fn build_upload_response(result: UploadResult) -> HttpResponse {

@@ -58,7 +58,9 @@ impl Simulation {
                     let Some(directive) = directive else {
                         return simulation.record_gateway_failure(id, node);
                     };
-                    let gateways = &mut simulation.get_relay(id).0.gateways;
+                    let process = simulation.get_relay(id).0;
+                    (process.configurations).observe_epochs(directive.epochs.keys().copied());
+                    let gateways = &mut process.gateways;
                     gateways.healthy_nodes.insert(node);
                     gateways.committed_state = (directive.version, directive.is_synchronized)
                         .max(gateways.committed_state);

@@ -168,16 +168,17 @@ impl Simulation {
         });
     }
 
-    pub(super) fn serve_relay_configuration(&mut self, id: RelayId) -> Option<Bytes> {
-        let ((process, now), mut served) = (self.get_relay(id), None);
+    /// Returns the document of each schedule.
+    pub(super) fn serve_relay_configuration(&mut self, id: RelayId) -> Option<Vec<Bytes>> {
+        let ((process, now), mut served) = (self.get_relay(id), Vec::new());
         let result = (process.configurations)
-            .serve_document(now, |configuration| served = Some(configuration));
-        if let Some(configuration) = served {
+            .serve_documents(now, |configuration| served.push(configuration));
+        for configuration in served {
             self.drive_spool(id, Event::Configuration(configuration));
         }
-        let (epoch, document) = result.ok()?;
+        let (epoch, documents) = result.ok()?;
         let admission = self.get_relay(id).0.spool.check_admission(epoch, now);
-        admission.ok().map(|()| document)
+        admission.ok().map(|()| documents)
     }
 
     pub(super) fn serve_upload(

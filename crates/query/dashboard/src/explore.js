@@ -125,13 +125,13 @@ export function openExplorePage(route, signal, loadMetrics) {
  */
 async function loadView(route, loadMetrics, signal) {
   /** @type {[Metric[], EpochList]} */
-  const [metrics, { epochs }] = await Promise.all([
-    loadMetrics(signal),
-    fetchDocument("epochs", signal),
-  ]);
-  const { lastEpoch, name } =
+  const [metrics, list] = await Promise.all([loadMetrics(signal), fetchDocument("epochs", signal)]);
+  const { lastEpoch, name, schedule } =
     metrics.find(({ name }) => !route.metric || name === route.metric) ?? {};
-  let epoch = route.epoch;
+  const epochs = list.epochs.filter((summary) => summary.schedule === schedule);
+  // The list of metrics keeps the selected epoch, which may be of another schedule.
+  const linked = list.epochs.find(({ epoch }) => String(epoch) === route.epoch);
+  let epoch = linked && linked.schedule !== schedule ? "" : route.epoch;
   if (!epoch && name && lastEpoch !== undefined) {
     const candidates = epochs.map(({ epoch }) => epoch).filter((epoch) => epoch <= lastEpoch);
     epoch = String(

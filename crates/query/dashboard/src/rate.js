@@ -3,6 +3,7 @@
 import { fetchDocument } from "./api.js";
 import { renderLineChart } from "./chart.js";
 import { createElement, getElement, updateContent } from "./dom.js";
+import { describeEpoch, selectRecentEpochs } from "./schedules.js";
 
 /** @import { ClusterStatus, EpochDocument } from "./types.js" */
 
@@ -50,9 +51,10 @@ export function resetRate(error) {
  * @param {AbortSignal} signal
  */
 export async function refreshRate(status, signal) {
-  const epochs = status.epochs
-    .filter(({ epoch, state }) => state !== "closed" && epoch <= status.current_epoch)
-    .slice(-MAX_EPOCH_COUNT);
+  const liveEpochs = status.epochs.filter(
+    ({ epoch, state }) => state !== "closed" && describeEpoch(status, epoch).hasStarted,
+  );
+  const epochs = selectRecentEpochs(status, liveEpochs, MAX_EPOCH_COUNT);
   const documents = [];
   // One at a time: a browser has six connections per host, and the status needs one of them.
   for (const { epoch } of epochs) documents.push(await fetchDocument(`epochs/${epoch}`, signal));

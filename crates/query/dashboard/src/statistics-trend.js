@@ -2,6 +2,7 @@
 
 import { createElement, updateContent } from "./dom.js";
 import { formatMean, formatQuantile } from "./figures.js";
+import { formatEpoch } from "./schedules.js";
 
 /** @import { TrendPoint } from "./types.js" */
 
@@ -10,12 +11,13 @@ const PERCENTS = [50, 95, 99];
 /** @param {TrendPoint[]} points */
 export function updateStatisticsTrend(points) {
   if (!points.some(({ statistics }) => statistics?.mean)) return updateContent("statistics-trend");
-  const rows = points.toReversed().map(({ epoch, state, statistics }) => {
+  const rows = points.toReversed().map((point) => {
+    const { state, statistics } = point;
     const quantiles = PERCENTS.map((percent) =>
       statistics?.quantiles.find((quantile) => quantile.percent === percent),
     );
     const texts = [
-      `${epoch}${state === "closed" ? "" : "*"}`,
+      `${formatEpoch(point)}${state === "closed" ? "" : "*"}`,
       statistics?.mean ? formatMean(statistics.mean) : "unknown",
       ...quantiles.map((quantile) => (quantile ? formatQuantile(quantile) : "–")),
     ];

@@ -101,8 +101,12 @@ export function updateHeader(view, page) {
 export function updateEpochMenu(epochs, requestedEpoch) {
   const options = epochs
     .toReversed()
-    .map(({ epoch, start_ms }) =>
-      createElement("option", { value: epoch }, `Epoch ${epoch} · ${formatTime(start_ms)}`),
+    .map(({ epoch, schedule, period, start_ms }) =>
+      createElement(
+        "option",
+        { value: epoch },
+        schedule ? `${schedule} · ${period}` : `Epoch ${epoch} · ${formatTime(start_ms)}`,
+      ),
     );
   const selected = epochs.findLast(({ epoch }) => !requestedEpoch || `${epoch}` === requestedEpoch);
   if (!selected)

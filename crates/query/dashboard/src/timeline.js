@@ -5,6 +5,7 @@ import { renderBadge, renderNote } from "./components.js";
 import { createElement, updateContent } from "./dom.js";
 import { formatPeriod, formatQuantity, formatTime } from "./format.js";
 import { getLiveReportCount } from "./rate.js";
+import { describeEpoch, selectRecentEpochs } from "./schedules.js";
 
 /** @import { ClusterStatus, EpochDocument, EpochStatus } from "./types.js" */
 
@@ -27,7 +28,11 @@ const closedCounts = new Map();
  * @param {AbortSignal} signal
  */
 export async function refreshClosedCounts(status, signal) {
-  for (const { epoch, state } of status.epochs.slice(-RECENT_EPOCH_COUNT).reverse()) {
+  for (const { epoch, state } of selectRecentEpochs(
+    status,
+    status.epochs,
+    RECENT_EPOCH_COUNT,
+  ).reverse()) {
     if (state !== "closed" || closedCounts.has(epoch)) continue;
     /** @type {EpochDocument} */
     const document = await fetchDocument(`epochs/${epoch}`, signal);
@@ -37,24 +42,18 @@ export async function refreshClosedCounts(status, signal) {
 
 /** @param {ClusterStatus} status */
 export function updateTimeline(status) {
-  const { settings, current_epoch, cluster_time_ms, is_time_known } = status;
+  const { cluster_time_ms, is_time_known } = status;
+  const recentEpochs = selectRecentEpochs(status, status.epochs, RECENT_EPOCH_COUNT);
   const epochs = status.epochs.filter(
-    ({ state, deletion, is_draining }, index) =>
-      index >= status.epochs.length - RECENT_EPOCH_COUNT ||
-      state === "closing" ||
-      is_draining ||
-      deletion === "pending",
+    (entry) =>
+      recentEpochs.includes(entry) ||
+      entry.state === "closing" ||
+      entry.is_draining ||
+      entry.deletion === "pending",
   );
-  const { origin_s, length_s, grace_period_s } = settings.schedule;
-  /** @param {number} epoch */
-  const computeStartMs = (epoch) => (origin_s + epoch * length_s) * 1000;
-  /** @param {number} epoch */
-  const computeCloseMs = (epoch) => computeStartMs(epoch + 1) + grace_period_s * 1000;
-  const axisStartMs = Math.min(
-    cluster_time_ms,
-    ...epochs.map(({ epoch }) => computeStartMs(epoch)),
-  );
-  const axisEndMs = Math.max(cluster_time_ms, ...epochs.map(({ epoch }) => computeCloseMs(epoch)));
+  const descriptions = epochs.map(({ epoch }) => describeEpoch(status, epoch));
+  const axisStartMs = Math.min(cluster_time_ms, ...descriptions.map(({ startMs }) => startMs));
+  const axisEndMs = Math.max(cluster_time_ms, ...descriptions.map(({ closeMs }) => closeMs));
   /**
    * @param {string} className
    * @param {number} startMs
@@ -67,21 +66,22 @@ export function updateTimeline(status) {
     return createElement("span", { class: className, style: `left: ${left}%; width: ${width}%` });
   };
 
-  const rows = epochs.map((epochStatus) => {
+  const rows = epochs.map((epochStatus, index) => {
+    const { scheduleName, hasStarted, startMs, endMs, closeMs } = descriptions[index];
     const { epoch, state, is_incomplete, is_draining } = epochStatus;
     const phase = is_draining ? "draining" : state;
-    const label = is_incomplete ? "incomplete" : epoch > current_epoch ? "scheduled" : phase;
-    const [startMs, closeMs] = [computeStartMs(epoch), computeCloseMs(epoch)];
+    const label = is_incomplete ? "incomplete" : hasStarted ? phase : "scheduled";
+
     const track = createElement(
       "span",
       { class: `track ${SEVERITIES[label]}` },
       renderInterval("bar grace", startMs, closeMs),
-      renderInterval("bar", startMs, computeStartMs(epoch + 1)),
+      renderInterval("bar", startMs, endMs),
       is_time_known && renderInterval("now", cluster_time_ms, cluster_time_ms),
     );
     const reportCount = state === "closed" ? closedCounts.get(epoch) : getLiveReportCount(epoch);
     const facts = [
-      formatPeriod(startMs, computeStartMs(epoch + 1)),
+      formatPeriod(startMs, endMs),
       reportCount !== undefined &&
         (is_incomplete ? "≥" : "") + formatQuantity(reportCount, "report"),
       state !== "closed" && `close due ${formatTime(closeMs)}`,
@@ -89,7 +89,7 @@ export function updateTimeline(status) {
     return createElement(
       "li",
       {},
-      createElement("span", { class: "number" }, String(epoch)),
+      createElement("span", { class: "number" }, scheduleName ?? String(epoch)),
       renderBadge(SEVERITIES[label], label),
       track,
       renderNote(facts.filter(Boolean).join(" · ")),

@@ -15,6 +15,7 @@ import {
 } from "./figures.js";
 import { formatPeriod, formatShortTime } from "./format.js";
 import { buildSelection, readRoute, replaceRoute, storeRoute } from "./route.js";
+import { formatEpoch } from "./schedules.js";
 import { updateStatisticsTrend } from "./statistics-trend.js";
 import { TREND_EPOCH_COUNT, bindTrendSearch, clearTrendSearch } from "./trend-search.js";
 import { renderValue } from "./value.js";
@@ -197,7 +198,8 @@ function updateTrend() {
     createElement("ul", { class: "legend" }, ...items),
     renderNote(
       unpublished_share && "Clients, then the share of the reports. ",
-      compared.length > 0 && `Change from epoch ${compared[0].epoch} to ${compared[1].epoch}. `,
+      compared.length > 0 &&
+        `Change from epoch ${formatEpoch(compared[0])} to ${formatEpoch(compared[1])}. `,
       compared.length > 0 && isPrivate(view.metric) && "It is a 95% confidence interval. ",
       changes.includes("?") && "?: unknown. ",
       hasRowSums && "Lines are row sums, in which a client counts once for each of its rows. ",
@@ -240,7 +242,7 @@ function renderEpochStepper(points, selectedIndex) {
     createElement(
       "output",
       {},
-      `Epoch ${point.epoch}${finality}`,
+      `Epoch ${formatEpoch(point)}${finality}`,
       renderNote(formatPeriod(point.start_ms, point.end_ms)),
     ),
     renderButton(1, "Later epoch", "›"),

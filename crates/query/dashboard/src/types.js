@@ -2,7 +2,7 @@
 
 /** @typedef {"open" | "grace" | "closing" | "closed"} EpochState */
 /** @typedef {{name: string, buckets?: object, boundaries?: number[]}} Attribute */
-/** @typedef {{name: string, threshold: number, mode?: string, attributes: Attribute[], lastEpoch?: number, annotations?: Annotations}} Metric */
+/** @typedef {{name: string, threshold: number, mode?: string, schedule?: string, attributes: Attribute[], lastEpoch?: number, annotations?: Annotations}} Metric */
 /** @typedef {{clients: number, reports: number}} Counts */
 /** @typedef {{min: number | null, max: number | null}} Interval */
 /** @typedef {{min: number, max: number | null}} ClientBounds */
@@ -21,6 +21,8 @@
 /**
  * @typedef {object} EpochSummary
  * @property {number} epoch
+ * @property {string} [schedule]
+ * @property {string} period
  * @property {EpochState} state
  * @property {boolean} is_incomplete
  * @property {boolean} [is_stale]
@@ -29,6 +31,7 @@
  * @property {number} close_ms
  */
 
+/** @typedef {{origin_s: number, length_s: number, grace_period_s: number}} Schedule */
 /** @typedef {{current_epoch: number, epochs: EpochSummary[]}} EpochList */
 /** @typedef {Record<"accepted" | "duplicate" | "counted" | "sealed" | "invalid", number>} ReportCounts */
 /** @typedef {EpochSummary & {reports: ReportCounts, row_count: number}} EpochDocument */
@@ -110,7 +113,7 @@
 
 /**
  * @typedef {object} ClusterStatus
- * @property {{schedule: {origin_s: number, length_s: number, grace_period_s: number}}} settings
+ * @property {{schedule: Schedule, named_schedules?: (Schedule & {name: string})[]}} settings
  * @property {Health} health
  * @property {number} observer
  * @property {number} age_ms

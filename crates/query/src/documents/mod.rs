@@ -9,6 +9,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
+use arrayvec::ArrayString;
 use asterism_cluster_api::{EpochState, MetricAnnotations};
 use asterism_protocol::{Epoch, Metric};
 use schemars::JsonSchema;
@@ -20,38 +21,62 @@ pub use self::results::*;
 /// The response to `GET /v1/epochs`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct EpochList {
-    /// The current epoch by the clocks of a majority.
+    /// The current epoch of the default schedule, by the clocks of a majority.
     #[schemars(with = "u32")]
     pub current_epoch: Epoch,
-    /// The epochs that have started and have not expired, ascending.
+    /// The same for each named schedule.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(with = "BTreeMap<String, u32>")]
+    pub named_current_epochs: BTreeMap<String, Epoch>,
+    /// The epochs that have started and have not expired, by schedule and then ascending.
     pub epochs: Vec<EpochSummary>,
     /// The node reaches no metadata leader, and may have missed a rollover, a close or a mark.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_stale: bool,
 }
 
+/// The name of a schedule or of a period.
+pub type ShortName = ArrayString<32>;
+
 /// An epoch in a path or in the option `--epoch`.
 #[derive(Clone, Copy, Debug)]
 pub enum EpochSelector {
     /// This epoch.
     Number(Epoch),
-    /// [`EpochList::current_epoch`].
+    /// The current epoch.
     Current,
     /// The latest closed epoch.
     LastClosed,
+    /// The epoch with this [`EpochSummary::period`].
+    Period(ShortName),
 }
 
 impl EpochSelector {
-    /// Returns the selected epoch, or why there is none.
-    pub fn find_epoch(self, list: &EpochList) -> Result<Epoch, &'static str> {
+    /// Returns the selected epoch of the `schedule` with this name, or why there is none. `None` is
+    /// the default schedule.
+    pub fn find_epoch(
+        self,
+        list: &EpochList,
+        schedule: Option<&str>,
+    ) -> Result<Epoch, &'static str> {
+        let mut epochs =
+            (list.epochs.iter()).filter(|summary| summary.schedule.as_deref() == schedule);
         match self {
             Self::Number(epoch) => Ok(epoch),
             _ if list.is_stale => Err(
                 "the node reaches no metadata leader, so its list of epochs may be outdated; \
                  select the epoch by its number",
             ),
-            Self::Current => Ok(list.current_epoch),
-            Self::LastClosed => (list.epochs.iter())
+            Self::Current => schedule
+                .map_or(Some(list.current_epoch), |name| {
+                    list.named_current_epochs.get(name).copied()
+                })
+                .ok_or("the cluster has no schedule with this name"),
+            Self::Period(period) => epochs
+                .find(|summary| summary.period == period)
+                .map(|summary| summary.epoch)
+                .ok_or("the schedule has no epoch with results in this period"),
+            Self::LastClosed => epochs
                 .rfind(|summary| summary.state == EpochState::Closed)
                 .map(|summary| summary.epoch)
                 .ok_or("no closed epoch has results"),
@@ -67,7 +92,9 @@ impl FromStr for EpochSelector {
             ("current", _) => Ok(Self::Current),
             ("last-closed", _) => Ok(Self::LastClosed),
             (_, Ok(number)) => Ok(Self::Number(Epoch::new(number))),
-            _ => Err("expected an epoch number, \"current\" or \"last-closed\""),
+            _ => (ShortName::from(text).ok())
+ .filter(|_| text.split_once('-').is_some_and(|(year, _)| year.len() == 4 && year.parse::<u16>().is_ok()))
+ .map(Self::Period).ok_or("expected an epoch number, \"current\" or \"last-closed\", or a period such as 2027-01-10, 2027-W01 or 2027-01"),
         }
     }
 }
@@ -78,6 +105,14 @@ pub struct EpochSummary {
     /// The epoch.
     #[schemars(with = "u32")]
     pub epoch: Epoch,
+    /// The name of its schedule. The default schedule has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub schedule: Option<ShortName>,
+    /// Its month, its week or its start: `2027-01`, `2027-W01`, `2027-01-10` or `2027-01-10T05:00:00Z`.
+    #[serde(default, skip_serializing_if = "ShortName::is_empty")]
+    #[schemars(with = "String")]
+    pub period: ShortName,
     /// Its lifecycle state. Counts are final once it is `closed`.
     #[schemars(with = "schemas::EpochState")]
     pub state: EpochState,
@@ -96,6 +131,14 @@ pub struct EpochSummary {
 }
 
 impl EpochSummary {
+    /// Returns the epoch's name in file names: its number, or for a named schedule `daily-2027-01-10`.
+    pub fn format_file_name(&self) -> String {
+        match self.schedule {
+            None => self.epoch.to_string(),
+            Some(schedule) => format!("{schedule}-{}", self.period.replace(':', "")),
+        }
+    }
+
     /// Returns the finality of the epoch's counts.
     pub fn finality(&self) -> Finality {
         Finality::new(self.state, self.is_incomplete, self.is_stale)

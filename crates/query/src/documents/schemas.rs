@@ -130,3 +130,18 @@ pub struct Problem {
     /// The cause.
     detail: String,
 }
+
+/// A schedule other than the default one.
+#[derive(JsonSchema)]
+pub struct NamedSchedule {
+    /// The name by which metrics select it.
+    name: String,
+    /// From 1, in the order in which the cluster's schedules were added.
+    id: u8,
+    /// Unix time at which its first epoch starts, or 0 for calendar months.
+    origin_s: u64,
+    /// Length of each epoch, or 0 for calendar months.
+    length_s: u64,
+    /// Time after the end of an epoch during which its reports are still accepted.
+    grace_period_s: u64,
+}

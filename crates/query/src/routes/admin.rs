@@ -8,7 +8,7 @@ use asterism_cluster_api::{
     Acknowledgement, AdminCommand, AdminError, Member, NodeCommand, NodeId, Unavailable,
 };
 use asterism_http::{Problem, StatusCode};
-use asterism_protocol::{Epoch, Metric};
+use asterism_protocol::{Epoch, Metric, NamedSchedule};
 use axum::Extension;
 use axum::extract::State;
 
@@ -199,6 +199,13 @@ pub async fn set_shard_count(
     JsonBody(body): JsonBody<ShardCountRequest>,
 ) -> AdminResponse {
     execute_command(&services, AdminCommand::SetShardCount(body.shard_count)).await
+}
+
+pub async fn add_schedule(
+    State(services): ServiceState,
+    JsonBody(schedule): JsonBody<NamedSchedule>,
+) -> AdminResponse {
+    execute_command(&services, AdminCommand::AddSchedule(schedule)).await
 }
 
 pub async fn confirm_time(

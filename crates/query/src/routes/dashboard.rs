@@ -32,7 +32,7 @@ pub fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
             "keyboard.js", "main.js", "next-steps.js", "rate.js", "refresh.js", "relays.js",
             "route.js", "shortcuts.js", "sidebar.js", "summary.js", "timeline.js", "trend.js",
             "histogram.js", "trend-search.js", "value.js", "value-table.js", "comparison.js",
-            "filters.js", "statistics-trend.js",
+            "filters.js", "statistics-trend.js", "schedules.js",
         ],
     };
     assets

@@ -90,7 +90,7 @@ pub async fn get_export(
     let disposition = format!(
         "attachment; filename=\"{}-{}-{finality}{}.{}\"",
         source.metric().name(),
-        summary.epoch,
+        summary.format_file_name(),
         (options.breakdown.as_ref()).map_or_else(String::new, |breakdown| format_file_name_suffix(
             &source, breakdown
         )),

@@ -293,6 +293,13 @@ pub fn list_unscoped_operations() -> Vec<Operation> {
             "Set the drain timeout",
         )
         .with_body::<admin::DrainTimeoutRequest>(),
+        Operation::new(
+            Method::POST,
+            "/v1/schedules",
+            admin::add_schedule,
+            "Add a schedule",
+        )
+        .with_body::<schemas::NamedSchedule>(),
     ];
     operations.extend(list_membership_operations());
     operations

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use asterism_cluster_api::{EpochState, Unavailable};
+use asterism_cluster_api::{ClusterView, EpochState, Unavailable};
 use asterism_http::{Problem, StatusCode, read_body};
 use asterism_protocol::Attribute;
 use asterism_shard::row_key;
@@ -215,7 +215,7 @@ impl FromRequestParts<Arc<Services>> for EpochSource {
     ) -> Result<Self, Problem> {
         let Segments::<String>(epoch) = Segments::from_request_parts(parts, services).await?;
         get_scope(parts).check_all_metrics()?;
-        open_epoch(services, &epoch, get_scope(parts)).await
+        open_epoch(services, &epoch, None, get_scope(parts)).await
     }
 }
 
@@ -230,7 +230,7 @@ impl FromRequestParts<Arc<Services>> for MetricSource {
             Segments::from_request_parts(parts, services).await?;
         // This check comes first, so that the status does not disclose whether the metric exists.
         get_scope(parts).check_metric(&name)?;
-        let source = open_epoch(services, &epoch, get_scope(parts)).await?;
+        let source = open_epoch(services, &epoch, Some(&name), get_scope(parts)).await?;
         let result = source.select_metric(&name);
         if result.is_err() {
             let view = fetch_confirmed_view(services.cluster.as_ref()).await;
@@ -262,9 +262,11 @@ fn get_scope(parts: &Parts) -> &TokenScope {
     scope.expect("authorize_request has added the scope")
 }
 
+/// A selector other than a number applies to the schedule of `metric_name`, or to the default one.
 async fn open_epoch(
     services: &Services,
     segment: &str,
+    metric_name: Option<&str>,
     scope: &TokenScope,
 ) -> Result<EpochSource, Problem> {
     let selector: EpochSelector = (segment.parse())
@@ -273,6 +275,15 @@ async fn open_epoch(
     let is_final = |epoch| {
         (view.epochs.get(&epoch))
             .is_some_and(|view| view.state == EpochState::Closed && !view.is_incomplete)
+    };
+    let find_schedule = |view: &ClusterView| {
+        let metric = (view.metrics.iter()).find(|metric| Some(metric.name()) == metric_name);
+        metric.map(|metric| metric.schedule().map(str::to_owned))
+    };
+    // A metric that this view lacks may have any schedule.
+    let known_schedule = match find_schedule(&view) {
+        None if metric_name.is_some() && !view.settings.named_schedules.is_empty() => None,
+        name => view.settings.schedules().find(name.flatten().as_deref()),
     };
     let mut is_stale = false;
     let (epoch, view) = match selector {
@@ -286,15 +297,21 @@ async fn open_epoch(
             (epoch, confirmed_view.unwrap_or(view))
         }
         EpochSelector::Number(epoch) => (epoch, view),
-        EpochSelector::Current if !is_epoch_change_due(&view) => {
-            (view.current_epoch.get_default(), view)
+        EpochSelector::Current if known_schedule.is_some() && !is_epoch_change_due(&view) => {
+            let id = known_schedule
+                .map(|schedule| schedule.id)
+                .unwrap_or_default();
+            (view.current_epoch.get(id), view)
         }
-        EpochSelector::Current | EpochSelector::LastClosed => {
+        EpochSelector::Current | EpochSelector::LastClosed | EpochSelector::Period(_) => {
             let (list, view) = fetch_epoch_list(services.cluster.as_ref()).await?;
-            let epoch = (selector.find_epoch(&list)).map_err(|detail| match list.is_stale {
-                true => Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).with_retry_after(1),
-                false => Problem::new(StatusCode::NOT_FOUND, detail),
-            })?;
+            let epoch = (selector.find_epoch(&list, find_schedule(&view).flatten().as_deref()))
+                .map_err(|detail| match list.is_stale {
+                    true => {
+                        Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).with_retry_after(1)
+                    }
+                    false => Problem::new(StatusCode::NOT_FOUND, detail),
+                })?;
             (epoch, view)
         }
     };

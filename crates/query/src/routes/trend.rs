@@ -83,11 +83,11 @@ pub async fn get_trend(
             result => result,
         }
     };
-    let mut reads = Vec::new();
+    let (mut reads, last_epoch) = (Vec::new(), source.epoch.summary.epoch);
     // An epoch can close before an earlier one.
     for (&epoch, _) in view
         .epochs
-        .range(..=source.epoch.summary.epoch)
+        .range(last_epoch.schedule_id().get_first_epoch()..=last_epoch)
         .rev()
         .filter(|(_, epoch_view)| scope.permits_state(epoch_view.state))
         .take(epoch_count)

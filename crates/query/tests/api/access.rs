@@ -141,7 +141,7 @@ async fn epoch_document_sums_all_shards_or_fails() {
     let fixture = Fixture::start().await;
     let expected = json!({
         "epoch": 7, "state": "open", "is_incomplete": false,
-        "start_ms": 700_000, "end_ms": 800_000, "close_ms": 810_000, "row_count": 0,
+        "period": "1970-01-01T00:11:40Z", "start_ms": 700_000, "end_ms": 800_000, "close_ms": 810_000, "row_count": 0,
         "reports": {"accepted": 50, "duplicate": 20, "counted": 35, "sealed": 10, "invalid": 5},
     });
     assert_eq!(fixture.get_json::<Value>("/v1/epochs/7").await, expected);
@@ -372,7 +372,7 @@ async fn node_that_has_missed_a_close_resolves_last_closed_to_no_earlier_epoch()
 
     miss_close();
     let list: EpochList = fixture.get_json("/v1/epochs").await;
-    let epoch = EpochSelector::LastClosed.find_epoch(&list).unwrap();
+    let epoch = EpochSelector::LastClosed.find_epoch(&list, None).unwrap();
     assert_eq!(epoch.number(), EPOCH - 1);
 
     miss_close();

@@ -61,6 +61,9 @@ fn build_body(path: &str) -> Value {
         "replication-factor" => json!({"replication_factor": 3}),
         "shard-count" => json!({"shard_count": null}),
         "drain-timeout" => json!({"drain_timeout_s": 60}),
+        "schedules" => {
+            json!({"name": "daily", "id": 1, "origin_s": 0, "length_s": 10, "grace_period_s": 1})
+        }
         "nodes" => json!({"id": 2, "peer_address": "a:1", "zone": "", "is_storage": true}),
         _ => panic!("{path} has no example body"),
     }

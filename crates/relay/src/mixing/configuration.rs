@@ -1,4 +1,4 @@
-//! Selects the one signed configuration that all clients of this relay get. No I/O.
+//! Selects the one signed configuration per schedule that all clients of this relay get. No I/O.
 //!
 //! A collector that changed the document every second could read from each report when its client
 //! fetched it, which would undo the mixing. So once a document has been served, its schedule and
@@ -9,11 +9,11 @@
 //! randomness key of that document, so the key may change once: when slot 0 ends. Every report
 //! carries its slot, so that change separates no further clients.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use asterism_envelope::EpochConfiguration;
-use asterism_protocol::{Epoch, EpochSchedule, SLOTS_PER_EPOCH, Slot};
+use asterism_protocol::{Epoch, SLOTS_PER_EPOCH, Schedule, ScheduleId, Slot};
 use asterism_spool::Now;
 use bytes::Bytes;
 
@@ -25,8 +25,12 @@ pub struct ConfigurationCache {
     entries: BTreeMap<Epoch, Entry>,
     /// The highest difference between a collector's clock and the monotonic clock.
     collector_offset_ms: Option<u64>,
+    /// The highest ID among the cluster's epochs.
+    last_schedule_id: ScheduleId,
     /// Until this monotonic time or a collector's answer, no stored provisional key is served.
     first_poll_deadline_ms: u64,
+    /// The schedules that have had such an answer.
+    answered_ids: BTreeSet<ScheduleId>,
     conflict_count: u64,
 }
 
@@ -75,9 +79,13 @@ impl ConfigurationCache {
             entry.start_times = is_final.then(|| StartTimes::new(now));
             Some((epoch, entry))
         };
+        let entries = BTreeMap::from_iter(documents.into_iter().filter_map(parse_entry));
         Self {
             min_lifetime_ms: max_delay.as_millis() as u64,
-            entries: documents.into_iter().filter_map(parse_entry).collect(),
+            last_schedule_id: (entries.keys().map(|epoch| epoch.schedule_id()).max())
+                .unwrap_or_default(),
+            entries,
+            answered_ids: BTreeSet::new(),
             collector_offset_ms: None,
             first_poll_deadline_ms: now.monotonic_ms + POLL_TIMEOUT.as_millis() as u64,
             conflict_count: 0,
@@ -94,18 +102,49 @@ impl ConfigurationCache {
         Vec::from_iter(self.entries.values().map(|entry| entry.document.clone()))
     }
 
-    /// Returns the current epoch and its document, and pins that document's keys.
-    /// Calls `notify_spool` the first time that it returns a document.
-    pub fn serve_document(
+    /// Learns the cluster's schedules from the `epochs` of a directive.
+    pub fn observe_epochs(&mut self, epochs: impl IntoIterator<Item = Epoch>) {
+        let ids = epochs
+            .into_iter()
+            .map(Epoch::schedule_id)
+            .filter(|&id| id <= ScheduleId::MAX);
+        self.last_schedule_id = ids.fold(self.last_schedule_id, ScheduleId::max);
+    }
+
+    /// Returns the default schedule's current epoch, and the current documents in the order of their
+    /// schedules, as far as none is missing. Pins their keys, and calls `notify_spool` the first time
+    /// that it returns a document.
+    pub fn serve_documents(
         &mut self,
+        now: Now,
+        mut notify_spool: impl FnMut(EpochConfiguration),
+    ) -> Result<(Epoch, Vec<Bytes>), ConfigurationFault> {
+        let (epoch, document) = self.serve_document(ScheduleId::DEFAULT, now, &mut notify_spool)?;
+        let named = self
+            .iterate_ids()
+            .skip(1)
+            .map(|id| self.serve_document(id, now, &mut notify_spool));
+        let named_documents = named.map_while(|result| Some(result.ok()?.1));
+        Ok((
+            epoch,
+            Vec::from_iter([document].into_iter().chain(named_documents)),
+        ))
+    }
+
+    fn serve_document(
+        &mut self,
+        id: ScheduleId,
         now: Now,
         notify_spool: impl FnOnce(EpochConfiguration),
     ) -> Result<(Epoch, Bytes), ConfigurationFault> {
-        let epoch = self.get_current_epoch(now);
+        let epoch = self.get_current_epoch(id, now);
         let epoch = epoch.ok_or(ConfigurationFault::Missing)?;
         self.check_keys(epoch)?;
         let entry = (self.entries.get_mut(&epoch)).ok_or(ConfigurationFault::Missing)?;
-        if entry.start_times.is_none() && now.monotonic_ms < self.first_poll_deadline_ms {
+        if entry.start_times.is_none()
+            && now.monotonic_ms < self.first_poll_deadline_ms
+            && !self.answered_ids.contains(&id)
+        {
             return Err(ConfigurationFault::Missing);
         }
         entry.is_pinned = true;
@@ -126,7 +165,9 @@ impl ConfigurationCache {
 
     /// Returns false while clients wait for a collector's answer.
     pub fn has_current_document(&self, now: Now) -> bool {
-        (self.get_current_epoch(now)).is_some_and(|epoch| self.has_document(epoch))
+        (self.iterate_ids()).all(|id| {
+            (self.get_current_epoch(id, now)).is_some_and(|epoch| self.has_document(epoch))
+        })
     }
 
     /// Only the current epoch and its two neighbors can have one.
@@ -137,12 +178,14 @@ impl ConfigurationCache {
     /// Returns the `epoch` and `max_slot` parameters of the requests of one poll. The limit lets a
     /// new list of metrics through while the slot must stay.
     pub fn list_queries(&self, now: Now) -> Vec<(Option<Epoch>, Option<Slot>)> {
-        let Some(epoch) = self.get_current_epoch(now) else {
-            return vec![(None, None)];
-        };
-        let max_slot = (self.entries.get(&epoch)).and_then(|entry| entry.get_max_slot(now));
-        let next_epoch = epoch.next();
-        vec![(Some(epoch), max_slot), (Some(next_epoch), None)]
+        let queries = self.iterate_ids().flat_map(|id| {
+            let Some(epoch) = self.get_current_epoch(id, now) else {
+                return vec![((!id.is_default()).then(|| id.get_first_epoch()), None)];
+            };
+            let max_slot = (self.entries.get(&epoch)).and_then(|entry| entry.get_max_slot(now));
+            vec![(Some(epoch), max_slot), (Some(epoch.next()), None)]
+        });
+        queries.collect()
     }
 
     /// Records the Unix time that a collector has just reported.
@@ -178,9 +221,11 @@ impl ConfigurationCache {
         if !is_needed(&offered) {
             return Err(ConfigurationFault::Clock(current_epoch, epoch));
         }
-        (self.entries).retain(|_, entry| is_needed(&entry.configuration));
+        (self.entries).retain(|other, entry| {
+            other.schedule_id() != epoch.schedule_id() || is_needed(&entry.configuration)
+        });
         if epoch == current_epoch {
-            self.first_poll_deadline_ms = 0;
+            self.answered_ids.insert(epoch.schedule_id());
         }
         let mut new_entry = Entry::new(offered, document);
         if let Some(entry) = self.entries.get(&epoch) {
@@ -201,14 +246,18 @@ impl ConfigurationCache {
         Ok(true)
     }
 
-    fn get_current_epoch(&self, now: Now) -> Option<Epoch> {
-        let entry = self.entries.values().next()?;
+    fn iterate_ids(&self) -> impl Iterator<Item = ScheduleId> + use<> {
+        (0..=self.last_schedule_id.number()).filter_map(|number| number.try_into().ok())
+    }
+
+    fn get_current_epoch(&self, id: ScheduleId, now: Now) -> Option<Epoch> {
+        let (_, entry) = self.entries.range(id.get_epochs()).next()?;
         Some(self.select_epoch(entry.configuration.schedule, now))
     }
 
     /// A client never returns to an earlier epoch, so a relay's fast clock must not start one. The
     /// collectors' time only advances, so they can delay an epoch's start but not alternate epochs.
-    fn select_epoch(&self, schedule: EpochSchedule, now: Now) -> Epoch {
+    fn select_epoch(&self, schedule: Schedule, now: Now) -> Epoch {
         let offset_ms = self.collector_offset_ms.unwrap_or(u64::MAX);
         let collector_ms = offset_ms.saturating_add(now.monotonic_ms);
         schedule.get_announced_epoch(now.unix_ms.min(collector_ms))
@@ -239,13 +288,14 @@ impl Entry {
                 && !has_provisional_key(known)
                 && !has_provisional_key(offered));
         self.is_pinned
+            && known.schedule.id == offered.schedule.id
             && (known.schedule != offered.schedule
                 || (known.epoch == offered.epoch && has_other_keys))
     }
 
     /// Returns the entry's slot until that has been served for a slot's duration.
     fn get_max_slot(&self, now: Now) -> Option<Slot> {
-        let length_ms = self.configuration.schedule.length_s.saturating_mul(1000);
+        let length_ms = (self.configuration.schedule).get_length_ms(self.configuration.epoch);
         let end_ms = self.start_times?.slot_ms + length_ms / u64::from(SLOTS_PER_EPOCH);
         (now.monotonic_ms < end_ms).then_some(self.configuration.slot)
     }

@@ -62,7 +62,7 @@ impl ConfigurationStore {
         for query in queries {
             results.push(self.fetch_document(upstream, url, query).await);
         }
-        // The next epoch's document need not exist yet.
+        // The document of the next epoch, or of a new schedule, need not exist yet.
         let first_ms = results.remove(0)?;
         Ok(results.into_iter().flatten().fold(first_ms, u64::max))
     }

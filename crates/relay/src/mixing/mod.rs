@@ -87,17 +87,17 @@ impl Mixing {
         }
     }
 
-    /// Returns the signed configuration, unless the upload that follows it would be refused.
-    pub fn serve_configuration(&self) -> Result<Bytes, String> {
+    /// Returns each schedule's signed configuration, unless the upload that follows it would be refused.
+    pub fn serve_configuration(&self) -> Result<Vec<Bytes>, String> {
         // The lock makes the spool learn of a document before any client does.
         let result = (self.configurations.cache.lock())
-            .serve_document(read_clocks(), |configuration| {
+            .serve_documents(read_clocks(), |configuration| {
                 self.spool.handle_configuration(configuration)
             });
         let gateway_health = &self.environment.gateways.health;
-        let (epoch, document) = result.map_err(|fault| gateway_health.append_failure(fault))?;
+        let (epoch, documents) = result.map_err(|fault| gateway_health.append_failure(fault))?;
         (self.spool.check_admission(epoch)).map_err(|refusal| self.describe_refusal(refusal))?;
-        Ok(document)
+        Ok(documents)
     }
 
     /// Returns the response that an upload of `epoch` would get, if it would be refused.

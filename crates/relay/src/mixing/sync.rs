@@ -81,6 +81,7 @@ impl Mixing {
             let mut state = self.committed_state.lock();
             *state = (*state).max(Some((directive.version, directive.is_synchronized)));
         }
+        (self.configurations.cache.lock()).observe_epochs(directive.epochs.keys().copied());
         self.spool.handle_directive(directive, request_time);
         let unix_ms = self.configurations.fetch_documents(upstream, url).await?;
         self.spool.handle_collector_time(unix_ms);

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 use asterism_envelope::{DiskVersion, EnvelopeKey, RelayEpochState, RelayRole};
-use asterism_protocol::{Epoch, EpochSchedule};
+use asterism_protocol::{Epoch, EpochSchedule, Schedule, ScheduleId};
 use asterism_storage::{Disk, StorageError, read_atomic, write_atomic};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -53,6 +53,9 @@ pub(crate) struct Record {
     /// The number of starts since a process last ran for some seconds.
     #[serde(skip)]
     pub recent_start_count: u8,
+    /// The schedules besides `schedule`.
+    #[serde(skip)]
+    pub named_schedules: BTreeMap<ScheduleId, Schedule>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +78,8 @@ struct Trailer {
     first_erasure_version: Option<u64>,
     #[serde(deserialize_with = "deserialize_or_default")]
     recent_start_count: u8,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    named_schedules: BTreeMap<ScheduleId, Schedule>,
 }
 
 /// The counts that change too often to be saved at once.
@@ -175,6 +180,7 @@ impl Record {
         record.unwitnessed_versions = trailer.unwitnessed_versions;
         record.checked_version = trailer.checked_version.unwrap_or(record.disk.version);
         record.erased_journals = trailer.erased_journals;
+        record.named_schedules = trailer.named_schedules;
         record.first_erasure_version = trailer.first_erasure_version;
         record.recent_start_count = trailer.recent_start_count;
         if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
@@ -204,6 +210,7 @@ impl Record {
             unwitnessed_versions: self.unwitnessed_versions.clone(),
             checked_version: Some(self.checked_version),
             erased_journals: self.erased_journals.clone(),
+            named_schedules: self.named_schedules.clone(),
             first_erasure_version: self.first_erasure_version,
             recent_start_count: self.recent_start_count,
         };

@@ -65,7 +65,7 @@ pub(crate) fn find_deadline_ms(
     epoch: Epoch,
     offset_ms: i64,
 ) -> i64 {
-    (record.schedule).map_or(i64::MAX, |schedule| {
+    record.get_schedule(epoch).map_or(i64::MAX, |schedule| {
         (-offset_ms).saturating_add_unsigned(Deadlines::new(settings, &schedule, epoch).delivery_ms)
     })
 }

@@ -6,7 +6,7 @@
 use asterism_envelope::{
     BatchQuery, EnvelopeKey, EpochConfiguration, RelayDirective, RelayEpochState, RelayRole,
 };
-use asterism_protocol::{Epoch, EpochSchedule};
+use asterism_protocol::{Epoch, EpochSchedule, Schedule};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -22,7 +22,7 @@ pub(crate) struct Deadlines {
 }
 
 impl Deadlines {
-    pub fn new(settings: &SpoolSettings, schedule: &EpochSchedule, epoch: Epoch) -> Self {
+    pub fn new(settings: &SpoolSettings, schedule: &Schedule, epoch: Epoch) -> Self {
         let (end_ms, close_ms) = (schedule.end_ms(epoch), schedule.close_ms(epoch));
         let grace_period_ms = close_ms - end_ms;
         let margin_ms = (grace_period_ms / 8).min(2 * settings.get_takeover_delay_ms() as u64);
@@ -37,8 +37,31 @@ impl Deadlines {
 }
 
 impl Record {
+    /// Returns the schedule of `epoch`, once the relay has served a configuration of it.
+    pub fn get_schedule(&self, epoch: Epoch) -> Option<Schedule> {
+        match epoch.schedule_id() {
+            id if id.is_default() => self.schedule.map(Schedule::from),
+            id => self.named_schedules.get(&id).copied(),
+        }
+    }
+
     pub fn apply_configuration(&mut self, configuration: &EpochConfiguration, unix_ms: u64) {
-        self.schedule = Some(configuration.schedule);
+        let Schedule {
+            id,
+            origin_s,
+            length_s,
+            grace_period_s,
+        } = configuration.schedule;
+        match id.is_default() {
+            true => {
+                self.schedule = Some(EpochSchedule {
+                    origin_s,
+                    length_s,
+                    grace_period_s,
+                })
+            }
+            false => _ = self.named_schedules.insert(id, configuration.schedule),
+        }
         self.revision = self.revision.max(configuration.revision);
         // No client has the key of a future epoch, so a recovery may still replace it.
         if configuration.epoch <= configuration.schedule.get_announced_epoch(unix_ms) {
@@ -95,15 +118,17 @@ impl Record {
         unix_ms: u64,
         has_files: impl Fn(Epoch) -> bool,
     ) {
-        let (first_open_epoch, schedule) = (self.find_first_open_epoch(), self.schedule);
+        let epochs = self.epochs.keys();
+        let mut facts = Vec::from_iter(
+            epochs.map(|&epoch| (self.get_schedule(epoch), self.precedes_open_epochs(epoch))),
+        )
+        .into_iter();
         self.epochs.retain(|&epoch, record| {
+            let (schedule, is_over) = facts.next().expect("`retain` visits each epoch in order");
             let is_past_cutoff =
                 |schedule| unix_ms >= Deadlines::new(settings, &schedule, epoch).cutoff_ms;
             record.is_refused |= record.is_draining() && schedule.is_none_or(is_past_cutoff);
-            Some(epoch) >= first_open_epoch
-                || has_files(epoch)
-                || record.loss_report_count > 0
-                || record.is_stopped()
+            !is_over || has_files(epoch) || record.loss_report_count > 0 || record.is_stopped()
         });
     }
 
@@ -119,7 +144,7 @@ impl Record {
         epoch: Epoch,
         unix_ms: u64,
     ) -> Result<(), Refusal> {
-        let schedule = self.schedule.ok_or(Refusal::NoClusterState)?;
+        let schedule = (self.get_schedule(epoch)).ok_or(Refusal::NoClusterState)?;
         // A client may know of an epoch's start first.
         let lead_ms = (settings.get_max_delay_ms() as u64).max(schedule.get_lead_ms());
         if epoch > schedule.epoch_at(unix_ms.saturating_add(lead_ms)) {
@@ -136,7 +161,7 @@ impl Record {
         if record.is_stopped() {
             return Err(Refusal::EpochStopped(epoch));
         }
-        if record.is_refused || record.is_closed || Some(epoch) < self.find_first_open_epoch() {
+        if record.is_refused || record.is_closed || self.precedes_open_epochs(epoch) {
             return Err(Refusal::EpochClosing(epoch));
         }
         self.check_membership()?;
@@ -174,8 +199,11 @@ impl Record {
         (!record.is_closed && !record.is_undeliverable()).then_some(query)
     }
 
-    fn find_first_open_epoch(&self) -> Option<Epoch> {
-        (self.epochs.iter()).find_map(|(&epoch, record)| record.get_cluster_key().and(Some(epoch)))
+    /// Returns whether `epoch` is before the first open epoch of its schedule.
+    fn precedes_open_epochs(&self, epoch: Epoch) -> bool {
+        let mut records = self.epochs.range(epoch.schedule_id().get_epochs());
+        let first_open = records.find(|(_, record)| record.get_cluster_key().is_some());
+        first_open.is_some_and(|(&first, _)| epoch < first)
     }
 }
 

@@ -211,7 +211,7 @@ impl World {
             Some(SpoolState::open(settings, &relay.disk, self.rng.random(), now).unwrap());
         relay.process_id += 1;
         let configuration = EpochConfiguration {
-            schedule: SCHEDULE,
+            schedule: SCHEDULE.into(),
             epoch: EPOCH,
             slot: Slot(0),
             revision: 0,

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use asterism_client::{BulkSubmitter, ClientConfig, ClientError, UnconfirmedAction};
+use asterism_cluster_api::ClusterStatus;
 use asterism_deployment::ClusterFile;
-use asterism_protocol::Metric;
+use asterism_protocol::{Epoch, Metric, ScheduleId};
 use asterism_query::documents::EpochDocument;
 use clap::{Args, ValueEnum};
 
@@ -22,7 +23,7 @@ use self::transport::ClusterTransport;
 use super::DirectoryArgument;
 use crate::input::parse_delimiter;
 use crate::operator_client::OperatorClient;
-use crate::setup::{create_submit_store, has_store_or_marker, open_submit_store};
+use crate::setup::SubmitStore;
 use crate::terminal::{create_progress_bar, format_list, print_line};
 
 /// Bounds the sealed reports that are in memory at once.
@@ -66,13 +67,19 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let directory = &arguments.cluster.directory;
     let client = OperatorClient::load_with_retry_period(directory, RETRY_PERIOD)?;
     let Some((metric_name, path)) = arguments.metric.zip(arguments.file) else {
-        BulkSubmitter::erase_store(open_submit_store(directory)?)?;
-        IdNotations::erase_files(directory)?;
+        for id in (0..).map_while(|number: u8| ScheduleId::try_from(number).ok()) {
+            let store = SubmitStore::new(directory, id);
+            if id.is_default() || store.has_store_or_marker()? {
+                BulkSubmitter::erase_store(store.open()?)?;
+                IdNotations::erase_files(&store.store_path)?;
+            }
+        }
         return print_line("The clients' secrets and unsent reports were erased.");
     };
     let metric = client.find_metric(&metric_name).await?;
-    let epoch = client.get_status().await?.current_epoch;
-    let mut notations = IdNotations::load(directory, &metric, epoch)?;
+    let epoch = find_current_epoch(&client.get_status().await?, &metric)?;
+    let store_path = SubmitStore::new(directory, epoch.schedule_id()).store_path;
+    let mut notations = IdNotations::load(&store_path, &metric, epoch)?;
     // A report cannot be withdrawn, so the whole file is validated before the first is sent.
     let rows = Rows::read_file(&path, arguments.delimiter, &metric, &mut notations)?;
     if arguments.dry_run {
@@ -183,17 +190,26 @@ fn describe_failure(error: ClientError) -> anyhow::Error {
     }
 }
 
+fn find_current_epoch(status: &ClusterStatus, metric: &Metric) -> Result<Epoch> {
+    let schedule = status.settings.schedules().find(metric.schedule());
+    let schedule = schedule
+        .ok_or_else(|| anyhow!("the cluster lacks the schedule of metric {}", metric.name()))?;
+    Ok(status.get_current_epochs().get(schedule.id))
+}
+
 async fn create_submitter(
     directory: &Path,
     client: &OperatorClient,
     metric: &Metric,
 ) -> Result<BulkSubmitter> {
     let status = client.get_status().await?;
-    if !has_store_or_marker(directory)? {
-        let path = format!("/v1/epochs/{}", status.current_epoch);
+    let epoch = find_current_epoch(&status, metric)?;
+    let store = SubmitStore::new(directory, epoch.schedule_id());
+    if !store.has_store_or_marker()? {
+        let path = format!("/v1/epochs/{epoch}");
         let epoch: EpochDocument = client.get_json(&path, &[]).await?;
         if epoch.reports.accepted == 0 {
-            create_submit_store(directory)?;
+            store.create()?;
         }
     }
     let settings = status.settings;
@@ -206,6 +222,6 @@ async fn create_submitter(
         vec![metric.clone()],
     );
     config.minimum_threshold = settings.minimum_threshold;
-    let store = open_submit_store(directory)?;
-    Ok(BulkSubmitter::connect(config, Arc::new(transport), store).await?)
+    config.named_schedules = settings.named_schedules;
+    Ok(BulkSubmitter::connect(config, Arc::new(transport), store.open()?).await?)
 }

@@ -10,7 +10,6 @@ use asterism_protocol::{Epoch, Metric};
 use serde::{Deserialize, Serialize};
 
 use crate::files::write_private_file;
-use crate::setup::layout::SUBMIT_DIRECTORY;
 
 const FILE_PREFIX: &str = "notations-";
 
@@ -31,9 +30,9 @@ pub struct IdNotations {
 }
 
 impl IdNotations {
-    pub fn load(directory: &Path, metric: &Metric, epoch: Epoch) -> Result<Self> {
+    pub fn load(store_path: &Path, metric: &Metric, epoch: Epoch) -> Result<Self> {
         let file_name = format!("{FILE_PREFIX}{}.json", metric.id());
-        let path = directory.join(SUBMIT_DIRECTORY).join(file_name);
+        let path = store_path.join(file_name);
         let read_notations = || match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
             result => {
@@ -53,8 +52,8 @@ impl IdNotations {
     }
 
     /// Deletes the notations of every metric.
-    pub fn erase_files(directory: &Path) -> Result<()> {
-        for entry in std::fs::read_dir(directory.join(SUBMIT_DIRECTORY))? {
+    pub fn erase_files(store_path: &Path) -> Result<()> {
+        for entry in std::fs::read_dir(store_path)? {
             let entry = entry?;
             if entry.file_name().to_string_lossy().starts_with(FILE_PREFIX) {
                 std::fs::remove_file(entry.path())

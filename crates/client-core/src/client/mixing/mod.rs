@@ -13,7 +13,7 @@ use asterism_envelope::{
     CONFIGURATION_PATH, ConfigurationResponse, EpochConfiguration, FULL_LIST_QUERY, SUMMARY_QUERY,
     SignedDocument,
 };
-use asterism_protocol::{Epoch, EpochSchedule, Slot};
+use asterism_protocol::{Epoch, Schedule, ScheduleId, Slot};
 use rand::RngExt;
 
 use self::metric_list::ListRequest;
@@ -25,8 +25,8 @@ use super::preparation::{Plan, PreparationStep};
 use super::timers::Timers;
 use super::{ClientCore, Event, PlannedRequest, Step};
 use crate::failover::{Attempt, CONFIGURATION_HEDGE_MS, EVALUATION_HEDGE_MS, Failure, ServerPool};
-use crate::services::{Destination, EpochKey, OK_STATUS, RequestResult, draw_backoff};
-use crate::state::{Announcement, LaterWindows, get_slot_start_ms};
+use crate::services::{Destination, EpochKey, OK_STATUS, RequestResult, draw_backoff, select_keys};
+use crate::state::{Announcement, LaterWindows, Partition, get_slot_start_ms};
 use crate::{
     CLOCK_TOLERANCE_MS, ClientConfig, ClientError, Generator, HttpRequest, MAX_CLOCK_OFFSET_MS,
     Result, Service,
@@ -55,7 +55,8 @@ pub(super) struct Mixing {
 /// What a relay may recognize. It is discarded before the client can have changed its network.
 struct Session {
     end_ms: u64,
-    slot: Slot,
+    /// The announced slot of each schedule.
+    slots: BTreeMap<ScheduleId, Slot>,
     time: ServiceTime,
     windows: LaterWindows,
     /// The relay that served the configuration, if it forwards evaluations and has failed none.
@@ -118,7 +119,7 @@ impl ClientCore {
             self.queues.clear_all();
         }
         if was_suspended || !self.mixing.schedule.has_started() {
-            let budget = (self.state.active).find_applicable_budget(&self.config.metrics);
+            let budget = self.state.find_applicable_budget(&self.config.metrics);
             let session_ms = budget.and_then(|budget| budget.get_next_session_ms(now_ms));
             self.mixing.schedule.observe_start(session_ms, now_ms);
         }
@@ -184,16 +185,16 @@ impl ClientCore {
         let budget = self.state.active.get_session_budget();
         let is_flush = self.mixing.relays.is_flushing;
         let count_session =
-            || budget.observe_session(&self.config.schedule, windows, is_flush, now_ms, generator);
+            || budget.observe_session(&self.session_schedule, windows, is_flush, now_ms, generator);
         schedule.observe_success(count_session, recheck_ms, &self.timers, now_ms);
     }
 
     /// A clock that was set back, or a frozen slot, makes a session due that the count does not allow.
     fn exceeds_budget(&self, session: &Session) -> bool {
-        let budget = (self.state.active).find_applicable_budget(&self.config.metrics);
+        let budget = self.state.find_applicable_budget(&self.config.metrics);
         !self.mixing.relays.is_flushing
             && self.mixing.schedule.needs_budget()
-            && budget.is_some_and(|budget| budget.is_exhausted(session.windows.epoch))
+            && budget.is_some_and(|budget| budget.is_exhausted(&session.windows))
     }
 
     fn has_current_session(&self, now_ms: u64) -> bool {
@@ -218,10 +219,17 @@ impl ClientCore {
 
     /// Returns the request that is due, or else when a failed one is.
     fn plan_active_request(&mut self, now_ms: u64) -> Result<PlannedRequest, u64> {
-        if !self.state.active.needs_current_epoch(&self.config, now_ms) {
+        if !(self.state.iterate_partitions())
+            .any(|partition| partition.needs_current_epoch(&self.config, now_ms))
+        {
             return Err(u64::MAX);
         }
-        if self.state.active.has_lost_secret() && self.preparation.keys.is_none() {
+        if self
+            .state
+            .iterate_partitions()
+            .any(Partition::has_lost_secret)
+            && self.preparation.keys.is_none()
+        {
             let due_ms = self.timers.get_preparation_due_ms();
             let request = PlannedRequest::Preparation(Plan::Keys);
             return (due_ms <= now_ms).then_some(request).ok_or(due_ms);
@@ -231,7 +239,10 @@ impl ClientCore {
             self.mixing.relays.shuffle_servers(&mut *self.generator);
             self.mixing.replicas.shuffle_servers(&mut *self.generator);
             // Duplicates from two relays are easier to link than those from one.
-            let relay_url = self.state.active.find_unanswered_relay_url();
+            let relay_url = self
+                .state
+                .iterate_partitions()
+                .find_map(Partition::find_unanswered_relay_url);
             if let Some(index) = relay_url.and_then(|url| self.collector.find_index(url)) {
                 self.mixing.relays.prefer_server(index);
             }
@@ -254,7 +265,9 @@ impl ClientCore {
         let evaluation = self.plan_session_evaluation(replica, now_ms);
         let retry_ms = *evaluation.as_ref().err().unwrap_or(&u64::MAX);
         let mut evaluation = evaluation.ok();
-        if let Some(request) = evaluation.take_if(|_| !self.was_last_request_an_evaluation) {
+        // An upload within a round would have only the first schedules.
+        let has_priority = !self.was_last_request_an_evaluation || self.preparation.is_in_round();
+        if let Some(request) = evaluation.take_if(|_| has_priority) {
             return Ok(request);
         }
         self.plan_upload(now_ms).or_else(|upload_ms| {
@@ -300,7 +313,7 @@ impl ClientCore {
         let is_relay_busy = (self.queues.evaluation().iter())
             .any(|request| request.destination.service == Service::Collector);
         // New measurements wait, so that they share one upload with those that lack randomness.
-        if is_relay_busy || !self.state.active.has_sealed_report(&self.config.metrics) {
+        if is_relay_busy || !self.state.has_sealed_report(&self.config.metrics) {
             return Err(u64::MAX);
         }
         if now_ms < start_ms {
@@ -447,48 +460,45 @@ impl ClientCore {
         let Some(configuration) = self.resolve_configuration(&documents[0], relay_index)? else {
             return Ok(None);
         };
-        let (own, remote) = (self.config.schedule, configuration.schedule);
-        if own != remote {
-            return Err(ClientError::Config(format!(
-                "schedule is {own:?}, but the collector has {remote:?}"
-            )));
-        }
-        self.check_freshness(configuration.epoch)?;
-        let (epoch, slot) = (configuration.epoch, configuration.slot);
-        let latest_ms = get_latest_time_ms(&own, epoch, slot);
-        let slot_start_ms = get_slot_start_ms(&own, epoch, slot);
-        let earliest_ms = slot_start_ms.saturating_sub(MAX_CLOCK_OFFSET_MS);
-        // Relays have the next epoch's slot 0 in advance. A client that pinned it would release its
-        // held reports, and would be recognizable as the only one that refuses the current epoch.
-        if slot == Slot(0)
-            && (1..own.length_s.saturating_mul(1000)).contains(&earliest_ms.saturating_sub(now_ms))
-        {
-            return Err(ClientError::EarlyConfiguration(epoch));
-        }
-        let announcement = Announcement {
-            key: EpochKey::new(epoch, configuration.randomness_key)?,
-            envelope_key: Some(configuration.envelope_key),
-            slot,
-            time_ms: slot_start_ms..=latest_ms,
-            has_clock_offset: false,
-        };
-        let is_new_epoch = self.state.active.get_pinned_key() != Some(announcement.key);
-        self.apply_announcement(
-            &announcement,
-            configuration.metric_ids,
-            configuration.retired_metric_ids,
+        let mut announcements = vec![read_announcement(
+            &self.config.schedule.into(),
+            &configuration,
             now_ms,
-        )?;
+        )?];
+        for schedule in Vec::from_iter(self.config.schedules().iter().skip(1)) {
+            // A relay that could leave a schedule out would learn whether only that one has values.
+            let document = documents.get(usize::from(schedule.id.number()));
+            let document = document.ok_or(ClientError::ScheduleUnavailable(schedule.id))?;
+            announcements.push(read_announcement(
+                &schedule,
+                &self.verify_configuration(document)?,
+                now_ms,
+            )?);
+        }
+        self.check_freshness(&announcements)?;
+        let is_new_epoch = (self.state.iterate_partitions().zip(&announcements))
+            .any(|(partition, announcement)| partition.get_pinned_key() != Some(announcement.key));
+        let (registered_ids, retired_ids) =
+            (configuration.metric_ids, configuration.retired_metric_ids);
+        self.apply_announcements(&announcements, registered_ids, retired_ids, now_ms)?;
         if is_new_epoch && self.count_pending() == 0 {
             self.mixing.schedule.observe_expired_backlog();
         }
-        let is_epoch_disputed =
-            own.epoch_at(now_ms).number().checked_sub(epoch.number()) == Some(1);
+        let timed = &announcements[usize::from(self.session_schedule.id.number())];
         Ok(Some(Session {
             end_ms: (now_ms.saturating_add(MAX_SESSION_MS)).min(self.timers.get_recheck_ms(now_ms)),
-            slot,
-            time: ServiceTime::new(slot_start_ms, is_epoch_disputed, relay_index, now_ms),
-            windows: compute_later_windows(&self.config, (epoch, slot), now_ms),
+            slots: BTreeMap::from_iter(
+                announcements
+                    .iter()
+                    .map(|own| (own.key.epoch.schedule_id(), own.slot)),
+            ),
+            time: ServiceTime::new(self.config.schedules(), &announcements, relay_index, now_ms),
+            windows: compute_later_windows(
+                &self.config,
+                &self.session_schedule,
+                (timed.key.epoch, timed.slot),
+                now_ms,
+            ),
             forwarder_index: features.forwards_evaluations.then_some(relay_index),
             uploads: BTreeMap::new(),
         }))
@@ -511,12 +521,14 @@ impl ClientCore {
     }
 
     /// After a loss, the client skips the first epoch that it pins. A replayed configuration would
-    /// make it skip an old one, so the randomness service must confirm that `epoch` is current.
-    fn check_freshness(&mut self, epoch: Epoch) -> Result<()> {
-        let keys = self.preparation.keys.as_ref();
-        let Some(current_epoch) = keys.map(|keys| keys.current_epoch) else {
+    /// make it skip an old one, so the randomness service must confirm the current epochs.
+    fn check_freshness(&mut self, announcements: &[Announcement]) -> Result<()> {
+        let Some(keys) = self.preparation.keys.clone() else {
             assert!(
-                !self.state.active.has_lost_secret(),
+                !self
+                    .state
+                    .iterate_partitions()
+                    .any(Partition::has_lost_secret),
                 "keys are fetched before the configuration"
             );
             return Ok(());
@@ -525,18 +537,57 @@ impl ClientCore {
         if self.queues.evaluation().is_empty() {
             self.preparation.keys = None;
         }
-        if current_epoch > epoch {
-            return Err(ClientError::EpochDisagreement {
-                randomness: current_epoch,
-                collector: epoch,
-            });
+        for epoch in announcements
+            .iter()
+            .map(|announcement| announcement.key.epoch)
+        {
+            let current_epoch = select_keys(&keys, epoch.schedule_id())?.current_epoch;
+            if current_epoch > epoch {
+                return Err(ClientError::EpochDisagreement {
+                    randomness: current_epoch,
+                    collector: epoch,
+                });
+            }
         }
         Ok(())
     }
 }
 
+/// Checks the `configuration` of the client's schedule `own`.
+fn read_announcement(
+    own: &Schedule,
+    configuration: &EpochConfiguration,
+    now_ms: u64,
+) -> Result<Announcement> {
+    let (remote, epoch, slot) = (
+        configuration.schedule,
+        configuration.epoch,
+        configuration.slot,
+    );
+    if *own != remote {
+        return Err(ClientError::Config(format!(
+            "schedule is {own:?}, but the collector has {remote:?}"
+        )));
+    }
+    let slot_start_ms = get_slot_start_ms(own, epoch, slot);
+    let earliest_ms = slot_start_ms.saturating_sub(MAX_CLOCK_OFFSET_MS);
+    // Relays have the next epoch's slot 0 in advance. A client that pinned it would release its
+    // held reports, and would be recognizable as the only one that refuses the current epoch.
+    let previous_length_ms = own.get_length_ms(epoch.saturating_sub(1));
+    if slot == Slot(0) && (1..previous_length_ms).contains(&earliest_ms.saturating_sub(now_ms)) {
+        return Err(ClientError::EarlyConfiguration(epoch));
+    }
+    Ok(Announcement {
+        key: EpochKey::new(epoch, configuration.randomness_key)?,
+        envelope_key: Some(configuration.envelope_key),
+        slot,
+        time_ms: slot_start_ms..=get_latest_time_ms(own, epoch, slot),
+        has_clock_offset: false,
+    })
+}
+
 /// Returns the latest time at which a relay, which may pass a new slot on late, serves `slot`.
-fn get_latest_time_ms(schedule: &EpochSchedule, epoch: Epoch, slot: Slot) -> u64 {
+fn get_latest_time_ms(schedule: &Schedule, epoch: Epoch, slot: Slot) -> u64 {
     get_slot_start_ms(schedule, epoch, Slot(slot.0.saturating_add(2)))
         .saturating_add(MAX_CLOCK_OFFSET_MS)
 }

@@ -3,12 +3,12 @@
 //! The relay supplies the random delay, so the client only batches. An epoch has 8 *windows*: its
 //! sevenths, of which the last hours are a window of their own. A window's session is at once if the
 //! application starts or resumes in it, and otherwise at a random time. The stored session budget
-//! decides which windows get one, and adds spare sessions.
+//! decides which windows get one, and adds spare sessions. A shorter named schedule has 3 windows instead.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use asterism_protocol::{Epoch, SLOTS_PER_EPOCH, Slot};
+use asterism_protocol::{Epoch, SLOTS_PER_EPOCH, Schedule, Slot};
 
 use super::get_latest_time_ms;
 use crate::ClientConfig;
@@ -20,6 +20,9 @@ const MAX_DEBOUNCE_MS: u64 = 2000;
 const MAX_DEBOUNCE_COUNT: u64 = 3;
 /// The slots at which the windows end, through the first window of the next epoch.
 const WINDOW_END_SLOTS: [u16; 9] = [24, 48, 72, 96, 120, 144, 162, 168, 192];
+/// The same for a named schedule, which has the sessions only if it is shorter than the default one.
+/// Eight padded uploads a day would be most of a client's traffic.
+const NAMED_WINDOW_END_SLOTS: [u16; 4] = [84, 162, 168, 252];
 
 pub(super) struct UploadSchedule {
     debounce_ms: u64,
@@ -43,7 +46,7 @@ pub(super) struct UploadSchedule {
 impl UploadSchedule {
     pub fn new(config: &ClientConfig, timers: &Timers) -> Self {
         let has_interval = config.max_send_delay < Duration::MAX;
-        let length_ms = config.schedule.length_s.saturating_mul(1000);
+        let length_ms = config.get_session_schedule().get_min_length_ms();
         let max_debounce_ms = match has_interval {
             true => timers.max_send_delay_ms,
             false => length_ms / u64::from(SLOTS_PER_EPOCH) / MAX_DEBOUNCE_COUNT,
@@ -171,10 +174,14 @@ impl UploadSchedule {
 /// Returns the windows on the local clock. Each starts after `now_ms`.
 pub(super) fn compute_later_windows(
     config: &ClientConfig,
+    schedule: &Schedule,
     (epoch, slot): (Epoch, Slot),
     now_ms: u64,
 ) -> LaterWindows {
-    let schedule = &config.schedule;
+    let end_slots: &[u16] = match schedule.id.is_default() {
+        true => &WINDOW_END_SLOTS,
+        false => &NAMED_WINDOW_END_SLOTS,
+    };
     let get_start_ms = |slot| match slot {
         SLOTS_PER_EPOCH => schedule.end_ms(epoch),
         _ => get_slot_start_ms(schedule, epoch, Slot(slot)),
@@ -188,8 +195,7 @@ pub(super) fn compute_later_windows(
         slot_ms
     };
     let get_window_ms = |index: usize| {
-        let [start_ms, mut end_ms] =
-            [index - 1, index].map(|index| get_start_ms(WINDOW_END_SLOTS[index]));
+        let [start_ms, mut end_ms] = [index - 1, index].map(|index| get_start_ms(end_slots[index]));
         if end_ms == schedule.end_ms(epoch) {
             // Leaves time for retries before the epoch's key is destroyed.
             end_ms = get_start_ms(SLOTS_PER_EPOCH - 1);
@@ -200,11 +206,12 @@ pub(super) fn compute_later_windows(
         let [start_ms, end_ms] = [start_ms, end_ms].map(|ms| now_ms.saturating_add(ms - time_ms));
         start_ms.min(end_ms - 1)..end_ms
     };
-    let last_index = WINDOW_END_SLOTS.len() - 1;
-    let next_index = 1 + WINDOW_END_SLOTS[..last_index - 1]
-        .partition_point(|&slot| get_start_ms(slot) <= time_ms);
+    let last_index = end_slots.len() - 1;
+    let next_index =
+        1 + end_slots[..last_index - 1].partition_point(|&slot| get_start_ms(slot) <= time_ms);
     LaterWindows {
         epoch,
+        max_session_count: last_index as u8,
         count: (last_index - next_index) as u8,
         next_ms: get_window_ms(next_index),
         next_epoch_ms: get_window_ms(last_index),

@@ -6,15 +6,16 @@
 //! that has ended, so a verified evaluation that the relay forwards proves its epoch.
 
 use asterism_oprf::BlindedBatch;
-use asterism_protocol::KeysDocument;
+use asterism_protocol::{KeysDocument, Schedules};
 
 use crate::client::preparation::read_service_time_ms;
 use crate::client::{ClientCore, Event, PlannedRequest, Step};
 use crate::failover::{Attempt, EVALUATION_HEDGE_MS, Failure};
 use crate::services::{
     Destination, EpochKey, KEY_DESTROYED_STATUS, KEYS_PATH, OK_STATUS, RequestResult,
-    decode_document,
+    decode_document, select_keys,
 };
+use crate::state::{Announcement, Partition};
 use crate::{ClientError, HttpRequest, MAX_UNVERIFIED_AGE_MS};
 
 /// Replicas that time out would otherwise be asked in turn forever.
@@ -27,13 +28,14 @@ const PROBE_INPUT: &[u8] = b"epoch probe";
 
 /// What a session knows of the time of the services.
 pub(super) struct ServiceTime {
-    /// The start of the signed slot.
+    /// The latest start of a signed slot.
     slot_start_ms: u64,
     /// The local time at which the configuration arrived.
     announced_ms: u64,
     failure_count: usize,
-    /// The local clock is in the epoch after the announced one.
-    is_epoch_disputed: bool,
+    /// The key of an announced epoch that has just ended by the local clock. If there are several, it is
+    /// the one that ends first, whose evaluation proves them all.
+    disputed_key: Option<EpochKey>,
     has_sent_probe: bool,
     /// The relay that served the configuration.
     relay_index: usize,
@@ -41,16 +43,20 @@ pub(super) struct ServiceTime {
 
 impl ServiceTime {
     pub fn new(
-        slot_start_ms: u64,
-        is_epoch_disputed: bool,
+        schedules: Schedules<'_>,
+        announcements: &[Announcement],
         relay_index: usize,
         now_ms: u64,
     ) -> Self {
+        let keys = announcements.iter().map(|announcement| announcement.key);
+        let disputed_keys = (schedules.iter().zip(keys))
+            .filter(|(schedule, key)| schedule.epoch_at(now_ms).count_since(key.epoch) == Some(1));
         Self {
-            slot_start_ms,
+            slot_start_ms: (announcements.iter()).fold(0, |ms, own| ms.max(*own.time_ms.start())),
             announced_ms: now_ms,
             failure_count: 0,
-            is_epoch_disputed,
+            disputed_key: (disputed_keys.map(|(_, key)| key))
+                .min_by_key(|key| schedules.end_ms(key.epoch)),
             has_sent_probe: false,
             relay_index,
         }
@@ -74,17 +80,16 @@ impl ClientCore {
         replica: Attempt,
         now_ms: u64,
     ) -> Option<PlannedRequest> {
-        let (session, partition) = (self.mixing.session.as_ref()?, &self.state.active);
+        let session = self.mixing.session.as_ref()?;
         let time = &session.time;
-        if !partition.has_undecided_single_value(&self.config) {
-            if !(time.is_epoch_disputed && partition.has_unassigned_measurement()) {
-                return None;
-            }
+        if !self.has_undecided_single_value() {
+            let is_needed = self
+                .state
+                .iterate_partitions()
+                .any(Partition::has_unassigned_measurement);
+            let key = time.disputed_key.filter(|_| is_needed)?;
             if let Some(relay_index) = session.forwarder_index.filter(|_| !time.has_sent_probe) {
-                return Some(PlannedRequest::EpochProbe(
-                    relay_index,
-                    partition.get_pinned_key()?,
-                ));
+                return Some(PlannedRequest::EpochProbe(relay_index, key));
             }
         }
         if replica.start_ms <= now_ms && time.failure_count < MAX_FAILURE_COUNT {
@@ -96,14 +101,17 @@ impl ClientCore {
         None
     }
 
+    fn has_undecided_single_value(&self) -> bool {
+        (self.state.iterate_partitions())
+            .any(|partition| partition.has_undecided_single_value(&self.config))
+    }
+
     /// Returns `None` unless a probe is in flight, or time requests on which no single value depends.
     pub(super) fn get_epoch_check_deadline_ms(&self) -> Option<u64> {
         let request = self.queues.evaluation().first()?;
         let timeout_ms = match request.step {
             Step::EpochProbe(_) => EVALUATION_HEDGE_MS,
-            Step::Time if !self.state.active.has_undecided_single_value(&self.config) => {
-                EPOCH_CHECK_TIMEOUT_MS
-            }
+            Step::Time if !self.has_undecided_single_value() => EPOCH_CHECK_TIMEOUT_MS,
             _ => return None,
         };
         Some(request.start_ms.saturating_add(timeout_ms))
@@ -114,8 +122,8 @@ impl ClientCore {
             && let Some(session) = &mut self.mixing.session
         {
             // After a probe, the replicas are asked.
-            session.time.is_epoch_disputed &=
-                matches!(self.queues.evaluation()[0].step, Step::EpochProbe(_));
+            let is_probe = matches!(self.queues.evaluation()[0].step, Step::EpochProbe(_));
+            session.time.disputed_key.take_if(|_| !is_probe);
             self.queues.clear_evaluation();
         }
     }
@@ -143,7 +151,8 @@ impl ClientCore {
         failure: Failure,
         now_ms: u64,
     ) {
-        let (index, key) = (destination.index, self.state.active.get_pinned_key());
+        let index = destination.index;
+        let key = (self.mixing.session.as_ref()).and_then(|session| session.time.disputed_key);
         let (Some(session), Some(key)) = (&mut self.mixing.session, key) else {
             return;
         };
@@ -151,7 +160,7 @@ impl ClientCore {
             .decode_response(destination, result, OK_STATUS, Ok)
             .and_then(|body| Ok(batch.finalize(&key.decode_public_key()?, &body)?));
         match result {
-            Ok(_) => session.time.is_epoch_disputed = false,
+            Ok(_) => session.time.disputed_key = None,
             Err(error) if error.has_status(KEY_DESTROYED_STATUS) => {
                 (self.mixing.relays).handle_failure(index, failure, now_ms, &mut *self.generator);
                 self.events.push_back(Event::Failed(error));
@@ -182,11 +191,15 @@ impl ClientCore {
         };
         let decode_time = |body| {
             let keys: KeysDocument = decode_document(body)?;
-            if session.time.is_epoch_disputed && keys.current_epoch > key.epoch {
-                return Ok(Err(ClientError::EpochDisagreement {
-                    randomness: keys.current_epoch,
-                    collector: key.epoch,
-                }));
+            if let Some(EpochKey { epoch, .. }) = session.time.disputed_key {
+                let own_keys =
+                    select_keys(&keys, epoch.schedule_id()).map_err(|error| error.to_string())?;
+                if own_keys.current_epoch > epoch {
+                    return Ok(Err(ClientError::EpochDisagreement {
+                        randomness: own_keys.current_epoch,
+                        collector: epoch,
+                    }));
+                }
             }
             read_service_time_ms(&keys, &self.config.schedule, key.epoch, now_ms)
                 .map(Ok)
@@ -216,16 +229,17 @@ impl ClientCore {
 
     fn apply_service_time(&mut self, time_ms: u64, now_ms: u64) {
         if let Some(session) = &mut self.mixing.session {
-            session.time.is_epoch_disputed = false;
+            session.time.disputed_key = None;
         }
-        let (partition, service_ms) = (&mut self.state.active, time_ms..=time_ms);
-        partition.expire_single_values(
-            &service_ms,
-            &self.config,
-            self.uptime_ms,
-            now_ms,
-            &mut self.drops,
-        );
+        for partition in self.state.iterate_partitions_mut() {
+            partition.expire_single_values(
+                &(time_ms..=time_ms),
+                &self.config,
+                self.uptime_ms,
+                now_ms,
+                &mut self.drops,
+            );
+        }
         if self.count_pending() == 0 {
             self.mixing.schedule.observe_expired_backlog();
         }

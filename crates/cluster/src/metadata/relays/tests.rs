@@ -1,3 +1,5 @@
+mod carriers;
+
 use asterism_cluster_api::{AdminCommand, ClusterStatus, Deletion, NodeId};
 use asterism_envelope::{RelayDirective, RelayEpochState, RelayReport, RelaySync};
 use asterism_protocol::{Attribute, Metric};

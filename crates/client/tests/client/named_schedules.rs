@@ -1,0 +1,294 @@
+//! What a relay sees of a client with daily, weekly and monthly metrics.
+
+use std::collections::BTreeSet;
+
+use asterism_client_core::{
+    Action, ClientConfig, ClientCore, HttpRequest, HttpResponse, StoredState,
+};
+use asterism_envelope::{
+    EnvelopeSecret, EpochConfiguration, FULL_LIST_QUERY, RelayFeatures, ServedDocuments,
+    SigningKey, UPLOAD_PATH, Upload,
+};
+use asterism_protocol::{Attribute, Epoch, Header, Metric, PublicKeyBytes, Schedule, Slot};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::mock::derive_key;
+use crate::mock_relays::create_relay_config;
+
+const DAY_MS: u64 = 86_400_000;
+/// Wednesday, 2027-01-27T12:30:00Z. Its week and its month end at the same time.
+const START_MS: u64 = 1_801_053_000_000;
+const NAMES: [&str; 3] = ["weekly", "daily", "monthly"];
+
+/// Each metric has the name of its schedule.
+fn create_config() -> ClientConfig {
+    let mut config = create_relay_config();
+    let create_metric = |name| Metric::new(name, 50, vec![Attribute::new(name, 8)]).unwrap();
+    (config.metrics, config.relay_urls) =
+        (vec![create_metric("weekly")], config.relay_urls[..1].into());
+    for (name, length_s) in [("daily", 86_400), ("monthly", Schedule::CALENDAR_MONTH)] {
+        let schedule = config.schedules().create_named(name, length_s, 86_400);
+        config.named_schedules.push(schedule.unwrap());
+        config
+            .metrics
+            .push(create_metric(name).with_schedule(name).unwrap());
+    }
+    config
+}
+
+/// One client and the relay that serves it.
+struct Fixture {
+    config: ClientConfig,
+    state: Option<Vec<u8>>,
+    served_schedule_count: usize,
+    refuses_uploads: bool,
+    /// The URL and the body size of each request.
+    requests: Vec<(String, usize)>,
+    /// The epoch of each stored report's upload, and its header.
+    reports: Vec<(Epoch, Header)>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self {
+            config: create_config(),
+            state: None,
+            served_schedule_count: 3,
+            refuses_uploads: false,
+            requests: Vec::new(),
+            reports: Vec::new(),
+        }
+    }
+
+    /// Starts the application, records a value of each of `names`, and flushes until the client waits.
+    fn run_session(&mut self, names: &[&str], now_ms: u64) {
+        let state = self
+            .state
+            .as_deref()
+            .map_or(StoredState::New, StoredState::Saved);
+        let generator = Box::new(StdRng::seed_from_u64(now_ms));
+        let mut core = ClientCore::open(self.config.clone(), state, generator).unwrap();
+        for name in names {
+            core.record(name, &["yes"], now_ms).unwrap();
+        }
+        core.request_flush();
+        loop {
+            match core.poll_action(now_ms) {
+                Action::SaveState(state) => {
+                    self.state = Some(state.to_vec());
+                    core.handle_save_result(true, now_ms);
+                }
+                Action::SendRequest(id, request) => {
+                    let result = self
+                        .serve_request(request, now_ms)
+                        .ok_or("no response".to_owned());
+                    core.handle_response(
+                        id,
+                        result.map(|body| HttpResponse {
+                            status: 200,
+                            retry_after: None,
+                            body,
+                        }),
+                        now_ms,
+                    );
+                }
+                Action::Notify(_) => {}
+                Action::Wait(_) => return,
+            }
+        }
+    }
+
+    fn serve_request(&mut self, request: HttpRequest, now_ms: u64) -> Option<Vec<u8>> {
+        let (url, body) = (request.url, request.body.unwrap_or_default());
+        self.requests.push((url.clone(), body.len()));
+        if let Some((_, path)) = url.split_once("/epochs/") {
+            let epoch = Epoch::new(path.split_once('/')?.0.parse().unwrap());
+            return derive_key(0, epoch).evaluate_without_proof(&body).ok();
+        }
+        if !url.ends_with(UPLOAD_PATH) {
+            return Some(self.encode_configuration(now_ms));
+        }
+        let upload = Upload::parse(&body)
+            .ok()
+            .filter(|_| !self.refuses_uploads)?;
+        for envelope in upload.split_envelopes() {
+            let report = derive_secret(upload.epoch)
+                .open_envelope(upload.epoch, envelope)
+                .unwrap();
+            if let Ok(header) = Header::parse(&report) {
+                assert!(
+                    self.config
+                        .schedules()
+                        .can_carry(upload.epoch, header.epoch)
+                );
+                self.reports.push((upload.epoch, header));
+            }
+        }
+        Some(upload.compute_receipt().0.into())
+    }
+
+    fn encode_configuration(&self, now_ms: u64) -> Vec<u8> {
+        let documents = self.config.schedules().iter().map(|schedule| {
+            let epoch = schedule.epoch_at(now_ms);
+            let metrics = self
+                .config
+                .metrics
+                .iter()
+                .filter(|_| schedule.id.is_default());
+            let configuration = EpochConfiguration {
+                schedule,
+                epoch,
+                slot: schedule.slot_at(epoch, now_ms),
+                revision: 3,
+                randomness_key: PublicKeyBytes(*derive_key(0, epoch).public_key().as_bytes()),
+                envelope_key: derive_secret(epoch).to_public_key(),
+                metric_ids: metrics.map(Metric::id).collect(),
+                retired_metric_ids: BTreeSet::new(),
+            };
+            configuration.sign(&[SigningKey::from_seed(&[0; 32])])
+        });
+        let documents =
+            ServedDocuments::new(&Vec::from_iter(documents.take(self.served_schedule_count)));
+        (documents.unwrap()).encode_response(
+            Some(FULL_LIST_QUERY),
+            RelayFeatures {
+                forwards_evaluations: true,
+            },
+        )
+    }
+
+    /// Returns the periods of each report and of its upload.
+    fn list_periods(&self) -> BTreeSet<[String; 2]> {
+        let format_period = |epoch| self.config.schedules().format_period(epoch);
+        BTreeSet::from_iter(
+            (self.reports.iter())
+                .map(|(carrier, header)| [header.epoch, *carrier].map(format_period)),
+        )
+    }
+}
+
+fn derive_secret(epoch: Epoch) -> EnvelopeSecret {
+    EnvelopeSecret::derive(&epoch.number().to_be_bytes().repeat(8))
+}
+
+fn build_periods<const N: usize>(periods: [[&str; 2]; N]) -> BTreeSet<[String; 2]> {
+    periods.map(|pair| pair.map(String::from)).into()
+}
+
+#[test]
+fn requests_do_not_depend_on_which_schedules_have_values() {
+    let list_requests = |names: &[&str]| {
+        let mut fixture = Fixture::new();
+        fixture.run_session(names, START_MS);
+        assert_eq!(fixture.reports.len(), names.len());
+        // The next day's session only erases secrets.
+        fixture.run_session(&[], START_MS + DAY_MS);
+        fixture.requests
+    };
+    let expected = list_requests(&NAMES);
+    // The configuration, three evaluations and the upload, and the configuration again.
+    assert_eq!(expected.len(), 6, "{expected:?}");
+    for name in NAMES {
+        assert_eq!(list_requests(&[name]), expected, "{name}");
+    }
+}
+
+#[test]
+fn day_carries_the_reports_of_its_week_and_month() {
+    let mut fixture = Fixture::new();
+    fixture.run_session(&NAMES, START_MS);
+    let day = "2027-01-27";
+    assert_eq!(
+        fixture.list_periods(),
+        build_periods([[day, day], ["2027-W04", day], ["2027-01", day]])
+    );
+    // The signed slot of the day is 87.
+    assert!(
+        fixture
+            .reports
+            .iter()
+            .any(|(carrier, header)| *carrier == header.epoch && header.slot == Slot(84))
+    );
+}
+
+#[test]
+fn undelivered_report_moves_to_the_next_carrier_until_its_epoch_ends() {
+    for (start_day, expected) in [
+        (
+            0,
+            [
+                ["2027-01-27"; 2],
+                ["2027-W04", "2027-01-28"],
+                ["2027-01", "2027-01-28"],
+            ],
+        ),
+        (4, [["2027-01-31"; 2], ["2027-W04"; 2], ["2027-01"; 2]]),
+    ] {
+        let mut fixture = Fixture {
+            refuses_uploads: true,
+            ..Fixture::new()
+        };
+        fixture.run_session(&NAMES, START_MS + start_day * DAY_MS);
+        fixture.refuses_uploads = false;
+        fixture.run_session(&[], START_MS + (start_day + 1) * DAY_MS);
+        assert_eq!(
+            (fixture.reports.len(), fixture.list_periods()),
+            (3, build_periods(expected))
+        );
+    }
+}
+
+#[test]
+fn relay_that_omits_a_schedule_gets_no_further_request() {
+    let mut fixture = Fixture {
+        served_schedule_count: 2,
+        ..Fixture::new()
+    };
+    fixture.run_session(&["weekly"], START_MS);
+    assert!(
+        fixture
+            .requests
+            .iter()
+            .all(|(_, size_bytes)| *size_bytes == 0)
+    );
+}
+
+#[test]
+fn state_of_a_schedule_survives_a_release_without_it() {
+    let mut fixture = Fixture::new();
+    fixture.run_session(&["monthly"], START_MS);
+    fixture.config = ClientConfig {
+        relay_urls: fixture.config.relay_urls,
+        ..create_relay_config()
+    };
+    fixture.run_session(&[], START_MS + 1);
+    (fixture.config, fixture.requests) = (create_config(), Vec::new());
+    fixture.run_session(&["monthly"], START_MS + 2);
+    // The randomness is still cached, so the month's state has survived.
+    assert_eq!((fixture.requests.len(), fixture.reports.len()), (2, 2));
+}
+
+#[test]
+fn unsupported_settings_are_refused() {
+    let config = create_config;
+    for (config, expected) in [
+        (
+            ClientConfig {
+                named_schedules: Vec::new(),
+                ..config()
+            },
+            "expected one of named_schedules",
+        ),
+        (
+            ClientConfig {
+                hold_until_key_destroyed: true,
+                ..config()
+            },
+            "supports only the default schedule",
+        ),
+    ] {
+        let error =
+            ClientCore::open(config, StoredState::New, Box::new(StdRng::seed_from_u64(0))).err();
+        assert!(error.unwrap().to_string().contains(expected));
+    }
+}
