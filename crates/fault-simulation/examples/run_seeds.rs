@@ -26,6 +26,9 @@ struct Arguments {
     /// Adds an outage of the report log's store to a third of the nodes' faults.
     #[arg(long)]
     store_outages: bool,
+    /// Adds a shorter and a longer schedule.
+    #[arg(long)]
+    schedules: bool,
 }
 
 fn main() -> ExitCode {
@@ -35,6 +38,7 @@ fn main() -> ExitCode {
         relays,
         relay_zones,
         store_outages,
+        schedules,
     } = Arguments::parse();
     let draw_scenario = match relays {
         true => Scenario::from_seed_with_relays,
@@ -43,7 +47,10 @@ fn main() -> ExitCode {
     };
     let create_scenario = |seed| Scenario {
         has_store_outages: store_outages,
-        ..draw_scenario(seed)
+        ..match schedules {
+            true => draw_scenario(seed).with_named_schedules(),
+            false => draw_scenario(seed),
+        }
     };
     if seed_count == 1 {
         tracing_subscriber::fmt()

@@ -6,7 +6,9 @@ use std::rc::Rc;
 
 use asterism_cluster::Event;
 use asterism_cluster_api::{EpochView, IntakeOutcome, REQUEST_TIMEOUT, Submission, Unavailable};
-use asterism_protocol::{Epoch, Header, append_to_batch, parse_batch, read_tag, split_report};
+use asterism_protocol::{
+    Epoch, Header, Schedule, append_to_batch, parse_batch, read_tag, split_report,
+};
 use asterism_shard::{IntakeBuilder, ReportIdHasher};
 use bytes::Bytes;
 use rand::RngExt;
@@ -29,7 +31,7 @@ impl Simulation {
         if self.faults.has_stopped {
             return;
         }
-        let epoch = self.scenario.schedule.epoch_at(self.now_ms);
+        let epoch = self.draw_schedule(1).epoch_at(self.now_ms);
         let first_index = self.model.reports.len();
         for _ in 0..self.rng.random_range(1..=5) {
             self.model
@@ -50,8 +52,17 @@ impl Simulation {
         self.schedule_event(interval_ms, Self::send_new_reports);
     }
 
+    /// Returns one of the schedules from `first_index` on, or the default one if there is no other.
+    pub fn draw_schedule(&mut self, first_index: usize) -> Schedule {
+        let index = match self.scenario.named_schedules.len() {
+            0 => 0,
+            last_index => self.rng.random_range(first_index..=last_index),
+        };
+        (self.scenario.schedules().iter().nth(index)).expect("the index is in the range")
+    }
+
     fn draw_delay_until_close(&mut self, epoch: Epoch) -> u64 {
-        (self.scenario.schedule.close_ms(epoch) + self.rng.random_range(0..400))
+        (self.scenario.schedules().close_ms(epoch) + self.rng.random_range(0..400))
             .saturating_sub(self.now_ms + 50)
     }
 
@@ -102,7 +113,7 @@ impl Simulation {
     fn send_attempt(&mut self, indexes: Range<usize>) {
         let tracked = &self.model.reports[indexes.start];
         let epoch = tracked.report.epoch;
-        if self.now_ms > self.scenario.schedule.close_ms(epoch) + 3000 {
+        if self.now_ms > self.scenario.schedules().close_ms(epoch) + 3000 {
             return;
         }
         let waited_ms = self.now_ms - tracked.first_attempt_ms.unwrap_or(self.now_ms);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use asterism_cluster_api::{ClusterView, EpochState, NodeId};
+use asterism_cluster_api::{ClusterView, EpochState, EpochVector, NodeId};
 use asterism_protocol::Epoch;
 use asterism_storage::{Disk, File, MemoryDisk};
 
@@ -57,16 +57,18 @@ impl Simulation {
     }
 
     /// Also covers the disks that were restored after a deletion was confirmed.
-    pub fn verify_epoch_keys(&mut self, last_epoch: Epoch, timeout_ms: u64) {
+    pub fn verify_epoch_keys(&mut self, last_epoch: EpochVector, timeout_ms: u64) {
         self.run_until(
             "no file has the key of a deleted epoch",
             timeout_ms,
             |simulation| {
                 let model = &simulation.model.epoch_keys;
-                model.keys.range(..=last_epoch).all(|(&epoch, _)| {
-                    let mut hosts = simulation.hosts.values();
-                    hosts.all(|host| model.find_files(&host.disk, epoch).is_empty())
-                })
+                (model.keys.keys())
+                    .filter(|&&epoch| epoch <= last_epoch)
+                    .all(|&epoch| {
+                        let mut hosts = simulation.hosts.values();
+                        hosts.all(|host| model.find_files(&host.disk, epoch).is_empty())
+                    })
             },
         );
     }

@@ -84,7 +84,7 @@ impl Simulation {
             self.rng.random_range(0..30_000)
         };
         let shard = ShardId(self.rng.random_range(0..self.scenario.shard_count));
-        let target = (self.scenario.schedule.epoch_at(self.now_ms - age_ms), shard);
+        let target = (self.draw_schedule(0).epoch_at(self.now_ms - age_ms), shard);
         if self.rng.random_ratio(7, 8) {
             return self.read_rows(process, target, |_, _| {});
         }
@@ -187,7 +187,7 @@ impl Simulation {
         let Some(process) = self.select_ready_process() else {
             return;
         };
-        let epoch = self.scenario.schedule.epoch_at(due_ms);
+        let epoch = self.draw_schedule(0).epoch_at(due_ms);
         let (_, due_rows) = self.model.compute_rows(epoch, |tracked| {
             (tracked.committed_ms).is_some_and(|time_ms| time_ms <= due_ms)
                 && !self.model.may_be_lost(tracked)

@@ -1,7 +1,9 @@
 //! The parameters of one run.
 
+use std::ops::RangeInclusive;
+
 use asterism_cluster::Tuning;
-use asterism_protocol::{EpochSchedule, NamedSchedule, Schedules};
+use asterism_protocol::{Epoch, EpochSchedule, NamedSchedule, Schedules};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -181,6 +183,31 @@ impl Scenario {
             ..relays
         });
         scenario
+    }
+
+    /// Adds a shorter and a longer schedule, so that up to three epochs close at once. With an odd seed
+    /// the default epochs do not nest in the long ones, as weeks do not in months.
+    pub fn with_named_schedules(mut self) -> Self {
+        let short_s = (self.schedule.length_s / 2).max(5);
+        self.schedule.length_s = 2 * short_s;
+        for (name, factor) in [("short", 1), ("long", 4 - self.seed % 2)] {
+            let schedule =
+                self.schedules()
+                    .create_named(name, factor * short_s, self.schedule.grace_period_s);
+            (self.named_schedules).push(schedule.expect("the names are valid"));
+        }
+        self
+    }
+
+    /// Iterates over the epochs of all schedules that overlap the Unix times `range_ms`.
+    pub(crate) fn iterate_epochs(
+        &self,
+        range_ms: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = Epoch> {
+        (self.schedules().iter()).flat_map(move |schedule| {
+            (schedule.epoch_at(*range_ms.start()))
+                .iterate_through(schedule.epoch_at(*range_ms.end()))
+        })
     }
 
     pub(crate) fn get_data_loss(&self) -> Option<DataLoss> {

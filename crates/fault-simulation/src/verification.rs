@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use asterism_cluster::Event;
 use asterism_cluster_api::{
-    Availability, Cause, CauseCode, ClusterStatus, ClusterView, EpochState, GroupStatus, ReadError,
-    Severity, find_zone_tolerant_count,
+    Availability, Cause, CauseCode, ClusterStatus, ClusterView, EpochState, EpochVector,
+    GroupStatus, ReadError, Severity, find_zone_tolerant_count,
 };
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardCounters, ShardId, ShardQuery, ShardResponse};
@@ -70,7 +70,7 @@ impl Simulation {
         let stored_epochs = list_stored_epochs(&host.disk);
         host.observed_epochs.extend(&stored_epochs);
         for (&epoch, record) in &view.epochs {
-            let is_due = self.now_ms >= self.scenario.schedule.close_ms(epoch);
+            let is_due = self.now_ms >= self.scenario.schedules().close_ms(epoch);
             assert!(
                 record.state < EpochState::Closing || is_due,
                 "P4: epoch {epoch} closes early"
@@ -104,7 +104,7 @@ impl Simulation {
                     .list_directory(&directory)
                     .expect("listing never fails");
                 names.iter().any(|name| name.starts_with(&prefix))
-                    || host.disk_replaced_ms >= Some(self.scenario.schedule.close_ms(epoch))
+                    || host.disk_replaced_ms >= Some(self.scenario.schedules().close_ms(epoch))
             });
             assert!(
                 holders.count() > self.scenario.get_minority_size(),
@@ -114,7 +114,8 @@ impl Simulation {
     }
 
     pub fn verify_final_state(&mut self) {
-        let last_epoch = self.scenario.schedule.epoch_at(self.now_ms);
+        let last_epoch =
+            EpochVector::from_iter(self.scenario.iterate_epochs(self.now_ms..=self.now_ms));
         self.run_until("every node is ready", RECOVERY_TIMEOUT_MS, |simulation| {
             simulation.faults.is_idle() && simulation.are_all_ready()
         });
@@ -131,7 +132,8 @@ impl Simulation {
                         .epochs
                         .iter()
                         .filter(|epoch| epoch.epoch <= last_epoch);
-                    status.current_epoch > last_epoch
+                    (status.settings.iterate_entries(status.get_current_epochs()))
+                        .all(|epoch| epoch > last_epoch)
                         && simulation.are_all_ready()
                         && is_replicated(&status.metadata)
                         && status
@@ -156,13 +158,13 @@ impl Simulation {
         if self.scenario.relays.is_some() {
             self.verify_relays(last_epoch);
         }
-        let first_epoch = self.model.reports[0].report.epoch;
+
         let processes: Vec<_> = self
             .hosts
             .values()
             .filter_map(|host| Some(host.process.as_ref()?.id))
             .collect();
-        for epoch in (first_epoch.number()..=last_epoch.number()).map(Epoch::new) {
+        for epoch in self.list_served_epochs(last_epoch) {
             let results: Vec<_> = processes
                 .iter()
                 .map(|&process| self.read_results(process, epoch))
@@ -175,6 +177,20 @@ impl Simulation {
         }
         self.verify_health();
         self.verify_epoch_keys(last_epoch, RECOVERY_TIMEOUT_MS);
+    }
+
+    /// Lists the epochs of each schedule from that of its first report through `last_epoch`.
+    pub fn list_served_epochs(&self, last_epoch: EpochVector) -> Vec<Epoch> {
+        let epochs = self.scenario.schedules().iter().filter_map(|schedule| {
+            let mut epochs = self
+                .model
+                .reports
+                .iter()
+                .map(|tracked| tracked.report.epoch);
+            let first_epoch = epochs.find(|epoch| epoch.schedule_id() == schedule.id)?;
+            Some(first_epoch.iterate_through(last_epoch.get(schedule.id)))
+        });
+        epochs.flatten().collect()
     }
 
     /// No fault leaves a cause behind, except for the disk of a removed node, and a real loss.
@@ -223,7 +239,7 @@ impl Simulation {
         );
     }
 
-    fn verify_disks(&self, last_epoch: Epoch) {
+    fn verify_disks(&self, last_epoch: EpochVector) {
         for (id, host) in &self.hosts {
             let stored_epochs = list_stored_epochs(&host.disk);
             assert!(

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use asterism_protocol::{
-    Attribute, ClientSecret, Epoch, Header, LayerCipher, LayerSecrets, Metric, Share, Slot, Tag,
-    seal_report,
+    Attribute, ClientSecret, Epoch, Header, LayerCipher, LayerSecrets, Metric, NamedSchedule,
+    Share, Slot, Tag, seal_report,
 };
 use asterism_shard::RowNumber;
 use rand::{RngExt, rngs::StdRng};
@@ -47,15 +47,20 @@ pub(crate) fn get_threshold(metric_index: usize) -> u64 {
 }
 
 impl Workload {
-    pub fn new() -> Self {
+    /// The metrics with many reports take the named schedules. The deepest has the default one.
+    pub fn new(named_schedules: &[NamedSchedule]) -> Self {
         let create_metric = |(threshold, depth)| {
             let attributes =
                 (0..depth).map(|index| Attribute::new(format!("attribute_{index}"), 8));
             Metric::new(format!("metric_{depth}"), threshold, attributes.collect())
                 .expect("the shapes are valid")
         };
+        let mut metrics = Vec::from(METRIC_SHAPES.map(create_metric));
+        for (metric, schedule) in metrics.iter_mut().zip(named_schedules.iter().rev()) {
+            *metric = (metric.clone().with_schedule(&schedule.name)).expect("the name is valid");
+        }
         Self {
-            metrics: METRIC_SHAPES.map(create_metric).into(),
+            metrics,
             secrets: BTreeMap::new(),
             shared_tags: BTreeSet::new(),
             revealed_keys: BTreeMap::new(),
@@ -64,7 +69,10 @@ impl Workload {
 
     /// Returns a report of a random client, with geometrically distributed values.
     pub fn generate_report(&mut self, epoch: Epoch, rng: &mut StdRng) -> Report {
-        let metric_index = rng.random_range(0..DEEPEST_METRIC_INDEX);
+        let metric_index = match epoch.schedule_id().number() {
+            0 => rng.random_range(0..DEEPEST_METRIC_INDEX),
+            id => DEEPEST_METRIC_INDEX - usize::from(id),
+        };
         let values = (0..METRIC_SHAPES[metric_index].1)
             .map(|_| rng.random::<u16>().trailing_zeros().to_string())
             .collect();

@@ -49,6 +49,19 @@ fn promises_hold_although_whole_zones_of_relays_lose_their_disks() {
 }
 
 #[test]
+fn promises_hold_for_each_of_three_schedules() {
+    // One seed of each kind of faults: none, overlapping ones, lost relays, and a lost majority.
+    let summaries = run_seeds(4, |index| {
+        Scenario::from_seed_with_relays([0, 5, 7, 8][index as usize]).with_named_schedules()
+    });
+    assert!(
+        summaries
+            .iter()
+            .all(|summary| summary.receipt_count > 50 && summary.epoch_count > 8)
+    );
+}
+
+#[test]
 fn promises_hold_during_outages_of_the_store() {
     let summaries = run_seeds(3, |seed| Scenario {
         has_store_outages: true,

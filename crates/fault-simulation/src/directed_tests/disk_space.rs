@@ -470,7 +470,7 @@ fn full_storage_node_without_replicas_erases_the_key_of_a_closed_epoch() {
     assert!(!(simulation.model.epoch_keys.find_files(&disk, EPOCH)).is_empty());
     set_free_bytes(&simulation, id, 0);
     wait_for_close(&mut simulation);
-    simulation.verify_epoch_keys(EPOCH, 20_000);
+    simulation.verify_epoch_keys(EPOCH.into(), 20_000);
     simulation.wait_for_status("the deletion is confirmed", 20_000, |status| {
         status.epochs[0].pending_deletions.is_empty()
     });

@@ -32,9 +32,7 @@ impl Simulation {
         tracing::warn!(time_ms, name, ?outage, duration_ms, "injecting a fault");
         *self.summary.fault_counts.entry(name).or_default() += 1;
         let end_ms = self.now_ms + duration_ms + REQUEST_TIMEOUT_MS;
-        let [first, last] =
-            [self.now_ms - time_ms, end_ms].map(|ms| self.scenario.schedule.epoch_at(ms));
-        let epochs = (first.number()..=last.number()).map(Epoch::new);
+        let epochs = self.scenario.iterate_epochs(self.now_ms - time_ms..=end_ms);
         (self.faults.gap_epochs)
             .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         self.faults.active_count += 1;

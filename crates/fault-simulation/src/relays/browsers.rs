@@ -108,7 +108,9 @@ impl Simulation {
         ClientConfig {
             minimum_threshold: 2,
             // These upload only in the grace period, so they race the close.
-            hold_until_key_destroyed: client < CLIENT_COUNT / 3,
+            hold_until_key_destroyed: client < CLIENT_COUNT / 3
+                && self.scenario.named_schedules.is_empty(),
+            named_schedules: self.scenario.named_schedules.clone(),
             ..ClientConfig::with_relays(
                 Vec::from_iter(indexes.map(|index| format!("{RELAY_URL_PREFIX}{index}"))),
                 create_signing_key().to_verification_key(),
@@ -185,16 +187,23 @@ impl Simulation {
         self.send_request(link, REQUEST_TIMEOUT_MS, serve_request, complete);
     }
 
-    /// Clients ask for it only to confirm that the previous epoch's key is destroyed.
+    /// Clients ask for it only to confirm that an epoch has ended.
     fn serve_keys_document(&self) -> HttpResponse {
-        let epoch = self.scenario.schedule.epoch_at(self.now_ms);
-        let body = format!(r#"{{"current_epoch": {epoch}, "public_keys": {{}}}}"#);
-        build_response(200, body)
+        let epochs = self.scenario.iterate_epochs(self.now_ms..=self.now_ms);
+        let mut members =
+            epochs.map(|epoch| format!(r#""current_epoch": {epoch}, "public_keys": {{}}"#));
+        let default_members = members.next().expect("the default schedule exists");
+        let named = Vec::from_iter(members.map(|members| format!("{{{members}}}"))).join(",");
+        build_response(
+            200,
+            format!(r#"{{{default_members}, "named_schedules": [{named}]}}"#),
+        )
     }
 
     fn evaluate_elements(&mut self, request: &HttpRequest) -> Option<HttpResponse> {
-        let schedule = self.scenario.schedule;
-        let epochs = [0, schedule.get_lead_ms()].map(|ms| schedule.epoch_at(self.now_ms + ms));
+        let epochs = Vec::from_iter(self.scenario.schedules().iter().flat_map(|schedule| {
+            [0, schedule.get_lead_ms()].map(|ms| schedule.epoch_at(self.now_ms + ms))
+        }));
         let is_requested = |epoch: &_| request.url.contains(&format!("/epochs/{epoch}/evaluate"));
         let Some(epoch) = epochs.into_iter().find(is_requested) else {
             return Some(build_response(410, []));

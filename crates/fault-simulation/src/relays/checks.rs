@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use asterism_cluster_api::{CauseCode, ClusterStatus, ClusterView, Deletion, EpochState};
+use asterism_cluster_api::{
+    CauseCode, ClusterStatus, ClusterView, Deletion, EpochState, EpochVector,
+};
 use asterism_envelope::SpoolReport;
 use asterism_protocol::Epoch;
 use asterism_spool::SpoolSettings;
@@ -27,8 +29,9 @@ const DELETION_TIMEOUT_MS: u64 = 30_000;
 impl Simulation {
     /// Checks an epoch that `view` is the first to show as closed.
     pub fn check_relay_close(&self, view: &ClusterView, epoch: Epoch) {
-        let delay_ms = (self.now_ms).saturating_sub(self.scenario.schedule.close_ms(epoch));
-        let has_uploads = (self.relays.ledger.uploads.values()).any(|upload| upload.epoch == epoch);
+        let delay_ms = (self.now_ms).saturating_sub(self.scenario.schedules().close_ms(epoch));
+        let has_uploads = (self.relays.ledger.uploads.values())
+            .any(|upload| self.scenario.schedules().can_carry(upload.epoch, epoch));
         assert!(
             !has_uploads
                 || self.get_profiles() != [Profile::Healthy; 2]
@@ -78,7 +81,7 @@ impl Simulation {
     }
 
     /// Runs after every epoch up to `last_epoch` has closed.
-    pub fn verify_relays(&mut self, last_epoch: Epoch) {
+    pub fn verify_relays(&mut self, last_epoch: EpochVector) {
         self.wait_for_healthy_relays();
         let mut marks = BTreeMap::new();
         self.run_until(
@@ -101,9 +104,7 @@ impl Simulation {
                     && stored.all(|epoch| epoch > last_epoch)
             },
         );
-        for epoch in
-            (self.model.reports[0].report.epoch.number()..=last_epoch.number()).map(Epoch::new)
-        {
+        for epoch in self.list_served_epochs(last_epoch) {
             let is_marked = marks.get(&epoch) == Some(&true);
             if !(is_marked && self.may_mark_epoch(epoch)) {
                 self.check_commits(epoch);
@@ -175,10 +176,10 @@ impl Simulation {
     /// Asserts that the cluster has committed every confirmed report of `epoch`.
     fn check_commits(&self, epoch: Epoch) {
         let uploads = self.relays.ledger.uploads.values();
-        for upload in
-            uploads.filter(|upload| upload.epoch == epoch && upload.confirmed_ms.is_some())
-        {
-            for &index in &upload.report_indexes {
+        for upload in uploads.filter(|upload| upload.confirmed_ms.is_some()) {
+            let indexes = upload.report_indexes.iter();
+            for &index in indexes.filter(|&&index| self.model.reports[index].report.epoch == epoch)
+            {
                 assert!(
                     self.model.reports[index].committed_ms.is_some(),
                     "P1: epoch {epoch} is not marked incomplete, but lacks report {index}, which {:?} confirmed at {:?}",

@@ -1,6 +1,7 @@
 //! A collector's answers to a relay. The node's view makes every decision.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use asterism_cluster::Event;
@@ -105,32 +106,55 @@ impl Simulation {
         };
         let key = epoch_view.derive_envelope_secret().to_public_key();
         let envelope_indexes = self.find_envelopes(query.epoch, key, batch);
-        let envelopes = &self.relays.ledger.envelopes;
-        let report_indexes = Vec::from_iter(
-            (envelope_indexes.iter()).filter_map(|&index| envelopes[index].report_index),
-        );
-        let verdict = view.select_verdict(&query, current_revision);
-        let finish_batch = move |simulation: &mut Self, outcome| {
-            let result = match outcome {
-                IntakeOutcome::Accepted => {
-                    simulation.record_commit(&envelope_indexes);
-                    Some(verdict)
+        let (mut padding_indexes, mut parts) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let carried_epochs = view.list_carried_epochs(query.epoch);
+        for index in envelope_indexes {
+            let report_index = self.relays.ledger.envelopes[index].report_index;
+            match report_index.map(|index| (index, self.model.reports[index].report.epoch)) {
+                Some((report_index, epoch)) if carried_epochs.contains(&epoch) => {
+                    parts.entry(epoch).or_default().push((index, report_index))
                 }
-                IntakeOutcome::Closed => current_revision.and(Some(DeliveryResult::Closed)),
-                IntakeOutcome::NotStarted | IntakeOutcome::Unavailable(_) => None,
-            };
-            respond(simulation, result);
-        };
-        if report_indexes.is_empty() {
-            return finish_batch(self, IntakeOutcome::Accepted);
+                // The collector drops it. The checks fail unless its epoch has it already, or is marked.
+                Some(_) => {}
+                None => padding_indexes.push(index),
+            }
         }
-        let submission = asterism_cluster_api::Submission {
-            timeout: asterism_cluster_api::RELAY_COMMIT_TIMEOUT,
-            metric_count: view.metrics.len() as u32,
-            ..self.build_submission(process, query.epoch, report_indexes)
-        };
-        let event = Event::SubmitIntake(submission, Box::new(self.create_reply(finish_batch)));
-        self.schedule_input(process, 0, event);
+        let verdict = view.select_verdict(&query, current_revision);
+        if parts.is_empty() {
+            self.record_commit(&padding_indexes);
+            return respond(self, Some(verdict));
+        }
+        let has_one_epoch = carried_epochs.len() == 1;
+        let result = Rc::new(Cell::new(Some(verdict)));
+        // The reply that drops the last reference answers.
+        let answer = Rc::new((respond, padding_indexes));
+        let answers = std::iter::repeat_n(answer, parts.len());
+        for ((epoch, part), answer) in parts.into_iter().zip(answers) {
+            let (envelope_indexes, report_indexes): (Vec<_>, Vec<_>) = part.into_iter().unzip();
+            let result = result.clone();
+            let finish_part = move |simulation: &mut Self, outcome| {
+                match outcome {
+                    IntakeOutcome::Accepted => simulation.record_commit(&envelope_indexes),
+                    IntakeOutcome::Closed if has_one_epoch => {
+                        result.set(current_revision.and(Some(DeliveryResult::Closed)))
+                    }
+                    _ => result.set(None),
+                }
+                if let Some((respond, padding_indexes)) = Rc::into_inner(answer) {
+                    if result.get() == Some(verdict) {
+                        simulation.record_commit(&padding_indexes);
+                    }
+                    respond(simulation, result.get());
+                }
+            };
+            let submission = asterism_cluster_api::Submission {
+                timeout: asterism_cluster_api::RELAY_COMMIT_TIMEOUT,
+                metric_count: view.metrics.len() as u32,
+                ..self.build_submission(process, epoch, report_indexes)
+            };
+            let event = Event::SubmitIntake(submission, Box::new(self.create_reply(finish_part)));
+            self.schedule_input(process, 0, event);
+        }
     }
 
     fn get_collector(&self, node: NodeId) -> &Process {

@@ -156,9 +156,7 @@ impl Simulation {
         let start_ms = self.now_ms - self.get_log_time_ms();
         let faults = &mut self.relays.faults;
         if faults.has_booted && faults.has_destroyed_disk {
-            let [first, last] =
-                [start_ms, self.now_ms].map(|ms| self.scenario.schedule.epoch_at(ms));
-            let epochs = (first.number()..=last.number()).map(Epoch::new);
+            let epochs = self.scenario.iterate_epochs(start_ms..=self.now_ms);
             (faults.undecidable_epochs)
                 .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         }

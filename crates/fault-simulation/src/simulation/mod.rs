@@ -78,7 +78,7 @@ pub(crate) struct Simulation {
 impl Simulation {
     pub fn new(scenario: Scenario) -> Self {
         let mut rng = StdRng::seed_from_u64(!scenario.seed);
-        let workload = Workload::new();
+        let workload = Workload::new(&scenario.named_schedules);
         let storage_count = scenario.storage_node_count;
         let genesis = Genesis {
             annotations: Default::default(),
