@@ -5,7 +5,12 @@ import { ClientError, rejectUnknownKeys, validateInteger } from "./errors.js";
 import { validateVerificationKey } from "./protocol/configuration.js";
 import { hashParts } from "./protocol/encoding.js";
 import { DEFAULT_THRESHOLD, Metric, type MetricDefinition } from "./protocol/metric.js";
-import { Schedule, type ScheduleDefinition } from "./protocol/schedule.js";
+import {
+  createSchedules,
+  type NamedScheduleDefinition,
+  type Schedule,
+  type ScheduleDefinition,
+} from "./protocol/schedule.js";
 import { drawInteger } from "./random.js";
 import type { StateStore } from "./stores/store.js";
 import { FetchTransport, validateRelayUrl, validateUrl, type Transport } from "./transport.js";
@@ -31,6 +36,8 @@ export interface ClientOptions {
   /** `IndexedDbStore` in a browser, `FileStore` in Node. One store is one client. */
   store: StateStore;
   schedule?: ScheduleDefinition;
+  /** The schedules that metrics select by name. They need `relayUrls`, and exclude `holdUntilKeyDestroyed`. */
+  namedSchedules?: readonly NamedScheduleDefinition[];
   /** Default: `FetchTransport`. With `collectorUrls`, `ObliviousTransport` hides the client's address. */
   transport?: Transport;
   /** A metric with a lower threshold is refused. Default: 50. */
@@ -86,7 +93,10 @@ export interface RelaySettings {
 }
 
 export type Config = Required<
-  Omit<ClientOptions, keyof DestinationOptions | "metrics" | "schedule" | "minimumThreshold">
+  Omit<
+    ClientOptions,
+    keyof DestinationOptions | "metrics" | "schedule" | "namedSchedules" | "minimumThreshold"
+  >
 > & {
   destination: RelaySettings | { collectorUrls: string[] };
   metricsById: Map<string, Metric>;
@@ -103,7 +113,14 @@ export type Config = Required<
   hasOnError: boolean;
   /** Returns `undefined` in a browser, and with a custom `readUnixMs`, which may run at another rate. */
   readSystemUptimeMs: () => number | undefined;
+  /** The default schedule. */
   schedule: Schedule;
+  /** By ID, starting with `schedule`. */
+  schedules: Schedule[];
+  /** Those that have metrics. */
+  usedSchedules: Schedule[];
+  /** Its epochs have the session budget: the shortest of `usedSchedules` and `schedule`. */
+  sessionSchedule: Schedule;
 };
 
 export function resolveConfig(options: ClientOptions): Config {
@@ -116,6 +133,7 @@ export function resolveConfig(options: ClientOptions): Config {
     metrics,
     store,
     schedule,
+    namedSchedules = [],
     transport = new FetchTransport(),
     minimumThreshold = DEFAULT_THRESHOLD,
     maxSendDelayMs = 600_000,
@@ -132,11 +150,25 @@ export function resolveConfig(options: ClientOptions): Config {
   if (holdUntilKeyDestroyed && schedule?.gracePeriodS === 0) {
     throw new ClientError("config", "holdUntilKeyDestroyed needs a gracePeriodS above 0");
   }
-  const resolvedSchedule = new Schedule(schedule);
-  const graceFractionMs = (resolvedSchedule.gracePeriodS * 1000) / GRACE_PERIOD_DIVISOR;
+  if (namedSchedules.length > 0 && (holdUntilKeyDestroyed || collectorUrls !== undefined))
+    throw new ClientError(
+      "config",
+      "namedSchedules excludes collectorUrls and holdUntilKeyDestroyed",
+    );
+  const schedules = createSchedules(schedule, namedSchedules);
+  const graceFractionMs =
+    (Math.min(...schedules.map(({ gracePeriodS }) => gracePeriodS)) * 1000) / GRACE_PERIOD_DIVISOR;
   const metricsById = resolveMetrics(
     metrics,
     validateInteger("minimumThreshold", minimumThreshold, 0),
+  );
+  const metricSchedules = new Set(
+    [...metricsById.values()].map((metric) => findSchedule(schedules, metric)),
+  );
+  const usedSchedules = schedules.filter((schedule) => metricSchedules.has(schedule));
+  const sessionSchedule = usedSchedules.reduce(
+    (shortest, other) => (other.maxLengthMs < shortest.maxLengthMs ? other : shortest),
+    schedules[0],
   );
   const metricsDigest = hashParts(...[...metricsById.keys()].sort().map(hexToBytes));
   return {
@@ -150,11 +182,14 @@ export function resolveConfig(options: ClientOptions): Config {
       validateUrl("randomnessUrls", url),
     ),
     metricsById,
-    schedule: resolvedSchedule,
+    schedule: schedules[0],
+    schedules,
+    usedSchedules,
+    sessionSchedule,
     maxIntervalMs: Math.min(Math.max(graceFractionMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS),
     maxSendDelayMs: Math.min(validateInteger("maxSendDelayMs", maxSendDelayMs, 0), graceFractionMs),
     hasSessionBudget: collectorUrls === undefined && options.maxSendDelayMs === undefined,
-    budgetKey: `${resolvedSchedule.numbering} ${bytesToHex(metricsDigest.subarray(0, 8))}`,
+    budgetKey: `${sessionSchedule.numbering} ${bytesToHex(metricsDigest.subarray(0, 8))}`,
     instanceId: drawInteger(2 ** 31),
     maxPendingCount: validateInteger("maxPendingCount", maxPendingCount, 1),
     store,
@@ -167,6 +202,15 @@ export function resolveConfig(options: ClientOptions): Config {
     readUnixMs,
     readSystemUptimeMs: options.readUnixMs ? () => undefined : readNodeUptimeMs,
   };
+}
+
+export function findSchedule(schedules: Schedule[], metric: Metric): Schedule {
+  const schedule = schedules.find(({ name }) => name === metric.schedule);
+  if (schedule) return schedule;
+  throw new ClientError(
+    "config",
+    `metric ${metric.name} has schedule ${metric.schedule}, expected one of namedSchedules`,
+  );
 }
 
 /** Unlike `performance.now()`, this clock runs during sleep. An import would break browser bundles. */
@@ -217,9 +261,7 @@ function resolveMetrics(
 ): Map<string, Metric> {
   const metrics = validateList("metrics", definitions).map((definition) => new Metric(definition));
   const names = new Set<string>();
-  for (const { name, threshold, schedule } of metrics) {
-    if (schedule !== undefined)
-      throw new ClientError("config", `metric ${name} has a schedule, expected none`);
+  for (const { name, threshold } of metrics) {
     if (threshold < minimumThreshold) {
       throw new ClientError(
         "config",

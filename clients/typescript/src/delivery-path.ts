@@ -4,15 +4,28 @@ import type { Exchange } from "./requests.js";
 import type { TimeBounds } from "./single-values.js";
 import type { EpochKey, MetricList } from "./state-data.js";
 
-/** The current epoch, according to the cluster. */
-export interface Announcement extends EpochKey {
-  /** Includes each configured metric that the cluster has registered. */
-  metricIds: Set<string>;
-  retiredMetricIds: Set<string>;
+/** The current epoch of one schedule, according to the cluster. */
+export interface AnnouncedEpoch extends EpochKey {
   isClockWrong: boolean;
   serviceMs: TimeBounds;
   /** Only from a signed configuration. */
-  signed?: { slot: number; envelopeKey: string; standbyKey?: string; metricList: MetricList };
+  signed?: { slot: number; envelopeKey: string };
+}
+
+/** The default schedule's current epoch, and what applies to all schedules. */
+export interface Announcement extends AnnouncedEpoch {
+  /** Includes each configured metric that the cluster has registered. */
+  metricIds: Set<string>;
+  retiredMetricIds: Set<string>;
+  /** These are only from a signed configuration. */
+  namedEpochs?: AnnouncedEpoch[];
+  standbyKey?: string;
+  metricList?: MetricList;
+}
+
+/** Returns the current epoch of each schedule, at the index of its ID. */
+export function listAnnouncedEpochs(announcement: Announcement): AnnouncedEpoch[] {
+  return [announcement, ...(announcement.namedEpochs ?? [])];
 }
 
 /** The pass in which a path sends. */

@@ -8,7 +8,7 @@ export { ObliviousTransport } from "./oblivious.js";
 export type { AttributeDefinition } from "./protocol/attribute.js";
 export type { BucketsDefinition } from "./protocol/buckets.js";
 export type { MetricDefinition, Mode } from "./protocol/metric.js";
-export type { ScheduleDefinition } from "./protocol/schedule.js";
+export type { NamedScheduleDefinition, ScheduleDefinition } from "./protocol/schedule.js";
 export type { Progress } from "./sender.js";
 export { IndexedDbStore } from "./stores/indexed-db.js";
 export type { StateStore } from "./stores/store.js";

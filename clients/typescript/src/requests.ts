@@ -69,6 +69,8 @@ export function buildEvaluation(key: EpochKey, inputs: Uint8Array[]): Exchange<U
 /** Returns a randomness replica's epoch, that of its oldest key, and its time if it tells it. */
 export function decodeKeysDocument(body: Uint8Array): {
   epoch: number;
+  /** The current epochs of the named schedules. */
+  namedEpochs: number[];
   oldestKeyEpoch: number;
   timeMs?: number;
 } {
@@ -76,10 +78,14 @@ export function decodeKeysDocument(body: Uint8Array): {
     current_epoch: epoch,
     oldest_key_epoch: oldest,
     unix_time_s: timeS,
+    named_schedules: named,
   } = parseDocument(body);
   if (typeof epoch !== "number") throw new Error("current_epoch is not a number");
   return {
     epoch,
+    namedEpochs: Array.isArray(named)
+      ? named.map((keys) => Number(convertToObject(keys).current_epoch))
+      : [],
     oldestKeyEpoch: typeof oldest === "number" ? oldest : epoch,
     timeMs: typeof timeS === "number" ? timeS * 1000 : undefined,
   };

@@ -1,7 +1,12 @@
 /** One pass of delivery: pin the epoch, fetch randomness, then let the path send what is due. */
 
 import type { Config } from "./config.js";
-import type { Announcement, DeliveryPath, Pass } from "./delivery-path.js";
+import {
+  listAnnouncedEpochs,
+  type Announcement,
+  type DeliveryPath,
+  type Pass,
+} from "./delivery-path.js";
 import { DirectPath } from "./direct/path.js";
 import { resetBackoffs } from "./entry-timers.js";
 import { ClientError, hasStatus } from "./errors.js";
@@ -9,6 +14,7 @@ import { fetchFirstEpochWithKey } from "./key-destruction.js";
 import { deliverDuring } from "./overtaking.js";
 import { RelayPath } from "./relay/path.js";
 import { buildEvaluation, Status } from "./requests.js";
+import type { EpochKey } from "./state-data.js";
 import type { State } from "./state.js";
 import type { StoredState } from "./stored-state.js";
 import { runWithLock } from "./tabs.js";
@@ -16,6 +22,8 @@ import { Timers, type Step } from "./timers.js";
 
 /** Below the protocol's limit of 1024, because a batch is verified without yielding the thread. */
 const MAX_BATCH_SIZE = 128;
+/** It is blinded, and its output is discarded. */
+const PADDING_INPUT = new Uint8Array(1);
 
 /** The outcome of `Client.processPending`. */
 export interface Progress {
@@ -141,28 +149,48 @@ export class Sender {
       await this.stored.updateState((state) => {
         // Another tab may have recorded them since the announcement.
         state.dropRetiredMetrics(this.retiredMetricIds);
-        state.removeExpiredData(nowMs, announcement?.epoch);
+        state.removeExpiredData(nowMs, announcement);
       });
     }
     if (!announcement || this.path.exceedsBudget) return;
     // Later measurements wait for the next pass, or continuous recording would postpone sending.
     const ids = this.selectRegisteredIds(pass, state, announcement);
+    const { usedSchedules } = this.config;
     while (!pass.signal?.aborted && ids.size > 0) {
-      const missing = await this.stored.updateState((state) =>
-        state.assignMeasurements(ids, MAX_BATCH_SIZE),
+      const batches = await this.stored.updateState((state) =>
+        usedSchedules.map((schedule) => state.assignMeasurements(schedule, ids, MAX_BATCH_SIZE)),
       );
-      if (!missing) return;
-      const { key, inputs } = missing;
-      try {
-        const outputs = await this.path.sendEvaluation(() => buildEvaluation(key, inputs));
-        await this.stored.updateState((state) => state.cacheRandomness(key, inputs, outputs));
-      } catch (error) {
-        if (hasStatus(error, Status.gone)) {
-          this.timers.invalidateAnnouncement();
-          this.path.endSession?.();
-        }
-        throw error;
+      // An evaluation's path names its schedule, so each schedule gets one, and all have the same size.
+      const elementCount = Math.max(...batches.map((batch) => batch?.inputs.length ?? 0));
+      if (elementCount === 0) return;
+      for (const [index, { id }] of usedSchedules.entries()) {
+        const { key, inputs } = batches[index] ?? {
+          key: listAnnouncedEpochs(announcement)[id],
+          inputs: [],
+        };
+        await this.fetchRandomness(key, inputs, elementCount);
       }
+    }
+  }
+
+  private async fetchRandomness(
+    key: EpochKey,
+    inputs: Uint8Array[],
+    elementCount: number,
+  ): Promise<void> {
+    const padded = Array.from(
+      { length: elementCount },
+      (_, index) => inputs.at(index) ?? PADDING_INPUT,
+    );
+    try {
+      const outputs = await this.path.sendEvaluation(() => buildEvaluation(key, padded));
+      await this.stored.updateState((state) => state.cacheRandomness(key, inputs, outputs));
+    } catch (error) {
+      if (hasStatus(error, Status.gone)) {
+        this.timers.invalidateAnnouncement();
+        this.path.endSession?.();
+      }
+      throw error;
     }
   }
 
@@ -186,7 +214,7 @@ export class Sender {
   private async pinCurrentEpoch(nowMs: number): Promise<Announcement> {
     const announcement = await this.path.fetchAnnouncement();
     const isPinned = await this.stored.updateState((state) => {
-      state.pinEpoch(announcement, nowMs);
+      state.pinEpochs(announcement, nowMs);
       state.dropRetiredMetrics(announcement.retiredMetricIds);
       return state.isEnabled();
     });
@@ -199,9 +227,10 @@ export class Sender {
     if (!this.path.fetchServiceTime || this.path.exceedsBudget) return;
     if (!(await this.stored.readState()).hasUndecidedSingleValue()) return;
     const timeMs = await this.path.fetchServiceTime(announcement);
-    await this.stored.updateState((state) =>
-      state.expireSingleValues(announcement.epoch, [timeMs, timeMs]),
-    );
+    await this.stored.updateState((state) => {
+      for (const { epoch } of listAnnouncedEpochs(announcement))
+        state.expireSingleValues(epoch, [timeMs, timeMs]);
+    });
   }
 
   /** Includes assigned measurements, because the announcement may have closed their epoch. */

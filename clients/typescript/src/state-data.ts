@@ -134,6 +134,7 @@ export interface Entry {
 
 export interface UnansweredUpload {
   relayUrl: string;
+  /** See `formatUploadId`. */
   ids: string[];
   /** Present if an earlier release has stored envelopes of upload version 1, which no relay takes. */
   envelopeSizeBytes?: number;

@@ -6,12 +6,17 @@
  */
 
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
-import type { Config, DroppedMeasurement, DropReason } from "./config.js";
-import type { Announcement } from "./delivery-path.js";
+import { findSchedule, type Config, type DroppedMeasurement, type DropReason } from "./config.js";
+import { listAnnouncedEpochs, type AnnouncedEpoch, type Announcement } from "./delivery-path.js";
 import { ClientError } from "./errors.js";
 import { hashParts } from "./protocol/encoding.js";
 import type { Metric } from "./protocol/metric.js";
-import { parseNumbering } from "./protocol/schedule.js";
+import {
+  assignCarriers,
+  getScheduleId,
+  parseNumbering,
+  type Schedule,
+} from "./protocol/schedule.js";
 import { isSampled, sealReport } from "./protocol/seal.js";
 import {
   createSessionBudget,
@@ -44,7 +49,7 @@ export interface OptOut {
   entryIds: Set<string>;
 }
 
-/** The state as a client with one schedule and one list of metrics sees it. */
+/** The state as a client with one set of schedules and metrics sees it. */
 export class State {
   /** The application is told of these once the transition is durable. */
   readonly drops: DroppedMeasurement[] = [];
@@ -52,6 +57,7 @@ export class State {
   readonly redundantDrops: DroppedMeasurement[] = [];
   /** Whether this update must report `state_lost`. */
   isLost = false;
+  /** That of the default schedule. */
   private readonly numbering: string;
 
   constructor(
@@ -143,7 +149,8 @@ export class State {
         `the queue of metric ${metric.name} has reached maxPendingCount ${maxPendingCount}`,
       );
     }
-    const isRedundant = this.isRedundant(metric, nowMs) || undefined;
+    const schedule = findSchedule(this.config.schedules, metric);
+    const isRedundant = this.isRedundant(metric, schedule, nowMs) || undefined;
     if (this.config.hasSessionBudget && !isRedundant)
       observeActivity(this.getSessionBudget(), this.config, nowMs);
     const id = bytesToHex(randomBytes(12));
@@ -151,9 +158,9 @@ export class State {
       id,
       metricId: metric.id,
       metricName: metric.name,
-      numbering: this.numbering,
+      numbering: schedule.numbering,
       recordedMs: nowMs,
-      recordedEpoch: this.getPinnedEpoch(),
+      recordedEpoch: this.getPinnedEpoch(schedule),
       isDeferrable: this.config.hasSessionBudget,
       instanceId: this.config.instanceId,
       uptimeMs: metric.mode === "all_values" ? undefined : performance.now(),
@@ -168,15 +175,16 @@ export class State {
 
   /** Whether a measurement, or the erasure of used secrets, depends on the current epoch. */
   needsCurrentEpoch(nowMs: number): boolean {
-    const localEpoch = this.config.schedule.getEpoch(nowMs);
     const isOutdated = (state: EpochState) =>
-      (state.epoch !== localEpoch || state.localCloseMs <= nowMs) && hasRandomness(state);
+      (state.epoch !== this.getSchedule(state.epoch).getEpoch(nowMs) ||
+        state.localCloseMs <= nowMs) &&
+      hasRandomness(state);
     const ageMs = nowMs - (this.getEpochs().at(-1)?.announcedMs ?? -Infinity);
     const isRecent = ageMs >= 0 && ageMs < this.config.maxIntervalMs;
     return (
       this.listPendingEntries().some(({ epoch }) => epoch === undefined || !isRecent) ||
       this.data.entries.some((entry) => this.hasSchedule(entry) && this.isExpired(entry)) ||
-      this.getEpochs().some(isOutdated)
+      this.config.schedules.some(({ numbering }) => this.getEpochs(numbering).some(isOutdated))
     );
   }
 
@@ -188,21 +196,29 @@ export class State {
     );
   }
 
-  /** Pins the current epoch, and retires the epochs that have closed. */
-  pinEpoch(
-    { epoch, publicKey, isClockWrong, serviceMs, signed }: Announcement,
+  /** Pins the current epochs, and retires the epochs that have closed. */
+  pinEpochs(announcement: Announcement, nowMs: number): void {
+    if (this.data.isDisabled) return;
+    const { standbyKey, metricList } = announcement;
+    if (standbyKey) this.data.activeStandbyKey = standbyKey;
+    if (metricList) this.setMetricList(metricList);
+    for (const entry of this.listPendingEntries()) entry.numbering ??= this.numbering;
+    for (const announced of listAnnouncedEpochs(announcement)) this.pinEpoch(announced, nowMs);
+  }
+
+  private pinEpoch(
+    { epoch, publicKey, isClockWrong, serviceMs, signed }: AnnouncedEpoch,
     nowMs: number,
   ): void {
-    if (this.data.isDisabled) return;
-    const { schedule, holdUntilKeyDestroyed } = this.config;
-    const epochs = (this.data.epochsByNumbering[this.numbering] ??= []);
+    const [schedule, { holdUntilKeyDestroyed }] = [this.getSchedule(epoch), this.config];
+    const epochs = (this.data.epochsByNumbering[schedule.numbering] ??= []);
     const localCloseMs = schedule.estimateLocalCloseMs(epoch, nowMs);
     const observation = { localCloseMs, announcedMs: nowMs, isClockWrong };
     const pinned = epochs.at(-1);
     // A relay can serve a signed key that a reseed has replaced. No evaluation passes under it.
     if (signed && pinned?.epoch === epoch && !hasRandomness(pinned)) pinned.publicKey = publicKey;
     if (!pinned || epoch > pinned.epoch) {
-      const secrets = this.mustSkipEpoch()
+      const secrets = this.mustSkipEpoch(schedule)
         ? undefined
         : { clientSecret: bytesToHex(randomBytes(32)), randomness: {}, sharedTags: [] };
       epochs.push({ epoch, publicKey, ...observation, secrets });
@@ -216,9 +232,6 @@ export class State {
     }
     // If each relay got its own key, an earlier one would identify the relay of an earlier session.
     if (signed) epochs[epochs.length - 1].envelopeKey = signed.envelopeKey;
-    if (signed?.standbyKey) this.data.activeStandbyKey = signed.standbyKey;
-    if (signed) this.setMetricList(signed.metricList);
-    for (const entry of this.listPendingEntries()) entry.numbering = this.numbering;
     for (const earlier of epochs.slice(0, -1)) {
       const closeMs = schedule.getCloseMs(earlier.epoch);
       if (closeMs <= schedule.getSlotStartMs(epoch, signed?.slot ?? 0)) {
@@ -237,9 +250,10 @@ export class State {
 
   /** Drops the single values from before `epoch`. If `serviceMs` is one instant, all are decided. */
   expireSingleValues(epoch: number, serviceMs: TimeBounds): void {
-    if (epoch !== this.getPinnedEpoch()) return;
-    const [startMs, nowMs] = [this.config.schedule.getStartMs(epoch), this.config.readUnixMs()];
-    for (const entry of this.listUndecidedSingleValues()) {
+    const schedule = this.getSchedule(epoch);
+    if (epoch !== this.getPinnedEpoch(schedule)) return;
+    const [startMs, nowMs] = [schedule.getStartMs(epoch), this.config.readUnixMs()];
+    for (const entry of this.listUndecidedSingleValues(schedule)) {
       const isCurrent = this.isRestoredSingleValue(entry)
         ? checkRestoredTime(entry.recordedMs, startMs, serviceMs, nowMs)
         : checkAge(this.measureOwnAgeMs(entry), startMs, serviceMs, nowMs);
@@ -257,16 +271,22 @@ export class State {
 
   /** Whether `expireSingleValues` needs the exact time of the services. */
   hasUndecidedSingleValue(): boolean {
-    return this.listUndecidedSingleValues().length > 0;
+    return this.config.schedules.some(
+      (schedule) => this.listUndecidedSingleValues(schedule).length > 0,
+    );
   }
 
   /**
    * Erases secrets whose epoch has closed by the local clock, and drops measurements that are more
-   * than an epoch old. `announcedEpoch` overrules the clock for this client's schedule.
+   * than an epoch old. `announcement` overrules the clock for this client's schedules.
    */
-  removeExpiredData(nowMs: number, announcedEpoch?: number): void {
+  removeExpiredData(nowMs: number, announcement?: Announcement): void {
+    const announced = announcement ? listAnnouncedEpochs(announcement) : [];
+    const announcedEpochs = new Map(
+      announced.map(({ epoch }) => [this.getSchedule(epoch).numbering, epoch]),
+    );
     for (const [numbering, epochs = []] of Object.entries(this.data.epochsByNumbering)) {
-      if (numbering === this.numbering && announcedEpoch !== undefined) continue;
+      if (announcedEpochs.has(numbering)) continue;
       for (const { epoch, localCloseMs } of epochs) {
         if (localCloseMs <= nowMs) this.eraseSecrets(epoch, numbering);
       }
@@ -278,18 +298,27 @@ export class State {
         delete entry.isRedundant;
       }
     }
-    const isInAnnouncedEpoch = ({ numbering, recordedEpoch = -1 }: Entry) =>
-      numbering === this.numbering && recordedEpoch === announcedEpoch;
+    const isInAnnouncedEpoch = ({ numbering = "", recordedEpoch = -1 }: Entry) =>
+      recordedEpoch === announcedEpochs.get(numbering);
     this.dropEntries("expired", (entry) => this.isExpired(entry) && !isInAnnouncedEpoch(entry));
   }
 
-  getPinnedEpoch(): number | undefined {
-    return this.getEpochs().at(-1)?.epoch;
+  getPinnedEpoch({ numbering } = this.config.schedule): number | undefined {
+    return this.getEpochs(numbering).at(-1)?.epoch;
+  }
+
+  /** Maps each pinned epoch to the epoch of its upload. An ended epoch has its own upload. */
+  getCarriers(): Map<number, number> {
+    const { schedules } = this.config;
+    return assignCarriers(
+      schedules,
+      schedules.flatMap((schedule) => this.getPinnedEpoch(schedule) ?? []),
+    );
   }
 
   /** Whether the next pinned epoch gets no secret, because a lost state may have had one. */
-  mustSkipEpoch(): boolean {
-    return this.data.hasLostSecret && this.getEpochs().length === 0;
+  mustSkipEpoch({ numbering } = this.config.schedule): boolean {
+    return this.data.hasLostSecret && this.getEpochs(numbering).length === 0;
   }
 
   getEnvelopeKey(epoch: number): string | undefined {
@@ -323,9 +352,15 @@ export class State {
   }
 
   /** Returns the unanswered upload of an earlier session, if it has the first reports of `queue`. */
-  resumeUpload(queue: Entry[]): UnansweredUpload | undefined {
-    const [upload, state] = [queue[0].unansweredUpload, this.findEpoch(queue[0].epoch)];
-    if (!upload || !state || state.hasResumedUpload || !startsWithIds(queue, upload.ids))
+  resumeUpload(queue: Entry[], carrier: number): UnansweredUpload | undefined {
+    const [upload, state] = [queue[0].unansweredUpload, this.findEpoch(carrier)];
+    const ids = queue.map((entry) => formatUploadId(entry, carrier));
+    if (
+      !upload ||
+      !state ||
+      state.hasResumedUpload ||
+      upload.ids.some((id, index) => id !== ids[index])
+    )
       return undefined;
     if (upload.envelopeSizeBytes !== undefined) return undefined;
     state.hasResumedUpload = true;
@@ -337,24 +372,27 @@ export class State {
   }
 
   hasEnded(epoch: number): boolean {
-    return this.getEpochs().some((state) => state.epoch > epoch);
+    return (this.getPinnedEpoch(this.getSchedule(epoch)) ?? epoch) > epoch;
   }
 
   /**
-   * Assigns those of the measurements `ids` whose randomness is cached to the current epoch. Returns
-   * up to `maxCount` inputs that the others lack, taken from each metric in turn.
+   * Assigns those of the measurements `ids` whose randomness is cached to the current epoch of
+   * `schedule`. Returns up to `maxCount` inputs that the others lack, taken from each metric in turn.
    */
   assignMeasurements(
+    schedule: Schedule,
     ids: Set<string>,
     maxCount: number,
   ): { key: EpochKey; inputs: Uint8Array[] } | undefined {
-    const current = this.getEpochs().at(-1);
+    const current = this.getEpochs(schedule.numbering).at(-1);
     if (!current?.secrets) return undefined;
     const { epoch, publicKey, secrets } = current;
     // Another tab may have pinned the epoch, and it decides only the values of its own metrics.
-    const undecidedIds = new Set(this.listUndecidedSingleValues().map(({ metricId }) => metricId));
+    const undecidedIds = new Set(
+      this.listUndecidedSingleValues(schedule).map(({ metricId }) => metricId),
+    );
     const listCandidates = () =>
-      this.listPendingEntries().filter(
+      this.listScheduleEntries(schedule).filter(
         ({ epoch, id, metricId }) =>
           epoch === undefined && ids.has(id) && !undecidedIds.has(metricId),
       );
@@ -368,7 +406,7 @@ export class State {
         .filter((input) => !(hashInput(input) in secrets.randomness));
       for (const input of inputs) missingInputs.set(hashInput(input), input);
       if (inputs.length > 0) continue;
-      Object.assign(entry, { epoch, numbering: this.numbering, isRedundant: undefined });
+      Object.assign(entry, { epoch, numbering: schedule.numbering, isRedundant: undefined });
       if (!isSampled(metric, hexToBytes(secrets.clientSecret)))
         entry.report = { epoch, bytes: "", newTags: [] };
     }
@@ -485,10 +523,9 @@ export class State {
     }
   }
 
-  private isRedundant({ id, mode }: Metric, nowMs: number): boolean {
-    const pinned = this.getEpochs().at(-1);
-    if (mode === "all_values" || pinned?.epoch !== this.config.schedule.getEpoch(nowMs))
-      return false;
+  private isRedundant({ id, mode }: Metric, schedule: Schedule, nowMs: number): boolean {
+    const pinned = this.getEpochs(schedule.numbering).at(-1);
+    if (mode === "all_values" || pinned?.epoch !== schedule.getEpoch(nowMs)) return false;
     return (
       pinned.secrets?.sharedTags.includes(id) === true ||
       this.listPendingEntries().some(
@@ -501,9 +538,15 @@ export class State {
     return this.config.holdUntilKeyDestroyed && !this.findEpoch(epoch)?.isKeyDestroyed;
   }
 
-  private listUndecidedSingleValues(): Entry[] {
-    const pinnedEpoch = this.getPinnedEpoch();
+  private listScheduleEntries(schedule: Schedule): Entry[] {
     return this.listPendingEntries().filter(
+      ({ numbering = this.numbering }) => numbering === schedule.numbering,
+    );
+  }
+
+  private listUndecidedSingleValues(schedule: Schedule): Entry[] {
+    const pinnedEpoch = this.getPinnedEpoch(schedule);
+    return this.listScheduleEntries(schedule).filter(
       (entry) =>
         this.getMetric(entry).mode !== "all_values" &&
         entry.epoch === undefined &&
@@ -549,7 +592,7 @@ export class State {
   }
 
   /** Unsealed measurements move to a later epoch. */
-  private eraseSecrets(epoch: number, numbering = this.numbering): void {
+  private eraseSecrets(epoch: number, numbering = this.getSchedule(epoch).numbering): void {
     delete this.findEpoch(epoch, numbering)?.secrets;
     for (const entry of this.data.entries) {
       if (entry.numbering === numbering && entry.epoch === epoch && !isSealed(entry))
@@ -558,12 +601,13 @@ export class State {
   }
 
   private removeUnusedEpochs(): void {
-    if (this.getEpochs().length === 0) return;
     const entries = this.data.entries.filter((entry) => this.hasSchedule(entry));
     const usedEpochs = new Set(entries.map(({ epoch }) => epoch));
-    this.data.epochsByNumbering[this.numbering] = this.getEpochs().filter(
-      ({ epoch }) => usedEpochs.has(epoch) || !this.hasEnded(epoch),
-    );
+    for (const { numbering } of this.config.schedules) {
+      this.data.epochsByNumbering[numbering] &&= this.getEpochs(numbering).filter(
+        ({ epoch }) => usedEpochs.has(epoch) || !this.hasEnded(epoch),
+      );
+    }
   }
 
   private isExpired(entry: Entry): boolean {
@@ -572,22 +616,26 @@ export class State {
     const isDeferred =
       (entry.isDeferrable === true || this.config.hasSessionBudget) &&
       schedule.getEpoch(entry.recordedMs) <= (entry.recordedEpoch ?? -1);
-    const maxAgeMs = schedule.lengthS * 1000 * (isDeferred ? DEFERRED_EPOCH_COUNT : 1);
+    const maxAgeMs = schedule.maxLengthMs * (isDeferred ? DEFERRED_EPOCH_COUNT : 1);
     return entry.epoch === undefined && (this.getAgeMs(entry) ?? 0) > maxAgeMs;
   }
 
   private findSessionBudget(): SessionBudget | undefined {
     const budgets = this.data.sessionBudgets;
-    return budgets?.[this.config.budgetKey] ?? budgets?.[this.numbering];
+    return budgets?.[this.config.budgetKey] ?? budgets?.[this.config.sessionSchedule.numbering];
   }
 
   /** Takes over the budget of an earlier release, and removes those of metrics that are out of use. */
   private getSessionBudget(): SessionBudget {
+    const { sessionSchedule } = this.config;
     const budget = this.findSessionBudget() ?? createSessionBudget();
     const others = Object.entries(this.data.sessionBudgets ?? {}).filter(
       ([key, other]) =>
         other !== budget &&
-        !(key.startsWith(`${this.numbering} `) && isUnused(other, this.getPinnedEpoch())),
+        !(
+          key.startsWith(`${sessionSchedule.numbering} `) &&
+          isUnused(other, this.getPinnedEpoch(sessionSchedule))
+        ),
     );
     this.data.sessionBudgets = { ...Object.fromEntries(others), [this.config.budgetKey]: budget };
     return budget;
@@ -611,14 +659,22 @@ export class State {
   }
 
   private hasSchedule({ numbering = this.numbering }: Entry): boolean {
-    return numbering === this.numbering;
+    return this.config.schedules.some((schedule) => schedule.numbering === numbering);
+  }
+
+  /** A collector may name any epoch, and the default schedule has none of that number. */
+  private getSchedule(epoch: number): Schedule {
+    return this.config.schedules.at(getScheduleId(epoch)) ?? this.config.schedule;
   }
 
   private getEpochs(numbering = this.numbering): EpochState[] {
     return this.data.epochsByNumbering[numbering] ?? [];
   }
 
-  private findEpoch(epoch: number | undefined, numbering?: string): EpochState | undefined {
+  private findEpoch(
+    epoch: number | undefined,
+    numbering = this.getSchedule(epoch ?? 0).numbering,
+  ): EpochState | undefined {
     return this.getEpochs(numbering).find((state) => state.epoch === epoch);
   }
 
@@ -635,6 +691,14 @@ export class State {
 
 export function isSealed({ report, values }: Entry): boolean {
   return report !== undefined && values.length === 0;
+}
+
+/** Envelopes are valid only under their `carrier`, which can change while `entry` is pending. */
+export function formatUploadId(
+  { id, epoch }: Pick<Entry, "id" | "epoch">,
+  carrier: number,
+): string {
+  return epoch === carrier ? id : `${id}@${carrier}`;
 }
 
 export function startsWithIds(queue: Entry[], ids: string[]): boolean {

@@ -56,7 +56,7 @@ export interface ConfigurationResponse {
   forwardsEvaluations: boolean;
   /** One per schedule, starting with that of the default schedule. It is not empty. */
   documents: Uint8Array[];
-  /** Replaces the metric list, which the documents then lack. */
+  /** Replaces the metric list, which otherwise ends the first document. */
   summary?: Uint8Array;
 }
 
@@ -78,7 +78,7 @@ export function parseConfigurationResponse(body: Uint8Array): ConfigurationRespo
   const documents = [];
   for (let head, rest = heads; rest.length > 0 || documents.length === 0;) {
     [head, rest] = splitField(rest);
-    documents.push(summary ? head : concatBytes(head, tail));
+    documents.push(summary || documents.length > 0 ? head : concatBytes(head, tail));
   }
   return { forwardsEvaluations: (flags & FORWARDING_FLAG) !== 0, documents, summary };
 }

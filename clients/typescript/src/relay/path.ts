@@ -2,7 +2,12 @@
 
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Config, RelaySettings } from "../config.js";
-import type { Announcement, DeliveryPath, Pass } from "../delivery-path.js";
+import {
+  listAnnouncedEpochs,
+  type Announcement,
+  type DeliveryPath,
+  type Pass,
+} from "../delivery-path.js";
 import {
   getAttemptCount,
   isOverdue,
@@ -11,7 +16,7 @@ import {
   setTimer,
 } from "../entry-timers.js";
 import { ClientError, convertError, hasStatus } from "../errors.js";
-import { SLOTS_PER_EPOCH } from "../protocol/schedule.js";
+import { getScheduleId, SLOTS_PER_EPOCH } from "../protocol/schedule.js";
 import { UploadLayout } from "../protocol/upload.js";
 import {
   buildEvaluation,
@@ -23,7 +28,7 @@ import {
 } from "../requests.js";
 import { clampTime, MAX_UNVERIFIED_AGE_MS, readServiceTimeMs } from "../single-values.js";
 import type { Entry, EpochKey, LatestSession, UnansweredUpload } from "../state-data.js";
-import { isSealed, startsWithIds, type State } from "../state.js";
+import { formatUploadId, isSealed, startsWithIds, type State } from "../state.js";
 import type { StoredState } from "../stored-state.js";
 import type { Timers } from "../timers.js";
 import { REQUEST_TIMEOUT_MS } from "../transport.js";
@@ -44,7 +49,7 @@ const PROBE_INPUT = utf8ToBytes("epoch probe");
 /** Outlasts an attempt, because a second tab must not hedge an upload. */
 const UPLOAD_LEASE_MS = REQUEST_TIMEOUT_MS + 5000;
 
-/** The oldest reports of one epoch, which this client has reserved for one attempt. */
+/** The oldest reports that one epoch carries, which this client has reserved for one attempt. */
 interface Lease {
   epoch: number;
   envelopeKey: string;
@@ -120,29 +125,38 @@ export class RelayPath implements DeliveryPath {
   async fetchAnnouncement(): Promise<Announcement> {
     const state = await this.stored.readState();
     // An old configuration would make the client skip a past epoch instead of the current one.
-    const minimumEpoch = state.mustSkipEpoch()
-      ? await this.fetchReplicaEpoch()
-      : (state.getPinnedEpoch() ?? 0);
+    const { schedules, sessionSchedule } = this.config;
+    const minimumEpochs = schedules.some((schedule) => state.mustSkipEpoch(schedule))
+      ? await this.fetchReplicaEpochs()
+      : schedules.map((schedule) => state.getPinnedEpoch(schedule) ?? 0);
     // Duplicates from two relays are easier to link than those from one.
     const upload = state
       .listPendingEntries()
       .find((entry) => entry.unansweredUpload)?.unansweredUpload;
     this.relays.setUnansweredUrl(upload?.relayUrl);
-    let announcement = await this.relays.fetchAnnouncement(minimumEpoch, state);
-    const localEpoch = this.config.schedule.getEpoch(this.config.readUnixMs());
+    let announcement = await this.relays.fetchAnnouncement(minimumEpochs, state);
     const needsEpoch = state.listPendingEntries().some(({ epoch }) => epoch === undefined);
-    if (needsEpoch && localEpoch === announcement.epoch + 1) {
+    for (const [id, schedule] of schedules.entries()) {
+      const [key, localEpoch] = [
+        listAnnouncedEpochs(announcement)[id],
+        schedule.getEpoch(this.config.readUnixMs()),
+      ];
       // Either the local clock is ahead or the relay's is behind. Without a replica, the relay decides.
-      if (await this.hasEpochEnded(announcement))
-        announcement = await this.relays.fetchAnnouncement(localEpoch, state);
+      if (needsEpoch && localEpoch === key.epoch + 1 && (await this.hasEpochEnded(key))) {
+        minimumEpochs[id] = localEpoch;
+        announcement = await this.relays.fetchAnnouncement(minimumEpochs, state);
+      }
     }
-    const { epoch, signed } = announcement;
-    this.isNewEpoch = epoch !== state.getPinnedEpoch();
+    const announced = listAnnouncedEpochs(announcement);
+    const { epoch, signed } = announced[sessionSchedule.id];
+    this.isNewEpoch = announced.some(
+      ({ epoch }, id) => epoch !== state.getPinnedEpoch(schedules[id]),
+    );
     // A clock that was set back, or a frozen slot, makes a session due that the count does not allow.
     this.exceedsBudget =
       this.config.hasSessionBudget &&
       !this.isFlushing &&
-      isExhausted(state.findApplicableBudget(), epoch);
+      isExhausted(state.findApplicableBudget(), this.config, epoch);
     if (signed && state.listPendingEntries().length > 0)
       this.windows = computeLaterWindows(this.config, epoch, signed.slot);
     return announcement;
@@ -159,19 +173,28 @@ export class RelayPath implements DeliveryPath {
     } catch (error) {
       if (hasStatus(error, Status.gone)) return true;
     }
-    return (
-      (await this.fetchReplicaEpoch(EPOCH_CHECK_TIMEOUT_MS).catch(() => key.epoch)) > key.epoch
-    );
+    const epochs = await this.fetchReplicaEpochs(EPOCH_CHECK_TIMEOUT_MS).catch(() => undefined);
+    return epochs !== undefined && epochs[getScheduleId(key.epoch)] > key.epoch;
   }
 
-  private fetchReplicaEpoch(timeoutMs?: number): Promise<number> {
-    const decodeBody = (body: Uint8Array) => decodeKeysDocument(body).epoch;
+  /** Returns the current epoch of each schedule, at the index of its ID. */
+  private fetchReplicaEpochs(timeoutMs?: number): Promise<number[]> {
+    const decodeBody = (body: Uint8Array) => {
+      const { epoch, namedEpochs } = decodeKeysDocument(body);
+      const epochs = [epoch, ...namedEpochs];
+      const missing = this.config.schedules.find(({ id }) => getScheduleId(epochs[id]) !== id);
+      if (missing)
+        throw new Error(`the replica has no epoch of the schedule with id ${missing.id}`);
+      return epochs;
+    };
     return this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }), undefined, timeoutMs);
   }
 
   /** If no replica answers, the earliest time of the signed slot applies. */
-  async fetchServiceTime({ epoch, serviceMs: [slotStartMs] }: Announcement): Promise<number> {
-    const { schedule, readUnixMs, onError } = this.config;
+  async fetchServiceTime(announcement: Announcement): Promise<number> {
+    const { sessionSchedule: schedule, readUnixMs, onError } = this.config;
+    const { epoch, serviceMs } = listAnnouncedEpochs(announcement)[schedule.id];
+    const [slotStartMs] = serviceMs;
     const startMs = readUnixMs();
     const decodeBody = (body: Uint8Array) => {
       const timeMs = readServiceTimeMs(parseDocument(body), schedule, epoch, readUnixMs());
@@ -255,7 +278,7 @@ export class RelayPath implements DeliveryPath {
 
   private getNextDueMs(state: State, announcement?: Announcement): number {
     const nowMs = this.timers.observeTime();
-    const queues = [...this.groupByEpoch(state, announcement).values()];
+    const queues = [...this.groupByCarrier(state, announcement).values()];
     return Math.min(...queues.map(([oldest]) => getRetryMs(oldest, nowMs)));
   }
 
@@ -265,7 +288,7 @@ export class RelayPath implements DeliveryPath {
     excludedEpochs: Set<number>,
   ): Lease | undefined {
     const nowMs = this.timers.observeTime();
-    for (const [epoch, queue] of this.groupByEpoch(state, announcement)) {
+    for (const [epoch, queue] of this.groupByCarrier(state, announcement)) {
       const envelopeKey = state.getEnvelopeKey(epoch);
       if (!envelopeKey || excludedEpochs.has(epoch) || getRetryMs(queue[0], nowMs) > nowMs)
         continue;
@@ -276,7 +299,7 @@ export class RelayPath implements DeliveryPath {
       if ((queue[0].unansweredUpload?.ids.length ?? 0) > limit) delete queue[0].unansweredUpload;
       const isRetry =
         previousIds && previousIds.length <= limit && startsWithIds(queue, previousIds);
-      const resumed = isRetry ? undefined : state.resumeUpload(queue);
+      const resumed = isRetry ? undefined : state.resumeUpload(queue, epoch);
       const fixedIds = isRetry ? previousIds : resumed?.ids;
       const layout = new UploadLayout([...this.config.metricsById.values()]);
       const reportSizes = queue.map((entry) => state.getMetric(entry).reportSizeBytes);
@@ -285,14 +308,16 @@ export class RelayPath implements DeliveryPath {
         fixedIds?.length ?? Math.min(limit, layout.countFittingReports(reportSizes)),
       );
       const mayBeStored = entries.some((entry) => isSealed(entry) && !entry.isRefused);
-      const slot = epoch === announcement.epoch ? announcement.signed?.slot : SLOTS_PER_EPOCH;
+
       leaseEntry(entries[0], nowMs);
       return {
         epoch,
         envelopeKey,
         layout,
         ids: entries.map(({ id }) => id),
-        reports: entries.map((entry) => state.sealMeasurement(entry, nowMs, slot).bytes),
+        reports: entries.map(
+          (entry) => state.sealMeasurement(entry, nowMs, this.getSlot(entry, announcement)).bytes,
+        ),
         reportSizes: reportSizes.slice(0, entries.length),
         mayBeStored,
         attemptCount: getAttemptCount(entries[0]),
@@ -302,18 +327,29 @@ export class RelayPath implements DeliveryPath {
     return undefined;
   }
 
+  private getSlot({ epoch = 0 }: Entry, announcement: Announcement): number {
+    const id = getScheduleId(epoch);
+    const { epoch: currentEpoch, signed } = listAnnouncedEpochs(announcement)[id];
+    return signed && epoch === currentEpoch
+      ? this.config.schedules[id].roundSlot(signed.slot)
+      : SLOTS_PER_EPOCH;
+  }
+
   /** Without `announcement`, includes the entries that only a configuration can unblock. */
-  private groupByEpoch(state: State, announcement?: Announcement): Map<number, Entry[]> {
-    const queues = new Map<number, Entry[]>();
+  private groupByCarrier(state: State, announcement?: Announcement): Map<number, Entry[]> {
+    const [queues, carriers] = [new Map<number, Entry[]>(), state.getCarriers()];
+    const announced = announcement ? listAnnouncedEpochs(announcement) : [];
+    const isEarly = (epoch: number) => epoch > announced[getScheduleId(epoch)].epoch;
     for (const entry of state.listReadyEntries()) {
       const { epoch = 0, metricId } = entry;
+      const carrier = carriers.get(epoch) ?? epoch;
       const isBlocked =
         announcement &&
-        (epoch > announcement.epoch ||
+        ([epoch, carrier].some(isEarly) ||
           !announcement.metricIds.has(metricId) ||
-          !state.getEnvelopeKey(epoch));
+          !state.getEnvelopeKey(carrier));
       if (isBlocked) continue;
-      if (!queues.get(epoch)?.push(entry)) queues.set(epoch, [entry]);
+      if (!queues.get(carrier)?.push(entry)) queues.set(carrier, [entry]);
     }
     return queues;
   }
@@ -342,7 +378,7 @@ export class RelayPath implements DeliveryPath {
   /** Rejects after an opt-out, or if another tab has delivered the reports. */
   private saveUpload(
     ids: string[],
-    { envelopes, isRepeat }: PendingUpload,
+    { epoch, envelopes, isRepeat }: PendingUpload,
     relayUrl?: string,
   ): Promise<void> {
     return this.stored.updateState((state) => {
@@ -353,8 +389,12 @@ export class RelayPath implements DeliveryPath {
       if (relayUrl === undefined) uncountUploadAttempt(entries, envelopes.length);
       else countUploadAttempt(entries, envelopes.length);
       for (const other of entries) other.isRefused = relayUrl === undefined && !isRepeat;
+      // An entry that another tab has removed keeps the upload from being resumed.
+      const uploadIds = ids.map((id) => formatUploadId(state.findEntry(id) ?? { id }, epoch));
       entry.unansweredUpload =
-        relayUrl === undefined ? undefined : { relayUrl, ids, envelopes: bytesToHex(envelopes) };
+        relayUrl === undefined
+          ? undefined
+          : { relayUrl, ids: uploadIds, envelopes: bytesToHex(envelopes) };
     });
   }
 

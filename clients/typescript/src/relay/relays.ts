@@ -2,7 +2,7 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import type { Config, RelaySettings } from "../config.js";
-import type { Announcement } from "../delivery-path.js";
+import type { AnnouncedEpoch, Announcement } from "../delivery-path.js";
 import { ClientError, ConnectError, hasProblemType, StatusError } from "../errors.js";
 import {
   parseConfigurationResponse,
@@ -10,7 +10,7 @@ import {
   type Configuration,
   type ListVersion,
 } from "../protocol/configuration.js";
-import { MAX_CLOCK_ERROR_MS } from "../protocol/schedule.js";
+import { getScheduleId, MAX_CLOCK_ERROR_MS, type Schedule } from "../protocol/schedule.js";
 import { computeReceipt, encodeUpload, type Upload } from "../protocol/upload.js";
 import { sendExchange, type Exchange } from "../requests.js";
 import type { MetricList } from "../state-data.js";
@@ -53,15 +53,15 @@ export class Relays {
     this.pool.unansweredUrl = url;
   }
 
-  /** A configuration from before `minimumEpoch` is a failure of its relay. */
-  async fetchAnnouncement(minimumEpoch: number, state: State): Promise<Announcement> {
+  /** A configuration from before `minimumEpochs`, by schedule ID, is a failure of its relay. */
+  async fetchAnnouncement(minimumEpochs: number[], state: State): Promise<Announcement> {
     // A signature by a standby key has revoked the keys before it, which may have leaked.
     const { verificationKeys } = this.settings;
     const activeIndex = verificationKeys.indexOf(state.getActiveStandbyKey() ?? "");
     const keys = verificationKeys.slice(Math.max(0, activeIndex));
     const { announcement, canForward } = await this.pool.sendHedged(
       CONFIGURATION_HEDGE_DELAY_MS,
-      (url, signal) => this.fetchFromRelay(url, keys, state.getMetricList(), minimumEpoch, signal),
+      (url, signal) => this.fetchFromRelay(url, keys, state.getMetricList(), minimumEpochs, signal),
     );
     this.canForward = canForward;
     return announcement;
@@ -163,7 +163,7 @@ export class Relays {
     url: string,
     keys: string[],
     storedList: MetricList | undefined,
-    minimumEpoch: number,
+    minimumEpochs: number[],
     signal: AbortSignal,
   ): Promise<{ announcement: Announcement; canForward: boolean }> {
     let announcedVersion: ListVersion | undefined;
@@ -174,7 +174,7 @@ export class Relays {
       if (!listed || (announcedVersion && isNewerVersion(announcedVersion, listVersion)))
         throw new Error("the relay does not serve the metric list whose summary it has announced");
       const list = createMetricList(listVersion, listed, [...this.config.metricsById.keys()]);
-      const announcement = this.createAnnouncement(configuration, list, minimumEpoch);
+      const announcement = this.createAnnouncement(configuration, documents, list, minimumEpochs);
       return { announcement, canForward: forwardsEvaluations };
     };
     const decodeSummary = (body: Uint8Array) => {
@@ -190,7 +190,7 @@ export class Relays {
       announcedVersion = configuration.listVersion;
       const list = reuseMetricList(storedList, announcedVersion);
       if (!list) return undefined;
-      const announcement = this.createAnnouncement(configuration, list, minimumEpoch);
+      const announcement = this.createAnnouncement(configuration, documents, list, minimumEpochs);
       return { announcement, canForward: forwardsEvaluations };
     };
     return (
@@ -202,21 +202,51 @@ export class Relays {
     );
   }
 
+  /** `configuration` is the content of the first of `documents`. */
   private createAnnouncement(
     configuration: Configuration,
+    documents: Uint8Array[],
     metricList: MetricList,
-    minimumEpoch: number,
+    minimumEpochs: number[],
   ): Announcement {
-    const { schedule, epoch, slot, randomnessKey, envelopeKey, listed, verificationKey } =
-      configuration;
-    const standbyKey =
-      verificationKey === this.settings.verificationKeys[0] ? undefined : verificationKey;
-    const { originS, lengthS, gracePeriodS } = this.config.schedule;
+    const { verificationKeys } = this.settings;
+    const keyIndex = verificationKeys.indexOf(configuration.verificationKey);
+    const [announced, ...namedEpochs] = this.config.schedules.map((schedule, id) => {
+      // A relay that could leave a schedule out would learn whether only that one has values.
+      if (id >= documents.length)
+        throw new ClientError(
+          "transport",
+          `the relay has no configuration of schedule ${schedule.name}`,
+        );
+      const content =
+        id === 0
+          ? configuration
+          : verifyConfiguration(documents[id], verificationKeys.slice(keyIndex));
+      return this.checkEpoch(schedule, content, minimumEpochs[id]);
+    });
+    return {
+      ...announced,
+      ...(configuration.listed ?? restoreIds(metricList, [...this.config.metricsById.keys()])),
+      namedEpochs,
+      standbyKey: keyIndex > 0 ? configuration.verificationKey : undefined,
+      metricList,
+    };
+  }
+
+  private checkEpoch(
+    own: Schedule,
+    configuration: Configuration,
+    minimumEpoch: number,
+  ): AnnouncedEpoch {
+    const { schedule, epoch, slot, randomnessKey, envelopeKey } = configuration;
+    const { originS, lengthS, gracePeriodS } = own;
     const [expected, actual] = [{ originS, lengthS, gracePeriodS }, schedule].map((definition) =>
       JSON.stringify(definition),
     );
     if (actual !== expected)
       throw new ClientError("config", `schedule is ${expected}, but the cluster has ${actual}`);
+    if (getScheduleId(epoch) !== own.id)
+      throw new ClientError("config", `epoch ${epoch} is not of the schedule with id ${own.id}`);
     if (epoch < minimumEpoch) {
       throw new ClientError(
         "pin_violation",
@@ -225,9 +255,8 @@ export class Relays {
     }
     // Relays have the next epoch's slot 0 in advance. A client that pinned it would release its held
     // reports, and would be recognizable as the only one that refuses the current epoch.
-    const excessMs =
-      this.config.schedule.getStartMs(epoch) - MAX_CLOCK_ERROR_MS - this.config.readUnixMs();
-    if (slot === 0 && excessMs > 0 && excessMs < lengthS * 1000) {
+    const excessMs = own.getStartMs(epoch) - MAX_CLOCK_ERROR_MS - this.config.readUnixMs();
+    if (slot === 0 && excessMs > 0 && excessMs < own.maxLengthMs) {
       throw new ClientError(
         "epoch_disagreement",
         `a relay announces epoch ${epoch} more than 300 s before its start on the local clock`,
@@ -236,13 +265,10 @@ export class Relays {
     return {
       epoch,
       publicKey: randomnessKey,
-      ...(listed ?? restoreIds(metricList, [...this.config.metricsById.keys()])),
-      isClockWrong: this.config.schedule.getEpoch(this.config.readUnixMs()) !== epoch,
-      serviceMs: [
-        this.config.schedule.getSlotStartMs(epoch, slot),
-        this.config.schedule.getLatestTimeMs(epoch, slot),
-      ],
-      signed: { slot, envelopeKey, standbyKey, metricList },
+
+      isClockWrong: own.getEpoch(this.config.readUnixMs()) !== epoch,
+      serviceMs: [own.getSlotStartMs(epoch, slot), own.getLatestTimeMs(epoch, slot)],
+      signed: { slot, envelopeKey },
     };
   }
 

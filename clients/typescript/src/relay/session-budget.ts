@@ -5,7 +5,7 @@
  * is reserved for each window that has not started, so that every day's first run delivers. The others
  * are spare, and are spread over the expected duration of the current visit: a period of use of up to
  * 16 slots. What the epoch's last visit leaves behind misses the epoch, so the visit that is probably
- * the last also gets the reserved sessions, except one.
+ * the last also gets the reserved sessions, except one. The epoch of a shorter named schedule has 3 windows.
  */
 
 import type { Config } from "../config.js";
@@ -13,9 +13,9 @@ import { SLOTS_PER_EPOCH } from "../protocol/schedule.js";
 import { drawInteger } from "../random.js";
 import type { SessionBudget } from "../state-data.js";
 
-const SESSIONS_PER_EPOCH = 8;
 /** The slots at which the windows end, through the first window of the next epoch. */
 const WINDOW_END_SLOTS = [24, 48, 72, 96, 120, 144, 162, 168, 192];
+const NAMED_WINDOW_END_SLOTS = [84, 162, 168, 252];
 /** Less than a day, so that daily use at varying hours is one visit per day. */
 const MAX_VISIT_SLOTS = 16;
 /** Before the jitter, unless the visit is expected to be too short for it. */
@@ -44,13 +44,29 @@ export function createSessionBudget(): SessionBudget {
   };
 }
 
-export function isExhausted(budget: SessionBudget | undefined, epoch: number): boolean {
-  return budget?.latest?.epoch === epoch && budget.sessionCount >= SESSIONS_PER_EPOCH;
+function listWindowEndSlots({ sessionSchedule }: Config): number[] {
+  return sessionSchedule.id === 0 ? WINDOW_END_SLOTS : NAMED_WINDOW_END_SLOTS;
 }
 
-export function observeActivity(budget: SessionBudget, { schedule }: Config, nowMs: number): void {
+function getMaxSessionCount(config: Config): number {
+  return listWindowEndSlots(config).length - 1;
+}
+
+export function isExhausted(
+  budget: SessionBudget | undefined,
+  config: Config,
+  epoch: number,
+): boolean {
+  return budget?.latest?.epoch === epoch && budget.sessionCount >= getMaxSessionCount(config);
+}
+
+export function observeActivity(
+  budget: SessionBudget,
+  { sessionSchedule }: Config,
+  nowMs: number,
+): void {
   const elapsedMs = Math.abs(nowMs - budget.visitStartMs);
-  if (elapsedMs >= (schedule.lengthS * 1000 * MAX_VISIT_SLOTS) / SLOTS_PER_EPOCH) {
+  if (elapsedMs >= (sessionSchedule.maxLengthMs * MAX_VISIT_SLOTS) / SLOTS_PER_EPOCH) {
     budget.previousDurationMs = budget.visitEndMs - budget.visitStartMs;
     budget.visitStartMs = budget.visitEndMs = nowMs;
     budget.visitIntervalMs = elapsedMs;
@@ -75,10 +91,10 @@ export function observeSession(
       sessionCount: 0,
     });
   budget.sessionCount += Number(!isFlush);
-  const unusedCount = SESSIONS_PER_EPOCH - budget.sessionCount;
+  const unusedCount = getMaxSessionCount(config) - budget.sessionCount;
   const [startMs, endMs] = unusedCount > 0 ? windows.nextMs : windows.nextEpochMs;
   let dueMs = startMs + drawInteger(endMs - startMs - 1);
-  const spareCount = unusedCount - countReserved(budget, windows, nowMs);
+  const spareCount = unusedCount - countReserved(budget, config, windows, nowMs);
   if (spareCount > 0) {
     const delayMs = Math.floor(computeSpareDelayMs(budget, spareCount, nowMs));
     dueMs = Math.min(dueMs, nowMs + delayMs - drawInteger(delayMs / 5));
@@ -91,11 +107,16 @@ export function observeSession(
   };
 }
 
-function countReserved(budget: SessionBudget, windows: LaterWindows, nowMs: number): number {
+function countReserved(
+  budget: SessionBudget,
+  config: Config,
+  windows: LaterWindows,
+  nowMs: number,
+): number {
   const { previousVisitCount = Infinity, visitCount, visitIntervalMs } = budget;
   // A client that runs all day has more visits than sessions.
   const isLastVisit =
-    previousVisitCount <= Math.min(visitCount, SESSIONS_PER_EPOCH - 1) &&
+    previousVisitCount <= Math.min(visitCount, getMaxSessionCount(config) - 1) &&
     windows.nextEpochMs[0] - nowMs < MAX_REMAINING_INTERVAL_COUNT * visitIntervalMs;
   // The last two windows are on the same day.
   return isLastVisit ? Number(windows.count > 1) : windows.count;
@@ -115,14 +136,19 @@ function computeSpareDelayMs(
 
 /** Returns the windows after that of the signed `epoch` and `slot`. */
 export function computeLaterWindows(config: Config, epoch: number, slot: number): LaterWindows {
-  const [{ schedule, holdUntilKeyDestroyed }, nowMs] = [config, config.readUnixMs()];
+  const [{ sessionSchedule: schedule, holdUntilKeyDestroyed }, nowMs] = [
+    config,
+    config.readUnixMs(),
+  ];
   const getStartMs = (slot: number) => schedule.getSlotStartMs(epoch, slot);
   // If the clock is wrong, the window must not start early.
   const slotMs = getStartMs(Math.min(slot, SLOTS_PER_EPOCH - 1));
   const epochEndMs = schedule.getStartMs(epoch + 1);
   const isPlausible = nowMs < Math.min(schedule.getLatestTimeMs(epoch, slot), epochEndMs);
   const timeMs = isPlausible ? Math.max(nowMs, slotMs) : slotMs;
-  const endsMs = WINDOW_END_SLOTS.map(getStartMs).filter((ms) => ms > timeMs);
+  const endsMs = listWindowEndSlots(config)
+    .map(getStartMs)
+    .filter((ms) => ms > timeMs);
   const convertWindow = ([startMs, endMs]: number[]): [number, number] => {
     // The last slot is left for retries. Relays admit an epoch for at least half its grace period.
     let limitMs = getStartMs(SLOTS_PER_EPOCH - 1);

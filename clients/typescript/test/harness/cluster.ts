@@ -22,7 +22,9 @@ const BINARY_PATH = resolve(
 );
 const PORT_COUNT = 100;
 const TIMEOUT_MS = 60_000;
-const METRICS = [{ name: "language", attributes: [{ name: "platform" }, { name: "locale" }] }];
+const METRICS: { name: string; schedule?: string; attributes: { name: string }[] }[] = [
+  { name: "language", attributes: [{ name: "platform" }, { name: "locale" }] },
+];
 
 export type Cluster = Awaited<ReturnType<typeof startCluster>>;
 
@@ -47,6 +49,7 @@ export async function startCluster(
     gracePeriodS = 86_400,
     metrics = METRICS,
     hasTls = false,
+    scheduleArguments = [] as string[],
   } = {},
 ) {
   const directory = createTemporaryDirectory();
@@ -67,16 +70,18 @@ export async function startCluster(
     });
   };
   const basePort = await reservePorts(context);
-  const metricTables = metrics.map(({ name, attributes }) => {
+  const metricTables = metrics.map(({ name, schedule, attributes }) => {
     const tables = attributes.map(({ maxBytes = 30, ...fields }: AttributeDefinition) =>
       JSON.stringify({ max_bytes: maxBytes, ...fields }).replaceAll(":", "="),
     );
-    return `[[metric]]\nname = "${name}"\nattributes = [${tables.join()}]\n`;
+    const scheduleLine = schedule ? `schedule = "${schedule}"\n` : "";
+    return `[[metric]]\nname = "${name}"\n${scheduleLine}attributes = [${tables.join()}]\n`;
   });
   await writeFile(join(directory, "metrics.toml"), metricTables.join(""));
   const initCommand =
     `init --directory cluster --metrics metrics.toml --set cluster.disk_reserve_mib=64 ` +
     `--base-port ${basePort} --epoch-origin ${originS} --epoch-length ${lengthS} --grace-period ${gracePeriodS}` +
+    scheduleArguments.map((argument) => ` --schedule ${argument}`).join("") +
     (hasTls ? " --tls" : "");
   await runCommand(directory, BINARY_PATH, ...initCommand.split(" "));
   const file = JSON.parse(

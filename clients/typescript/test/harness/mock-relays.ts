@@ -7,6 +7,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Client, ClientOptions } from "../../src/index.js";
 import { encodeInteger, hashParts } from "../../src/protocol/encoding.js";
 import { Metric } from "../../src/protocol/metric.js";
+import { getScheduleId } from "../../src/protocol/schedule.js";
 import { createCipherSuite } from "../../src/protocol/upload.js";
 import { buildProblem, Mock } from "./mock.js";
 
@@ -32,7 +33,13 @@ export class MockRelays extends Mock {
   nextListDocument?: Uint8Array;
   envelopeSeed = 0;
   readonly urls: string[] = [];
-  readonly uploads: { url: string; timeMs: number; isRepeat: boolean; envelopes: Buffer }[] = [];
+  readonly uploads: {
+    url: string;
+    timeMs: number;
+    epoch: number;
+    isRepeat: boolean;
+    envelopes: Buffer;
+  }[] = [];
 
   override openClient(overrides: Partial<ClientOptions> = {}): Promise<Client> {
     return super.openClient({
@@ -61,13 +68,16 @@ export class MockRelays extends Mock {
     const [head, list] = [document.subarray(0, listOffset), document.subarray(listOffset)];
     const hasSummary = this.hasLongList && !isListRequest;
     const flags = Number(this.forwardsEvaluations) + 2 * Number(hasSummary);
-    const prefixes = [head.length + 2, head.length].map((length) => encodeInteger(length, 2));
+    const namedHeads = await Promise.all(
+      this.namedSchedules.map((schedule) => this.signConfiguration(SIGNING_SEED, schedule)),
+    );
+    const heads = prefixLength(Buffer.concat([head, ...namedHeads].map(prefixLength)));
     const tail = hasSummary ? summarizeList(list) : list;
-    return new Response(Buffer.concat([Uint8Array.of(3, flags), ...prefixes, head, tail]));
+    return new Response(Buffer.concat([Uint8Array.of(3, flags), heads, tail]));
   }
 
-  async signConfiguration(seed = SIGNING_SEED): Promise<Buffer> {
-    const { schedule, trueMs } = this;
+  async signConfiguration(seed = SIGNING_SEED, schedule = this.schedule): Promise<Buffer> {
+    const { trueMs } = this;
     const epoch = schedule.getEpoch(trueMs);
     const content = Buffer.concat([
       ...[schedule.originS, schedule.lengthS, schedule.gracePeriodS].map((s) =>
@@ -87,7 +97,7 @@ export class MockRelays extends Mock {
         .map(hexToBytes),
       new Uint8Array(this.retiredMetricIds.length > 0 ? 8 : 0),
       ...this.retiredMetricIds.toSorted().map(hexToBytes),
-    ]);
+    ]).subarray(0, schedule.id === 0 ? undefined : FIXED_CONTENT_BYTES);
     const summary = summarizeList(content.subarray(FIXED_CONTENT_BYTES));
     const signatures = [
       [Buffer.from("asterism-v1 configuration"), content],
@@ -105,10 +115,12 @@ export class MockRelays extends Mock {
     this.uploads.push({
       url: request.url,
       timeMs: this.trueMs,
+      epoch,
       isRepeat: body[1] === 1,
       envelopes,
     });
-    const isClosing = this.schedule.getCloseMs(epoch) - 1_800_000 <= this.trueMs;
+    const schedules = [this.schedule, ...this.namedSchedules];
+    const isClosing = schedules[getScheduleId(epoch)].getCloseMs(epoch) - 1_800_000 <= this.trueMs;
     const result = isClosing ? 410 : (this.uploadResults.shift() ?? 200);
     if (result instanceof Response) return result;
     if (result > 200)
@@ -119,12 +131,20 @@ export class MockRelays extends Mock {
     const { privateKey } = await deriveEnvelopeKeys(epoch + this.envelopeSeed);
     const reports = await openUpload(body, privateKey);
     for (const report of reports.filter(({ length }) => length > 0)) {
-      assert.equal(report.readUInt32BE(9), epoch);
+      const [reportEpoch, startMs] = [
+        report.readUInt32BE(9),
+        schedules[getScheduleId(epoch)].getStartMs(epoch),
+      ];
+      assert.equal(reportEpoch, schedules[getScheduleId(reportEpoch)].getEpoch(startMs));
       if (!this.reports.some((saved) => saved.equals(report))) this.reports.push(report);
     }
     if (result === 0) throw new Error("connection reset");
     return new Response(Buffer.from(hashParts(body.subarray(2, 6), envelopes)));
   }
+}
+
+function prefixLength(bytes: Uint8Array): Buffer {
+  return Buffer.concat([encodeInteger(bytes.length, 2), bytes]);
 }
 
 function summarizeList(list: Uint8Array): Buffer {

@@ -11,7 +11,7 @@ import {
   type StateStore,
   type Transport,
 } from "../../src/index.js";
-import { Schedule } from "../../src/protocol/schedule.js";
+import { getScheduleId, Schedule } from "../../src/protocol/schedule.js";
 
 export const DAY_MS = 86_400_000;
 export const SCHEDULE = new Schedule();
@@ -25,6 +25,7 @@ const keyPairs = new Map<string, ReturnType<typeof voprf.deriveKeyPair>>();
 export class Mock implements Transport, StateStore {
   trueMs = SCHEDULE.getStartMs(100) + DAY_MS;
   schedule = SCHEDULE;
+  namedSchedules: Schedule[] = [];
   registeredMetrics: MetricDefinition[] = METRICS;
   clockErrorMs = 0;
   state?: string;
@@ -111,7 +112,8 @@ export class Mock implements Transport, StateStore {
     const body = Buffer.from(await request.arrayBuffer());
     const lagMs = this.replicaLagsMs[Number(request.url.includes("randomness-2"))];
     const timeMs = this.trueMs - (request.url.endsWith("/v1/keys") ? lagMs : 0);
-    const epoch = this.schedule.getEpoch(timeMs);
+    const scheduleId = getScheduleId(Number(/epochs\/(\d+)/.exec(request.url)?.[1] ?? 0));
+    const epoch = [this.schedule, ...this.namedSchedules][scheduleId].getEpoch(timeMs);
     const keys = this.deriveKeys(epoch);
     const buildDocument = (index: number) => ({
       current_epoch: epoch,
@@ -124,6 +126,9 @@ export class Mock implements Transport, StateStore {
           ...(this.destructionDelayMs > 0 && {
             oldest_key_epoch: this.schedule.getEpoch(timeMs - this.destructionDelayMs),
           }),
+          named_schedules: this.namedSchedules.map((named) => ({
+            current_epoch: named.getEpoch(timeMs),
+          })),
           ...buildDocument(1),
         });
       case "/v1/config":
