@@ -44,6 +44,18 @@ A disk that lacks only those objects therefore votes. On three real nodes, 40 re
 After the timeout, the mark waits for the close. It is dropped if the witnesses return with their disks and find nothing, or if the log has no gap.
 At first that suspicion started a rebuild like a proven fork. From a log with a gap, the rebuild then lowered counts that had been complete. `node accept-disk` marked at once, and is gone.
 
+## Forks that lose nothing
+
+**The last objects.** A stream's last object has no position. A copy that lacks only its commit has the same disk and log as a node that crashed between that write and the commit, which most crashes under load do.
+Waiting for the witness in both cases would stop each restart beside a dead node for 8 minutes. So the copy votes, and the witness must leave its branch. A later object with only positions would shorten the time in which that holds, but not to zero.
+
+**The stall that followed.** About 1 seed in 300 lost the old disk a second time, before the witness had copied the shard again. One replica remained, and the epoch waited for `recover`, which only started a rebuild.
+Keeping the witness's branch until its replacement is complete would not help, because it must never be elected. The metadata leader now starts that rebuild itself: every node of the shard is up and has seen no leader for 20 s, and those that are still voters are no majority.
+A timeout alone would rebuild for hours after a slow disk or a partition. With a gap, the last replica may have more than the log, so the operator still decides.
+
+**Which node is old.** The incident named the node whose record the witness read first, or the witness itself, and the tests had pinned those names. A start whose own positions are too low is now inspected first, and named alone.
+A witness saves positions once per second. Without a later one it knows only that some voter lacks an entry, so it names all that voted without it.
+
 ## What stays
 
 The plan was to delete all inference. These parts remain, because an epoch without a log has nothing else, and each cluster has such epochs in the week of its upgrade.

@@ -1,15 +1,17 @@
 """No node keeps its data, and the report log and the cluster directory continue the cluster."""
 
 import json
+import signal
 import time
 
 import pytest
 from test_receipts import list_codes
 from test_recovery import is_incomplete, wait_for_counts
 from test_relay_faults import start_uploads
-from test_rollbacks import copy_data, replace_directory
+from test_rollbacks import copy_data, deliver_cohort, replace_directory
 
 from asterism_check.polling import sleep_until, wait_until
+from asterism_check.record.recording_client import generate_values
 
 MAX_DELAY_MS = 3000
 
@@ -64,6 +66,30 @@ def test_restore_of_every_node_from_an_old_copy_is_exact(create_scenario, epoch)
         cluster.run_command("recover", "--yes")
     wait_for_counts(scenario, epoch, {values: 50})
     check_exact_results(scenario, epoch)
+
+
+@pytest.mark.short
+def test_restore_of_every_server_from_before_an_outage_of_the_store_is_marked(create_scenario):
+    """Only the files of the randomness replicas show that the last 40 reports were acknowledged."""
+    scenario = create_scenario()
+    cluster, values = scenario.cluster, generate_values()
+    scenario.start_servers()
+    deliver_cohort(scenario, values, 60)
+    backups = [(node, copy_data(node)) for node in cluster.nodes.values()]
+    store = cluster.directory / "report-log"
+    unmounted_store = store.rename(store.with_name("unmounted"))
+    deliver_cohort(scenario, values, 40)
+    wait_for_counts(scenario, 0, {values: 100})
+    cluster.kill_nodes(*cluster.nodes)
+    for replica in cluster.randomness_replicas.values():
+        replica.kill_process(signal.SIGTERM)
+        replica.start_process()
+    unmounted_store.rename(store)
+    for node, backup in backups:
+        replace_directory(node, backup)
+    cluster.start_nodes(*cluster.nodes)
+    wait_for_counts(scenario, 0, {values: 60})
+    assert is_incomplete(cluster, 0)
 
 
 def test_recovery_from_empty_disks_finds_an_added_node(create_scenario):

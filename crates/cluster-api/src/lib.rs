@@ -25,7 +25,7 @@ pub use admin::{AdminCommand, AdminError, NodeCommand};
 pub use asterism_envelope::{
     RelayDirective, RelayReport, RelayRole, RelaySync, SpoolReport, VerificationKey,
 };
-use asterism_protocol::{Epoch, KeysDocument};
+use asterism_protocol::{Epoch, GapsDocument, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use bytes::Bytes;
 pub use config::{ClusterConfig, ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId};
@@ -123,6 +123,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// Passes on the latest answer of each randomness replica, `None` for one that does not serve.
     /// The cluster commits [`ClusterView::public_keys`] from them, and checks its clocks.
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>);
+
+    /// Returns the open gaps of the report log, for the randomness replicas to keep, or `None` while the
+    /// node knows no log. `witnessed` has the gaps that they have answered with. The cluster marks the
+    /// epoch of each one that it has forgotten.
+    async fn sync_gaps(&self, witnessed: Option<GapsDocument>) -> Option<GapsDocument>;
 
     /// Passes on the state of a relay. Returns `None` until the node is ready and every node is upgraded.
     async fn sync_relay(&self, sync: RelaySync) -> Option<RelayDirective>;

@@ -143,10 +143,16 @@ impl Context {
         create_request: impl FnOnce() -> StoreRequest + Send + 'static,
         continuation: StoreContinuation,
     ) {
-        self.actions.push_back(Action::CallStore(StoreCall {
+        let may_start = continuation.checks_owner() || self.store_calls.owner_check.has_passed();
+        let call = StoreCall {
             call_id: self.store_calls.insert_call(continuation),
             create_request: Box::new(create_request),
-        }));
+        };
+        if may_start {
+            self.actions.push_back(Action::CallStore(call));
+        } else if let Some(request) = self.store_calls.owner_check.hold_call(call) {
+            self.call_store(request, StoreContinuation::OwnerCheck);
+        }
     }
 
     pub fn start_job(&mut self, task: Task) {

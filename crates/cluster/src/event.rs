@@ -8,7 +8,7 @@ use asterism_cluster_api::{
     ReadError, ReplayBatch, ReplayOutput, Submission, TimeReading,
 };
 use asterism_envelope::{RelayDirective, RelaySync, VerificationKey};
-use asterism_protocol::{Epoch, KeysDocument};
+use asterism_protocol::{Epoch, GapsDocument, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use asterism_storage::StorageError;
 use asterism_transport::TrafficClass;
@@ -63,6 +63,8 @@ pub enum Event {
     SyncRelay(Box<RelaySync>, Reply<Option<RelayDirective>>),
     /// See [`asterism_cluster_api::Cluster::report_randomness`].
     ReportRandomness(Vec<Option<KeysDocument>>),
+    /// See [`asterism_cluster_api::Cluster::sync_gaps`].
+    SyncGaps(Option<GapsDocument>, Reply<Option<GapsDocument>>),
     /// See [`asterism_cluster_api::Cluster::take_replay_batch`].
     TakeReplayBatch(Reply<ReplayBatch>),
     /// See [`asterism_cluster_api::Cluster::finish_replay_batch`].

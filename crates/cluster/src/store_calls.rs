@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use asterism_report_log::{StoreError, StoreRequest, StoreResponse};
 
+use crate::facts::OwnerCheck;
 use crate::rebuild::RebuildCall;
 use crate::report_log::LogCall;
 
@@ -34,11 +35,23 @@ pub(crate) enum StoreContinuation {
         download_id: u64,
     },
     Log(LogCall),
+    OwnerCheck,
     Rebuild(RebuildCall),
+}
+
+impl StoreContinuation {
+    /// Returns whether the component reads the last snapshot first, and so finds a foreign log itself.
+    pub fn checks_owner(&self) -> bool {
+        matches!(
+            self,
+            Self::Facts(_) | Self::Recovery { .. } | Self::OwnerCheck
+        )
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct StoreCallTable {
+    pub owner_check: OwnerCheck,
     next_id: u64,
     continuations: BTreeMap<u64, StoreContinuation>,
 }

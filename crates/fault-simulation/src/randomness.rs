@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster::Event;
-use asterism_cluster_api::ClusterView;
-use asterism_protocol::{Epoch, KeysDocument, PublicKeyBytes};
+use asterism_cluster_api::{ClusterView, NodeId};
+use asterism_protocol::{Epoch, GapsDocument, KeysDocument, PublicKeyBytes};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::scenario::Profile;
-use crate::simulation::Simulation;
+use crate::simulation::{ProcessId, Simulation};
 
 const POLL_INTERVAL_MS: u64 = 1000;
+/// Longer than a replay of the last objects, like a request to another region.
+const GAP_RESPONSE_DELAY_MS: u64 = 400;
 const WEEK_MS: i64 = 7 * 24 * 3_600_000;
 
 #[derive(Default)]
@@ -18,6 +20,8 @@ pub(crate) struct RandomnessService {
     pub replicas: [RandomnessReplica; 2],
     /// The first key of each epoch that any node published.
     pub published_keys: BTreeMap<Epoch, PublicKeyBytes>,
+    /// By replica and `log_id`. A restored replica keeps them, so only an outage hides one.
+    gaps: BTreeMap<(usize, u64), GapsDocument>,
     has_faults: bool,
 }
 
@@ -76,14 +80,44 @@ impl Simulation {
                 ..default_document
             })
         });
-        // The other storage nodes have no collector, and learn the time from these.
-        let collectors = self.hosts.iter().filter(|(id, _)| id.0 % 2 == 0);
-        let processes = collectors.filter_map(|(_, host)| Some(host.process.as_ref()?.id));
+        let processes = (self.hosts.keys()).filter_map(|&node| self.find_collector(node));
         for id in processes.collect::<Vec<_>>() {
             let documents = documents.to_vec();
             self.schedule_input(id, 2, Event::ReportRandomness(documents));
+            self.exchange_gaps(id.0);
         }
         self.schedule_event(POLL_INTERVAL_MS, Self::poll_randomness);
+    }
+
+    /// The storage nodes with an odd ID have no collector, and depend on the others.
+    fn find_collector(&self, node: NodeId) -> Option<ProcessId> {
+        let host = self.hosts.get(&node).filter(|_| node.0.is_multiple_of(2))?;
+        Some(host.process.as_ref()?.id)
+    }
+
+    /// The collector of `node` deposits its gaps at the replicas, and passes on theirs.
+    pub fn exchange_gaps(&mut self, node: NodeId) {
+        let Some(id) = self.find_collector(node) else {
+            return;
+        };
+        let reply = self.create_reply(move |simulation, document: Option<GapsDocument>| {
+            let Some(GapsDocument { log_id, gaps }) = document else {
+                return;
+            };
+            let service = &mut simulation.randomness;
+            let mut merged = GapsDocument {
+                log_id,
+                gaps: Vec::new(),
+            };
+            for index in (0..2).filter(|&index| !service.replicas[index].is_down) {
+                let known = service.gaps.entry((index, log_id)).or_default();
+                known.merge_gaps(&gaps);
+                merged.merge_gaps(&known.gaps);
+            }
+            let event = Event::SyncGaps(Some(merged), Box::new(drop));
+            simulation.schedule_input(id, GAP_RESPONSE_DELAY_MS, event);
+        });
+        self.schedule_input(id, 0, Event::SyncGaps(None, Box::new(reply)));
     }
 
     /// Stops, restores and reseeds replicas and moves their clocks, beside the faults of the nodes.

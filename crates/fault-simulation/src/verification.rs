@@ -37,6 +37,7 @@ impl Simulation {
     pub fn check_view(&mut self, view: &ClusterView) {
         self.check_public_keys(view);
         self.check_epoch_keys(view);
+        self.exchange_gaps(view.node_id);
         for (&epoch, record) in &view.epochs {
             if record.is_incomplete {
                 self.record_undecidable_epochs();

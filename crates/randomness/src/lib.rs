@@ -13,6 +13,7 @@ mod admin;
 mod config;
 mod error;
 mod evaluator;
+mod gap_store;
 mod metrics;
 mod public_api;
 mod queue;

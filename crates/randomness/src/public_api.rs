@@ -1,4 +1,4 @@
-//! The routes that clients use.
+//! The routes that clients and collectors use.
 
 use std::fmt::Display;
 use std::net::SocketAddr;
@@ -14,13 +14,14 @@ use asterism_oprf::{
     ELEMENT_SIZE_BYTES, MAX_BATCH_SIZE, NO_PROOF_QUERY, count_elements, parse_evaluation_path,
     reject_invalid_elements,
 };
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, GAPS_PATH};
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, HeaderValue, WWW_AUTHENTICATE};
 
 use crate::RandomnessConfig;
 use crate::admin::WatchedSecret;
 use crate::evaluator::{Evaluation, EvaluationError, Evaluator};
+use crate::gap_store::GapStore;
 use crate::metrics::RequestMetrics;
 use crate::replica::KeyError;
 use crate::server::SharedReplica;
@@ -33,6 +34,7 @@ pub(crate) struct PublicApi {
     address_resolver: AddressResolver,
     secret: WatchedSecret,
     pub evaluator: Evaluator,
+    gaps: Arc<GapStore>,
     start_time: Instant,
     metrics: RequestMetrics,
 }
@@ -42,6 +44,7 @@ impl PublicApi {
         replica: Arc<SharedReplica>,
         config: &RandomnessConfig,
         secret: WatchedSecret,
+        gaps: Arc<GapStore>,
         metrics: RequestMetrics,
     ) -> crate::Result<Self> {
         let limit = &config.rate_limit;
@@ -49,6 +52,7 @@ impl PublicApi {
             rate_limiter: RateLimiter::new(limit.evaluations_per_s, limit.burst_evaluations),
             address_resolver: limit.to_address_resolver()?,
             secret,
+            gaps,
             evaluator: Evaluator::start(&replica),
             replica,
             start_time: Instant::now(),
@@ -76,6 +80,7 @@ impl PublicApi {
                 let document = self.replica.get_keys_document()?;
                 return Ok(build_json_response(&document));
             }
+            (_, GAPS_PATH) => return self.gaps.handle_request(request).await,
             (_, "/v1/keys") => return Err(Problem::method_not_allowed("GET")),
             (_, path) => (path.strip_suffix("-merged")).map_or((path, false), |path| (path, true)),
         };

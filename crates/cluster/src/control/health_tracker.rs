@@ -17,6 +17,8 @@ use crate::time::Interval;
 const SETTLING_TIME_MS: u64 = 5000;
 /// A group whose leader has changed within this time is electing one, not unavailable.
 const ELECTION_TIME_MS: u64 = 4000;
+/// No election takes this long while a majority of the voters is up.
+const LEADERLESS_TIMEOUT_MS: u64 = 20_000;
 const LEADER_SCAN_INTERVAL_MS: u64 = 250;
 /// A collector reads its keys only for a request, which each of its relays sends every second.
 const KEY_REPORT_LIFETIME_MS: u64 = 10_000;
@@ -71,6 +73,14 @@ impl HealthTracker {
         self.iterate_leader_changes(metadata, peers, now_ms)
             .filter(move |(_, (_, time_ms))| now_ms < time_ms + ELECTION_TIME_MS)
             .map(|(group, _)| group)
+    }
+
+    pub fn iterate_leaderless_groups(&self, now_ms: u64) -> impl Iterator<Item = RaftGroupId> {
+        (self.leader_changes.iter())
+            .filter(move |(_, (leader, time_ms))| {
+                leader.is_none() && now_ms >= time_ms + LEADERLESS_TIMEOUT_MS
+            })
+            .map(|(&group, _)| group)
     }
 
     /// See [`asterism_cluster_api::Cluster::report_causes`].

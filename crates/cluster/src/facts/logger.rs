@@ -306,9 +306,10 @@ impl FactLogger {
 
     fn find_halt(&self, context: &Context, metadata: &Metadata) -> Option<Halt> {
         let snapshot = self.get_snapshot()?;
-        if snapshot.metadata.facts.cluster_id != metadata.facts.cluster_id
-            && snapshot.recovery_public_key != context.config.recovery_public_key
-        {
+        if snapshot.is_foreign(
+            Some(metadata.facts.cluster_id),
+            context.config.recovery_public_key,
+        ) {
             return Some(Halt::ForeignLog);
         }
         let result = metadata.check_merge(&snapshot.metadata, context.now.unix_ms);

@@ -8,7 +8,9 @@ mod lane;
 mod loader;
 mod logger;
 pub(crate) mod objects;
+mod owner_check;
 mod result_uploader;
 
 pub(crate) use loader::{FactLoader, LoggedFacts};
 pub(crate) use logger::FactLogger;
+pub(crate) use owner_check::{OwnerCheck, OwnerStep};

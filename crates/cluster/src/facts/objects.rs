@@ -72,6 +72,17 @@ pub(crate) fn format_result_part_key(result: &ResultId, offset: u64) -> String {
 }
 
 impl Snapshot {
+    /// Both must differ: the operator can replace the recovery key, and a copy from before the first
+    /// snapshot has no `cluster_id`.
+    pub fn is_foreign(
+        &self,
+        cluster_id: Option<u64>,
+        recovery_public_key: Option<EnvelopeKey>,
+    ) -> bool {
+        Some(self.metadata.facts.cluster_id) != cluster_id
+            && self.recovery_public_key != recovery_public_key
+    }
+
     pub fn encode(&self) -> Bytes {
         encode_object(&[&encode_replicated(self.metadata.cluster_version, self)])
     }

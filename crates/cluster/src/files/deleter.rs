@@ -13,6 +13,7 @@ use crate::disk_monitor::DiskMonitor;
 use crate::ids::{LogId, RaftGroupId};
 use crate::job::{DeletionProgress, DeletionStep, Task};
 use crate::layout;
+use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::{Replica, ReplicaSet};
@@ -134,6 +135,9 @@ impl Deleter {
         }
         self.key_eraser
             .poll_overwrite(context, &mut state.metadata_copy);
+        if let Some(metadata) = sync.metadata() {
+            self.update_erased_epochs(state, metadata);
+        }
         let (now_ms, log_bytes) = (context.now_ms(), replicas.sum_log_sizes());
         if log_bytes != self.last_log_write.0 {
             self.last_log_write = (log_bytes, now_ms);
@@ -186,6 +190,22 @@ impl Deleter {
             min_step_bytes: u64::from(is_deletion_unthrottled) * UNTHROTTLED_STEP_BYTES,
         }));
         self.is_running = true;
+    }
+
+    fn update_erased_epochs(&self, state: &mut StateFile, metadata: &Metadata) {
+        let mut erased = metadata.get_tombstone();
+        if let Some(earlier) = &state.current.erased_epochs {
+            for &epoch in metadata
+                .epochs
+                .keys()
+                .filter(|&&epoch| !earlier.contains(epoch))
+            {
+                if erased.contains(epoch) && self.may_store_epoch(state, epoch) {
+                    erased.remove(epoch);
+                }
+            }
+        }
+        state.current.erased_epochs = Some(erased);
     }
 
     pub fn finish_step(&mut self, context: &mut Context, result: Result<DeletionProgress>) {

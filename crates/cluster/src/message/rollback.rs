@@ -27,6 +27,9 @@ pub(crate) struct RollbackPing {
     /// The epochs that the sender has served in a history that a recovery has given up.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub abandoned_epochs: BTreeSet<Epoch>,
+    /// See [`crate::rollback::RollbackDetector::has_checked_gaps`].
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub has_checked_gaps: bool,
 }
 
 impl RollbackPing {

@@ -11,7 +11,7 @@ use super::incidents::{plan_incidents, plan_skipped_epochs, plan_unerased_remova
 use super::lost_history::{plan_lost_history, plan_restored_results};
 use super::placement::Planner;
 use super::public_keys::plan_public_keys;
-use super::rebuild::plan_restarts;
+use super::rebuild::{plan_lost_majorities, plan_restarts};
 use super::relays::{plan_old_relay_counts, plan_relay_changes};
 use super::upgrade::plan_upgrade;
 use super::{
@@ -41,6 +41,7 @@ pub(crate) fn plan_changes(
     // A generation can only start on the current disks.
     if changes.is_empty() {
         changes = plan_restarts(metadata, observations, rng);
+        changes.extend(plan_lost_majorities(metadata, observations));
     }
     changes.extend(plan_restored_results(metadata, observations));
     // A close removes the replicas that report an incident, so both commit together.

@@ -43,6 +43,10 @@ pub(crate) struct LostHistory {
     /// The version of the last snapshot in the report log, unless the log is known to lack something.
     #[serde(default, with = "asterism_storage::since_v5")]
     logged_version: Option<u64>,
+    /// From these epochs on, the lost history can have taken reports only during an outage of the store.
+    /// `None` without a log, or if an earlier recovery without a complete one is unfinished.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    first_unserved_epochs: Option<EpochVector>,
 }
 
 /// The state of an epoch whose first close may be lost. A backup may have that close's result files.
@@ -189,7 +193,16 @@ impl Metadata {
             lost_nodes: lost_nodes.clone(),
             metric_count,
             logged_version,
+            first_unserved_epochs: None,
         };
+        // Relays use a key as soon as it is reserved, which follows the creation of the previous epoch.
+        let first_unserved_epochs = self.settings.select_epochs(|Schedule { id, .. }| {
+            let first = history.first_unkeyed_epochs.get(id);
+            let may_be_reserved =
+                (first.previous()).is_none_or(|last| !self.reserved_keys.contains_key(&last));
+            first.saturating_add((history.has_relays && may_be_reserved).into())
+        });
+        history.first_unserved_epochs = logged_version.and(Some(first_unserved_epochs));
         let earlier = self.lost_history.as_ref();
         (history.lost_nodes).extend(earlier.iter().flat_map(|earlier| &earlier.lost_nodes));
         if let Some(earlier) = earlier.filter(|earlier| earlier.last_epochs.is_none()) {
@@ -198,6 +211,7 @@ impl Metadata {
                 .meet(earlier.first_future_epochs);
             if earlier.logged_version.is_none() {
                 history.first_unkeyed_epochs = earlier.first_unkeyed_epochs;
+                history.first_unserved_epochs = None;
             }
         }
         // The earlier recovery has yet to mark the epochs that it missed.
@@ -292,11 +306,14 @@ impl Metadata {
             || (self.lost_history.as_ref()).is_some_and(|history| history.has_relays)
     }
 
-    /// Returns whether the report log had the key of `epoch`, and all that the lost history counted in it.
+    /// Returns whether the report log has all that the lost history counted in `epoch`.
     pub fn is_restored_from_log(&self, epoch: Epoch) -> bool {
         self.lost_history.as_ref().is_some_and(|history| {
             history.logged_version.is_some()
-                && epoch < history.first_unkeyed_epochs
+                && (epoch < history.first_unkeyed_epochs
+                    || history
+                        .first_unserved_epochs
+                        .is_some_and(|first| epoch >= first))
                 && (self.epochs.get(&epoch)).is_none_or(EpochRecord::is_logged)
         })
     }

@@ -211,6 +211,14 @@ impl Tombstone {
         }
     }
 
+    pub fn remove(&mut self, epoch: Epoch) {
+        if epoch < self.closed_below {
+            self.exceptions.insert(epoch);
+        } else {
+            self.exceptions.remove(&epoch);
+        }
+    }
+
     /// Returns whether the confirmed time of the metadata had reached `epoch`.
     pub fn has_started(&self, epoch: Epoch) -> bool {
         epoch < self.closed_below

@@ -37,6 +37,13 @@ pub(crate) struct NodeReport {
     pub health: HealthReport,
     #[serde(default, with = "asterism_storage::since_v2")]
     pub randomness: RandomnessReport,
+    /// See [`crate::node_state::NodeState::erased_epochs`].
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub erased_epochs: Option<Tombstone>,
+    /// The node's shards that have long had no leader. Each has the number of voters that its replica
+    /// knows, or `None` if that is no voter.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub leaderless_shards: BTreeMap<RaftGroupId, Option<usize>>,
     /// Like `randomness`, for each named schedule.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub named_randomness: BTreeMap<ScheduleId, RandomnessReport>,

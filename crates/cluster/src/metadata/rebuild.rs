@@ -6,16 +6,16 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::{EpochState, Unavailable};
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Gap};
 use asterism_report_log::StreamId;
 use asterism_shard::{Position, ShardId, ShardQuery};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::controller::create_epoch;
-use super::{Change, EpochRecord, Metadata, Observations};
+use super::{Change, EpochRecord, Metadata, Observations, ShardRecord};
 use crate::history::Dependencies;
-use crate::ids::GenerationId;
+use crate::ids::{GenerationId, RaftGroupId};
 use crate::message::GenerationIds;
 
 /// Proof that the shards of one generation of an epoch lack a committed entry.
@@ -100,9 +100,11 @@ pub(crate) enum RebuildChange {
         generation: u32,
         counts: BTreeMap<ShardId, u64>,
     },
-    /// A disk that nothing has verified has voted in the epoch, and the log had a gap at the close.
-    /// The shards are probably complete, so this marks the epoch if the gap stays, and rebuilds nothing.
+    /// Disks that nothing has verified vote in the epoch, and its log has a gap. The shards probably have
+    /// more than the log, so nothing is rebuilt. The epoch is marked until a replay ends without a gap.
     RecordUnverified(Epoch),
+    /// The randomness replicas have these gaps. Each that the metadata lacks makes its epoch unverified.
+    RestoreGaps(Vec<Gap>),
 }
 
 impl EpochRecord {
@@ -116,10 +118,22 @@ impl EpochRecord {
         self.is_logged() && !self.is_incomplete && self.state != EpochState::Closed
     }
 
-    /// Returns whether users see the epoch as incomplete. For a gap from before a rebuild, that ends
-    /// if the writer uploads its objects.
+    /// Returns whether users see the epoch as incomplete. For a gap whose reports the shards may lack,
+    /// that ends if the writer uploads its objects.
     pub fn may_lack_reports(&self) -> bool {
-        self.is_incomplete || self.has_lost_reports || self.log.has_gap_before(self.generation)
+        self.is_incomplete || self.has_lost_reports || self.has_uncovered_gap()
+    }
+
+    /// Returns whether neither the log nor the shards are known to have the reports of a gap.
+    fn has_uncovered_gap(&self) -> bool {
+        self.log.has_gap_before(self.generation) || self.is_unverified() && self.log.has_gap()
+    }
+
+    pub(super) fn record_unverified(&mut self) {
+        match self.get_replay_state() {
+            ReplayState::Complete => self.has_lost_reports = true,
+            _ => self.rebuild.is_unverified = true,
+        }
     }
 
     pub fn get_generation_id(&self) -> Option<GenerationId> {
@@ -239,10 +253,10 @@ impl EpochRecord {
         if progress.is_finished && id.is_final {
             rebuild.state = ReplayState::Complete;
             // Until now, the writer could have uploaded what it has on its disk.
-            self.has_lost_reports |= self.log.has_gap_before(self.generation)
-                || rebuild.is_unverified && self.log.has_gap();
+            self.has_lost_reports |= self.has_uncovered_gap();
         } else if progress.is_finished {
             rebuild.state = ReplayState::Idle;
+            rebuild.is_unverified &= self.log.has_gap();
             self.has_lost_reports |= self.log.has_permanent_gap_before(self.generation);
         } else if progress.is_stalled && rebuild.state == ReplayState::Checking {
             rebuild.state = ReplayState::Stalled;
@@ -295,12 +309,9 @@ impl Metadata {
             }
             RebuildChange::RequestReplay(epoch) => self.request_replay(epoch),
             RebuildChange::RecordUnverified(epoch) => {
-                let record = self.get_epoch_mut(epoch)?;
-                match record.get_replay_state() {
-                    ReplayState::Complete => record.has_lost_reports = true,
-                    _ => record.rebuild.is_unverified = true,
-                }
+                self.get_epoch_mut(epoch)?.record_unverified()
             }
+            RebuildChange::RestoreGaps(gaps) => gaps.iter().for_each(|gap| self.restore_gap(gap)),
             RebuildChange::RecordProgress(progress) => {
                 (self.get_epoch_mut(progress.id.epoch)?).record_progress(&progress);
             }
@@ -344,6 +355,43 @@ impl Metadata {
             record.is_incomplete |= record.state != EpochState::Closed && loss.is_inconsistent;
         }
     }
+}
+
+/// Rebuilds each epoch whose log is complete, if one of its shards can never elect a leader again.
+/// With a gap, the remaining replica may have more than the log, so the operator decides.
+pub(super) fn plan_lost_majorities(
+    metadata: &Metadata,
+    observations: &Observations,
+) -> Vec<Change> {
+    let losses = metadata.iterate_live_epochs().filter(|&(epoch, record)| {
+        let has_lost_majority = |(shard, own): (ShardId, &ShardRecord)| {
+            let group = RaftGroupId::Shard(epoch, shard);
+            // A node that is down may still have its replica.
+            let nodes = own.placement.replicas.iter().chain(&own.placement.retiring);
+            let answers = nodes.map(|&node| {
+                let report = (observations.get_report(node))
+                    .filter(|report| report.metadata_version >= record.get_start_version())?;
+                report.leaderless_shards.get(&group).copied()
+            });
+            answers.collect::<Option<Vec<_>>>().is_some_and(|answers| {
+                let voters = Vec::from_iter(answers.into_iter().flatten());
+                (voters.iter()).all(|&known_count| voters.len() < raft::majority(known_count))
+            })
+        };
+        record.is_rebuildable()
+            && record.is_fully_logged()
+            && !record.is_restart_due()
+            && record.iterate_shards().any(has_lost_majority)
+    });
+    let changes = losses.map(|(epoch, record)| {
+        tracing::error!(%epoch, "a shard has lost most of its replicas; rebuilding the epoch");
+        Change::Rebuild(RebuildChange::RecordLoss(Loss {
+            epoch,
+            generation: record.generation,
+            is_inconsistent: true,
+        }))
+    });
+    changes.collect()
 }
 
 /// Places the next generation of each epoch that has had a loss.

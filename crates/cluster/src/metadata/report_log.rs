@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::EpochState;
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Gap};
 use asterism_report_log::StreamId;
 use serde::{Deserialize, Serialize};
 
-use super::Metadata;
+use super::{EpochRecord, Metadata};
 
 /// It is empty once the epoch is closed.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,9 +68,20 @@ impl LogRecord {
     }
 
     /// Iterates over the number of objects that the store must have of each stream.
-    #[allow(dead_code, reason = "no replay uses it yet")]
     pub fn iterate_recorded_counts(&self) -> impl Iterator<Item = (StreamId, u64)> {
         (self.streams.iter()).map(|(&stream, record)| (stream, record.object_count))
+    }
+
+    /// Iterates over the open gaps, as the randomness replicas keep them.
+    pub fn iterate_gaps(&self, epoch: Epoch) -> impl Iterator<Item = Gap> {
+        let streams = self.streams.iter().filter(|(_, record)| record.has_gap);
+        (self.permanent_gap.map(|_| (None, 0)).into_iter())
+            .chain(streams.map(|(stream, record)| (Some(stream.0), record.revision)))
+            .map(move |(stream, revision)| Gap {
+                epoch,
+                stream,
+                revision,
+            })
     }
 
     pub fn has_permanent_gap(&self) -> bool {
@@ -107,7 +118,43 @@ impl LogRecord {
     }
 }
 
+impl EpochRecord {
+    /// Returns whether this record is from before `gap` opened. A closed epoch keeps no gaps.
+    pub fn lacks_gap(&self, gap: &Gap) -> bool {
+        self.state != EpochState::Closed
+            && gap.stream.map_or(!self.log.has_permanent_gap(), |stream| {
+                (self.log.get_stream(StreamId(stream)))
+                    .is_none_or(|own| own.revision < gap.revision)
+            })
+    }
+}
+
 impl Metadata {
+    /// Opens `gap` again if this history has forgotten it, and so perhaps its reports. A later record
+    /// from the stream's writer or from a snapshot can still close it.
+    pub(super) fn restore_gap(&mut self, gap: &Gap) {
+        let record = self.epochs.get_mut(&gap.epoch);
+        let Some(record) = record.filter(|record| record.lacks_gap(gap)) else {
+            return;
+        };
+        record.record_unverified();
+        // Each later generation has started without the reports too.
+        let generation = 0;
+        let change = match gap.stream.map(StreamId) {
+            None => LogChange::RecordPermanentGap { generation },
+            Some(stream) => LogChange::UpdateStream(
+                stream,
+                StreamRecord {
+                    revision: gap.revision,
+                    generation,
+                    object_count: (record.log.get_stream(stream)).map_or(0, |own| own.object_count),
+                    has_gap: true,
+                },
+            ),
+        };
+        self.apply_log_change(gap.epoch, change);
+    }
+
     pub fn is_closed(&self, epoch: Epoch) -> bool {
         (self.epochs.get(&epoch)).map_or(epoch < self.next_epoch, |record| {
             record.state == EpochState::Closed
@@ -125,9 +172,9 @@ impl Metadata {
             return;
         };
         let had_gap = record.log.has_gap();
-        // The objects of such a gap arrive after the rebuild has scanned the log.
+        // The shards may lack the objects of such a gap, which arrive after the replay's scan.
         let closes_earlier_gap = matches!(change, LogChange::UpdateStream(stream, update)
-            if !update.has_gap && update.generation < record.generation
+            if !update.has_gap && (update.generation < record.generation || record.is_unverified())
                 && record.log.get_stream(stream).is_some_and(|former| former.has_gap));
         record.log.apply_change(change);
         if record.log.has_gap() && !had_gap {

@@ -133,6 +133,11 @@ fn describe_epoch(
     let mut pending_deletions = record.pending_deletions.clone();
     if is_closed {
         pending_deletions.extend(metadata.iterate_unerased_nodes(epoch));
+        // A node may have returned from a copy that is older than its confirmation.
+        pending_deletions.extend(observations.nodes.iter().filter_map(|(&node, observed)| {
+            let erased_epochs = observed.report?.erased_epochs.as_ref()?;
+            (!erased_epochs.contains(epoch)).then_some(node)
+        }));
     }
     let mut pending_relays = metadata.list_pending_relays(epoch);
     if is_closed && may_unknown_relays_store(metadata, observations, epoch) {

@@ -92,6 +92,7 @@ macro_rules! borrow_rebuild_inputs {
             peers: &$node.peers,
             replicas: &$node.replicas,
             key_positions: &$node.intakes.key_positions,
+            has_checked_gaps: $node.rollback.has_checked_gaps(),
         }
     };
 }
@@ -255,6 +256,9 @@ impl Node {
                 {
                     self.publish_view();
                 }
+            }
+            Event::SyncGaps(witnessed, reply) => {
+                reply((self.rollback).sync_gaps(borrow_rollback_scope!(self), witnessed));
             }
             Event::TakeReplayBatch(reply) => self.replayer.queue_reply(reply, now.monotonic_ms),
             Event::FinishReplayBatch(id, output) => {

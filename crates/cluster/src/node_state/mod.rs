@@ -54,6 +54,10 @@ pub(crate) struct NodeState {
     /// The last record of each report log with a gap, until one follows that has closed the gap.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub known_gaps: BTreeMap<Epoch, LogRecord>,
+    /// The closed epochs whose data and key this disk has erased. An old copy has fewer than the
+    /// node has confirmed. `None` until the node first reads the metadata.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub erased_epochs: Option<Tombstone>,
     /// The recent result files that replicas wrote from logs that are not known to be lost. It follows
     /// the other fields from file version 5.
     #[serde(skip)]
@@ -130,6 +134,7 @@ impl NodeState {
             rollback: RollbackRecord::default(),
             generation_ids: GenerationIds::new(),
             known_gaps: BTreeMap::new(),
+            erased_epochs: None,
             computed_results: BTreeSet::new(),
         }
     }

@@ -178,7 +178,9 @@ impl Coordinator {
             }
         }
         run.advance_barrier(context, run_id);
-        run.commit_progress(context, metadata, self.last_store_success_ms);
+        if inputs.are_gaps_known(now_ms) {
+            run.commit_progress(context, metadata, self.last_store_success_ms);
+        }
     }
 }
 

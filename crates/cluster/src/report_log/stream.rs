@@ -175,7 +175,9 @@ impl Stream {
         });
         let is_superseded = self.fence.is_superseded(metadata.logged_generation());
         self.blockage = match record {
-            Ok(_) if is_superseded => Some(Unavailable::NotReady),
+            Ok(_) if is_superseded || scope.context.store_calls.owner_check.is_foreign() => {
+                Some(Unavailable::NotReady)
+            }
             Ok(record) if has_shard_leader(scope.context, scope.inputs, self.epoch, record) => None,
             _ => Some(Unavailable::NoQuorum),
         };

@@ -289,6 +289,12 @@ impl LogWriter {
             causes.push(
                 Cause::new(CauseCode::ReportLogMissing, message).with_nodes([context.node_id]),
             );
+        } else if context.store_calls.owner_check.is_foreign() && metadata.facts.is_enabled {
+            let message =
+                "A node refuses reports, because its report log belongs to another cluster";
+            causes.push(
+                Cause::new(CauseCode::ReportLogForeign, message).with_nodes([context.node_id]),
+            );
         } else if self.collect_gauges(context.now_ms()).outage_ms >= ALERT_DELAY_MS {
             let message = "The store of the report log fails or is too slow, so new reports are \
                            only on the nodes until the log has caught up";

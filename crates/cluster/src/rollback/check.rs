@@ -43,8 +43,8 @@ impl RollbackDetector {
             {
                 scope.order_running_start(sender, boot_id, start);
             }
-            self.inspect_unwitnessed_start(scope, *node, start);
         }
+        self.inspect_unwitnessed_starts(scope, &ping.rollback.unwitnessed_starts);
         let is_rolled_back = !scope.admit_boot(sender, boot_id, ping);
         // An old disk knows only old states of its peers, so its check of this node is ignored.
         if !is_rolled_back {

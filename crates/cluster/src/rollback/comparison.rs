@@ -18,8 +18,10 @@ impl RollbackDetector {
             .filter(|&&other| other == group || group == RaftGroupId::Metadata)
             .filter_map(|other| other.epoch())
             .filter(|&epoch| group.epoch().is_some() || state.tombstone.has_started(epoch));
-        let found_forks = state.rollback.found_forks.entry(state.node_id);
-        found_forks.or_default().extend(epochs);
+        for node in self.list_suspects(state.node_id) {
+            let found_forks = state.rollback.found_forks.entry(node);
+            found_forks.or_default().extend(epochs.clone());
+        }
         scope.state.request_save();
         if !is_from_leader {
             return;

@@ -51,17 +51,11 @@ impl RollbackDetector {
             });
         }
         marks.retain(|&(_, epoch)| has_ended(metadata, epoch));
-        let now_ms = scope.context.now_ms();
-        let is_request_due = now_ms >= self.next_mark_request_ms;
         for (node, epoch) in BTreeSet::from_iter(marks) {
-            match metadata.epochs.get(&epoch) {
-                Some(record) if awaits_record(record) && is_request_due => {
-                    self.next_mark_request_ms = now_ms + REQUEST_INTERVAL_MS;
-                    (scope.context).commit_rebuild_change(RebuildChange::RecordUnverified(epoch));
-                    continue;
-                }
-                Some(record) if record.is_logged() || record.has_lost_reports => continue,
-                _ => {}
+            self.poll_unverified_record(scope, epoch);
+            let record = (scope.sync.metadata()).and_then(|metadata| metadata.epochs.get(&epoch));
+            if record.is_some_and(|record| record.is_logged() || record.has_lost_reports) {
+                continue;
             }
             let found_forks = &mut scope.state.current.rollback.found_forks;
             if found_forks.entry(node).or_default().insert(epoch) {
@@ -69,6 +63,28 @@ impl RollbackDetector {
                 scope.peers.request_pings();
             }
         }
+    }
+
+    /// Requests the mark for an unverified vote in `epoch`, if its log has a gap. Returns true once
+    /// no request is needed.
+    pub(super) fn poll_unverified_record(
+        &mut self,
+        scope: &mut RollbackScope,
+        epoch: Epoch,
+    ) -> bool {
+        let record = (scope.sync.metadata()).and_then(|metadata| metadata.epochs.get(&epoch));
+        if !record.is_some_and(awaits_record) {
+            return true;
+        }
+        let (due_ms, now_ms) = (
+            self.mark_requests_ms.entry(epoch).or_default(),
+            scope.context.now_ms(),
+        );
+        if now_ms >= *due_ms {
+            *due_ms = now_ms + REQUEST_INTERVAL_MS;
+            (scope.context).commit_rebuild_change(RebuildChange::RecordUnverified(epoch));
+        }
+        false
     }
 }
 

@@ -169,8 +169,36 @@ impl RollbackDetector {
 
 /// The side of the peers.
 impl RollbackDetector {
+    /// A start whose own log positions prove the rollback comes first, so that the incident names
+    /// only its node, and not the others that have voted with it.
+    pub(super) fn inspect_unwitnessed_starts(
+        &mut self,
+        scope: &mut RollbackScope,
+        starts: &[(NodeId, UnwitnessedStart)],
+    ) {
+        let mut starts = Vec::from_iter(starts);
+        starts.sort_by_cached_key(|(node, start)| {
+            (scope.list_forgotten_logs(*node, start)).is_none_or(|logs| logs.is_empty())
+        });
+        let missed_starts =
+            (starts.iter()).filter(|(_, start)| start.witnesses.contains(&scope.context.node_id));
+        self.unwitnessed_voters
+            .extend(missed_starts.map(|(node, _)| *node));
+        for (node, start) in starts {
+            self.inspect_unwitnessed_start(scope, *node, start);
+        }
+    }
+
+    /// Returns the nodes that can have caused a fork which no log position attributes to one of them.
+    pub(super) fn list_suspects(&self, default_node: NodeId) -> BTreeSet<NodeId> {
+        match self.unwitnessed_voters.is_empty() {
+            true => [default_node].into(),
+            false => self.unwitnessed_voters.clone(),
+        }
+    }
+
     /// Compares `start` of `node` with what this node knows, and leaves a history that has forked.
-    pub(super) fn inspect_unwitnessed_start(
+    fn inspect_unwitnessed_start(
         &mut self,
         scope: &mut RollbackScope,
         node: NodeId,
@@ -181,18 +209,15 @@ impl RollbackDetector {
         if !scope.state.current.addresses.contains_key(&node) {
             return;
         }
-        let boot_id = self.boot_id;
-        let Some(disk) = scope
-            .get_peer_disk_mut(node, start.disk_id)
-            .filter(|disk| start.is_after(disk.starts.admitted_start_ms))
-        else {
+        let Some(mut lossy_logs) = scope.list_forgotten_logs(node, start) else {
             return;
         };
-        let mut lossy_logs = list_shorter_logs(
-            &disk.log_positions,
-            &start.boot_positions,
-            &start.boot_tombstone,
-        );
+        let suspects = match lossy_logs.is_empty() {
+            true => self.list_suspects(node),
+            false => [node].into(),
+        };
+        let (boot_id, disk) = (self.boot_id, scope.get_peer_disk_mut(node, start.disk_id));
+        let disk = disk.expect("the disk was found above");
         // Once this node has followed the voters, its logs are longer for a good reason.
         let inspected_start = &mut disk.starts.inspected_start;
         if start.start_ms > inspected_start.0 {
@@ -213,7 +238,7 @@ impl RollbackDetector {
         let mut new_groups: BTreeSet<_> = start.groups.keys().copied().collect();
         new_groups.retain(|&group| known_groups.insert(group));
         if is_new_fork {
-            scope.record_fork(node, start, &lossy_logs);
+            scope.record_fork(&suspects, start, &lossy_logs);
         }
         if new_groups.contains(&RaftGroupId::Metadata) {
             scope.sync.forget_metadata(scope.context, scope.state);
@@ -296,7 +321,29 @@ impl RollbackScope<'_> {
         }
     }
 
-    fn record_fork(&mut self, node: NodeId, start: &UnwitnessedStart, lossy_logs: &[LogId]) {
+    /// Returns the logs that `start` found shorter than this node had seen them, or `None` if this
+    /// node has seen no earlier start of that disk.
+    fn list_forgotten_logs(
+        &mut self,
+        node: NodeId,
+        start: &UnwitnessedStart,
+    ) -> Option<Vec<LogId>> {
+        let disk = self.get_peer_disk_mut(node, start.disk_id)?;
+        (start.is_after(disk.starts.admitted_start_ms)).then(|| {
+            list_shorter_logs(
+                &disk.log_positions,
+                &start.boot_positions,
+                &start.boot_tombstone,
+            )
+        })
+    }
+
+    fn record_fork(
+        &mut self,
+        nodes: &BTreeSet<NodeId>,
+        start: &UnwitnessedStart,
+        lossy_logs: &[LogId],
+    ) {
         // This node no longer has the log of an epoch that the lost history has closed. Neither
         // does the record show an epoch that only the lost history has created.
         let closed_epochs = self.results.iterate_stored().map(|result| result.epoch);
@@ -313,13 +360,15 @@ impl RollbackScope<'_> {
         });
         let epochs: BTreeSet<_> = epochs.chain(other_epochs).collect();
         tracing::error!(
-            %node,
+            ?nodes,
             ?epochs,
             "a node has voted with an old copy of its disk; reports of these epochs are lost"
         );
         (self.state.current.computed_results).retain(|result| !epochs.contains(&result.epoch));
         let found_forks = &mut self.state.current.rollback.found_forks;
-        found_forks.entry(node).or_default().extend(epochs);
+        for &node in nodes {
+            found_forks.entry(node).or_default().extend(&epochs);
+        }
         self.state.request_save();
     }
 

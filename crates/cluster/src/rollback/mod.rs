@@ -7,7 +7,8 @@
 //!
 //! After 8 minutes the node votes without either, and records that. If a witness later proves a
 //! rollback, the history has forked (`fork`, `comparison`). If none returns, the epochs that the log
-//! does not cover are marked (`deferred_marks`).
+//! does not cover are marked (`deferred_marks`). The randomness replicas show a forgotten gap of the
+//! log (`witnessed_gaps`).
 //!
 //! See `journal/rollback-detection.md` and `journal/timelines.md`.
 
@@ -20,6 +21,7 @@ mod log_proof;
 mod logged_epochs;
 mod quarantine;
 mod store_scan;
+mod witnessed_gaps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -70,6 +72,7 @@ pub(crate) struct RollbackDetector {
     boot_tombstone: Tombstone,
     quarantine: Quarantine,
     scan: store_scan::StoreScan,
+    gaps: witnessed_gaps::WitnessedGaps,
     replay_requests: BTreeMap<Epoch, log_proof::ReplayRequest>,
     /// The groups in which this node may take part without restriction.
     admitted_groups: BTreeSet<RaftGroupId>,
@@ -79,7 +82,10 @@ pub(crate) struct RollbackDetector {
     /// The starts of each peer that this node has admitted, the latest first.
     admitted_boot_ids: BTreeMap<NodeId, VecDeque<u64>>,
     has_resolved_fork: bool,
-    next_mark_request_ms: u64,
+    /// The nodes of which this process has heard that they voted without this node's check.
+    unwitnessed_voters: BTreeSet<NodeId>,
+    /// When the mark of each unverified epoch may be requested again.
+    mark_requests_ms: BTreeMap<Epoch, u64>,
     /// For each found fork and logged epoch, its first `replay_count` and when the next request is due.
     fork_replays: BTreeMap<(NodeId, asterism_protocol::Epoch), (u64, u64)>,
 }
@@ -122,6 +128,7 @@ impl RollbackDetector {
         (scope.state.current).record_own_positions(scope.replicas.get_log_positions());
         self.tick_quarantine(scope);
         self.tick_deferred_marks(scope);
+        self.tick_witnessed_gaps(scope);
         self.prune_rollback_record(scope);
     }
 
@@ -194,6 +201,7 @@ impl RollbackDetector {
             evidence: self.collect_evidence(scope, receiver),
             unwitnessed_starts: scope.list_unwitnessed_starts(receiver),
             start_ms: self.start_ms,
+            has_checked_gaps: self.has_checked_gaps(),
         }
     }
 

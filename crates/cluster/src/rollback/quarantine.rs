@@ -34,6 +34,8 @@ const MAX_DOWN_TICKS: u64 = 10;
 #[derive(Default)]
 pub(super) struct Quarantine {
     evidence: BTreeMap<NodeId, Evidence>,
+    /// The peers that were quarantined at their first answer, so that their disks may be old too.
+    unverified_peers: BTreeSet<NodeId>,
     /// The first nonempty log that each peer has reported. Its later entries were not forgotten.
     first_tails: BTreeMap<(NodeId, RaftGroupId), LogTail>,
     /// The total time for which enough nodes have been up for P3 to apply.
@@ -111,6 +113,10 @@ impl Members {
     /// Returns whether this node can have committed an entry with `nodes` alone.
     fn is_quorum(&self, nodes: &BTreeSet<NodeId>) -> bool {
         !nodes.is_empty() && nodes.len() >= self.required_count
+    }
+
+    fn can_commit_with(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        self.is_sole_voter || self.is_quorum(nodes)
     }
 
     fn has_quorum_without(&self, nodes: &BTreeSet<NodeId>) -> bool {
@@ -328,11 +334,17 @@ impl RollbackDetector {
                 participation = Participation::CatchingUp(required_tail);
             }
         }
-        if let Some(epoch) = group.epoch()
-            && self.may_lack_entries(scope, &members)
-            && !self.poll_replay(scope, epoch)
-        {
-            return Participation::Waiting(BTreeSet::new());
+        if let Some(epoch) = group.epoch() {
+            let mut partners = self.list_possible_partners(scope, &members);
+            let needs_replay = scope.is_quarantined() && members.can_commit_with(&partners);
+            // No peer can show what such a majority has forgotten, and neither can a log with a gap.
+            partners.retain(|&node| self.may_have_forgotten(node, group, &members));
+            let is_unverifiable = needs_replay && members.can_commit_with(&partners);
+            if needs_replay && !self.poll_replay(scope, epoch)
+                || is_unverifiable && !self.poll_unverified_record(scope, epoch)
+            {
+                return Participation::Waiting(BTreeSet::new());
+            }
         }
         // After the wait, all that the voters have is known, so a witness can compare its log.
         let known_tail = has_wait_ended.then_some(highest_tail);
@@ -375,16 +387,24 @@ impl RollbackDetector {
         participation
     }
 
-    /// Returns whether this node can have committed an entry without any peer that has checked its
-    /// whole last run. That also holds if all nodes have restarted, whose disks may all be old.
-    fn may_lack_entries(&self, scope: &RollbackScope, members: &Members) -> bool {
+    /// Returns the peers with which this node can have committed an entry that no check has covered.
+    /// If all nodes have restarted, those are all peers.
+    fn list_possible_partners(&self, scope: &RollbackScope, members: &Members) -> BTreeSet<NodeId> {
         let mut nodes = members.holders.clone();
         nodes.retain(|&node| {
             let evidence = self.quarantine.evidence.get(&node);
             !evidence.is_some_and(|evidence| evidence.is_check_exact)
                 && !self.is_witness_excluded(scope, node)
         });
-        scope.is_quarantined() && (members.is_sole_voter || members.is_quorum(&nodes))
+        nodes
+    }
+
+    /// Returns whether the voter `node` has answered from a disk that may be old, or without its replica.
+    fn may_have_forgotten(&self, node: NodeId, group: RaftGroupId, members: &Members) -> bool {
+        let evidence = self.quarantine.evidence.get(&node);
+        members.voters.contains(&node)
+            && (self.quarantine.unverified_peers.contains(&node)
+                || evidence.is_some_and(|evidence| !evidence.log_tails.contains_key(&group)))
     }
 
     /// Returns `None` until the replica of `group` has replayed its changes of membership.
@@ -498,6 +518,9 @@ impl RollbackDetector {
             && scope.peers.has_verified(sender, self.boot_id)
             && scope.is_quarantined()
         {
+            if ping.rollback.is_quarantined && !self.quarantine.evidence.contains_key(&sender) {
+                self.quarantine.unverified_peers.insert(sender);
+            }
             // Every forgotten entry is older than the first answer. A log shrinks only by entries
             // that were not committed.
             let evidence = self.quarantine.evidence.entry(sender);

@@ -7,7 +7,7 @@ use asterism_cluster_api::{
     IntakeOutcome, ReadError, RelayDirective, RelaySync, ReplayBatch, ReplayOutput, ScarceResource,
     Submission, TimeReading, Unavailable, VerificationKey,
 };
-use asterism_protocol::{Epoch, KeysDocument};
+use asterism_protocol::{Epoch, GapsDocument, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use crossbeam_utils::atomic::AtomicCell;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -158,6 +158,11 @@ impl Cluster for ClusterHandle {
 
     async fn sync_relay(&self, sync: RelaySync) -> Option<RelayDirective> {
         self.call_node(move |reply| Event::SyncRelay(Box::new(sync), reply))
+            .await?
+    }
+
+    async fn sync_gaps(&self, witnessed: Option<GapsDocument>) -> Option<GapsDocument> {
+        self.call_node(move |reply| Event::SyncGaps(witnessed, reply))
             .await?
     }
 

@@ -140,7 +140,30 @@ impl Inspector<'_> {
                 .filter_map(|group| group.epoch())
                 .count() as u32,
             health: self.create_health_report(),
+            erased_epochs: self.state.current.erased_epochs.clone(),
+            leaderless_shards: self.list_leaderless_shards(),
         }
+    }
+
+    /// Omits a replica that is starting, and so does not know whether it is a voter.
+    fn list_leaderless_shards(&self) -> BTreeMap<RaftGroupId, Option<usize>> {
+        let shards = self
+            .health
+            .iterate_leaderless_groups(self.now_ms())
+            .filter_map(|group| {
+                group.epoch()?;
+                let placement = self.sync.metadata()?.get_placement(group)?;
+                if !self.state.current.replicas.contains_key(&group) {
+                    return placement
+                        .retiring
+                        .contains(&self.node_id())
+                        .then_some((group, None));
+                }
+                let replica = self.replicas.get(&group).filter(|own| own.is_active())?;
+                let voters = replica.voters();
+                Some((group, voters.contains(&replica.id).then_some(voters.len())))
+            });
+        shards.collect()
     }
 
     pub fn collect_observations<'a>(

@@ -9,7 +9,7 @@ use asterism_cluster_api::{
     EpochState, EpochView, Health, IntakeOutcome, NodeId, ReadError, ScarceResource, Submission,
     TimeReading, Unavailable,
 };
-use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Metric};
+use asterism_protocol::{Epoch, EpochSchedule, GapsDocument, KeysDocument, Metric};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -189,6 +189,10 @@ impl<S: Shards> Cluster for MockCluster<S> {
                 version: sync.spool.disk_id,
                 ..Default::default()
             })
+    }
+
+    async fn sync_gaps(&self, _: Option<GapsDocument>) -> Option<GapsDocument> {
+        None
     }
 
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>) {

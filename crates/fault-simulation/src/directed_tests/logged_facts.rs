@@ -452,8 +452,7 @@ fn foreign_log_with_the_same_open_epoch_marks_no_epoch() {
 
 /// Restarts one node at a time on the log of another cluster, and then on its own.
 #[test]
-#[should_panic(expected = "epoch 0 is marked")]
-fn known_issue_rolling_restart_on_a_foreign_log_marks_a_complete_epoch() {
+fn rolling_restart_on_a_foreign_log_marks_nothing_and_writes_nothing_there() {
     let mut other = start_without_readers(Scenario {
         seed: 1,
         recovery_key: RecoveryKey([8; 32]),
@@ -461,6 +460,7 @@ fn known_issue_rolling_restart_on_a_foreign_log_marks_a_complete_epoch() {
     });
     other.run_for(4000);
     let mut simulation = start_without_readers(create_outage_scenario(120));
+    let other_objects = other.store.memory.objects.clone();
     simulation.store.foreign_memory = other.store.memory;
     simulation.run_into_epoch(0, 8000);
     for is_misconfigured in [true, false] {
@@ -473,6 +473,7 @@ fn known_issue_rolling_restart_on_a_foreign_log_marks_a_complete_epoch() {
             simulation.run_for(7000);
         }
     }
+    assert!(simulation.store.foreign_memory.objects == other_objects);
     simulation.finish_exactly();
 }
 

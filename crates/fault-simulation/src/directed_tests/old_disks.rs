@@ -10,7 +10,7 @@ use super::rollbacks::{
 };
 use crate::faults::RestoreMethod::{BlockSnapshot, FileCopy, MountedSnapshot};
 use crate::simulation::{Simulation, StoreOutage};
-use crate::start_simulation;
+use crate::{Scenario, start_simulation};
 
 const WITNESS: NodeId = NodeId(1);
 const RESTARTED_NODE: NodeId = NodeId(2);
@@ -192,10 +192,31 @@ fn unverified_move_beside_a_gap_marks_the_epoch_without_a_rebuild() {
     simulation.run_for(2000);
     simulation.inject_empty_disk(WITNESS, 100);
     simulation.run_for(20_000);
-    assert!(!simulation.is_incomplete(Epoch::new(0)));
+    assert!(simulation.is_incomplete(Epoch::new(0)));
     simulation.wait_for_status("epoch 0 is closed", 40_000, |status| {
         status.epochs[0].state == EpochState::Closed && status.epochs[0].is_incomplete
     });
     assert_eq!(get_generation(&mut simulation), 0);
     simulation.finish_run();
+}
+
+/// The metadata group has five voters, and keeps its majority.
+#[test]
+fn epoch_is_rebuilt_without_a_command_if_a_shard_has_lost_most_replicas() {
+    let mut simulation = start_simulation(Scenario {
+        storage_node_count: 5,
+        replication_factor: Some(3),
+        shard_count: 1,
+        ..create_outage_scenario(90)
+    });
+    simulation.run_for(5000);
+    let status = simulation.fetch_status().unwrap();
+    let holders = &status.epochs[0].shards[0].replicas;
+    for &id in &holders[1..] {
+        simulation.inject_empty_disk(id, 100);
+    }
+    assert_no_acknowledgement(&mut simulation, 15_000);
+    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
+    assert_eq!(get_generation(&mut simulation), 1);
+    finish_without_loss(simulation);
 }

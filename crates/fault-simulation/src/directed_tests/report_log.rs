@@ -22,7 +22,7 @@ const TIMEOUT_MS: u64 = 60_000;
 const UNKNOWN_OUTCOME: IntakeOutcome = IntakeOutcome::Unavailable(Unavailable::Timeout);
 
 /// Returns a cluster without clients, whose first epoch takes reports.
-fn start_idle_cluster(length_s: u64) -> Simulation {
+pub(super) fn start_idle_cluster(length_s: u64) -> Simulation {
     let mut simulation = Simulation::new(create_scenario(length_s, 1));
     simulation.run_for(3000);
     assert!(simulation.are_all_ready());
@@ -30,7 +30,7 @@ fn start_idle_cluster(length_s: u64) -> Simulation {
 }
 
 impl Simulation {
-    fn submit_report(&mut self, id: NodeId) -> IntakeOutcome {
+    pub(super) fn submit_report(&mut self, id: NodeId) -> IntakeOutcome {
         let process = self.hosts[&id].process.as_ref().unwrap().id;
         let report = self.workload.generate_report(EPOCH, &mut self.rng);
         let index = self.model.add_report(report);

@@ -1,28 +1,31 @@
 //! What reads and the status say after a restore, in a cluster with a report log.
 
 use asterism_cluster::{Event, JobQueue, LogId, Tuning};
-use asterism_cluster_api::{CauseCode, Deletion, EpochState, NodeId};
+use asterism_cluster_api::{CauseCode, Deletion, EpochState, IntakeOutcome, NodeId};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardResponse};
+use asterism_storage::MemoryDisk;
+use rayon::prelude::*;
 
-use super::rollbacks::{RESTART_TIMEOUT_MS, create_outage_scenario, start_without_readers};
-use crate::faults::RestoreMethod::FileCopy;
+use super::report_log::start_idle_cluster;
+use super::rollbacks::{
+    RESTART_TIMEOUT_MS, create_outage_scenario, finish_without_loss, start_without_readers,
+};
+use crate::faults::RestoreMethod::{self, FileCopy, MountedSnapshot};
 use crate::faults::recovery::create_recover_command;
-use crate::model::assert_at_least;
 use crate::readers::{create_rows_query, decode_rows};
-use crate::simulation::{Simulation, StoreOutage};
+use crate::simulation::{ProcessId, Simulation, StoreOutage};
 use crate::{Scenario, start_simulation};
 
 const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 const EPOCH: Epoch = Epoch::new(0);
 
-/// Returns the sum of the published report counts of `shard`, or `None` if the read fails.
-fn read_report_count(simulation: &mut Simulation, shard: ShardId) -> Option<u64> {
-    let process = simulation.select_ready_process()?;
+/// Returns the sum of the published report counts of shard 0, or `None` if the read fails.
+fn read_report_count(simulation: &mut Simulation, process: ProcessId) -> Option<u64> {
     let response = simulation.wait_for_reply(|simulation, reply| {
         let event = Event::ReadShard {
             epoch: EPOCH,
-            shard,
+            shard: ShardId(0),
             query: create_rows_query(),
             reply,
         };
@@ -39,77 +42,176 @@ fn read_report_count(simulation: &mut Simulation, shard: ShardId) -> Option<u64>
     )
 }
 
-/// Restores all nodes at the end of an outage of the store, from copies that are taken before the
-/// outage or, if `do_copies_have_gap`, during it. Also returns the last report count of shard 0.
-fn restore_all_nodes_during_gap(do_copies_have_gap: bool) -> (Simulation, u64) {
-    let mut simulation = start_without_readers(create_outage_scenario(60));
-    let copy_disks = |own: &Simulation| NODES.map(|id| (id, own.copy_disk(id, FileCopy)));
-    simulation.run_for(5000);
-    let mut old_disks = copy_disks(&simulation);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    simulation.run_for(8000);
-    simulation.wait_for_status("the log has a gap", 5000, |status| {
-        status.health.find_cause(CauseCode::ReportLogGap).is_some()
-    });
-    if do_copies_have_gap {
-        old_disks = copy_disks(&simulation);
-    }
-    simulation.run_for(8000);
-    let report_count = read_report_count(&mut simulation, ShardId(0)).unwrap();
-    simulation.store.outage = None;
-    for (id, disk) in old_disks {
+type Disks = [(NodeId, MemoryDisk); 4];
+
+fn copy_all_disks(simulation: &Simulation, method: RestoreMethod) -> Disks {
+    NODES.map(|id| (id, simulation.copy_disk(id, method)))
+}
+
+fn restore_all_disks(simulation: &mut Simulation, disks: Disks) {
+    for (id, disk) in disks {
         simulation.replace_disk(id, disk, 100);
     }
     // All collectors share one cache here, which would outlive their restart.
     simulation.run_for(100);
     simulation.workload.revealed_keys.clear();
-    (simulation, report_count)
 }
 
-fn assert_complete_or_marked_close(mut simulation: Simulation) {
-    simulation.wait_for_status("epoch 0 is closed", 60_000, |status| {
-        status.epochs[0].state == EpochState::Closed
+fn start_outage(simulation: &mut Simulation) {
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(8000);
+    simulation.wait_for_status("the log has a gap", 5000, |status| {
+        status.health.find_cause(CauseCode::ReportLogGap).is_some()
     });
-    simulation.run_for(3000);
-    if !simulation.is_incomplete(EPOCH) {
-        let process = simulation.select_ready_process().unwrap();
-        let (_, rows) = simulation.read_results(process, EPOCH);
-        let (_, expected) =
-            (simulation.model).compute_rows(EPOCH, |own| own.acknowledged_ms.is_some());
-        assert_at_least(&rows, &expected, "an unmarked result lacks reports");
-    }
 }
 
-#[test]
-#[should_panic(expected = "a count has fallen in an unmarked epoch")]
-fn known_issue_restore_during_a_gap_lowers_counts_before_any_mark() {
-    let (mut simulation, earlier_count) = restore_all_nodes_during_gap(true);
-    for _ in 0..100 {
-        simulation.run_for(200);
-        if let Some(count) = read_report_count(&mut simulation, ShardId(0)) {
+fn set_replicas_down(simulation: &mut Simulation, is_down: bool) {
+    (simulation.randomness.replicas.iter_mut()).for_each(|replica| replica.is_down = is_down);
+}
+
+/// Checks that each node that answers with less than `earlier_count` shows the mark, as does the close.
+fn assert_loss_is_marked(mut simulation: Simulation, earlier_count: u64) {
+    let mut lower_read_count = 0;
+    for _ in 0..200 {
+        simulation.run_for(50);
+        let Some(process) = simulation.select_ready_process() else {
+            continue;
+        };
+        if let Some(count) = read_report_count(&mut simulation, process)
+            && count < earlier_count
+        {
+            lower_read_count += 1;
             assert!(
-                count >= earlier_count || simulation.is_incomplete(EPOCH),
+                simulation.get_process_mut(process).unwrap().view.epochs[&EPOCH].is_incomplete,
                 "a count has fallen in an unmarked epoch, from {earlier_count} to {count}"
             );
         }
     }
+    assert!(lower_read_count > 0);
+    wait_for_close(&mut simulation);
+    assert!(simulation.is_incomplete(EPOCH));
+}
+
+fn wait_for_close(simulation: &mut Simulation) {
+    simulation.wait_for_status("epoch 0 is closed", 60_000, |status| {
+        status.epochs[0].state == EpochState::Closed
+    });
+}
+
+/// Restores all nodes at the end of an outage of the store, from copies that are taken before the
+/// outage or, if `do_copies_have_gap`, during it. Those need no randomness replica.
+fn restore_all_nodes_during_gap(do_copies_have_gap: bool) {
+    [FileCopy, MountedSnapshot]
+        .into_par_iter()
+        .for_each(|method| {
+            let mut simulation = start_without_readers(create_outage_scenario(60));
+            simulation.run_for(5000);
+            set_replicas_down(&mut simulation, do_copies_have_gap);
+            let mut old_disks = copy_all_disks(&simulation, method);
+            start_outage(&mut simulation);
+            if do_copies_have_gap {
+                old_disks = copy_all_disks(&simulation, method);
+            }
+            simulation.run_for(8000);
+            let process = simulation.select_ready_process().unwrap();
+            let report_count = read_report_count(&mut simulation, process).unwrap();
+            simulation.store.outage = None;
+            restore_all_disks(&mut simulation, old_disks);
+            set_replicas_down(&mut simulation, false);
+            assert_loss_is_marked(simulation, report_count);
+        });
 }
 
 #[test]
-#[should_panic(expected = "an unmarked result lacks reports")]
-fn known_issue_copies_from_within_a_gap_lose_reports_without_a_mark() {
-    assert_complete_or_marked_close(restore_all_nodes_during_gap(true).0);
+fn copies_from_within_a_gap_show_the_mark_before_any_lower_count() {
+    restore_all_nodes_during_gap(true);
 }
 
 #[test]
-#[should_panic(expected = "an unmarked result lacks reports")]
-fn known_issue_copies_from_before_a_gap_lose_reports_without_a_mark() {
-    assert_complete_or_marked_close(restore_all_nodes_during_gap(false).0);
+fn copies_from_before_a_gap_show_the_mark_before_any_lower_count() {
+    restore_all_nodes_during_gap(false);
+}
+
+/// The copies have the key of epoch 1, and skip epoch 2. The outage goes on after the restore.
+#[test]
+fn copies_from_before_a_gap_mark_each_epoch_of_the_outage() {
+    let mut simulation = start_without_readers(create_outage_scenario(15));
+    simulation.run_for(3000);
+    let old_disks = copy_all_disks(&simulation, MountedSnapshot);
+    start_outage(&mut simulation);
+    let end_ms = simulation.scenario.schedule.start_ms(Epoch::new(3)) + 5000;
+    simulation.run_for(end_ms - simulation.now_ms);
+    // It closes without result files.
+    simulation.model.closed_epochs.insert(Epoch::new(2));
+    restore_all_disks(&mut simulation, old_disks);
+    simulation.run_for(20_000);
+    simulation.store.outage = None;
+    simulation.run_for(10_000);
+    for epoch in EPOCH.iterate_through(Epoch::new(3)) {
+        assert!(
+            simulation.is_incomplete(epoch),
+            "epoch {epoch} is not marked"
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "the deletion is confirmed, but node 1 has the key")]
-fn known_issue_deletion_stays_confirmed_beside_a_restored_key() {
+fn loss_of_all_disks_during_a_gap_is_marked_without_relays() {
+    let mut simulation = start_without_readers(create_outage_scenario(60));
+    simulation.run_for(5000);
+    start_outage(&mut simulation);
+    for id in NODES {
+        simulation.inject_empty_disk(id, 100);
+    }
+    simulation.store.outage = None;
+    simulation.run_outage();
+    simulation.run_recovery(NODES[0], &[]);
+    wait_for_close(&mut simulation);
+    assert!(simulation.is_incomplete(EPOCH));
+}
+
+/// The replicas still have the gap, which the store's snapshot shows as closed.
+#[test]
+fn copies_from_before_a_gap_that_has_closed_lose_nothing() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    simulation.run_for(5000);
+    let old_disks = copy_all_disks(&simulation, FileCopy);
+    start_outage(&mut simulation);
+    simulation.store.outage = None;
+    simulation.run_for(10_000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    restore_all_disks(&mut simulation, old_disks);
+    simulation.run_for(10_000);
+    simulation.store.outage = None;
+    simulation.run_for(10_000);
+    finish_without_loss(simulation);
+}
+
+/// Only node 4 takes reports, and outlives the restart.
+#[test]
+fn mark_of_a_restarted_majority_ends_when_the_writer_closes_its_gap() {
+    let mut simulation = start_idle_cluster(60);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    assert_eq!(simulation.submit_report(NODES[3]), IntakeOutcome::Accepted);
+    for id in &NODES[..3] {
+        simulation.inject_crash(*id, 100);
+    }
+    simulation.run_for(RESTART_TIMEOUT_MS);
+    assert!(simulation.is_incomplete(EPOCH));
+    simulation.store.outage = None;
+    simulation.run_for(10_000);
+    assert!(!simulation.is_incomplete(EPOCH));
+    // A later gap does not bring the mark back, and neither does the restart of one node.
+    simulation.store.outage = Some(StoreOutage::Refused);
+    assert_eq!(simulation.submit_report(NODES[0]), IntakeOutcome::Accepted);
+    simulation.inject_crash(NODES[0], 100);
+    simulation.store.outage = None;
+    wait_for_close(&mut simulation);
+    assert!(!simulation.is_incomplete(EPOCH));
+}
+
+#[test]
+fn deletion_is_pending_again_while_a_restored_node_has_the_key() {
     let mut simulation = start_simulation(create_outage_scenario(10));
     let id = NODES[0];
     simulation.run_for(5000);
@@ -130,6 +232,8 @@ fn known_issue_deletion_stays_confirmed_beside_a_restored_key() {
             "the deletion is confirmed, but node {id} has the key in {paths:?}"
         );
     }
+    let status = simulation.fetch_status().unwrap();
+    assert_eq!(status.epochs[0].deletion, Deletion::Confirmed);
 }
 
 /// At the second move, the metadata already has all that the unverified votes would record.
@@ -165,8 +269,7 @@ fn moved_directories_vote_beside_an_erased_witness_in_an_ended_epoch_with_a_gap(
 }
 
 #[test]
-#[should_panic(expected = "epoch 2 is marked")]
-fn known_issue_recovery_marks_the_epochs_that_began_during_the_downtime() {
+fn recovery_marks_no_epoch_that_began_during_the_downtime() {
     let mut simulation = start_without_readers(create_outage_scenario(20));
     simulation.run_for(8000);
     let downtime_ms = simulation.scenario.schedule.start_ms(Epoch::new(3)) - simulation.now_ms;

@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::path::Path;
 
-use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, NodeId};
+use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, IntakeOutcome, NodeId};
 use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 use rayon::prelude::*;
 
 use super::create_scenario;
+use super::report_log::start_idle_cluster;
 use crate::faults::RestoreMethod::{BlockSnapshot, FileCopy, MountedSnapshot};
 use crate::faults::{DiskOperation, Restore, RestoreMethod};
 use crate::simulation::Simulation;
@@ -91,16 +92,25 @@ pub(super) fn wait_for_acknowledgement(simulation: &mut Simulation, timeout_ms: 
     });
 }
 
-/// Checks that the incident names exactly `expected_nodes`.
-fn acknowledge_fork(simulation: &mut Simulation, expected_nodes: &[NodeId]) {
+/// A witness saves the log positions of its peers once per second. Without a later one than the copy
+/// has, it cannot tell which of the voters is old.
+fn list_suspects(age_ms: u64) -> &'static [NodeId] {
+    if age_ms > 1000 { &[] } else { &[LAGGING_NODE] }
+}
+
+/// Checks that the incident names the restored node, and besides it at most `suspects`.
+fn acknowledge_fork(simulation: &mut Simulation, suspects: &[NodeId]) {
     simulation.wait_for_status("the fork is reported", 60_000, |status| {
         status.health.find_cause(CauseCode::OldDiskVoted).is_some()
     });
     let health = simulation.fetch_status().unwrap().health;
     let cause = health.find_cause(CauseCode::OldDiskVoted).unwrap();
+    let nodes = Vec::from_iter(cause.nodes.iter().filter(|id| !suspects.contains(id)));
     assert_eq!(
-        cause.nodes, expected_nodes,
-        "old_disk_voted names other nodes"
+        nodes,
+        [&RESTORED_NODE],
+        "old_disk_voted names {:?}",
+        cause.nodes
     );
     // The witness reports the second if the lost history has closed an epoch.
     for code in [CauseCode::OldDiskVoted, CauseCode::ResultDiverged] {
@@ -112,15 +122,11 @@ fn acknowledge_fork(simulation: &mut Simulation, expected_nodes: &[NodeId]) {
 
 /// Checks that only reports from `lost_ms` are missing, and that their epochs say so.
 fn finish_with_fork(simulation: Simulation, lost_ms: Range<u64>) {
-    finish_with_fork_of_nodes(simulation, lost_ms, &[RESTORED_NODE]);
+    finish_with_fork_of_nodes(simulation, lost_ms, &[]);
 }
 
-/// Like [`finish_with_fork`], for the cases of `known_issue_fork_incident_names_an_intact_node`.
-fn finish_with_fork_of_nodes(
-    mut simulation: Simulation,
-    lost_ms: Range<u64>,
-    expected_nodes: &[NodeId],
-) {
+/// Like [`finish_with_fork`], if no saved position tells the restored node from the `suspects`.
+fn finish_with_fork_of_nodes(mut simulation: Simulation, lost_ms: Range<u64>, suspects: &[NodeId]) {
     let mut lossy_epochs = Vec::new();
     for tracked in &mut simulation.model.reports {
         if (tracked
@@ -133,7 +139,7 @@ fn finish_with_fork_of_nodes(
     }
     assert!(!lossy_epochs.is_empty());
     simulation.stop_faults();
-    acknowledge_fork(&mut simulation, expected_nodes);
+    acknowledge_fork(&mut simulation, suspects);
     simulation.verify_final_state();
     let status = simulation.fetch_status().unwrap();
     for entry in &status.epochs {
@@ -403,38 +409,46 @@ fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
     wait_for_acknowledgement(&mut simulation, 5 * MINUTE_MS);
 }
 
-/// Only objects without a position are lost, so the disk votes and the replay submits them again.
+/// Only an object without a position is lost, so the disk votes and the replay submits it again. The
+/// log equals that of a crash before the object's commit. This is a limit in `docs/fault-model.md`.
 #[test]
 fn restore_that_lacks_only_the_last_objects_loses_nothing() {
     let cases = [FileCopy, BlockSnapshot, MountedSnapshot]
-        .map(|method| [0, 2500, 10_000, 20_000].map(|delay_ms| (method, 300, delay_ms)));
-    cases.concat().into_par_iter().for_each(|case| {
-        let run_case = || {
-            let mut simulation = start_simulation(create_outage_scenario(60));
-            restore_old_copy(&mut simulation, case);
-            // An earlier witness returns before the vote, and must rebuild nothing.
-            let has_voted = case.2 >= 10_000;
-            simulation
-                .faults
-                .damaged_nodes
-                .extend(has_voted.then_some(WITNESS));
-            simulation.run_for(case.2 + 10_000);
-            if has_voted {
-                acknowledge_fork(&mut simulation, &[RESTORED_NODE]);
-            }
-            finish_without_loss(simulation);
-        };
-        std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
-    });
-}
-
-#[test]
-#[should_panic(expected = "node 1 discarded intact data")]
-fn known_issue_disk_that_lacks_only_the_last_objects_votes() {
-    let mut simulation = start_simulation(create_outage_scenario(60));
-    restore_old_copy(&mut simulation, (MountedSnapshot, 300, 20_000));
-    simulation.run_for(30_000);
-    simulation.check_repair_count(WITNESS);
+        .map(|method| [0, 2500, 10_000, 20_000].map(|delay_ms| (method, delay_ms)));
+    cases
+        .concat()
+        .into_par_iter()
+        .for_each(|(method, witness_delay_ms)| {
+            let run_case = || {
+                let mut simulation = start_idle_cluster(60);
+                simulation.scenario.profile = Profile::Overlapping;
+                simulation.start_readers();
+                simulation.inject_crash(LAGGING_NODE, 7100);
+                simulation.run_for(5000);
+                let (restore_ms, disk) = (
+                    simulation.now_ms + 2000,
+                    simulation.copy_disk(RESTORED_NODE, method),
+                );
+                assert_eq!(simulation.submit_report(WITNESS), IntakeOutcome::Accepted);
+                simulation.run_for(restore_ms - simulation.now_ms);
+                for id in [WITNESS, COLLECTOR] {
+                    simulation.inject_crash(id, 100 + witness_delay_ms);
+                }
+                simulation.replace_disk(RESTORED_NODE, disk, 100);
+                simulation.start_clients();
+                // An earlier witness returns before the vote, and must rebuild nothing.
+                let has_voted = witness_delay_ms >= 10_000;
+                (simulation.faults.damaged_nodes).extend(has_voted.then_some(WITNESS));
+                simulation.run_for(witness_delay_ms + 10_000);
+                if has_voted {
+                    acknowledge_fork(&mut simulation, &[]);
+                }
+                finish_without_loss(simulation);
+            };
+            std::panic::catch_unwind(run_case).unwrap_or_else(|_| {
+                panic!("method={method:?}, witness_delay_ms={witness_delay_ms}")
+            });
+        });
 }
 
 /// The node votes after the timeout, and its epoch is rebuilt. In the last case the epoch closes
@@ -454,7 +468,7 @@ fn restore_loses_nothing_if_the_witness_returns_late() {
             simulation.run_for(WITNESS_TIMEOUT_MS);
             wait_for_acknowledgement(&mut simulation, 2 * RESTART_TIMEOUT_MS);
             simulation.run_for(MINUTE_MS + 10_000);
-            acknowledge_fork(&mut simulation, &[RESTORED_NODE]);
+            acknowledge_fork(&mut simulation, list_suspects(case.1));
             finish_without_loss(simulation);
         };
         std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
@@ -464,26 +478,17 @@ fn restore_loses_nothing_if_the_witness_returns_late() {
 #[test]
 fn fork_marks_the_epochs_without_a_log_that_lost_reports() {
     let cases = [
-        ((BlockSnapshot, 300, 9 * MINUTE_MS), LAGGING_NODE),
-        ((MountedSnapshot, 3000, 9 * MINUTE_MS), RESTORED_NODE),
+        (BlockSnapshot, 300, 9 * MINUTE_MS),
+        (MountedSnapshot, 3000, 9 * MINUTE_MS),
     ];
-    cases.into_par_iter().for_each(|(case, expected_node)| {
+    cases.into_par_iter().for_each(|case| {
         let run_case = || {
             let (mut simulation, lost_ms) = start_fork(600, case);
             simulation.run_for(case.2 + 10_000);
-            finish_with_fork_of_nodes(simulation, lost_ms, &[expected_node]);
+            finish_with_fork_of_nodes(simulation, lost_ms, list_suspects(case.1));
         };
         std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
     });
-}
-
-/// The witness has saved no later position of node 2, so it names a node that has voted with it.
-#[test]
-#[should_panic(expected = "old_disk_voted names other nodes")]
-fn known_issue_fork_incident_names_an_intact_node() {
-    let (mut simulation, _) = start_fork(600, (BlockSnapshot, 300, 9 * MINUTE_MS));
-    simulation.run_for(9 * MINUTE_MS + 10_000);
-    acknowledge_fork(&mut simulation, &[RESTORED_NODE]);
 }
 
 #[test]
@@ -542,13 +547,9 @@ fn forwarded_ping_from_before_the_start_of_a_witness_verifies_no_copy() {
 #[test]
 fn fork_is_found_although_the_restore_has_set_clocks_back() {
     // Only the running start shows its order without a correct clock.
-    for (slow_nodes, has_restart, expected_nodes) in [
-        (&[RESTORED_NODE][..], true, &[RESTORED_NODE][..]),
-        (
-            &[RESTORED_NODE, LAGGING_NODE],
-            false,
-            &[RESTORED_NODE, LAGGING_NODE],
-        ),
+    for (slow_nodes, has_restart, suspects) in [
+        (&[RESTORED_NODE][..], true, &[][..]),
+        (&[RESTORED_NODE, LAGGING_NODE], false, &[LAGGING_NODE]),
     ] {
         let (mut simulation, lost_ms) =
             start_fork(600, (MountedSnapshot, 2000, WITNESS_TIMEOUT_MS + 30_000));
@@ -564,7 +565,7 @@ fn fork_is_found_although_the_restore_has_set_clocks_back() {
             simulation.inject_crash(RESTORED_NODE, 100);
         }
         simulation.run_for(20_000);
-        finish_with_fork_of_nodes(simulation, lost_ms, expected_nodes);
+        finish_with_fork_of_nodes(simulation, lost_ms, suspects);
     }
 }
 
@@ -581,7 +582,7 @@ fn fork_is_found_after_the_old_disk_has_restarted_and_is_down() {
     let witness = simulation.hosts[&WITNESS].process.as_ref().unwrap();
     assert_eq!(witness.node.collect_gauges().repair_count, 1);
     simulation.run_for(15_000);
-    finish_with_fork_of_nodes(simulation, lost_ms, &[RESTORED_NODE, LAGGING_NODE]);
+    finish_with_fork(simulation, lost_ms);
 }
 
 /// Restores node 2, and separates it from its witnesses for `partition_ms`. Returns when the lost
@@ -625,7 +626,8 @@ fn fork_without_a_log_is_found_when_a_partition_heals() {
     simulation.run_for(partition_ms - 1);
     forget_deletions(&mut simulation);
     simulation.run_for(20_000);
-    finish_with_fork(simulation, lost_ms);
+    // Epoch 0 closes before the partition heals, so either unverified voter marks it.
+    finish_with_fork_of_nodes(simulation, lost_ms, &[LAGGING_NODE]);
 }
 
 #[test]
@@ -653,7 +655,7 @@ fn fork_with_two_witnesses_of_five_is_resolved() {
     let lost_ms = simulation.now_ms..simulation.now_ms + 6100;
     (simulation.faults.damaged_nodes).extend([WITNESS, NodeId(5)]);
     simulation.run_for(WITNESS_TIMEOUT_MS + 35_000);
-    finish_with_fork_of_nodes(simulation, lost_ms, &[2, 3, 4].map(NodeId));
+    finish_with_fork(simulation, lost_ms);
 }
 
 fn run_disk_operations(simulation: &mut Simulation, operations: &[(u16, DiskOperation)]) {

@@ -71,6 +71,8 @@ pub(crate) struct Faults {
     pub may_have_forked: bool,
     /// The epochs whose report log may have a gap.
     pub gap_epochs: BTreeSet<Epoch>,
+    /// Those of them in which a majority of a group may have restarted together afterwards.
+    pub restart_epochs: BTreeSet<Epoch>,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -84,6 +86,7 @@ impl Faults {
             damaged_nodes: Vec::new(),
             may_have_forked: false,
             gap_epochs: BTreeSet::new(),
+            restart_epochs: BTreeSet::new(),
             is_replacing: false,
             active_count: 0,
             has_stopped: false,

@@ -14,10 +14,21 @@ const OUTAGES: [StoreOutage; 3] = [
 ];
 
 impl Simulation {
-    /// Returns whether `epoch` may have a gap in its log, and a node has lost data. Only that
-    /// node may have been able to prove that the other disks are current.
+    /// Returns whether `epoch` may have a gap in its log, and nothing may be able to prove that the
+    /// disks are current: a node has lost data, or a majority has restarted together.
     pub fn is_unverifiable(&self, epoch: Epoch) -> bool {
         self.faults.gap_epochs.contains(&epoch) && !self.faults.damaged_nodes.is_empty()
+            || self.faults.restart_epochs.contains(&epoch)
+    }
+
+    /// Must follow each end of a process.
+    pub(super) fn record_restart_epochs(&mut self) {
+        let hosts = self.hosts.values();
+        let starting_hosts = hosts.filter(|host| host.is_storage && !host.is_ready());
+        if starting_hosts.count() > self.scenario.get_minority_size() {
+            let epochs = self.faults.gap_epochs.difference(&self.model.closed_epochs);
+            self.faults.restart_epochs.extend(epochs);
+        }
     }
 
     /// Starts an outage of a random kind and duration, unless the store is down already.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use asterism_cluster_api::*;
-use asterism_protocol::{Epoch, EpochSchedule, Metric};
+use asterism_protocol::{Epoch, EpochSchedule, GapsDocument, Metric};
 use asterism_shard::{
     MetricCounters, RowPageBuilder, ShardCounters, ShardId, ShardQuery, ShardResponse, row_key,
 };
@@ -306,6 +306,10 @@ impl Cluster for MemoryCluster {
         &self,
         _: asterism_cluster_api::RelaySync,
     ) -> Option<asterism_cluster_api::RelayDirective> {
+        None
+    }
+
+    async fn sync_gaps(&self, _: Option<GapsDocument>) -> Option<GapsDocument> {
         None
     }
 
