@@ -13,8 +13,8 @@ use tokio::time::{Instant, timeout_at};
 use super::replicas::Replicas;
 use crate::routes::build_unavailable;
 
-/// This many clients share the cost of a request (`journal/relay-cost.md`).
-const FULL_JOB_COUNT: usize = 12;
+/// This many clients share the cost of a request (`journal/client-path.md`).
+const FULL_JOB_COUNT: usize = 24;
 /// Leaves room for the job that crosses it.
 const FULL_REQUEST_BYTES: usize = MAX_REQUEST_BYTES * 3 / 4;
 /// A request that is not full is sent this long after the previous one, so at once by an idle relay.

@@ -130,7 +130,7 @@ async fn only_a_request_that_is_not_full_waits_for_further_clients() {
     let replicas = [MockReplica::start(200)];
     let forwarder = EvaluationForwarder::start(&build_file(&replicas)).unwrap();
     let mut expected_counts = Vec::new();
-    for element_counts in [&[1][..], &[2; 12], &[767, 1]] {
+    for element_counts in [&[1][..], &[2; 24], &[767, 1]] {
         for &count in element_counts {
             assert_eq!(send_elements(&forwarder, 1, 7, count).now_or_never(), None);
             tokio::task::yield_now().await;
