@@ -5,33 +5,38 @@
 use std::cell::RefCell;
 
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use hyper::body::{Bytes, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let Some(request) = asterism_http::parse_fast_path_request(input, b"POST /a HTTP/1.1\r\n")
-    else {
+    let batched = asterism_http::parse_fast_path_request(input, b"POST /a HTTP/1.1\r\n");
+    let Some(actual) = asterism_http::parse_service_request(input) else {
+        assert!(batched.is_none());
         return;
     };
-    let actual = (
-        request.authorization.map(<[u8]>::to_vec),
-        request.body.to_vec(),
-    );
-    assert_eq!([actual], *parse_with_hyper(input));
+    let [expected] = &parse_with_hyper(input)[..] else {
+        panic!("hyper does not find exactly one request");
+    };
+    assert_eq!(actual.method(), expected.method());
+    assert_eq!(actual.uri(), expected.uri());
+    assert_eq!(actual.version(), expected.version());
+    assert_eq!(actual.headers(), expected.headers());
+    assert_eq!(actual.body(), expected.body());
+    if let Some(batched) = batched {
+        let authorization = expected.headers().get("authorization");
+        assert_eq!(batched.authorization, authorization.map(AsRef::as_ref));
+        assert_eq!(batched.body, expected.body());
+    }
 });
 
-/// Returns the `Authorization` header and the body of each request in `input`.
-fn parse_with_hyper(input: &[u8]) -> Vec<(Option<Vec<u8>>, Vec<u8>)> {
+fn parse_with_hyper(input: &[u8]) -> Vec<hyper::Request<Bytes>> {
     let requests = RefCell::new(Vec::new());
     let service = service_fn(|request: hyper::Request<Incoming>| async {
-        let authorization = request
-            .headers()
-            .get("authorization")
-            .map(|value| value.as_bytes().to_vec());
-        let body = request.collect().await?.to_bytes();
-        requests.borrow_mut().push((authorization, body.into()));
+        let (head, body) = request.into_parts();
+        let request = hyper::Request::from_parts(head, body.collect().await?.to_bytes());
+        requests.borrow_mut().push(request);
         hyper::Result::Ok(hyper::Response::new(String::new()))
     });
     let stream = TokioIo::new(tokio::io::join(input, tokio::io::sink()));

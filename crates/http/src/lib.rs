@@ -52,7 +52,9 @@ pub use config::{
 pub use connection::Connection;
 pub use fast_path::{FastPath, FastPathHandler, FastPathRequest, SharedResponse};
 #[cfg(fuzzing)]
-pub use fast_path::{parse_fast_path_request, parse_service_request};
+pub use fast_path::{
+    parse_fast_path_request, parse_service_request, script::run_connection_script,
+};
 pub use hyper::service::service_fn;
 pub use hyper::{Method, StatusCode};
 pub use hyper_util::service::TowerToHyperService;

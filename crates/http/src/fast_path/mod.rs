@@ -12,6 +12,8 @@
 
 mod batch_sender;
 mod dispatch;
+#[cfg(any(test, fuzzing))]
+pub(crate) mod script;
 mod table;
 mod tls;
 mod wire;

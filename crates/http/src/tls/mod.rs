@@ -86,7 +86,7 @@ fn build_acceptor(chain: CertificateChain, key_path: &Path) -> Result<TlsAccepto
     Ok(Arc::new(config).into())
 }
 
-fn build_config(
+pub(crate) fn build_config(
     chain: CertificateChain,
     key: PrivateKeyDer<'static>,
 ) -> Result<ServerConfig, rustls::Error> {
