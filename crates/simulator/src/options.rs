@@ -33,7 +33,8 @@ pub struct SimulationOptions {
     /// Number of distinct reports. They are one week of a fleet of N / 175 clients.
     #[arg(long = "reports", value_name = "N", default_value_t = DEFAULT_REPORT_COUNT)]
     pub report_count: u64,
-    /// How reports reach the cluster [default: direct for `simulate`; mixing for `benchmark`, unless
+    /// How reports reach the cluster [default: direct for `simulate`; mixing for `catalog` and for
+    /// `benchmark`, unless
     /// an option needs the direct path]
     #[arg(long, value_enum, value_name = "PATH")]
     pub path: Option<DeliveryPath>,
@@ -219,6 +220,18 @@ impl SimulationOptions {
                 "--path is {path}, but {name} needs direct"
             );
         }
+        if self.has_named_schedules() {
+            ensure!(
+                path == DeliveryPath::Mixing,
+                "--path is {path}, but --workload {} needs mixing for its schedules",
+                self.workload
+            );
+            ensure!(
+                !self.has_rollover && !self.is_all_day && self.epoch.is_none(),
+                "--workload {} has several schedules, which excludes --rollover-after-s, --all-day and --epoch",
+                self.workload
+            );
+        }
         ensure!(
             !self.has_real_clients || path == DeliveryPath::Mixing,
             "--path is {path}, but --real-clients needs mixing"
@@ -236,9 +249,16 @@ impl SimulationOptions {
         Ok(())
     }
 
-    /// Returns the path, which is direct unless one was chosen.
+    /// Returns the chosen path. The default is direct, if the workload allows it.
     pub fn get_path(&self) -> DeliveryPath {
-        self.path.unwrap_or(DeliveryPath::Direct)
+        self.path.unwrap_or(match self.has_named_schedules() {
+            true => DeliveryPath::Mixing,
+            false => DeliveryPath::Direct,
+        })
+    }
+
+    fn has_named_schedules(&self) -> bool {
+        self.get_schema().schedule_names.len() > 1
     }
 
     /// Returns the name of a given option that only the direct path has.

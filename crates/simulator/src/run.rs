@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas};
-use asterism_protocol::{CollectorConfigDocument, Epoch, EpochSchedule};
+use asterism_protocol::{CollectorConfigDocument, Epoch};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -68,20 +68,43 @@ pub struct SimulationRun {
     /// The measurements of the run.
     pub summary: Summary,
     pub(crate) workload: Arc<Workload>,
-    /// Each epoch with the indexes of its reports.
-    pub(crate) epochs: Vec<(Epoch, Range<u64>)>,
-    pub(crate) baseline: Baseline,
+    pub(crate) epochs: Vec<RunEpoch>,
+    /// Of the epochs that held reports before the run.
+    pub(crate) baselines: Vec<Baseline>,
+}
+
+/// An epoch of a run. It has those of `report_indexes` whose metric is on its schedule.
+#[derive(Clone)]
+pub(crate) struct RunEpoch {
+    pub epoch: Epoch,
+    /// In the schema's `schedule_names`.
+    pub schedule_index: usize,
+    pub report_indexes: Range<u64>,
+}
+
+impl RunEpoch {
+    /// Takes one epoch for each of the schema's schedules.
+    pub fn list_parts(
+        epochs: impl IntoIterator<Item = Epoch>,
+        report_indexes: Range<u64>,
+    ) -> impl Iterator<Item = Self> {
+        (epochs.into_iter().enumerate()).map(move |(schedule_index, epoch)| Self {
+            epoch,
+            schedule_index,
+            report_indexes: report_indexes.clone(),
+        })
+    }
 }
 
 impl SimulationRun {
-    /// Describes a run that other processes have sent to one epoch, in order to verify it.
+    /// Describes a run that other processes have sent to one epoch of each schedule, in order to verify it.
     pub async fn from_sent_workload(
         cluster: &ClusterFile,
         options: &SimulationOptions,
     ) -> Result<Self> {
-        let (_, epoch) = prepare_run(cluster, options).await?;
-        let epochs = vec![(epoch, 0..options.report_count)];
-        Ok(Self::new(options, epochs, Baseline::default()))
+        let (_, epochs) = prepare_run(cluster, options).await?;
+        let epochs = RunEpoch::list_parts(epochs, 0..options.report_count);
+        Ok(Self::new(options, epochs.collect(), Vec::new()))
     }
 
     /// Returns the epochs that got reports, in ascending order.
@@ -91,21 +114,21 @@ impl SimulationRun {
 
     pub(crate) fn new(
         options: &SimulationOptions,
-        epochs: Vec<(Epoch, Range<u64>)>,
-        baseline: Baseline,
+        epochs: Vec<RunEpoch>,
+        baselines: Vec<Baseline>,
     ) -> Self {
         let workload = Arc::new(Workload::from_options(options));
         let summary = Summary {
             options: options.clone(),
             client_count: workload.client_count,
-            epochs: epochs.iter().map(|(epoch, _)| *epoch).collect(),
+            epochs: epochs.iter().map(|part| part.epoch).collect(),
             ..Summary::default()
         };
         Self {
             summary,
             workload,
             epochs,
-            baseline,
+            baselines,
         }
     }
 }
@@ -118,11 +141,12 @@ pub async fn run_simulation(
     options: &SimulationOptions,
     progress: Arc<Progress>,
 ) -> Result<SimulationRun> {
-    let (schedule, epoch) = prepare_run(cluster, options).await?;
+    let (config, epochs) = prepare_run(cluster, options).await?;
+    let (schedule, epoch) = (config.schedule(), epochs[0]);
     let schema = options.get_schema();
     let operator = ResultReader::new(cluster, options)?;
     let is_whole_fleet = options.partition.is_whole_fleet();
-    let (baseline, is_only_sender) = Baseline::read_if_needed(&operator, options, epoch).await?;
+    let (baselines, is_only_sender) = Baseline::read_if_needed(&operator, options, &epochs).await?;
 
     let shutdown = CancellationToken::new();
     let _shutdown_guard = shutdown.clone().drop_guard();
@@ -166,7 +190,9 @@ pub async fn run_simulation(
         },)?;
 
     progress.mark_finished();
-    let mut run = SimulationRun::new(options, generator.list_epochs(), baseline);
+    let epochs = (generator.list_epochs().into_iter())
+        .flat_map(|(epoch, report_indexes)| RunEpoch::list_parts([epoch], report_indexes));
+    let mut run = SimulationRun::new(options, epochs.collect(), baselines);
     run.summary.evaluation_count = generator
         .randomness_client
         .as_ref()
@@ -175,11 +201,12 @@ pub async fn run_simulation(
     Ok(run)
 }
 
-/// Checks the options and the cluster's metrics. Returns the schedule and the first epoch.
+/// Checks the options and the cluster's metrics. Returns the cluster's configuration, and the first
+/// epoch of each of the schema's schedules.
 pub(crate) async fn prepare_run(
     cluster: &ClusterFile,
     options: &SimulationOptions,
-) -> Result<(EpochSchedule, Epoch)> {
+) -> Result<(CollectorConfigDocument, Vec<Epoch>)> {
     options.validate()?;
     let collectors = Replicas::new(cluster, ListenerKind::Collector, CONFIG_TIMEOUT)?;
     let document = (collectors.fetch_document("/v1/config").await)
@@ -195,7 +222,19 @@ pub(crate) async fn prepare_run(
     }
     let schedule = config.schedule();
     let current_epoch = get_current_epoch(&schedule).min(config.current_epoch);
-    Ok((schedule, options.epoch.unwrap_or(current_epoch)))
+    let mut epochs = vec![options.epoch.unwrap_or(current_epoch)];
+    for name in &options.get_schema().schedule_names[1..] {
+        let id = config
+            .schedules()
+            .find(name.as_deref())
+            .map(|schedule| schedule.id);
+        let mut current_epochs = config.named_current_epochs.iter();
+        let epoch = current_epochs.find(|epoch| Some(epoch.schedule_id()) == id);
+        epochs.push(
+            *epoch.with_context(|| format!("the cluster has no epoch of schedule {name:?}"))?,
+        );
+    }
+    Ok((config, epochs))
 }
 
 /// Runs the generator and sender threads to completion. Also returns when they sent, in Unix time.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use asterism_simulator::WorkloadKind;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, TestDirectory, Traffic, TrafficCounts, read_unix_ms};
@@ -139,32 +140,60 @@ async fn benchmark_prints_the_cpu_rate_last() {
 }
 
 #[tokio::test]
-async fn benchmark_verifies_compact_reports_of_several_sizes() {
-    let options = "--workload catalog --reports 70000 --batch-size 100 --seed 1 --nodes 1 \
-                   --randomness keyed-hash --json";
+async fn benchmark_verifies_the_catalog_on_three_schedules() {
+    let options =
+        "--workload catalog --reports 3500 --first-day --rate 1000 --seed 1 --nodes 1 --json";
     let results = TestDirectory::new()
         .run_json_command(BENCHMARK, options)
         .await;
+    assert_eq!(results["simulation"]["epochs"].as_array().unwrap().len(), 3);
     let verification = &results["verification"];
-    assert!(verification["row_count"].as_u64() > Some(200), "{results}");
+    assert!(verification["row_count"].as_u64() >= Some(10), "{results}");
     assert!(verification["sealed_tag_count"].as_u64() > Some(0));
 }
 
 #[tokio::test]
 async fn simulated_sessions_have_the_traffic_of_real_clients() {
-    compare_with_real_clients("--reports 3500 --rate 1000 --threads 2").await;
+    compare_with_real_clients(
+        WorkloadKind::Girasol,
+        "--reports 3500 --rate 1000 --threads 2",
+    )
+    .await;
+}
+
+/// Only a first day is comparable, because real clients would keep one daily epoch's randomness.
+#[tokio::test]
+async fn simulated_catalog_sessions_have_the_traffic_of_real_clients() {
+    let options = "--first-day --reports 250 --rate 250 --threads 2";
+    compare_with_real_clients(WorkloadKind::Catalog, options).await;
+}
+
+#[tokio::test]
+async fn catalog_client_uploads_at_most_200_kib_a_week() {
+    const CLIENT_COUNT: u64 = 5;
+    let options = format!("--reports {} --rate 250 --threads 2", CLIENT_COUNT * 175);
+    let (_, traffic) = measure_traffic(WorkloadKind::Catalog, &options).await;
+    let sent_bytes = traffic.iter().map(|counts| counts.sent_bytes).sum::<u64>() / CLIENT_COUNT;
+    println!("{sent_bytes} bytes per client: {traffic:?}");
+    assert!(sent_bytes <= 200 << 10, "{sent_bytes}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement with 2,000 clients that takes 3 minutes; add --nocapture"]
 async fn measure_traffic_of_simulated_and_real_clients() {
-    compare_with_real_clients("--reports 350000 --rate 3000 --threads 12").await;
+    compare_with_real_clients(
+        WorkloadKind::Girasol,
+        "--reports 350000 --rate 3000 --threads 12",
+    )
+    .await;
 }
 
-async fn compare_with_real_clients(options: &str) {
+async fn compare_with_real_clients(workload: WorkloadKind, options: &str) {
     let real_options = format!("{options} --real-clients");
-    let ((simulated, simulated_traffic), (real, real_traffic)) =
-        tokio::join!(measure_traffic(options), measure_traffic(&real_options));
+    let ((simulated, simulated_traffic), (real, real_traffic)) = tokio::join!(
+        measure_traffic(workload, options),
+        measure_traffic(workload, &real_options)
+    );
     let get_counts = |pointer: &str| {
         let counts = [&simulated, &real].map(|results| results.pointer(pointer).unwrap());
         println!("{pointer}: {counts:?}");
@@ -211,8 +240,14 @@ async fn compare_with_real_clients(options: &str) {
 }
 
 /// Returns the results of a verified run, and its traffic to the relay and to the randomness replica.
-async fn measure_traffic(options: &str) -> (Value, [TrafficCounts; 2]) {
-    let cluster = TestCluster::start_with_reference_metrics("--tls --nodes 1 --relays 2").await;
+async fn measure_traffic(workload: WorkloadKind, options: &str) -> (Value, [TrafficCounts; 2]) {
+    let schedules = workload.get_schedule_arguments().iter();
+    let schedules = String::from_iter(schedules.map(|text| format!(" --schedule {text}")));
+    // In an epoch's first slot, a real client with a single value would also ask a replica for the time.
+    let origin_s = read_unix_ms() / 1000 - 3 * 3600;
+    let init_options = format!("--tls --nodes 1 --relays 2 --epoch-origin {origin_s}{schedules}");
+    let cluster = TestCluster::start_with_workload(workload, &init_options).await;
+    let command = format!("simulate --workload {workload} --path mixing --seed 1 --verify --json");
     let mut file = cluster.load_file();
     let [relay, randomness] = [(); 2].map(|()| Arc::<Traffic>::default());
     // With one server of each kind no client hedges, so the counts do not depend on the load.
@@ -220,7 +255,6 @@ async fn measure_traffic(options: &str) -> (Value, [TrafficCounts; 2]) {
     file.randomness_urls = randomness.start_proxies(&file.randomness_urls[..1]).await;
     let directory = &cluster.directory;
     directory.write_file("cluster.json", &serde_json::to_string(&file).unwrap());
-    let command = "simulate --path mixing --seed 1 --verify --json";
     // The measurement outlasts the harness's timeout, and the command has one of its own.
     let output = directory
         .build_command(&format!("{command} {options}"))

@@ -177,16 +177,16 @@ impl Generator {
         layers: &[Rc<LayerSecrets>],
     ) -> Vec<Request> {
         let schema = self.workload.schema;
-        let length_prefix_bytes = if self.batch_size > 1 {
-            size_of::<u16>()
-        } else {
-            0
-        };
-        let get_size_bytes = |report: &PlannedReport| {
-            schema.metrics[report.measurement.metric_index].report_size_bytes()
-        };
+        let report_size_bytes = schema.max_report_size_bytes();
+        // Every report of the direct path's workloads has the same size,
+        // so every frame of a batch has the same length prefix.
+        let mut frame = Vec::new();
+        if self.batch_size > 1 {
+            frame.extend((report_size_bytes as u16).to_be_bytes());
+        }
+        let length_prefix_bytes = frame.len();
         let create_request = |reports: &[PlannedReport]| Request {
-            body: Vec::new(),
+            body: vec![0; reports.len() * (length_prefix_bytes + report_size_bytes)],
             report_count: reports.len() as u64,
             epoch,
             sampled_prefixes: Vec::new(),
@@ -195,31 +195,21 @@ impl Generator {
             .chunks(self.batch_size)
             .map(create_request)
             .collect();
-        // By `send_index`, the size of each frame, which then becomes its offset in its request.
-        let mut offsets = vec![0; reports.len()];
-        for report in reports {
-            offsets[report.send_index] = length_prefix_bytes + get_size_bytes(report);
-        }
-        for (request, offsets) in requests.iter_mut().zip(offsets.chunks_mut(self.batch_size)) {
-            let advance = |offset, entry: &mut usize| offset + std::mem::replace(entry, offset);
-            request.body = vec![0; offsets.iter_mut().fold(0, advance)];
-        }
-        let (mut frame, mut remaining_layers) = (Vec::new(), layers);
+        let mut layers_by_report = layers.chunks(schema.max_depth());
         let mut keyed_hash = KeyedHashSecrets::new(schema, epoch);
         for report in reports {
             let measurement = &report.measurement;
             let slot = self.workload.get_slot(measurement.report_index);
-            frame.clear();
-            frame.extend(&(get_size_bytes(report) as u16).to_be_bytes()[..length_prefix_bytes]);
-            let depth = schema.get_depth(measurement.metric_index);
-            if let Some(layers) = remaining_layers.split_off(..depth) {
+            frame.truncate(length_prefix_bytes);
+            if let Some(layers) = layers_by_report.next() {
                 seal_measurement(&self.workload, epoch, slot, measurement, layers, &mut frame);
             } else {
                 let layers = keyed_hash.derive_layers(self.workload.list_prefixes(measurement));
                 seal_measurement(&self.workload, epoch, slot, measurement, layers, &mut frame);
             }
             let request = &mut requests[report.send_index / self.batch_size];
-            request.body[offsets[report.send_index]..][..frame.len()].copy_from_slice(&frame);
+            let offset = report.send_index % self.batch_size * frame.len();
+            request.body[offset..][..frame.len()].copy_from_slice(&frame);
             if let Some(sample) = self.prefix_sample
                 && !report.is_replay
             {

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use asterism_client_core::failover::{CONFIGURATION_HEDGE_MS, EVALUATION_HEDGE_MS, UploadAttempts};
 use asterism_client_core::services::{KEY_DESTROYED_STATUS, KEYS_PATH};
 use asterism_client_core::{HttpResponse, OBLIVIOUS_REQUEST_MEDIA_TYPE, ObliviousRelay};
@@ -24,21 +24,23 @@ impl Fleet {
     /// Returns once every report of `session` is confirmed.
     pub async fn run_session(&self, session: Session, statistics: &Statistics) -> Result<()> {
         let address = get_source_address(session.client);
+        let period = &self.periods[session.period_index];
         let mut client = SessionClient {
             fleet: self,
-            epoch: self.epochs[session.epoch_index].epoch,
+            carrier: period.carrier,
+            epochs: period.list_epochs(),
             statistics,
             relays: ServiceClient::new(&self.relays, address, &statistics.relays),
             randomness: ServiceClient::new(&self.randomness, address, &statistics.randomness),
         };
         match (session.requests, &self.route) {
-            (Requests::Upload(evaluation, envelopes), _) => {
+            (Requests::Upload(evaluations, envelopes), _) => {
                 client
-                    .upload_envelopes(session.is_first, evaluation, &envelopes)
+                    .upload_envelopes(session.is_first, evaluations, &envelopes)
                     .await?;
             }
-            (Requests::Oblivious(evaluation, config, reports), Route::Oblivious(relay)) => {
-                (client.send_reports(relay, evaluation, config, reports)).await?;
+            (Requests::Oblivious(evaluations, config, reports), Route::Oblivious(relay)) => {
+                (client.send_reports(relay, evaluations, config, reports)).await?;
             }
             (Requests::Real(measurements), Route::Real(clients)) => {
                 (clients.run_session(self, &measurements, statistics)).await?;
@@ -60,8 +62,10 @@ fn get_source_address(client: u64) -> IpAddr {
 
 struct SessionClient<'a> {
     fleet: &'a Fleet,
-    /// The epoch of the reports, until a service shows that a later one has started.
-    epoch: Epoch,
+    carrier: Epoch,
+    /// For each of the schema's schedules, the epoch of the reports, until a service shows that a later
+    /// one has started.
+    epochs: Vec<Epoch>,
     statistics: &'a Statistics,
     relays: ServiceClient<'a>,
     randomness: ServiceClient<'a>,
@@ -71,19 +75,19 @@ impl SessionClient<'_> {
     async fn upload_envelopes(
         &mut self,
         is_first_session: bool,
-        evaluation: Option<Evaluation>,
+        evaluations: Vec<Evaluation>,
         envelopes: &[u8],
     ) -> Result<()> {
         let start_time = Instant::now();
-        let epoch = self.epoch;
+        let (epoch, min_epochs) = (self.carrier, self.epochs.clone());
         // A client keeps the metric list from its first session.
         let paths = self.fleet.configuration_paths.iter();
         for path in paths.take(1 + usize::from(is_first_session)) {
             // Like a real client, it evaluates in the served epoch, but its reports are sealed already.
-            self.epoch = self.fetch_served_epoch(path, epoch).await?;
+            self.epochs = self.fetch_served_epochs(path, &min_epochs).await?;
         }
         let configuration_duration = start_time.elapsed();
-        (self.evaluate_prefixes(evaluation, Some(EVALUATION_HEDGE_MS))).await?;
+        (self.send_evaluations(evaluations, Some(EVALUATION_HEDGE_MS))).await?;
 
         let upload_time = Instant::now();
         let request_upload = |is_repeat| {
@@ -113,17 +117,29 @@ impl SessionClient<'_> {
         Ok(())
     }
 
-    async fn fetch_served_epoch(&mut self, path: &str, min_epoch: Epoch) -> Result<Epoch> {
-        let check_epoch = |response: HttpResponse| {
-            let document = ConfigurationResponse::parse(&response.body)?.documents[0];
-            let served_epoch = document.parse_unverified()?.epoch;
-            ensure!(
-                served_epoch >= min_epoch,
-                "the configuration is of epoch {served_epoch}, expected {min_epoch}"
-            );
-            Ok(served_epoch)
+    async fn fetch_served_epochs(
+        &mut self,
+        path: &str,
+        min_epochs: &[Epoch],
+    ) -> Result<Vec<Epoch>> {
+        let check_epochs = |response: HttpResponse| {
+            let documents = ConfigurationResponse::parse(&response.body)?
+                .documents
+                .into_iter();
+            let served_epochs = documents.map(|document| Ok(document.parse_unverified()?.epoch));
+            let served_epochs = served_epochs.collect::<Result<Vec<_>>>()?;
+            let find_served_epoch = |&min_epoch: &Epoch| {
+                (served_epochs.iter().copied())
+                    .find(|epoch| epoch.count_since(min_epoch).is_some())
+                    .with_context(|| {
+                        format!(
+                            "the configuration has {served_epochs:?}, expected epoch {min_epoch}"
+                        )
+                    })
+            };
+            min_epochs.iter().map(find_served_epoch).collect()
         };
-        let request_configuration = |_| Ok((Request(path, None), check_epoch));
+        let request_configuration = |_| Ok((Request(path, None), check_epochs));
         let policy = RetryPolicy::Failover(Some(CONFIGURATION_HEDGE_MS));
         (self.relays.send_request(policy, request_configuration)).await
     }
@@ -132,7 +148,7 @@ impl SessionClient<'_> {
     async fn send_reports(
         &mut self,
         relay: &ObliviousRelay,
-        evaluation: Option<Evaluation>,
+        evaluations: Vec<Evaluation>,
         config_request: ObliviousRequest,
         reports: Vec<ObliviousRequest>,
     ) -> Result<()> {
@@ -142,7 +158,7 @@ impl SessionClient<'_> {
             .await?;
         self.send_oblivious_request(relay, config_request, 200)
             .await?;
-        self.evaluate_prefixes(evaluation, None).await?;
+        self.send_evaluations(evaluations, None).await?;
         for report in reports {
             let (start_time, status) = (Instant::now(), ReportStatus::Accepted.code());
             self.send_oblivious_request(relay, report, status).await?;
@@ -179,20 +195,30 @@ impl SessionClient<'_> {
             .await
     }
 
-    async fn evaluate_prefixes(
+    async fn send_evaluations(
         &mut self,
-        evaluation: Option<Evaluation>,
+        evaluations: Vec<Evaluation>,
         hedge_delay_ms: Option<u64>,
     ) -> Result<()> {
-        let Some(evaluation) = evaluation else {
-            return Ok(());
-        };
+        for (schedule_index, evaluation) in evaluations.into_iter().enumerate() {
+            (self.evaluate_prefixes(schedule_index, evaluation, hedge_delay_ms)).await?;
+        }
+        Ok(())
+    }
+
+    async fn evaluate_prefixes(
+        &mut self,
+        schedule_index: usize,
+        evaluation: Evaluation,
+        hedge_delay_ms: Option<u64>,
+    ) -> Result<()> {
+        let mut epoch = self.epochs[schedule_index];
         let (start_time, elements) = (Instant::now(), evaluation.as_bytes());
         let response = loop {
-            let path = format_evaluation_path(self.epoch.number());
+            let path = format_evaluation_path(epoch.number());
             match self.send_evaluation(&path, elements, hedge_delay_ms).await {
                 // A session that crosses the rollover evaluates again, but keeps its sealed reports.
-                Err(error) if is_key_destroyed(&error) => self.epoch = self.epoch.next(),
+                Err(error) if is_key_destroyed(&error) => epoch = epoch.next(),
                 result => break result?,
             }
         };
@@ -201,11 +227,9 @@ impl SessionClient<'_> {
         samples.evaluation_count += (elements.len() / ELEMENT_SIZE_BYTES - 1) as u64;
         // The fleet has no public key of an epoch that it did not plan for.
         if let Evaluation::Sampled(batch) = evaluation
-            && let Some(keys) = self
-                .fleet
-                .epochs
-                .iter()
-                .find(|keys| keys.epoch == self.epoch)
+            && let Some(keys) = (self.fleet.periods.iter())
+                .map(|period| &period.epochs[schedule_index])
+                .find(|keys| keys.epoch == epoch)
         {
             samples.proofs.push((batch, keys.randomness_key, response));
         }

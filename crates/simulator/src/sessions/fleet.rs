@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use asterism_client_core::ObliviousRelay;
 use asterism_client_core::services::KEYS_PATH;
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas};
@@ -12,7 +12,7 @@ use asterism_envelope::{
     FULL_LIST_QUERY, RelayFeatures, SUMMARY_QUERY, UploadLayout,
 };
 use asterism_oprf::PublicKey;
-use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Slot};
+use asterism_protocol::{CollectorConfigDocument, Epoch, EpochSchedule, KeysDocument, Slot};
 
 use super::real_client::RealClients;
 use super::service::Service;
@@ -28,7 +28,7 @@ pub(super) struct Fleet {
     pub options: SimulationOptions,
     pub workload: Workload,
     /// One, or two with a rollover.
-    pub epochs: Vec<FleetEpoch>,
+    pub periods: Vec<FleetPeriod>,
     /// The Unix time of the first session, if it is fixed.
     pub start_unix_time: Option<Duration>,
     pub route: Route,
@@ -39,15 +39,29 @@ pub(super) struct Fleet {
     pub randomness: Service,
 }
 
+/// A part of the run in which no epoch ends.
+pub(super) struct FleetPeriod {
+    pub report_indexes: Range<u64>,
+    /// One for each of the schema's schedules.
+    pub epochs: Vec<FleetEpoch>,
+    /// The epoch of the uploads, which carries the reports of the others.
+    pub carrier: Epoch,
+}
+
+impl FleetPeriod {
+    pub fn list_epochs(&self) -> Vec<Epoch> {
+        self.epochs.iter().map(|entry| entry.epoch).collect()
+    }
+}
+
 pub(super) struct FleetEpoch {
     pub epoch: Epoch,
-    pub report_indexes: Range<u64>,
     pub slot: Slot,
     pub randomness_key: PublicKey,
 }
 
 pub(super) enum Route {
-    /// With the key of each of the fleet's epochs.
+    /// With the key of each period's carrier.
     Mixing(Vec<EnvelopeKey>, UploadLayout),
     Oblivious(ObliviousRelay),
     Real(Box<RealClients>),
@@ -57,9 +71,10 @@ impl Fleet {
     pub async fn new(
         cluster: &ClusterFile,
         options: &SimulationOptions,
-        schedule: EpochSchedule,
-        epoch: Epoch,
+        config: &CollectorConfigDocument,
+        first_epochs: &[Epoch],
     ) -> Result<Self> {
+        let (schedule, schedules) = (config.schedule(), config.schedules());
         let relays = Service::new(cluster, ListenerKind::Relay, schedule, options)?;
         let workload = Workload::from_options(options);
         let fetch = async |kind, path: &str| {
@@ -69,34 +84,51 @@ impl Fleet {
         };
         let keys = fetch(ListenerKind::Randomness, KEYS_PATH).await?;
         let keys: KeysDocument = serde_json::from_slice(&keys)?;
-        let create_epoch = |(epoch, report_indexes)| {
-            let key_bytes = (keys.public_keys.get(&epoch))
+        let create_epoch = |&epoch: &Epoch| {
+            let mut documents = std::iter::once(&keys).chain(&keys.named_schedules);
+            let key_bytes = (documents.find_map(|keys| keys.public_keys.get(&epoch)))
                 .with_context(|| format!("{KEYS_PATH} lists no public key for epoch {epoch}"))?;
+            let schedule =
+                (schedules.get(epoch.schedule_id())).expect("the epoch is of a listed schedule");
             Ok(FleetEpoch {
                 epoch,
-                report_indexes,
                 slot: schedule.slot_at(epoch, UNIX_EPOCH.elapsed()?.as_millis() as u64),
                 randomness_key: PublicKey::from_bytes(&key_bytes.0)?,
             })
         };
-        let (epochs, start_unix_time) = plan_epochs(options, &workload, schedule, epoch);
-        let epochs = epochs
-            .into_iter()
-            .map(create_epoch)
-            .collect::<Result<Vec<_>>>()?;
+        let create_period = |(default_epoch, report_indexes)| {
+            let epochs = [&[default_epoch], &first_epochs[1..]].concat();
+            let can_carry_all = |&&carrier: &&Epoch| {
+                epochs
+                    .iter()
+                    .all(|&epoch| schedules.can_carry(carrier, epoch))
+            };
+            Ok(FleetPeriod {
+                report_indexes,
+                carrier: *(epochs.iter().find(can_carry_all))
+                    .context("no current epoch lies within those of the other schedules")?,
+                epochs: epochs.iter().map(create_epoch).collect::<Result<_>>()?,
+            })
+        };
+        let (periods, start_unix_time) = plan_epochs(options, &workload, schedule, first_epochs[0]);
+        let periods = (periods.into_iter().map(create_period)).collect::<Result<Vec<_>>>()?;
         let format_path = |query| format!("{CONFIGURATION_PATH}?{query}");
-        let (mut queries, mut features) = (&[][..], None);
+        let (mut queries, mut features) = (&[][..], RelayFeatures::default());
         let route = if options.get_path() == DeliveryPath::Mixing {
             queries =
                 select_queries(&fetch(ListenerKind::Relay, &format_path(SUMMARY_QUERY)).await?)?;
-            let response = fetch(ListenerKind::Relay, &format_path(FEATURES_QUERY)).await?;
-            let document;
-            (features, document) = RelayFeatures::split_response(&response);
+            let response = fetch(
+                ListenerKind::Relay,
+                &format_path(queries[queries.len() - 1]),
+            )
+            .await?;
+            features = ConfigurationResponse::parse(&response)?.features;
             if options.has_real_clients {
-                Route::Real(Box::new(RealClients::new(cluster, schedule, &workload)?))
+                Route::Real(Box::new(RealClients::new(cluster, config, &workload)?))
             } else {
-                let mut envelope_keys = vec![read_envelope_key(cluster, document, epoch)?];
-                for &FleetEpoch { epoch, .. } in &epochs[1..] {
+                let mut envelope_keys =
+                    vec![read_envelope_key(cluster, &response, periods[0].carrier)?];
+                for &FleetPeriod { carrier: epoch, .. } in &periods[1..] {
                     // No relay serves it yet.
                     let document = fetch(
                         ListenerKind::Collector,
@@ -117,10 +149,10 @@ impl Fleet {
         Ok(Self {
             options: options.clone(),
             workload,
-            epochs,
+            periods,
             start_unix_time,
             route,
-            has_forwarding: features.unwrap_or_default().forwards_evaluations,
+            has_forwarding: features.forwards_evaluations,
             configuration_paths: queries.iter().copied().map(format_path).collect(),
             relays,
             randomness: Service::new(cluster, ListenerKind::Randomness, schedule, options)?,
@@ -169,13 +201,15 @@ fn select_queries(response: &[u8]) -> Result<&'static [&'static str]> {
     )
 }
 
-fn read_envelope_key(cluster: &ClusterFile, document: &[u8], epoch: Epoch) -> Result<EnvelopeKey> {
+fn read_envelope_key(cluster: &ClusterFile, response: &[u8], epoch: Epoch) -> Result<EnvelopeKey> {
     let key = (cluster.verification_key).context("cluster.json has no verification_key")?;
-    let configuration = EpochConfiguration::verify(document, &key)?;
-    ensure!(
-        configuration.epoch == epoch,
-        "the configuration is of epoch {}, expected {epoch}",
-        configuration.epoch
-    );
-    Ok(configuration.envelope_key)
+    let mut served_epochs = Vec::new();
+    for document in ConfigurationResponse::parse(response)?.documents {
+        let configuration = document.verify(&key)?;
+        if configuration.epoch == epoch {
+            return Ok(configuration.envelope_key);
+        }
+        served_epochs.push(configuration.epoch.number());
+    }
+    bail!("the configuration is of the epochs {served_epochs:?}, expected {epoch}")
 }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::result_reader::ResultReader;
-use crate::run::{QUEUE_POLL_INTERVAL, prepare_run, spawn_thread};
+use crate::run::{QUEUE_POLL_INTERVAL, RunEpoch, prepare_run, spawn_thread};
 use crate::verify::Baseline;
 use crate::workload::{REPORTS_PER_SESSION, Workload};
 use crate::{Progress, SimulationOptions, SimulationRun};
@@ -36,7 +36,7 @@ pub struct PreparedSessions {
     fleet: Arc<Fleet>,
     /// The sessions of each thread, in the order of their start.
     queues: Vec<flume::Receiver<Result<Session>>>,
-    baseline: Baseline,
+    baselines: Vec<Baseline>,
     preparation_duration: Duration,
 }
 
@@ -44,10 +44,10 @@ impl PreparedSessions {
     /// Reads the cluster's keys, and computes the first `--prepared-reports` on threads of its own.
     pub async fn prepare(cluster: &ClusterFile, options: &SimulationOptions) -> Result<Self> {
         let start_time = Instant::now();
-        let (schedule, epoch) = prepare_run(cluster, options).await?;
+        let (config, epochs) = prepare_run(cluster, options).await?;
         let operator = ResultReader::new(cluster, options)?;
-        let (baseline, _) = Baseline::read_if_needed(&operator, options, epoch).await?;
-        let fleet = Arc::new(Fleet::new(cluster, options, schedule, epoch).await?);
+        let (baselines, _) = Baseline::read_if_needed(&operator, options, &epochs).await?;
+        let fleet = Arc::new(Fleet::new(cluster, options, &config, &epochs).await?);
         let capacity = (options.prepared_report_count)
             .div_ceil(REPORTS_PER_SESSION * options.thread_count as u64);
         let mut queues = Vec::new();
@@ -73,7 +73,7 @@ impl PreparedSessions {
         Ok(Self {
             fleet,
             queues,
-            baseline,
+            baselines,
             preparation_duration: start_time.elapsed(),
         })
     }
@@ -129,12 +129,10 @@ impl PreparedSessions {
             statistics.verified_count += 1;
         }
 
-        let epochs = fleet
-            .epochs
-            .iter()
-            .map(|epoch| (epoch.epoch, epoch.report_indexes.clone()))
-            .collect();
-        let mut run = SimulationRun::new(options, epochs, self.baseline);
+        let epochs = fleet.periods.iter().flat_map(|period| {
+            RunEpoch::list_parts(period.list_epochs(), period.report_indexes.clone())
+        });
+        let mut run = SimulationRun::new(options, epochs.collect(), self.baselines);
         run.summary.start_unix_ms = start_unix_time.as_millis() as u64;
         statistics.fill_summary(&mut run.summary, duration, self.preparation_duration);
         Ok(run)

@@ -10,7 +10,7 @@ use asterism_client::{
 };
 use asterism_deployment::{ClusterFile, ListenerKind, StatusError};
 use asterism_oprf::ELEMENT_SIZE_BYTES;
-use asterism_protocol::EpochSchedule;
+use asterism_protocol::CollectorConfigDocument;
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -33,16 +33,17 @@ pub(super) struct RealClients {
 impl RealClients {
     pub fn new(
         cluster: &ClusterFile,
-        schedule: EpochSchedule,
+        collector_config: &CollectorConfigDocument,
         workload: &Workload,
     ) -> Result<Self> {
         let mut config = ClientConfig::with_relays(
             cluster.relay_urls.clone(),
             (cluster.verification_key).context("cluster.json has no verification_key")?,
             cluster.randomness_urls.clone(),
-            schedule,
+            collector_config.schedule(),
             workload.schema.metrics.clone(),
         );
+        config.named_schedules = collector_config.named_schedules.clone();
         let kinds = [ListenerKind::Relay, ListenerKind::Randomness];
         let certificates = kinds.map(|kind| cluster.get_ca_certificate(kind).unwrap_or_default());
         config.root_certificates = Some(certificates.concat()).filter(|pem| !pem.is_empty());

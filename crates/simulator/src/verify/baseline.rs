@@ -22,20 +22,26 @@ pub(crate) struct Baseline {
 }
 
 impl Baseline {
-    /// Also returns whether the run will be all that the epoch holds.
+    /// Reads those of `epochs`, one per schedule of the schema, that hold reports. Also returns whether
+    /// the run will be all that they hold.
     pub async fn read_if_needed(
         operator: &ResultReader,
         options: &SimulationOptions,
-        epoch: Epoch,
-    ) -> Result<(Self, bool)> {
+        epochs: &[Epoch],
+    ) -> Result<(Vec<Self>, bool)> {
         // A partition cannot tell the other partitions' reports from earlier ones.
-        let is_whole_fleet = options.partition.is_whole_fleet();
-        let is_only_sender =
-            is_whole_fleet && operator.get_epoch(epoch).await?.reports.accepted == 0;
-        if is_whole_fleet && !is_only_sender && !options.skip_baseline {
-            return Ok((Self::read(operator, options, epoch).await?, false));
+        if !options.partition.is_whole_fleet() {
+            return Ok((Vec::new(), false));
         }
-        Ok((Self::default(), is_only_sender))
+        let (mut baselines, mut is_only_sender) = (Vec::new(), true);
+        for (schedule_index, &epoch) in epochs.iter().enumerate() {
+            let is_empty = operator.get_epoch(epoch).await?.reports.accepted == 0;
+            is_only_sender &= is_empty;
+            if !is_empty && !options.skip_baseline {
+                baselines.push(Self::read(operator, options, epoch, schedule_index).await?);
+            }
+        }
+        Ok((baselines, is_only_sender))
     }
 
     /// Reads the epoch at a time when no report is in its pipeline.
@@ -43,6 +49,7 @@ impl Baseline {
         operator: &ResultReader,
         options: &SimulationOptions,
         epoch: Epoch,
+        schedule_index: usize,
     ) -> Result<Self> {
         let deadline = Instant::now() + options.stall_timeout();
         let mut document = operator.get_epoch(epoch).await?;
@@ -64,7 +71,10 @@ impl Baseline {
             ..Self::default()
         };
         for (metric_index, metric) in schema.metrics.iter().enumerate() {
-            let rows = operator.export_rows(epoch, metric).await?;
+            let rows = match schema.get_schedule_index(metric_index) == schedule_index {
+                true => operator.export_rows(epoch, metric).await?,
+                false => Vec::new(),
+            };
             let outer_rows = rows.iter().filter(|row| row.values.len() == 1);
             baseline.outer_report_count += outer_rows.map(|row| row.reports).sum::<u64>();
             baseline.rows.push(index_rows(schema, metric_index, &rows));

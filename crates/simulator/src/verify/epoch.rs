@@ -16,6 +16,7 @@ use super::{Baseline, QUIET_PERIOD, Verification};
 use crate::SimulationRun;
 use crate::model::{PrefixCounts, count_prefixes};
 use crate::result_reader::{ReportCounters, ResultReader};
+use crate::run::RunEpoch;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Each poll reads every shard, so partitions that wait for slower ones share one poll rate.
@@ -32,6 +33,9 @@ pub(super) struct EpochVerifier<'a> {
     baseline: &'a Baseline,
     /// The reports that the epoch must hold in addition to `baseline`.
     report_indexes: Range<u64>,
+    /// Of those, the epoch has only the `report_count` whose metric is on this schedule.
+    schedule_index: usize,
+    report_count: u64,
     last_progress_time: Mutex<Instant>,
 }
 
@@ -40,32 +44,38 @@ impl<'a> EpochVerifier<'a> {
     pub async fn wait_until_drained(
         operator: &'a ResultReader,
         run: &'a SimulationRun,
-        epoch: Epoch,
-        report_indexes: Range<u64>,
+        part: RunEpoch,
     ) -> Result<Self> {
-        let baseline = if run.baseline.epoch == epoch {
-            &run.baseline
-        } else {
-            &EMPTY_BASELINE
-        };
+        let RunEpoch {
+            epoch,
+            schedule_index,
+            report_indexes,
+        } = part;
+        let baseline = (run
+            .baselines
+            .iter()
+            .find(|baseline| baseline.epoch == epoch))
+        .unwrap_or(&EMPTY_BASELINE);
+        let report_count = (run.workload).count_reports(schedule_index, report_indexes.clone());
         let last_progress_time = Mutex::new(Instant::now());
         let mut verifier = Self {
             epoch,
             operator,
             run,
             baseline,
+            schedule_index,
+            report_count,
             report_indexes,
             last_progress_time,
         };
         let counters = verifier.wait_for_counters().await?;
-        let report_count = verifier.report_count();
         let new_count = counters.accepted.saturating_sub(baseline.counters.accepted);
         if new_count < report_count && verifier.has_all_reports(&counters) {
             // An earlier run with the same parameters has sent some of the same bytes.
             if counters.accepted == report_count {
                 verifier.baseline = &EMPTY_BASELINE;
             } else if new_count == 0 {
-                verifier.report_indexes = 0..0;
+                (verifier.report_indexes, verifier.report_count) = (0..0, 0);
             } else {
                 bail!(
                     "cannot verify: epoch {epoch} held {} reports before the run, and accepted only {new_count} of the run's {report_count} reports as new; use another seed or an empty epoch",
@@ -79,8 +89,11 @@ impl<'a> EpochVerifier<'a> {
     /// Compares the rows and then the counters, and adds the totals to `verification`.
     pub async fn compare_epoch(&self, verification: &mut Verification) -> Result<Differences> {
         let options = &self.run.summary.options;
-        let metrics = &self.run.workload.schema.metrics;
-        let mut comparisons = stream::iter(options.partition.list_metrics(metrics.len()))
+        let schema = self.run.workload.schema;
+        let metrics = &schema.metrics;
+        let mut indexes = Vec::from_iter(options.partition.list_metrics(metrics.len()));
+        indexes.retain(|&index| schema.get_schedule_index(index) == self.schedule_index);
+        let mut comparisons = stream::iter(indexes)
             .map(|index| async move { anyhow::Ok((index, self.compare_metric(index).await?)) })
             .buffered(options.thread_count.min(MAX_CONCURRENT_METRIC_COUNT));
         let mut metric_differences = Vec::new();
@@ -101,10 +114,6 @@ impl<'a> EpochVerifier<'a> {
         Ok(differences)
     }
 
-    fn report_count(&self) -> u64 {
-        self.report_indexes.end - self.report_indexes.start
-    }
-
     fn get_idle_time(&self) -> Duration {
         self.last_progress_time.lock().elapsed()
     }
@@ -119,7 +128,7 @@ impl<'a> EpochVerifier<'a> {
             .duplicate
             .saturating_sub(earlier.duplicate)
             .min(earlier.accepted);
-        counters.accepted + possible_repeat_count >= earlier.accepted + self.report_count()
+        counters.accepted + possible_repeat_count >= earlier.accepted + self.report_count
     }
 
     async fn wait_for_counters(&self) -> Result<ReportCounters> {
@@ -191,7 +200,7 @@ impl<'a> EpochVerifier<'a> {
 
     fn compare_counters(&self, counters: &ReportCounters, outer_report_count: u64) -> Differences {
         let earlier = &self.baseline.counters;
-        let accepted = earlier.accepted + self.report_count();
+        let accepted = earlier.accepted + self.report_count;
         // A partition has read only some metrics, so it can check only the sum of the outcomes.
         let counted = if self.run.summary.options.partition.is_whole_fleet() {
             (earlier.counted + outer_report_count).saturating_sub(self.baseline.outer_report_count)

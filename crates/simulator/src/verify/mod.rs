@@ -82,10 +82,7 @@ async fn create_verifiers<'a>(
         run.summary.dropped_count
     );
     let epochs = run.epochs.iter().cloned();
-    try_join_all(epochs.map(|(epoch, report_indexes)| {
-        EpochVerifier::wait_until_drained(operator, run, epoch, report_indexes)
-    }))
-    .await
+    try_join_all(epochs.map(|part| EpochVerifier::wait_until_drained(operator, run, part))).await
 }
 
 impl fmt::Display for Verification {

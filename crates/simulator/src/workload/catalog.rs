@@ -8,6 +8,8 @@ use super::random::{Seed, Zipf};
 use super::{REPORTS_PER_CLIENT, REPORTS_PER_SESSION};
 
 pub(super) const METRIC_COUNT: usize = 300;
+/// The values of `init --schedule`.
+pub(super) const SCHEDULE_ARGUMENTS: [&str; 2] = ["daily=1d", "monthly=month"];
 
 const DAILY_COUNT: u64 = 10;
 const FIRST_MONTHLY_INDEX: u64 = 260;
@@ -23,8 +25,13 @@ const CORRELATION: f64 = 0.7;
 /// `platform` and `locale` on `country`.
 const DEPENDENCIES: [(usize, usize); 3] = [(1, 3), (4, 5), (7, 5)];
 
-pub(super) fn is_daily(metric_index: usize) -> bool {
-    (metric_index as u64) < DAILY_COUNT
+/// Returns `None` for a weekly metric, which is on the default schedule.
+pub(super) fn get_schedule_name(metric_index: usize) -> Option<&'static str> {
+    match metric_index as u64 {
+        ..DAILY_COUNT => Some("daily"),
+        FIRST_MONTHLY_INDEX.. => Some("monthly"),
+        _ => None,
+    }
 }
 
 pub(super) fn get_depth(metric_index: usize) -> usize {
@@ -33,7 +40,7 @@ pub(super) fn get_depth(metric_index: usize) -> usize {
 
 /// Returns the number of rounds between two of a client's reports of the metric.
 pub(super) fn get_period_round_count(metric_index: usize) -> u64 {
-    match is_daily(metric_index) {
+    match (metric_index as u64) < DAILY_COUNT {
         true => REPORTS_PER_SESSION,
         false => REPORTS_PER_CLIENT,
     }

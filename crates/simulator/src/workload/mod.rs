@@ -13,6 +13,7 @@ mod schema;
 mod tests;
 
 use std::fmt;
+use std::ops::Range;
 
 use asterism_protocol::{Epoch, Metric, NONCE_SIZE_BYTES, SLOTS_PER_EPOCH, Slot};
 use clap::ValueEnum;
@@ -74,7 +75,7 @@ pub enum WorkloadKind {
     Hot,
     /// girasol, with 50% of the reports on values that occur once.
     Singletons,
-    /// 300 enumerated metrics with 2 to 8 layers, whose inner values a client shares between them.
+    /// 300 enumerated metrics on three schedules, with 2 to 8 layers, whose inner values a client shares between them.
     Catalog,
 }
 
@@ -82,6 +83,14 @@ impl WorkloadKind {
     /// Returns the metrics that a cluster must register to accept this workload.
     pub fn get_metrics(self) -> Vec<Metric> {
         self.get_schema(false).metrics.clone()
+    }
+
+    /// Returns the values of `init --schedule` that the workload needs.
+    pub fn get_schedule_arguments(self) -> &'static [&'static str] {
+        match self {
+            Self::Catalog => &catalog::SCHEDULE_ARGUMENTS,
+            _ => &[],
+        }
     }
 
     pub(crate) fn get_schema(self, is_enumerated: bool) -> &'static Schema {
@@ -202,10 +211,7 @@ impl Workload {
                 repeated_depth,
             };
         }
-        let metric_index = match self.get_catalog_client(client) {
-            Some(client) => client.find_metric(round),
-            None => ((round + client) % self.metric_count()) as usize,
-        };
+        let metric_index = self.find_metric(client, round);
         let depth = self.schema.get_depth(metric_index);
         let period_round_count = self.get_period_round_count(metric_index);
         let period = (round / period_round_count) as usize;
@@ -257,6 +263,19 @@ impl Workload {
             );
         }
         reports.retain(|&(report_index, _)| report_index < self.report_count);
+    }
+
+    /// Returns how many of `report_indexes` belong to a metric on the schedule at `schedule_index`.
+    pub fn count_reports(&self, schedule_index: usize, report_indexes: Range<u64>) -> u64 {
+        if self.schema.schedule_names.len() == 1 {
+            return report_indexes.end - report_indexes.start;
+        }
+        let is_on_schedule = |index: &u64| {
+            let metric_index =
+                self.find_metric(index % self.client_count, index / self.client_count);
+            self.schema.get_schedule_index(metric_index) == schedule_index
+        };
+        report_indexes.filter(is_on_schedule).count() as u64
     }
 
     /// Returns the prefixes of `measurement`, outermost first.
@@ -316,6 +335,13 @@ impl Workload {
             client,
             seed: self.variant_seed.derive_child(client),
         })
+    }
+
+    fn find_metric(&self, client: u64, round: u64) -> usize {
+        match self.get_catalog_client(client) {
+            Some(client) => client.find_metric(round),
+            None => ((round + client) % self.metric_count()) as usize,
+        }
     }
 
     fn get_period_round_count(&self, metric_index: usize) -> u64 {

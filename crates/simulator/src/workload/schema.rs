@@ -1,6 +1,7 @@
 //! The attributes of the reference metrics, and the packed form of their values.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use asterism_protocol::{
@@ -30,15 +31,18 @@ pub(super) static DEEP_SCHEMAS: LazyLock<[Schema; 2]> =
 
 pub(super) static CATALOG_SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
     let create_metric = |index, attributes: &[Attribute]| {
-        let attributes = attributes[..catalog::get_depth(index)].to_vec();
+        let mut attributes = attributes[..catalog::get_depth(index)].to_vec();
+        let schedule_name = catalog::get_schedule_name(index);
+        // A cluster refuses equal attributes on two schedules.
+        attributes[0].name = format!("{}_answer", schedule_name.unwrap_or("weekly"));
         let metric = Metric::new(
             format!("catalog.m{index:03}"),
             DEFAULT_THRESHOLD,
             attributes,
         )?;
-        match catalog::is_daily(index) {
-            true => Ok(metric),
-            false => metric.with_mode(Mode::SingleValue),
+        match schedule_name {
+            Some(name) => metric.with_schedule(name),
+            None => metric.with_mode(Mode::SingleValue),
         }
     };
     Schema::new(
@@ -113,6 +117,8 @@ impl Prefix {
 #[derive(Debug)]
 pub(crate) struct Schema {
     pub metrics: Vec<Metric>,
+    /// The schedules of the metrics. The first is `None`, the default one.
+    pub schedule_names: Vec<Option<String>>,
     domains: Vec<Domain>,
     /// The start of each attribute's bit field, followed by the end of the last.
     bit_offsets: Vec<u32>,
@@ -148,7 +154,7 @@ impl Schema {
             .into_iter()
             .map(|(name, domain)| (domain.create_attribute(name, is_enumerated), domain))
             .unzip();
-        let metrics = (0..metric_count)
+        let metrics: Vec<_> = (0..metric_count)
             .map(|index| create_metric(index, &attributes))
             .collect::<Result<_, _>>()
             .expect("the reference metrics are within the protocol's limits");
@@ -157,7 +163,11 @@ impl Schema {
             bit_offsets.push(bit_offsets[index] + domain.value_count().next_power_of_two().ilog2());
         }
         assert!(domains.len() <= MAX_DEPTH && bit_offsets[domains.len()] <= DEPTH_SHIFT);
+        let names = metrics
+            .iter()
+            .map(|metric| metric.schedule().map(str::to_owned));
         Self {
+            schedule_names: Vec::from_iter(BTreeSet::from_iter(names)),
             metrics,
             domains,
             bit_offsets,
@@ -172,6 +182,16 @@ impl Schema {
     #[inline]
     pub fn get_depth(&self, metric_index: usize) -> usize {
         self.metrics[metric_index].attributes().len()
+    }
+
+    /// Returns the index in `schedule_names` of the metric's schedule.
+    pub fn get_schedule_index(&self, metric_index: usize) -> usize {
+        let name = self.metrics[metric_index].schedule();
+        (self
+            .schedule_names
+            .iter()
+            .position(|other| other.as_deref() == name))
+        .expect("schedule_names has the schedule of each metric")
     }
 
     /// Returns the report size of the first metric, which no other exceeds.

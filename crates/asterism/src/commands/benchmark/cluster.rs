@@ -32,6 +32,12 @@ pub fn create_cluster(directory: &Path, arguments: &Arguments) -> Result<Cluster
         metrics_file.write_all(format_metrics(metrics)?.as_bytes())?;
         init_arguments.push(format!("--metrics={}", metrics_file.path().display()));
     }
+    let schedules = arguments
+        .simulation
+        .workload
+        .get_schedule_arguments()
+        .iter();
+    init_arguments.extend(schedules.map(|text| format!("--schedule={text}")));
     let output = Command::new(&program)
         .args(["init", "--directory"])
         .arg(directory)

@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use asterism_deployment::{ClusterFile, ListenerKind};
 use asterism_protocol::CollectorConfigDocument;
-use asterism_simulator::get_reference_metrics;
+use asterism_simulator::{WorkloadKind, get_reference_metrics};
 use serde_json::Value;
 use tokio::process::Child;
 use tokio::time::timeout;
@@ -50,9 +50,16 @@ impl TestCluster {
 
     /// Like [`Self::start`], with the metrics that `simulate` reports.
     pub async fn start_with_reference_metrics(options: &str) -> Self {
-        let directory = TestDirectory::new();
-        let metrics =
-            toml::to_string(&BTreeMap::from([("metric", get_reference_metrics())])).unwrap();
+        Self::start_with_workload(WorkloadKind::Girasol, options).await
+    }
+
+    /// Like [`Self::start_with_reference_metrics`], and also registers those of `workload`.
+    pub async fn start_with_workload(workload: WorkloadKind, options: &str) -> Self {
+        let (directory, mut metrics) = (TestDirectory::new(), get_reference_metrics());
+        if !metrics.contains(&workload.get_metrics()[0]) {
+            metrics.extend(workload.get_metrics());
+        }
+        let metrics = toml::to_string(&BTreeMap::from([("metric", metrics)])).unwrap();
         directory.write_file("metrics.toml", &metrics);
         Self::start_in_directory(directory, options).await
     }

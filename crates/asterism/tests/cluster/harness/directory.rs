@@ -71,7 +71,7 @@ impl TestDirectory {
             "init --metrics metrics.toml --base-port {} --set cluster.disk_reserve_mib=64 {options}",
             self.base_port
         );
-        if !options.contains("--randomness-service") {
+        if !options.contains("--randomness-service") && !options.contains("--epoch-origin") {
             line += &format!(" --epoch-origin {}", read_unix_ms() / 1000);
         }
         self.run_command(&line).await;
