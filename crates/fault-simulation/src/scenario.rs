@@ -68,6 +68,9 @@ pub struct RelayScenario {
     pub segment_size_bytes: usize,
     /// How often the answer to an upload does not reach its client.
     pub receipt_loss_probability: f64,
+    /// Each message between relays takes one to three times this long, so that several commits are in
+    /// flight and overtake each other. Unless it is 0, some requests also arrive twice or fail.
+    pub peer_delay_ms: u64,
 }
 
 /// Faults that destroy several disks. An epoch that loses a confirmed report must be marked
@@ -161,6 +164,7 @@ impl Scenario {
                 max_spool_bytes: 1 << rng.random_range(18..26),
                 segment_size_bytes: 1 << rng.random_range(13..24),
                 receipt_loss_probability: 0.05,
+                peer_delay_ms: [0, 0, 75][seed as usize / kinds.len() % 3],
             }),
             ..Self::from_seed(seed)
         };

@@ -37,16 +37,16 @@ use tokio_rustls::TlsConnector;
 use crate::upstream::{CONNECT_TIMEOUT, UpstreamError, watch_tls_config};
 
 /// The size of the request that opens the window of a new connection.
-pub const WARM_UP_BYTES: usize = 256 << 10;
+pub const WARM_UP_BYTES: usize = 512 << 10;
 const MAX_WARM_UP_COUNT: usize = 4;
 /// The pause after a failed warm-up.
 const WARM_UP_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A new connection to a nearer server reaches its rate soon enough.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// With one request per interval, each warm connection is idle for the rest time between two.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(15);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 const REST_TIME: Duration = Duration::from_millis(250);
-const MAX_IDLE_COUNT: usize = 64;
+const MAX_IDLE_COUNT: usize = 96;
 /// Less than that of the servers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(100);
 const MAX_RESPONSE_BYTES: usize = 64 << 20;

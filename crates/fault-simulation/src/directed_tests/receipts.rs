@@ -25,6 +25,7 @@ pub(super) const FLEET: RelayScenario = RelayScenario {
     max_spool_bytes: 1 << 30,
     segment_size_bytes: 8 << 20,
     receipt_loss_probability: 0.0,
+    peer_delay_ms: 0,
 };
 
 pub(super) fn start_fleet(length_s: u64, grace_period_s: u64, relays: RelayScenario) -> Simulation {

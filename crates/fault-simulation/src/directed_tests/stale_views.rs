@@ -70,6 +70,7 @@ fn publishes_relayed_value(down_count: usize) -> bool {
             max_spool_bytes: 1 << 30,
             segment_size_bytes: 8 << 20,
             receipt_loss_probability: 0.0,
+            peer_delay_ms: 0,
         }),
         ..create_scenario(3600, 600)
     });

@@ -243,25 +243,36 @@ impl Simulation {
                 let respond = process.peer_requests.remove(&id);
                 respond.expect("a request has one answer")(self, result.ok());
             }
-            Action::CallPeer { id, peer, request } => {
-                self.call_peer(relay, id, &peer, request.concat().into())
-            }
+            Action::CallPeer { id, peer, request } => self.call_peer(relay, id, &peer, request),
             Action::Deliver { id, query, batch } => self.deliver_batch(relay, id, query, batch),
             Action::RunJob(job) => self.start_spool_job(relay, job),
         }
     }
 
-    fn call_peer(&mut self, relay: RelayId, id: u64, name: &str, request: Bytes) {
+    fn call_peer(&mut self, relay: RelayId, id: u64, name: &str, parts: Vec<Bytes>) {
+        let (request, has_file_bytes) = (Bytes::from(parts.concat()), parts.len() > 1);
         let peer = RelayId(name["relay-".len()..].parse().expect("a peer is a relay"));
+        let link = (Address::Relay(relay), Address::Relay(peer));
+        let serve_request = move |simulation: &mut Self, respond| {
+            let (process, _) = simulation.get_relay(peer);
+            process.request_count += 1;
+            let id = process.request_count;
+            process.peer_requests.insert(id, respond);
+            simulation.drive_spool(peer, Event::PeerRequest { id, request });
+        };
+        let is_faulty = has_file_bytes
+            && self.get_relay_scenario().peer_delay_ms > 0
+            && self.rng.random_ratio(1, 20);
+        let [is_duplicated, is_reset] = [(); 2].map(|()| is_faulty && self.rng.random());
+        if is_duplicated {
+            self.send_request(link, PEER_TIMEOUT_MS, serve_request.clone(), |_, _| {});
+        }
         self.send_request(
-            (Address::Relay(relay), Address::Relay(peer)),
+            link,
             PEER_TIMEOUT_MS,
-            move |simulation, respond| {
-                let (process, _) = simulation.get_relay(peer);
-                process.request_count += 1;
-                let id = process.request_count;
-                process.peer_requests.insert(id, respond);
-                simulation.drive_spool(peer, Event::PeerRequest { id, request });
+            move |simulation, respond| match is_reset {
+                true => respond(simulation, None),
+                false => serve_request(simulation, respond),
             },
             move |simulation, response| {
                 simulation.drive_spool(relay, Event::PeerResponse { id, response })

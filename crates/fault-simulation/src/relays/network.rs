@@ -98,6 +98,11 @@ impl Simulation {
         if is_degraded && self.rng.random_ratio(1, 5) {
             delay_ms += 1 << self.rng.random_range(0..14);
         }
+        if let (Address::Relay(_), Address::Relay(_)) = link
+            && let peer_delay_ms @ 1.. = self.get_relay_scenario().peer_delay_ms
+        {
+            delay_ms += self.rng.random_range(peer_delay_ms..=3 * peer_delay_ms);
+        }
         self.schedule_at(link.1, delay_ms, receive);
     }
 

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use asterism_protocol::Epoch;
 use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File, StorageError, erase_file};
 
-use super::format::{DIRECTORY, KEY_END_OFFSET, Source, split_batch};
+use super::format::{DIRECTORY, KEY_END_OFFSET, Source};
 use super::journal::{Tail, classify_tail, read_journal};
 use super::segment::{SegmentReader, read_trim_mark};
-use super::{FileDecoder, FileId, Header, Layout, ReadError};
+use super::{Batches, FileDecoder, FileId, Header, Layout, ReadError};
 
 const TEMPORARY_EXTENSION: &str = "tmp";
 
@@ -102,12 +102,9 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
         Some(count) => (count, size_bytes),
         None => {
             file.sync()?;
-            let mut batches = Vec::new();
+            let mut batches = Batches::default();
             let end_offset = read_journal(&decoder, &*file, &mut batches)?;
-            (
-                batches.iter().flat_map(split_batch).count() as u32,
-                end_offset,
-            )
+            (batches.count_envelopes() as u32, end_offset)
         }
     };
     let header = decoder.header.clone();

@@ -17,7 +17,7 @@ use bytes::Bytes;
 
 use super::directory::{create_file, write_uncached};
 use super::format::{BLOCK_OVERHEAD_BYTES, PageEncoder, Source, create_cipher};
-use super::{FileDecoder, FileId, FilePrefix, Header, Layout, PooledBuffer, ReadError};
+use super::{Batches, FileDecoder, FileId, FilePrefix, Header, Layout, PooledBuffer, ReadError};
 
 /// The last bytes of each write. With nonzero padding, they show that all of it was written.
 const END_MARKER: &[u8] = b"ASTS-END";
@@ -139,7 +139,7 @@ fn join_commits(parts: &[Bytes]) -> Bytes {
 pub(super) fn read_journal(
     decoder: &FileDecoder,
     source: &(impl Source + ?Sized),
-    batches: &mut Vec<Bytes>,
+    batches: &mut Batches,
 ) -> Result<u64, ReadError> {
     let (marker_bytes, alignment_bytes) = match decoder.header.layout {
         Layout::Version1 { .. } => (0, 1),
@@ -153,7 +153,7 @@ pub(super) fn read_journal(
         };
         offset += (BLOCK_OVERHEAD_BYTES + batch.len() + marker_bytes) as u64;
         offset = offset.next_multiple_of(alignment_bytes);
-        batches.push(batch);
+        batches.push_batch(batch);
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! A peer that holds the same inputs builds the same bytes from the header and a [`Recipe`].
 
+use std::sync::Arc;
+
 use asterism_protocol::append_to_batch;
 use asterism_storage::Disk;
 use aws_lc_rs::aead::LessSafeKey;
@@ -12,14 +14,12 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::format::{
-    BlockSize, PageEncoder, Source, create_cipher, derive_departure_seed, split_batch,
-};
+use super::format::{BlockSize, PageEncoder, Source, create_cipher, derive_departure_seed};
 use super::journal::read_journal;
 use super::segment::{
     BLOCK_SIZE_BYTES, SegmentReader, SkipPolicy, encode_trim_mark, get_stored_bytes,
 };
-use super::{FileDecoder, FileId, FileRange, Header, Layout, ReadError};
+use super::{Batches, FileDecoder, FileId, FileRange, Header, Layout, ReadError};
 
 pub(crate) struct MixInput {
     pub range: FileRange,
@@ -31,7 +31,7 @@ pub(crate) struct MixInput {
 pub(crate) enum InputLocation {
     Disk,
     /// The confirmed uploads of this relay's journal. They may end before the range does.
-    Uploads(Vec<Bytes>),
+    Uploads(Arc<Batches>),
     /// The encrypted pages of a peer's journal, split between commits.
     Pages(Vec<Bytes>),
 }
@@ -119,7 +119,7 @@ pub(crate) fn verify_journal(disk: &dyn Disk, range: FileRange) -> Result<(), Re
 /// The plaintext of an input, up to any damage.
 struct LoadedInput {
     range: FileRange,
-    batches: Vec<Bytes>,
+    batches: Arc<Batches>,
     /// The index of the first envelope of `batches`.
     first_index: u32,
 }
@@ -127,7 +127,7 @@ struct LoadedInput {
 impl LoadedInput {
     fn iterate_envelopes(&self) -> impl Iterator<Item = &[u8]> {
         let indexes = &self.range.indexes;
-        (self.batches.iter().flat_map(split_batch))
+        (self.batches.iterate_envelopes())
             .skip((indexes.start - self.first_index) as usize)
             .take(indexes.len())
     }
@@ -141,12 +141,15 @@ impl LoadedInput {
         let indexes = self.range.indexes.clone();
         self.first_index = indexes.start;
         let open_file = || Ok(file.clone());
-        SegmentReader::new(decoder).read_envelopes(
+        let mut batches = Vec::new();
+        let result = SegmentReader::new(decoder).read_envelopes(
             open_file,
             indexes,
             skip_policy,
-            &mut self.batches,
-        )
+            &mut batches,
+        );
+        (batches.into_iter()).for_each(|batch| Arc::make_mut(&mut self.batches).push_batch(batch));
+        result
     }
 
     fn read_batches(
@@ -154,7 +157,7 @@ impl LoadedInput {
         decoder: &FileDecoder,
         journal: &(impl Source + ?Sized),
     ) -> Result<(), ReadError> {
-        let result = read_journal(decoder, journal, &mut self.batches);
+        let result = read_journal(decoder, journal, Arc::make_mut(&mut self.batches));
         match self.iterate_envelopes().count() == self.range.indexes.len() {
             true => Ok(()),
             false => result.and(Err(ReadError::Damaged)),
@@ -169,7 +172,7 @@ fn load_inputs(
     let load_input = |input: &MixInput| {
         let mut loaded = LoadedInput {
             range: input.range.clone(),
-            batches: Vec::new(),
+            batches: Arc::default(),
             first_index: 0,
         };
         let result = match &input.location {

@@ -1,5 +1,6 @@
 //! The bytes of the spool, and the blocking operations on them. This layer decides nothing.
 
+mod batches;
 mod buffer_pool;
 pub(crate) mod delivery;
 pub(crate) mod directory;
@@ -18,6 +19,7 @@ use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 use bytes::Bytes;
 
+pub(crate) use self::batches::Batches;
 pub use self::buffer_pool::PooledBuffer;
 pub(crate) use self::format::{
     FileDecoder, FileId, FilePrefix, FileRange, Header, Layout, Pool, ReadError,

@@ -15,17 +15,19 @@ use crate::state::context::Context;
 use crate::{Action, Now, PreparedUpload, Refusal, UploadFailure};
 
 const MIN_COMMIT_INTERVAL_MS: i64 = 15;
+/// Once [`COMMIT_UPLOAD_COUNT`] uploads wait.
+const BUSY_COMMIT_INTERVAL_MS: i64 = 25;
 const MAX_COMMIT_INTERVAL_MS: i64 = 50;
 /// A commit costs two fsyncs and a request, which this many uploads should share.
 const COMMIT_UPLOAD_COUNT: i64 = 16;
-/// Limit on the uploads of a pool that wait for a commit, and so on the size of a commit.
+/// Limit on the uploads of a pool that wait for a commit, and so on the size of a write.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// A queue of this age takes no upload, even if those of all relays are as old.
 const MAX_QUEUE_AGE_MS: i64 = 2000;
 /// The commits in flight are what the link carries in this time, so that none times out.
 const FLIGHT_TARGET_MS: i64 = COMMIT_TIMEOUT_MS / 4;
 const MIN_FLIGHT_BYTES: usize = 64 << 10;
-const MAX_FLIGHT_BYTES: usize = 64 << 20;
+const MAX_FLIGHT_BYTES: usize = 96 << 20;
 
 pub(super) struct Intake {
     writers: BTreeMap<Pool, Writer>,
@@ -196,7 +198,7 @@ impl Writer {
     fn find_commit_ms(&self) -> Option<i64> {
         let interval_ms = match self.queue.len() as i64 {
             0 => return None,
-            COMMIT_UPLOAD_COUNT.. => MIN_COMMIT_INTERVAL_MS,
+            COMMIT_UPLOAD_COUNT.. => BUSY_COMMIT_INTERVAL_MS,
             count => (count * MIN_COMMIT_INTERVAL_MS).min(MAX_COMMIT_INTERVAL_MS),
         };
         Some(
@@ -243,7 +245,7 @@ impl Writer {
             .journals
             .pop_if(|journal| journal.takes_commits(context));
         let mut journal = journal.unwrap_or_else(|| Journal::new(context, pool));
-        journal.start_commit(context, links, uploads, arrival_ms, earlier_bytes);
+        journal.start_commits(context, links, uploads, arrival_ms, earlier_bytes);
         self.journals.push(journal);
         self.last_commit_ms = Some(now_ms);
     }

@@ -7,33 +7,37 @@ use std::collections::VecDeque;
 use std::io;
 
 use asterism_envelope::DiskVersion;
-use bytes::Bytes;
 use rand::RngExt;
 
 use super::links::Links;
 use super::mixer::Mixer;
 use super::successors::{AppendCall, Part, Successors};
 use crate::data::journal::{JournalEncoder, append_journal};
-use crate::data::{FileId, FilePrefix, Pool, ReplicationOutput};
+use crate::data::{Batches, FileId, FilePrefix, Pool, ReplicationOutput};
 use crate::state::context::Context;
 use crate::state::files::FileState;
 use crate::window::Window;
 use crate::{PreparedUpload, UploadFailure};
 
 pub(super) const COMMIT_TIMEOUT_MS: i64 = 5000;
+/// A commit takes no upload beyond this size, which a connection sends in one round trip.
+const COMMIT_SIZE_BYTES: usize = 1 << 20;
 
 /// A journal that this process writes. Its file is locked until [`Self::close`].
 pub(super) struct Journal {
-    /// It also covers the uploads of failed commits, but `confirmed_batches` does not.
+    /// Like `batches`, it also covers the uploads of failed commits.
     prefix: FilePrefix,
-    confirmed_batches: Vec<Bytes>,
+    batches: Batches,
+    confirmed_envelope_count: u32,
     encoder: JournalEncoder,
     /// One for each commit, for a successor that has to catch up.
     parts: Vec<Part>,
     /// The commits of the last `parts`, which have not ended.
     commits: VecDeque<Commit>,
     successors: Successors,
-    /// That of the last part. The earlier ones have succeeded.
+    /// The number of leading parts that are durable here.
+    written_part_count: usize,
+    /// That of the last write.
     local_write: WriteState,
     has_failed_commit: bool,
     end_ms: i64,
@@ -77,11 +81,13 @@ impl Journal {
                 id,
                 envelope_count: 0,
             },
-            confirmed_batches: Vec::new(),
+            batches: Batches::default(),
+            confirmed_envelope_count: 0,
             encoder,
             parts: Vec::new(),
             commits: VecDeque::new(),
             successors: Successors::new(context),
+            written_part_count: 0,
             local_write: WriteState::Succeeded,
             has_failed_commit: false,
             end_ms: now_ms + context.settings.get_journal_lifetime_ms(),
@@ -126,8 +132,9 @@ impl Journal {
         })
     }
 
-    /// `earlier_bytes` is the size of the pool's commits that have not ended.
-    pub fn start_commit(
+    /// Starts the commits of `uploads`, which share one local write. `earlier_bytes` is the size of the
+    /// pool's commits that have not ended.
+    pub fn start_commits(
         &mut self,
         context: &mut Context,
         links: &Links,
@@ -139,22 +146,56 @@ impl Journal {
             !self.is_writing(),
             "only the last write of a journal may be torn"
         );
+        let (first_index, offset) = (self.parts.len(), self.encoder.size_bytes());
+        let mut successors =
+            (context.peers.successors().iter()).map(|&index| &context.peers[index]);
+        let may_split = successors.all(|peer| peer.extension.is_some() || !peer.is_reachable());
+        let mut uploads = uploads.into_iter().peekable();
+        while uploads.peek().is_some() {
+            let (mut group, mut size_bytes) = (Vec::new(), 0);
+            while let Some(upload) =
+                uploads.next_if(|_| size_bytes < COMMIT_SIZE_BYTES || !may_split)
+            {
+                size_bytes += upload.batch.len();
+                group.push(upload);
+            }
+            let flight_bytes = earlier_bytes + (self.encoder.size_bytes() - offset) as usize;
+            self.add_commit(context, links, group, arrival_ms, flight_bytes);
+        }
+        let parts = Vec::from_iter(
+            self.parts[first_index..]
+                .iter()
+                .map(|part| part.pages.clone()),
+        );
+        let prefix = self.prefix;
+        self.local_write = WriteState::Running;
+        context.run_timed_job(move |disk| {
+            let result = append_journal(disk, prefix.id, offset, &parts);
+            ReplicationOutput::JournalAppended { prefix, result }
+        });
+    }
+
+    /// Encodes a commit, and sends it to a successor.
+    fn add_commit(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        uploads: Vec<PreparedUpload>,
+        arrival_ms: i64,
+        earlier_bytes: usize,
+    ) {
         let offset = self.encoder.size_bytes();
         self.prefix.envelope_count += (uploads.iter())
             .map(|upload| upload.envelope_count)
             .sum::<u32>();
         let (prefix, batches) = (self.prefix, uploads.iter().map(|upload| &upload.batch));
-        let pages = self.encoder.encode_commit(prefix, batches);
+        let pages = self.encoder.encode_commit(prefix, batches.clone());
+        batches.for_each(|batch| self.batches.push_batch(batch.clone()));
         let size_bytes = pages.len();
         self.parts.push(Part {
-            pages: pages.clone(),
+            pages,
             offset,
             prefix,
-        });
-        self.local_write = WriteState::Running;
-        context.run_timed_job(move |disk| {
-            let result = append_journal(disk, prefix.id, offset, &[pages]);
-            ReplicationOutput::JournalAppended { prefix, result }
         });
         let receiver = self.send_part(context, links, self.parts.len() - 1);
         self.commits.push_back(Commit {
@@ -176,6 +217,7 @@ impl Journal {
         self.local_write = match result {
             Ok(()) => {
                 context.files[self.prefix.id].envelope_count = self.prefix.envelope_count;
+                self.written_part_count = self.parts.len();
                 WriteState::Succeeded
             }
             Err(error) => {
@@ -210,9 +252,9 @@ impl Journal {
     ) -> Option<(Commit, Result<(), UploadFailure>)> {
         let elapsed_ms = context.now_ms() - self.commits.front()?.start_ms;
         let index = self.parts.len() - self.commits.len();
-        let local_write = match self.commits.len() {
-            1 => self.local_write,
-            _ => WriteState::Succeeded,
+        let local_write = match index < self.written_part_count {
+            true => WriteState::Succeeded,
+            false => self.local_write,
         };
         let is_abandoned = self.has_failed_commit
             || local_write == WriteState::Failed
@@ -230,8 +272,7 @@ impl Journal {
         let commit = self.commits.pop_front()?;
         if is_durable {
             links.record_commit(elapsed_ms);
-            (self.confirmed_batches)
-                .extend(commit.uploads.iter().map(|upload| upload.batch.clone()));
+            self.confirmed_envelope_count = self.parts[index].prefix.envelope_count;
             (self.successors).queue_notices(context, index, self.parts[index].prefix, self.disk);
         } else {
             (self.has_failed_commit, self.end_ms) = (true, context.now_ms());
@@ -243,7 +284,7 @@ impl Journal {
     }
 
     /// The mixer leaves out the uploads of failed commits, because their clients send them again.
-    pub fn close(self, context: &mut Context, mixer: &mut Mixer) {
+    pub fn close(mut self, context: &mut Context, mixer: &mut Mixer) {
         let now_ms = context.now_ms();
         let file = &mut context.files[self.prefix.id];
         file.is_locked = false;
@@ -253,10 +294,12 @@ impl Journal {
         for peer_index in self.successors.iterate_uncertain_peers() {
             file.set_view(peer_index, None, now_ms);
         }
-        if self.confirmed_batches.is_empty() {
+        if self.confirmed_envelope_count == 0 {
             context.files.release_prefix(self.prefix, now_ms);
         } else {
-            mixer.cache_journal(self.prefix, self.confirmed_batches);
+            self.batches
+                .truncate_envelopes(self.confirmed_envelope_count as usize);
+            mixer.cache_journal(self.prefix, self.batches);
         }
     }
 

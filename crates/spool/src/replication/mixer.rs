@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -18,7 +19,7 @@ use super::links::Links;
 use crate::data::directory::create_file;
 use crate::data::mix::{InputLocation, MixInput, Recipe, Segment, build_segment};
 use crate::data::segment::SkipPolicy;
-use crate::data::{FileId, FilePrefix, FileRange, Pool, ReadError, ReplicationOutput};
+use crate::data::{Batches, FileId, FilePrefix, FileRange, Pool, ReadError, ReplicationOutput};
 use crate::message::Operation;
 use crate::state::context::Context;
 use crate::state::files::{File, FileState};
@@ -36,7 +37,7 @@ const REWRITE_BYTES_PER_MS: u64 = 512;
 pub(super) struct Mixer {
     /// By the ID of the new segment.
     mixes: BTreeMap<FileId, Mix>,
-    cached_journals: BTreeMap<FileId, (FilePrefix, Vec<Bytes>)>,
+    cached_journals: BTreeMap<FileId, (FilePrefix, Arc<Batches>)>,
     /// The last segment of each pool while it takes further journals, and the earliest time for that.
     open_segments: BTreeMap<Pool, (FileId, i64)>,
 }
@@ -56,10 +57,10 @@ struct Mix {
 }
 
 impl Mixer {
-    pub fn cache_journal(&mut self, prefix: FilePrefix, confirmed_batches: Vec<Bytes>) {
+    pub fn cache_journal(&mut self, prefix: FilePrefix, confirmed_batches: Batches) {
         if self.cached_journals.len() < MAX_CACHED_JOURNAL_COUNT {
             self.cached_journals
-                .insert(prefix.id, (prefix, confirmed_batches));
+                .insert(prefix.id, (prefix, confirmed_batches.into()));
         }
     }
 

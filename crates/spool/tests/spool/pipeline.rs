@@ -219,6 +219,18 @@ fn torn_write_of_several_commits_is_no_damage() {
 }
 
 #[test]
+fn burst_is_sent_in_requests_of_about_one_mebibyte() {
+    let mut world = World::start();
+    world.max_request_bytes = 1100 << 10;
+    world.send_uploads(0, 0..5000);
+    world.relays[0].disk.lose_power();
+    world.restart_relay(0);
+    world.replace_disk(1, MemoryDisk::new(1));
+    world.run_for(2 * DELAY_MS);
+    assert_eq!(world.count_duplicates(), 0);
+}
+
+#[test]
 fn silent_successor_leaves_only_the_uploads_of_the_first_moment_unknown() {
     let mut world = World::start_with(1, 2, create_settings());
     world.isolate_relay(1);
