@@ -21,3 +21,5 @@ So while the metadata group alone registers a metric, any rule that delivers in 
 The third is the most promising, but needs a new protocol between collectors and shards. A cluster whose `replication_factor` tolerates any minority of its nodes is not affected while a majority is up, because its metadata group is at least as large.
 
 **Tests.** `known_issue_relayed_reports_wait_for_the_metadata_majority`, and its control `relayed_reports_count_without_a_minority_of_the_metadata_group`.
+
+**Later.** The known issue [is fixed](provisional-verdicts.md), and its test passes under a new name.

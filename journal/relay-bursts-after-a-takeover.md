@@ -35,3 +35,5 @@ A segment of 4 MiB or more still catches up at once, and so does a file of an ep
 **Tests.** `takeover_of_a_file_that_waits_for_sources_spreads_it` and `takeover_keeps_the_deadline_of_a_file_whose_wait_for_sources_has_ended`.
 
 **Cost.** Such a file leaves within `max_delay` after the takeover, and still within 6 times `max_delay` of its receipt.
+
+**Later.** The known issue [is fixed](departure-schedule.md), and its test passes under a new name.

@@ -14,3 +14,5 @@
 
 **What remains.** With uptimes of 1.5 s, that test's relay delivers nothing, and its peers do not take over, also without the spreading:
 `known_issue_relay_that_dies_right_after_each_start_keeps_its_files`. On real processes with scaled times, reports missed the 10 minutes in 2 of 4 runs, and in 1 of 2 with 0.3.0. No fix was tried.
+
+**Later.** The known issue [is fixed](departure-schedule.md), and its test passes under a new name.

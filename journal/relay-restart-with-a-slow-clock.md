@@ -19,3 +19,5 @@ whenever that step is the error. See `known_issue_restart_with_a_clock_behind_ad
 
 **A failed attempt.** 046b4d09 moved the window of a reloaded file by the lead of the peer's progress. An independent, model-run test of the relays showed that this leaks: a journal's `released_count`
 is the prefix that the peer has mixed, which measures no time. The last upload of a crashed relay's journal left unmixed, 62 of its 64 envelopes in one batch. The commit was reverted, since it only cured a late delivery.
+
+**Later.** The known issue [is fixed](departure-schedule.md), and its test passes under a new name.

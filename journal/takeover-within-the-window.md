@@ -22,3 +22,5 @@ Now [every new owner spreads a small file](relay-bursts-after-a-takeover.md#a-cl
 
 **What remains.** After a short or interrupted partition, a takeover at the end of the window has no rest to use: `known_issue_takeover_after_the_window_repeats_the_delivered_part_at_once`.
 Extending those windows too failed `relay_that_reports_without_delivering_is_taken_over`.
+
+**Later.** The known issue [is fixed](departure-schedule.md), and its test passes under a new name.

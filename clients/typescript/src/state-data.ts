@@ -139,6 +139,8 @@ export interface UnansweredUpload {
   /** Present if an earlier release has stored envelopes of upload version 1, which no relay takes. */
   envelopeSizeBytes?: number;
   envelopes: string;
+  /** Absent if one of its reports may have been sent in other envelopes. */
+  firstAttemptMs?: number;
 }
 
 export interface SealedReport {

@@ -10,7 +10,7 @@ test("a flush uploads what another process records during its upload", async () 
   const mock = new MockRelays();
   const other = await mock.openClient();
   const sendRequest = async (request: Request) => {
-    if (request.url.endsWith("/v1/uploads") && mock.uploads.length === 0)
+    if (request.url.includes("/v1/uploads") && mock.uploads.length === 0)
       await other.record("m1", ["de"]);
     return mock.sendRequest(request);
   };

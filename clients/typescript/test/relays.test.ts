@@ -72,7 +72,7 @@ test("50 clients reveal a value through mixing relays, and 49 do not", async (co
     const transport: Transport = {
       async sendRequest(request, service) {
         const response = await new FetchTransport().sendRequest(request, service);
-        if (request.url.endsWith("/v1/uploads") && lossCount++ < 4) throw new Error("reset");
+        if (request.url.includes("/v1/uploads") && lossCount++ < 4) throw new Error("reset");
         return response;
       },
     };
@@ -100,7 +100,7 @@ test("a held report reaches its epoch through a relay in the grace period", asyn
   const cluster = await startCluster(context, { lengthS: 10, gracePeriodS: 60 });
   const epochs: number[] = [];
   const sendRequest = async (request: Request) => {
-    if (request.url.endsWith("/v1/uploads"))
+    if (request.url.includes("/v1/uploads"))
       epochs.push(new DataView(await request.clone().arrayBuffer()).getUint32(2));
     return fetch(request);
   };

@@ -45,7 +45,7 @@ test("one pass a day delivers a week's 175 reports, with one upload each", async
 test("a second tab does not hedge an upload that is in flight", async () => {
   const mock = new MockRelays();
   const sendRequest = async (request: Request) => {
-    if (request.url.endsWith("/v1/uploads")) {
+    if (request.url.includes("/v1/uploads")) {
       mock.trueMs += 29_000;
       await (await mock.openClient()).processPending();
     }
@@ -174,6 +174,8 @@ test("a later session sends the same envelopes to the same relay, once per epoch
       await mock.deliverValue("de", isRestart ? await mock.openClient(ALL_RELAYS) : client);
       const [first, second] = mock.uploads.splice(0);
       assert.deepEqual([second.url, second.isRepeat], [first.url, true]);
+      const expectedAgeS = isRestart ? "1" : "64";
+      assert.deepEqual([first.ageS, second.ageS], [null, isResumed ? expectedAgeS : null]);
       if (isResumed) assert.deepEqual(second.envelopes, first.envelopes);
       else assert.ok(!second.envelopes.includes(first.envelopes.subarray(0, 32)));
     }
@@ -206,7 +208,7 @@ test("a relay that accepts no connection causes no repeat", async () => {
     const mock = Object.assign(new MockRelays(), { uploadResults: isCauseKnown ? [] : [503] });
     const errors = [isCauseKnown ? new ConnectError("refused") : new TypeError("Failed to fetch")];
     const sendRequest = (request: Request) => {
-      const isDue = isCauseKnown ? request.url.endsWith("/v1/uploads") : mock.uploads.length > 0;
+      const isDue = isCauseKnown ? request.url.includes("/v1/uploads") : mock.uploads.length > 0;
       const error = isDue && errors.pop();
       return error ? Promise.reject(error) : mock.sendRequest(request);
     };
@@ -430,7 +432,7 @@ test("a crash at any write of a session neither loses nor repeats a report", asy
 test("an upload is not offered to another relay after disable", async () => {
   const mock = Object.assign(new MockRelays(), { uploadResults: [503] });
   const sendRequest = async (request: Request): Promise<Response> => {
-    if (request.url.endsWith("/v1/uploads")) await client.disable();
+    if (request.url.includes("/v1/uploads")) await client.disable();
     return mock.sendRequest(request);
   };
   const client = await mock.openClient({ ...ALL_RELAYS, transport: { sendRequest } });

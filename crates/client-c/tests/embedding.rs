@@ -169,7 +169,7 @@ fn retry_of_an_upload_is_no_repeat_only_after_a_connect_failure() {
         let (client, mut repeat_flags) = (open_client(), Vec::new());
         record_value(client, "es-MX");
         let mut fail_first_upload = |action: &AsterismAction, url: &[u8], body: &[u8]| {
-            if action.kind != Kind::SendPost || !url.ends_with(b"/v1/uploads") {
+            if action.kind != Kind::SendPost || !is_upload_url(url) {
                 return action.kind == Kind::Failed;
             }
             repeat_flags.push(Upload::parse(body).unwrap().is_repeat);
@@ -250,7 +250,7 @@ fn perform_actions(
                 format!(r#"{{"current_epoch":1,"public_keys":{{}},"unix_time_s":{time_s}}}"#).into()
             }
             Kind::SendGet => sign_configuration(&randomness_key),
-            Kind::SendPost if url.ends_with(b"/v1/uploads") => {
+            Kind::SendPost if is_upload_url(url) => {
                 Upload::parse(body).unwrap().compute_receipt().0.into()
             }
             Kind::SendPost => randomness_key.evaluate_without_proof(body).unwrap(),
@@ -295,4 +295,8 @@ fn borrow_bytes(bytes: &[u8]) -> AsterismBytes {
         data: bytes.as_ptr(),
         size: bytes.len(),
     }
+}
+
+fn is_upload_url(url: &[u8]) -> bool {
+    str::from_utf8(url).unwrap().contains("/v1/uploads")
 }

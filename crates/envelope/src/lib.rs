@@ -30,7 +30,9 @@ pub use response::{
     ConfigurationResponse, FEATURES_QUERY, FULL_LIST_QUERY, RelayFeatures, SUMMARY_QUERY,
     ServedDocuments, SignedDocument,
 };
-pub use upload::{MAX_ENVELOPE_COUNT, MAX_UPLOAD_SIZE_BYTES, Receipt, Upload, UploadError};
+pub use upload::{
+    MAX_ENVELOPE_COUNT, MAX_UPLOAD_SIZE_BYTES, Receipt, RetryQuery, Upload, UploadError,
+};
 
 /// Path of the signed configuration, on a relay and on a collector.
 pub const CONFIGURATION_PATH: &str = "/v1/configuration";

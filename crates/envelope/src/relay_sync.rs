@@ -150,6 +150,9 @@ pub struct RelayDirective {
     /// Those of `peers` that remain only from earlier rings, until neither side has a shared file.
     #[serde(default)]
     pub former_peers: BTreeSet<String>,
+    /// Every relay that may have stored an upload and is not removed, for the lookup of receipts.
+    #[serde(default)]
+    pub relays: BTreeSet<String>,
     /// The committed disk ID of each of `peers` that lacks no copies of a lost disk.
     pub intact_peer_disk_ids: BTreeMap<String, u64>,
     /// Its former peers that were removed by force, until their copies exist elsewhere.

@@ -81,6 +81,35 @@ impl<'a> Upload<'a> {
     }
 }
 
+/// The query of a repeated upload, none of whose reports was ever sent in other bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RetryQuery {
+    /// An upper bound on the time since its first attempt.
+    pub age_s: u32,
+}
+
+impl RetryQuery {
+    /// Rounds the age up to a power of two, so that it does not identify the session of that attempt.
+    /// Returns `None` if the clock has stepped back.
+    pub fn new(first_attempt_ms: u64, now_ms: u64) -> Option<Self> {
+        let age_s = u32::try_from(now_ms.checked_sub(first_attempt_ms)?.div_ceil(1000)).ok()?;
+        let age_s = age_s.checked_next_power_of_two()?;
+        Some(Self { age_s })
+    }
+
+    /// Parses the form that `Display` writes.
+    pub fn parse(query: &str) -> Option<Self> {
+        let age_s = query.strip_prefix("age_s=")?.parse().ok()?;
+        Some(Self { age_s })
+    }
+}
+
+impl std::fmt::Display for RetryQuery {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "age_s={}", self.age_s)
+    }
+}
+
 /// A relay's confirmation. A proxy that answers 200 by itself cannot be mistaken for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Receipt(pub [u8; 32]);

@@ -229,6 +229,7 @@ impl MixingConfig {
     pub(crate) fn to_spool_settings(&self) -> SpoolSettings {
         SpoolSettings {
             name: self.name.clone(),
+            configured_peer_count: self.peer_urls.len(),
             max_delay: self.get_max_delay(),
             min_source_count: self.min_sources as usize,
             max_size_bytes: u64::from(self.max_spool_mib) << 20,

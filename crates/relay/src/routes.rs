@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use asterism_envelope::{
-    CONFIGURATION_PATH, MAX_UPLOAD_SIZE_BYTES, Receipt, RelayFeatures, ServedDocuments,
+    CONFIGURATION_PATH, MAX_UPLOAD_SIZE_BYTES, Receipt, RelayFeatures, RetryQuery, ServedDocuments,
     UPLOAD_PATH, Upload,
 };
 use asterism_http::{
@@ -218,6 +218,7 @@ impl Relay {
         request: Request,
         address: ClientAddress,
     ) -> Result<Receipt, Problem> {
+        let retry = request.uri().query().and_then(RetryQuery::parse);
         let body = request.into_body().read_to_end(MAX_UPLOAD_SIZE_BYTES).await;
         let body = body.map_err(mark_as_refusal)?;
         let upload = Upload::parse(&body)
@@ -240,7 +241,7 @@ impl Relay {
             let receipt = upload.compute_receipt();
             return (mixing.spool.has_receipt(receipt).then_some(receipt)).ok_or(refusal);
         }
-        let result = (mixing.spool).store_upload(upload, self.quota.hash_network(address));
+        let result = (mixing.spool).store_upload(upload, retry, self.quota.hash_network(address));
         result.await.map_err(|failure| match failure {
             UploadFailure::Refused(refusal) => {
                 self.quota.refund_cost(address, cost);

@@ -77,6 +77,7 @@ async fn main() {
 
 fn start_spool(directory: &std::path::Path, relay_index: usize, max_delay: Duration) -> Spool {
     let settings = SpoolSettings {
+        configured_peer_count: RELAY_COUNT - 1,
         name: relay_index.to_string(),
         max_delay,
         min_source_count: 100,
@@ -123,7 +124,7 @@ async fn store_upload(spool: &Spool, index: u64) -> Duration {
         envelopes: &envelopes,
     };
     let start_time = Instant::now();
-    spool.store_upload(upload, index).await.unwrap();
+    spool.store_upload(upload, None, index).await.unwrap();
     start_time.elapsed()
 }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use asterism_envelope::{
-    BatchQuery, DeliveryResult, EpochConfiguration, Receipt, RelayDirective, RelaySync, Upload,
+    BatchQuery, DeliveryResult, EpochConfiguration, Receipt, RelayDirective, RelaySync, RetryQuery,
+    Upload,
 };
 use asterism_protocol::Epoch;
 use asterism_storage::{Disk, StorageError};
@@ -83,9 +84,10 @@ impl Spool {
     pub async fn store_upload(
         &self,
         upload: Upload<'_>,
+        retry: Option<RetryQuery>,
         source: u64,
     ) -> Result<Receipt, UploadFailure> {
-        let upload = PreparedUpload::new(upload, source);
+        let upload = PreparedUpload::new(upload, retry, source);
         let create_event = |id| Event::Upload { id, upload };
         let answer = self
             .0

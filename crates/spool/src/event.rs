@@ -1,7 +1,7 @@
 //! The inputs and outputs of a [`SpoolState`](crate::SpoolState).
 
 use asterism_envelope::{
-    BatchQuery, DeliveryResult, EpochConfiguration, Receipt, RelayDirective, Upload,
+    BatchQuery, DeliveryResult, EpochConfiguration, Receipt, RelayDirective, RetryQuery, Upload,
 };
 use asterism_protocol::append_to_batch;
 use bytes::Bytes;
@@ -89,6 +89,8 @@ pub struct PreparedUpload {
     pub(crate) pool: Pool,
     pub(crate) receipt: Receipt,
     pub(crate) source: u64,
+    /// See [`RetryQuery::age_s`].
+    pub(crate) age_s: Option<u32>,
     pub(crate) envelope_count: u32,
     /// The envelopes, each with its length prefix.
     pub(crate) batch: Bytes,
@@ -97,7 +99,7 @@ pub struct PreparedUpload {
 impl PreparedUpload {
     /// Hashes and copies `upload`. `source` is equal for the uploads of one network, and stays in
     /// memory.
-    pub fn new(upload: Upload<'_>, source: u64) -> Self {
+    pub fn new(upload: Upload<'_>, retry: Option<RetryQuery>, source: u64) -> Self {
         let envelope_count = upload.split_envelopes().count();
         let mut batch = Vec::with_capacity(upload.envelopes.len() + 2 * envelope_count);
         for envelope in upload.split_envelopes() {
@@ -110,6 +112,7 @@ impl PreparedUpload {
             },
             receipt: upload.compute_receipt(),
             source,
+            age_s: retry.map(|retry| retry.age_s),
             envelope_count: envelope_count as u32,
             batch: batch.into(),
         }

@@ -26,6 +26,7 @@ mod error;
 mod event;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod lookup;
 mod message;
 mod replication;
 mod settings;

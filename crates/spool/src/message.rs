@@ -54,6 +54,24 @@ pub(crate) enum Operation {
     BuildSegment { id: FileId, recipe: Recipe },
     /// Like [`Self::Poll`]. The answer has [`ListChanges`] instead of its `files`, or is [`NEEDS_LIST`].
     PollChanges(FileChanges),
+    /// Asks any relay for a [`ReceiptStatus`] of each upload.
+    LookUpReceipts(Vec<ReceiptQuery>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReceiptQuery {
+    pub receipt: [u8; 32],
+    /// No attempt of the upload is older. `None` if that is unknown.
+    pub age_ms: Option<u64>,
+}
+
+/// What a relay knows of an upload. The highest answer of all relays counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum ReceiptStatus {
+    /// It has not stored the upload, and will not without a lookup of its own.
+    Absent,
+    Possible,
+    Confirmed,
 }
 
 /// How the sender's files differ from those of the answer `list_id`. The IDs are sorted.

@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct SpoolSettings {
     /// The relay's name in the cluster's metadata.
     pub name: String,
+    /// The number of other relays in the relay's own configuration.
+    pub configured_peer_count: usize,
     /// An envelope leaves within this time of its receipt.
     pub max_delay: Duration,
     /// Envelopes wait while fewer distinct sources have uploaded within `max_delay`.

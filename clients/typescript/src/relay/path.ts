@@ -378,7 +378,7 @@ export class RelayPath implements DeliveryPath {
   /** Rejects after an opt-out, or if another tab has delivered the reports. */
   private saveUpload(
     ids: string[],
-    { epoch, envelopes, isRepeat }: PendingUpload,
+    { epoch, envelopes, isRepeat, firstAttemptMs }: PendingUpload,
     relayUrl?: string,
   ): Promise<void> {
     return this.stored.updateState((state) => {
@@ -394,7 +394,7 @@ export class RelayPath implements DeliveryPath {
       entry.unansweredUpload =
         relayUrl === undefined
           ? undefined
-          : { relayUrl, ids: uploadIds, envelopes: bytesToHex(envelopes) };
+          : { relayUrl, ids: uploadIds, envelopes: bytesToHex(envelopes), firstAttemptMs };
     });
   }
 
@@ -403,7 +403,8 @@ export class RelayPath implements DeliveryPath {
     const previous = this.unconfirmed.get(epoch);
     if (previous?.lease.ids.join() === lease.ids.join()) {
       // A gap in the attempts is another tab's, whose outcome is unknown.
-      previous.upload.isRepeat ||= lease.attemptCount !== previous.lease.attemptCount + 1;
+      if (lease.attemptCount !== previous.lease.attemptCount + 1)
+        Object.assign(previous.upload, { isRepeat: true, firstAttemptMs: undefined });
       previous.lease = lease;
       return previous.upload;
     }
@@ -423,6 +424,7 @@ export class RelayPath implements DeliveryPath {
       isRepeat: lease.mayBeStored,
       envelopes,
       retryUrl: resumed?.relayUrl,
+      firstAttemptMs: lease.mayBeStored ? resumed?.firstAttemptMs : this.timers.observeTime(),
     };
     this.unconfirmed.set(epoch, { lease, upload });
     return upload;

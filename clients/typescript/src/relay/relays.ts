@@ -28,6 +28,8 @@ const CONFIGURATION_HEDGE_DELAY_MS = 3000;
 export interface PendingUpload extends Upload {
   /** The relay that gets the retry after an unknown outcome, because it alone can recognize it. */
   retryUrl?: string;
+  /** Absent if one of its reports may have been sent in other envelopes. */
+  firstAttemptMs?: number;
 }
 
 export class Relays {
@@ -125,7 +127,7 @@ export class Relays {
       await saveRelayUrl(url);
       try {
         await this.sendExchange(url, {
-          path: "/v1/uploads",
+          path: `/v1/uploads${formatRetryQuery(upload, this.config.readUnixMs())}`,
           body: encodeUpload(upload),
           decodeBody,
         });
@@ -275,4 +277,14 @@ export class Relays {
   private sendExchange<T>(url: string, exchange: Exchange<T>, signal?: AbortSignal): Promise<T> {
     return sendExchange(this.config.transport, "relay", url, exchange, signal);
   }
+}
+
+/**
+ * The age lets the relays establish that none has stored the upload, which then keeps the normal
+ * delay. It is a power of two, so that it does not identify the session of the first attempt.
+ */
+function formatRetryQuery({ isRepeat, firstAttemptMs }: PendingUpload, nowMs: number): string {
+  if (!isRepeat || firstAttemptMs === undefined || nowMs < firstAttemptMs) return "";
+  const ageS = Math.max(1, (nowMs - firstAttemptMs) / 1000);
+  return `?age_s=${2 ** Math.ceil(Math.log2(ageS))}`;
 }

@@ -38,6 +38,7 @@ export class MockRelays extends Mock {
     timeMs: number;
     epoch: number;
     isRepeat: boolean;
+    ageS: string | null;
     envelopes: Buffer;
   }[] = [];
 
@@ -57,7 +58,7 @@ export class MockRelays extends Mock {
       return waitForAbort(request);
     if (this.unreachablePattern && request.url.includes(this.unreachablePattern))
       return super.sendRequest(request);
-    if (request.url.endsWith("/v1/uploads")) return this.receiveUpload(request);
+    if (request.url.includes("/v1/uploads")) return this.receiveUpload(request);
     if (!request.url.includes("/v1/configuration?version=3")) return super.sendRequest(request);
     const isListRequest = request.url.endsWith("&metric_list=full");
     let document = Object.entries(this.documents).find(([key]) => request.url.includes(key))?.[1];
@@ -113,7 +114,8 @@ export class MockRelays extends Mock {
     assert.equal(body[0], 2);
     const [epoch, envelopes] = [body.readUInt32BE(2), body.subarray(6)];
     this.uploads.push({
-      url: request.url,
+      url: request.url.split("?")[0],
+      ageS: new URL(request.url).searchParams.get("age_s"),
       timeMs: this.trueMs,
       epoch,
       isRepeat: body[1] === 1,

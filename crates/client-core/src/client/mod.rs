@@ -467,7 +467,9 @@ impl ClientCore {
                 self.start_epoch_probe(relay_index, key)
             }
             PlannedRequest::DestructionCheck => self.start_destruction_check(),
-            PlannedRequest::Upload(relay_index, carrier) => self.start_upload(relay_index, carrier),
+            PlannedRequest::Upload(relay_index, carrier) => {
+                self.start_upload(relay_index, carrier, now_ms)
+            }
         };
         let id = (self.queues).push_request(step, destination, now_ms, &mut *self.generator);
         Action::SendRequest(id, request)

@@ -147,31 +147,28 @@ impl State {
     /// Decodes the state and activates the partition of the configured schedule.
     pub fn open(stored: StoredState, config: &ClientConfig, drops: &mut Drops) -> Result<Self> {
         let numbering = Numbering::from(&config.schedule);
+        let mut first_attempts = Vec::new();
         let state = match stored {
             StoredState::New => Some(Self::new(numbering, false)),
             StoredState::Saved(bytes) => match read_version(bytes, STATE_VERSION)? {
                 Some(1) => decode_state(bytes).map(|old: version_1::State| old.migrate(numbering)),
                 Some(2) => decode_state(bytes).map(version_2::State::migrate),
-                Some(STATE_VERSION) => {
-                    decode_state(bytes).map(|(state, stored_drops, metric_list, inactive_named)| {
-                        *drops = stored_drops;
-                        Self {
-                            metric_list,
-                            inactive_named,
-                            ..state
-                        }
-                    })
-                }
                 _ => decode_state(bytes)
-                    .map(|(state, drops, list)| (state, drops, Some(list)))
-                    .or_else(|| decode_state(bytes).map(|(state, drops)| (state, drops, None)))
-                    .map(|(state, stored_drops, metric_list)| {
-                        *drops = stored_drops;
-                        Self {
-                            metric_list,
-                            ..state
-                        }
-                    }),
+                    // The state of release 0.3.1 ends after the drops.
+                    .or_else(|| {
+                        let (state, drops) = decode_state(bytes)?;
+                        Some((state, drops, None, BTreeMap::new(), Vec::new()))
+                    })
+                    .map(
+                        |(state, stored_drops, metric_list, inactive_named, attempts)| {
+                            (*drops, first_attempts) = (stored_drops, attempts);
+                            Self {
+                                metric_list,
+                                inactive_named,
+                                ..state
+                            }
+                        },
+                    ),
             },
             StoredState::Lost => None,
         };
@@ -191,6 +188,7 @@ impl State {
         {
             (partition.schedule, partition.is_shared) =
                 (schedule, !config.named_schedules.is_empty());
+            partition.restore_first_attempts(&first_attempts);
             partition.apply_metrics(&config.metrics, drops);
         }
         Ok(state)
@@ -205,11 +203,17 @@ impl State {
         let named = BTreeMap::from_iter(
             named.chain(self.inactive_named.iter().map(|(&key, own)| (key, own))),
         );
-        match &self.metric_list {
-            list if !named.is_empty() => encode_state(STATE_VERSION, &(self, drops, list, named)),
-            Some(list) => encode_state(3, &(self, drops, list)),
-            None => encode_state(3, &(self, drops)),
+        let attempts = self
+            .iterate_partitions()
+            .flat_map(Partition::iterate_first_attempts);
+        let attempts = Vec::from_iter(attempts);
+        // Release 0.3.1 can open a state without named schedules, and ignores what follows the drops.
+        let version = if named.is_empty() { 3 } else { STATE_VERSION };
+        if named.is_empty() && attempts.is_empty() && self.metric_list.is_none() {
+            return encode_state(version, &(self, drops));
         }
+        let content = (self, drops, &self.metric_list, named, attempts);
+        encode_state(version, &content)
     }
 
     /// Iterates over the partitions of the configured schedules, the default one first.

@@ -15,6 +15,10 @@ pub(crate) struct UnansweredUpload {
     /// Identifies the reports.
     pub content_digest: [u8; 32],
     pub envelopes: Bytes,
+    /// `None` if a report may have been sent in other envelopes. It is stored at the end of the state,
+    /// where release 0.3.1 ignores it.
+    #[serde(skip)]
+    pub first_attempt_ms: Option<u64>,
 }
 
 impl State {
@@ -57,6 +61,24 @@ impl Partition {
     pub(super) fn iterate_sealed(&self, epoch: Epoch) -> impl Iterator<Item = &Entry> {
         let entries = self.queues.values().flatten();
         entries.filter(move |entry| entry.epoch == Some(epoch) && entry.is_sealed())
+    }
+
+    /// Iterates over each [`UnansweredUpload::first_attempt_ms`], with the digest of its upload.
+    pub(super) fn iterate_first_attempts(&self) -> impl Iterator<Item = ([u8; 32], u64)> {
+        let uploads = self
+            .epochs
+            .values()
+            .flat_map(|state| &state.unanswered_upload);
+        uploads.filter_map(|upload| Some((upload.content_digest, upload.first_attempt_ms?)))
+    }
+
+    pub(super) fn restore_first_attempts(&mut self, attempts: &[([u8; 32], u64)]) {
+        for upload in (self.epochs.values_mut()).flat_map(|state| &mut state.unanswered_upload) {
+            let attempt = attempts
+                .iter()
+                .find(|attempt| attempt.0 == upload.content_digest);
+            upload.first_attempt_ms = attempt.map(|attempt| attempt.1);
+        }
     }
 
     /// Returns the relay of the oldest unanswered upload.

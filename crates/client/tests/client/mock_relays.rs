@@ -46,6 +46,8 @@ pub struct RelayState {
     /// The cluster has too many signing keys to sign the summary of the metric list.
     pub lacks_summary_signature: bool,
     pub list_request_count: usize,
+    /// The query of each upload.
+    pub upload_queries: Vec<String>,
     pub urls: Vec<String>,
     /// When each request of `urls` started.
     pub request_times: Vec<Instant>,
@@ -201,6 +203,7 @@ impl Transport for MockRelays {
             state.urls.push(url.clone());
             state.request_times.push(Instant::now());
             if url.ends_with(UPLOAD_PATH) {
+                state.upload_queries.push(query.to_owned());
                 state.uploads.push((url.clone(), body.clone()));
             }
             let fault = state.faults.pop_front_if(|(path, _)| url.ends_with(*path));

@@ -211,6 +211,10 @@ async fn later_session_sends_the_same_envelopes_to_the_same_relay_once_per_epoch
                 if is_resumed { 8 } else { 16 }
             );
             assert_eq!(uploads[0].0, uploads[1].0);
+            // Only unchanged envelopes may state their age.
+            let queries = std::mem::take(&mut relays.lock().upload_queries);
+            let expected_queries = ["", if is_resumed { "age_s=64" } else { "" }, ""];
+            assert_eq!(queries, expected_queries[..upload_count]);
         }
         assert_eq!(relays.mock.lock().reports.len(), 6);
     }

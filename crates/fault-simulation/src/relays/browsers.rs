@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use asterism_client_core::{
     Action, ClientConfig, ClientCore, HttpRequest, HttpResponse, Service, StoredState,
 };
-use asterism_envelope::{FULL_LIST_QUERY, RelayFeatures, ServedDocuments, Upload};
+use asterism_envelope::{FULL_LIST_QUERY, RelayFeatures, RetryQuery, ServedDocuments, Upload};
 use asterism_protocol::ProblemType;
 use asterism_spool::{Refusal, UploadFailure};
 use rand::rngs::StdRng;
@@ -173,8 +173,9 @@ impl Simulation {
         // Like a DNS name, a URL follows the relays that join and leave.
         let url_index = usize::from(request.url.as_bytes()[RELAY_URL_PREFIX.len()] - b'0');
         let relay = self.list_relays()[url_index % self.relays.hosts.len()];
+        let retry = (request.url.split_once('?')).and_then(|(_, query)| RetryQuery::parse(query));
         let serve_request = move |simulation: &mut Self, respond: Responder<_>| match request.body {
-            Some(body) => simulation.receive_upload(client, relay, &body, respond),
+            Some(body) => simulation.receive_upload(client, relay, &body, retry, respond),
             None => {
                 let response = match simulation.serve_relay_configuration(relay) {
                     Some(documents) => build_response(200, encode_documents(&documents)),
@@ -219,6 +220,7 @@ impl Simulation {
         client: usize,
         relay: RelayId,
         body: &[u8],
+        retry: Option<RetryQuery>,
         respond: Responder<HttpResponse>,
     ) {
         let upload = Upload::parse(body).expect("a client's upload is well-formed");
@@ -234,7 +236,7 @@ impl Simulation {
                 (!is_lost).then(|| build_upload_response(result)),
             );
         };
-        self.serve_upload(relay, upload, client as u64, Box::new(finish_upload));
+        self.serve_upload(relay, upload, retry, client as u64, Box::new(finish_upload));
     }
 }
 

@@ -127,10 +127,13 @@ impl Simulation {
             .iter()
             .filter(|&(&epoch, &is_marked)| is_marked && epoch > last_epoch);
         self.summary.incomplete_epoch_count = self.model.stopped_epochs.len() + later_marks.count();
+        // The lookup of receipts also recognizes a retry at another relay.
+        let repeated_envelopes =
+            (ledger.envelopes.iter()).filter(|envelope| envelope.commit_times_ms.len() > 1);
+        let repeated_count = repeated_envelopes.count();
         assert!(
-            self.summary.redelivery_count == 0 || self.get_profiles() != [Profile::Healthy; 2],
-            "{} envelopes are delivered twice without a fault",
-            self.summary.redelivery_count
+            repeated_count == 0 || self.get_profiles() != [Profile::Healthy; 2],
+            "{repeated_count} envelopes are delivered twice without a fault",
         );
     }
 

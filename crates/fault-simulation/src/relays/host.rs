@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
-use asterism_envelope::{Receipt, Upload};
+use asterism_envelope::{Receipt, RetryQuery, Upload};
 use asterism_protocol::Epoch;
 use asterism_relay::ConfigurationCache;
 use asterism_spool::{
@@ -102,6 +102,7 @@ impl Simulation {
         let max_delay = Duration::from_millis(scenario.max_delay_ms);
         let settings = SpoolSettings {
             name: id.to_string(),
+            configured_peer_count: 1,
             max_delay,
             min_source_count: 1,
             max_size_bytes: scenario.max_spool_bytes,
@@ -185,6 +186,7 @@ impl Simulation {
         &mut self,
         id: RelayId,
         upload: Upload<'_>,
+        retry: Option<RetryQuery>,
         source: u64,
         respond: Responder<UploadResult>,
     ) {
@@ -200,7 +202,7 @@ impl Simulation {
         process.uploads.insert(process.request_count, respond);
         let event = Event::Upload {
             id: process.request_count,
-            upload: PreparedUpload::new(upload, source),
+            upload: PreparedUpload::new(upload, retry, source),
         };
         self.drive_spool(id, event);
     }

@@ -89,6 +89,10 @@ impl Intake {
         }
     }
 
+    pub fn is_storing(&self, receipt: Receipt) -> bool {
+        self.requests.waiters.contains_key(&receipt)
+    }
+
     pub fn handle_upload(&mut self, context: &mut Context, id: u64, upload: PreparedUpload) {
         let admission = self.check_admission(context, upload.pool.epoch, context.now);
         let (requests, writer) = (
@@ -277,6 +281,8 @@ impl Requests {
             if result.is_ok() {
                 context.receipts.insert(upload.pool.epoch, upload.receipt);
                 self.stored_envelope_total += u64::from(upload.envelope_count);
+            } else if result == Err(UploadFailure::Unknown) {
+                (context.receipts).record_unknown_outcome(upload.receipt, context.now_ms());
             }
             let result = result.map(|()| upload.receipt);
             let ids = self.waiters.remove(&upload.receipt).into_iter().flatten();

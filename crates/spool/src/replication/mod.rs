@@ -13,6 +13,7 @@ mod repair;
 mod shedding;
 mod successors;
 
+use asterism_envelope::Receipt;
 use asterism_protocol::Epoch;
 use bytes::Bytes;
 
@@ -55,6 +56,11 @@ impl Replication {
         now: Now,
     ) -> Result<(), Refusal> {
         self.intake.check_admission(context, epoch, now)
+    }
+
+    /// Returns whether an upload with `receipt` waits for its commit.
+    pub fn is_storing(&self, receipt: Receipt) -> bool {
+        self.intake.is_storing(receipt)
     }
 
     pub fn handle_upload(&mut self, context: &mut Context, id: u64, upload: PreparedUpload) {

@@ -71,6 +71,7 @@ pub(crate) struct Call {
 pub(crate) enum Purpose {
     Poll(FileStatuses),
     Release,
+    Lookup,
     Replication(ReplicationCall),
 }
 

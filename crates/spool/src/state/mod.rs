@@ -11,7 +11,7 @@ pub(crate) mod merge;
 pub(crate) mod peers;
 mod poll_lists;
 mod polls;
-mod receipts;
+pub(crate) mod receipts;
 mod report;
 mod sources;
 mod startup;
@@ -29,6 +29,7 @@ use self::peers::OWN_INDEX;
 pub use self::report::SpoolStatus;
 use crate::data::Output;
 use crate::delivery::{lag, schedule, sender};
+use crate::lookup::{LOOKUP_TIMEOUT_MS, ReceiptLookup};
 use crate::message::{NEEDS_LIST, Operation, Request, decode_message, encode_message};
 use crate::replication::{Answer, Replication};
 use crate::{Action, Event, Now, PeerError, SpoolSettings};
@@ -38,6 +39,7 @@ pub(crate) const POLL_TIMEOUT_MS: i64 = 2000;
 /// The state machine of one relay's spool. After [`Self::open`] it does no I/O.
 pub struct SpoolState {
     context: Context,
+    lookup: ReceiptLookup,
     replication: Replication,
     polls: polls::Polls,
     sender: sender::Sender,
@@ -65,6 +67,7 @@ impl SpoolState {
             checkpoint: checkpoint::Checkpoint::new(&context.record),
             verifier: verification::Verifier::new(&context.files),
             context,
+            lookup: Default::default(),
             replication: Default::default(),
             polls: Default::default(),
             sender: Default::default(),
@@ -91,7 +94,9 @@ impl SpoolState {
                 requested_ms,
             } => self.handle_directive(*directive, requested_ms as i64),
             Event::CollectorTime { unix_ms } => context.clock.record_collector_time(unix_ms, now),
-            Event::Upload { id, upload } => self.replication.handle_upload(context, id, upload),
+            Event::Upload { id, upload } => {
+                (self.lookup).handle_upload(context, &mut self.replication, id, upload)
+            }
             Event::PeerRequest { id, request } => {
                 let result = self.handle_peer_request(id, &request).transpose();
                 self.context
@@ -161,6 +166,7 @@ impl SpoolState {
                 context.files.has_files(epoch) || context.receipts.stored_epochs.contains(&epoch)
             });
         context.receipts.expire_receipts(now_ms);
+        self.lookup.expire_promises(now_ms);
         self.replication.expire_requests(context);
         witnesses::check_witnesses(context);
         cleanup::discard_finished_files(context);
@@ -192,6 +198,7 @@ impl SpoolState {
         let expired_calls = self.context.calls.extract_if(.., |_, call| {
             let timeout_ms = match call.purpose {
                 Purpose::Poll(_) | Purpose::Release => POLL_TIMEOUT_MS,
+                Purpose::Lookup => LOOKUP_TIMEOUT_MS,
                 Purpose::Replication(purpose) => {
                     purpose.get_timeout_ms(&self.context.settings, &peers[call.peer_index])
                 }
@@ -271,6 +278,7 @@ impl SpoolState {
         let is_outdated = (context.record.membership.as_ref())
             .is_some_and(|membership| directive.version < membership.version);
         if is_own_disk && !is_outdated {
+            self.lookup.set_relays(context, &directive.relays);
             context.directive = Some(directive.clone());
             context.record.apply_directive(directive, &mut context.rng);
         }
@@ -333,6 +341,11 @@ impl SpoolState {
                     wait_ms,
                 )))
             }
+            Operation::LookUpReceipts(queries) => Ok(Some((self.lookup).answer_queries(
+                context,
+                &self.replication,
+                queries,
+            ))),
             Operation::Release(prefixes) => {
                 for prefix in prefixes {
                     context.files.release_prefix(prefix, now_ms);
@@ -361,6 +374,9 @@ impl SpoolState {
                 self.replication.finish_poll(context, peer_index, sent_ms);
             }
             Purpose::Release => {}
+            Purpose::Lookup => {
+                (self.lookup).finish_call(context, &mut self.replication, peer_index, response)
+            }
             Purpose::Replication(purpose) => self
                 .replication
                 .finish_call(context, peer_index, purpose, response),

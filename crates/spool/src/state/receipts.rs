@@ -15,6 +15,8 @@ use crate::data::receipts::{Fingerprint, HOUR_MS, LIFETIME_HOURS, ReceiptFile, R
 /// With 65,536 buckets, the limit of an epoch is 33 million receipts in 256 MiB. Beyond it the
 /// oldest go early.
 const MAX_BUCKET_LENGTH: usize = 512;
+const MAX_RECENT_COUNT: usize = 1 << 18;
+const LIFETIME_MS: i64 = LIFETIME_HOURS as i64 * HOUR_MS as i64;
 
 /// Two bytes of a receipt select its bucket, and the next seven are its entry. So a new upload is
 /// mistaken for a confirmed one with a probability of at most 2^-47.
@@ -26,6 +28,39 @@ pub(crate) struct Receipts {
     unsaved_fingerprints: BTreeMap<Epoch, Vec<Fingerprint>>,
     /// The epochs that may have a file.
     pub stored_epochs: BTreeSet<Epoch>,
+    /// The uploads that may be stored although their commit has failed.
+    unknown_outcomes: RecentReceipts,
+    /// It knows every upload that may have been stored after this time. The files lack the last second
+    /// of an earlier process.
+    complete_since_ms: i64,
+}
+
+/// A bounded set of receipts, with the time of each insertion.
+#[derive(Default)]
+pub(crate) struct RecentReceipts {
+    receipts: BTreeSet<Receipt>,
+    by_time: VecDeque<(i64, Receipt)>,
+}
+
+impl RecentReceipts {
+    pub fn contains(&self, receipt: Receipt) -> bool {
+        self.receipts.contains(&receipt)
+    }
+
+    /// Returns false if the set is full.
+    pub fn insert(&mut self, receipt: Receipt, now_ms: i64) -> bool {
+        if self.receipts.len() < MAX_RECENT_COUNT && self.receipts.insert(receipt) {
+            self.by_time.push_back((now_ms, receipt));
+        }
+        self.contains(receipt)
+    }
+
+    /// Forgets the receipts that were inserted before `time_ms`.
+    pub fn expire_receipts(&mut self, time_ms: i64) {
+        while let Some((_, receipt)) = self.by_time.pop_front_if(|entry| entry.0 < time_ms) {
+            self.receipts.remove(&receipt);
+        }
+    }
 }
 
 impl Receipts {
@@ -49,7 +84,11 @@ impl Receipts {
                 receipts.insert_fingerprint(file.epoch, fingerprint);
             }
         }
-        Self { hour, ..receipts }
+        Self {
+            hour,
+            complete_since_ms: now.monotonic_ms as i64,
+            ..receipts
+        }
     }
 
     pub fn contains(&self, receipt: Receipt) -> bool {
@@ -57,6 +96,29 @@ impl Receipts {
         let epochs = self.stored_epochs.iter().copied().map(Some).chain([None]);
         let buckets = epochs.filter_map(|epoch| self.buckets.get(&(epoch, bucket_index)));
         buckets.flatten().any(|entry| entry & !0xff == fingerprint)
+    }
+
+    /// Returns whether this relay cannot have stored an upload that it has not confirmed, and whose
+    /// attempts were all after `time_ms`.
+    pub fn can_deny(&self, receipt: Receipt, time_ms: i64, now_ms: i64) -> bool {
+        let (bucket_index, _) = split_fingerprint(truncate_receipt(receipt));
+        let mut buckets = (self.stored_epochs.iter())
+            .filter_map(|&epoch| self.buckets.get(&(Some(epoch), bucket_index)));
+        // A full bucket has forgotten receipts up to the hour of its oldest entry.
+        let may_have_forgotten = |bucket: &VecDeque<u64>| {
+            bucket.len() == MAX_BUCKET_LENGTH
+                && now_ms - time_ms
+                    >= (i64::from(self.hour.wrapping_sub(bucket[0] as u8)) - 1) * HOUR_MS as i64
+        };
+        time_ms > self.complete_since_ms.max(now_ms - LIFETIME_MS)
+            && !self.unknown_outcomes.contains(receipt)
+            && !buckets.any(may_have_forgotten)
+    }
+
+    pub fn record_unknown_outcome(&mut self, receipt: Receipt, now_ms: i64) {
+        if !self.unknown_outcomes.insert(receipt, now_ms) {
+            (self.unknown_outcomes, self.complete_since_ms) = (RecentReceipts::default(), now_ms);
+        }
     }
 
     pub fn insert(&mut self, epoch: Epoch, receipt: Receipt) {
@@ -96,6 +158,7 @@ impl Receipts {
         if std::mem::replace(&mut self.hour, hour) == hour {
             return;
         }
+        self.unknown_outcomes.expire_receipts(now_ms - LIFETIME_MS);
         self.buckets.retain(|_, bucket| {
             let is_expired = |entry: &mut u64| hour.wrapping_sub(*entry as u8) > LIFETIME_HOURS;
             while bucket.pop_front_if(is_expired).is_some() {}
@@ -167,6 +230,7 @@ mod tests {
         (0..=MAX_BUCKET_LENGTH as u32)
             .for_each(|number| receipts.insert(EPOCH, create_receipt(number)));
         assert!(!receipts.contains(create_receipt(0)) && receipts.contains(create_receipt(1)));
+        assert!(!receipts.can_deny(create_receipt(0), 1, 2));
         assert_eq!(
             receipts.buckets[&(Some(EPOCH), 0)].capacity(),
             MAX_BUCKET_LENGTH

@@ -247,7 +247,7 @@ fn repeated_uploads_are_spread_over_17_hours_by_default() {
     };
     let mut world = World::start_with(1, 2, settings);
     world.submit_upload(0, 0, EPOCH, true);
-    world.run_for(0);
+    world.await_answer(0).unwrap();
     // The close would shorten the wait.
     (0..2).for_each(|index| world.relays[index].clock_offset_ms = -WEEK_MS);
     world.run_for(20 * 480_000);
@@ -295,16 +295,6 @@ fn step_of_the_clock_that_the_cluster_confirms_leaves_max_delay() {
     assert_eq!(world.count_duplicates(), 0);
 }
 
-#[test]
-#[should_panic(expected = "is incomplete")]
-fn known_issue_repeated_upload_is_delivered_late() {
-    let mut world = World::start();
-    world.submit_upload(0, 0, EPOCH, true);
-    world.send_uploads(0, 1..2);
-    world.run_for(DELAY_MS * 10 / 8);
-    world.count_duplicates();
-}
-
 /// A stated limit of `docs/fault-model.md`.
 #[test]
 fn upload_at_a_relay_with_few_sources_is_delivered_late() {
@@ -313,17 +303,6 @@ fn upload_at_a_relay_with_few_sources_is_delivered_late() {
     assert!(world.deliveries.is_empty());
     world.run_for(DELAY_MS + 1000);
     assert_eq!(world.count_duplicates(), 0);
-}
-
-/// With several relays behind one DNS name, the pair that delivers an upload twice identifies it.
-#[test]
-#[should_panic(expected = "the retry is stored again")]
-fn known_issue_retry_at_another_relay_behind_one_name_is_not_recognized() {
-    let mut world = World::start_with(1, 8, create_settings());
-    world.send_uploads(0, 0..1);
-    world.submit_upload(4, 0, EPOCH, true);
-    world.run_for(21 * DELAY_MS);
-    assert_eq!(world.count_duplicates(), 0, "the retry is stored again");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use asterism_envelope::{
     BatchQuery, DeliveryResult, DiskVersion, EnvelopeKey, EpochConfiguration, RelayDirective,
-    RelayEpochState, RelayRole, SpoolReport, Upload,
+    RelayEpochState, RelayRole, RetryQuery, SpoolReport, Upload,
 };
 use asterism_protocol::{Epoch, EpochSchedule, PublicKeyBytes, Slot, parse_batch};
 use asterism_spool::{
@@ -69,6 +69,8 @@ pub struct World {
     /// Whether two relays have had a new disk ID without being synchronized.
     pub has_double_loss: bool,
     pub deliveries: Vec<Delivery>,
+    /// The query of the next uploads.
+    pub retry_query: Option<RetryQuery>,
     /// The latest answer to each upload number.
     pub answers: BTreeMap<u32, Result<(), UploadFailure>>,
     settings: SpoolSettings,
@@ -128,6 +130,7 @@ enum Input {
 pub fn create_settings() -> SpoolSettings {
     SpoolSettings {
         name: String::new(),
+        configured_peer_count: 1,
         max_delay: std::time::Duration::from_millis(DELAY_MS),
         min_source_count: 1,
         max_size_bytes: 1 << 30,
@@ -165,6 +168,7 @@ impl World {
             former_peers: BTreeSet::new(),
             has_double_loss: false,
             deliveries: Vec::new(),
+            retry_query: None,
             answers: BTreeMap::new(),
             settings,
             queue: BTreeMap::new(),
@@ -278,7 +282,10 @@ impl World {
             is_repeat,
             envelopes: &Vec::from_iter((0..envelope_count).flat_map(frame_envelope)),
         };
-        let (id, upload) = (number.into(), PreparedUpload::new(upload, number.into()));
+        let (id, upload) = (
+            number.into(),
+            PreparedUpload::new(upload, self.retry_query, number.into()),
+        );
         self.answers.remove(&number);
         self.schedule_input(index, 0, Input::Event(Event::Upload { id, upload }));
     }
@@ -601,7 +608,7 @@ impl World {
         let successors =
             (ring.clone()).filter(|&other| self.relays[other].role == RelayRole::Member);
         let peers = (ring.clone().take(2))
-            .chain(ring.rev().take(2))
+            .chain(ring.clone().rev().take(2))
             .chain(successors.clone().take(2));
         RelayDirective {
             version: self.version,
@@ -615,6 +622,11 @@ impl World {
             checked_disk_version: 0,
             committed_disk_version: 0,
             intact_peer_disk_ids: Default::default(),
+            relays: ring
+                .clone()
+                .chain([index])
+                .map(|other| other.to_string())
+                .collect(),
             former_peers: self.former_peers.clone(),
             removed_peers: self.removed_peers.clone(),
             has_unrestored_epochs: self.relays[index].has_lost_data,

@@ -7,6 +7,7 @@ mod delay;
 mod delivery;
 mod files;
 mod harness;
+mod lookup;
 mod network;
 mod pipeline;
 mod read_errors;

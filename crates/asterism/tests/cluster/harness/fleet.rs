@@ -120,7 +120,7 @@ impl Transport for RecordingTransport {
         let response = self.inner.send_request(request.clone()).await?;
         let epoch = match (response.status, &request.body) {
             (204, Some(report)) => Some(Header::parse(report).unwrap().epoch),
-            (200, Some(upload)) if request.url.ends_with(UPLOAD_PATH) => {
+            (200, Some(upload)) if request.url.contains(UPLOAD_PATH) => {
                 Some(Upload::parse(upload).unwrap().epoch)
             }
             _ => None,

@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use asterism_envelope::{Receipt, UPLOAD_PATH, Upload, UploadLayout};
+use asterism_envelope::{Receipt, RetryQuery, UPLOAD_PATH, Upload, UploadLayout};
 use asterism_protocol::{Metric, MetricId, SLOTS_PER_EPOCH, Schedule, Slot};
 use bytes::Bytes;
 
@@ -25,6 +25,8 @@ pub(super) struct PendingUpload {
     reports: Arc<[(Vec<u8>, MetricId)]>,
     content_digest: [u8; 32],
     envelopes: Bytes,
+    /// `None` if one of its reports may have been sent in other envelopes.
+    first_attempt_ms: Option<u64>,
     attempts: UploadAttempts,
 }
 
@@ -54,6 +56,7 @@ impl ClientCore {
                     relay_url: self.collector.urls[attempt.index].clone(),
                     content_digest: pending.content_digest,
                     envelopes: pending.envelopes.clone(),
+                    first_attempt_ms: pending.first_attempt_ms,
                 };
                 self.state
                     .get_partition_mut(epoch.schedule_id())
@@ -120,6 +123,10 @@ impl ClientCore {
         let unanswered = state
             .get_partition_mut(id)
             .resume_upload(epoch, content_digest);
+        let first_attempt_ms = match &unanswered {
+            Some(upload) => upload.first_attempt_ms,
+            None => (!is_repeat).then_some(now_ms),
+        };
         let (envelopes, retry_index) = if let Some(upload) = unanswered {
             (
                 upload.envelopes,
@@ -141,6 +148,7 @@ impl ClientCore {
             reports: reports.into(),
             content_digest,
             envelopes,
+            first_attempt_ms,
             attempts: match is_repeat {
                 true => UploadAttempts::resume(epoch, retry_index),
                 false => UploadAttempts::new(epoch),
@@ -153,6 +161,7 @@ impl ClientCore {
         &mut self,
         relay_index: usize,
         carrier: Carrier,
+        now_ms: u64,
     ) -> (Step, (HttpRequest, Destination)) {
         let epoch = carrier.epoch;
         let pending = (self.mixing.session.as_mut())
@@ -173,7 +182,12 @@ impl ClientCore {
             carrier,
         };
         let body = Some(upload.encode());
-        let request = (self.collector).build_request_to(relay_index, UPLOAD_PATH, body);
+        let first_attempt_ms = pending.first_attempt_ms.filter(|_| upload.is_repeat);
+        let path = match first_attempt_ms.and_then(|time_ms| RetryQuery::new(time_ms, now_ms)) {
+            Some(query) => format!("{UPLOAD_PATH}?{query}"),
+            None => UPLOAD_PATH.to_owned(),
+        };
+        let request = (self.collector).build_request_to(relay_index, &path, body);
         (Step::Upload(step), request)
     }
 

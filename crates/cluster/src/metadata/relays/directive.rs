@@ -85,6 +85,10 @@ impl Metadata {
                 .is_some_and(|record| !record.unrestored_epochs.is_empty()),
             outage_ids: record.map_or_else(Default::default, |record| record.outage_ids.clone()),
             successors: successors.into_iter().map(str::to_owned).collect(),
+            relays: (self.relays.iter())
+                .filter(|(_, record)| record.is_peer())
+                .map(|(name, _)| name.clone())
+                .collect(),
             former_peers: (former_pairs.filter(|&(name, _)| name == report.name))
                 .map(|(_, peer)| peer.to_owned())
                 .collect(),

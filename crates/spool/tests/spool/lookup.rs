@@ -1,0 +1,114 @@
+//! A repeated upload is stored once if a relay has it, and on time if none can have it.
+
+use asterism_envelope::{RelayRole, RetryQuery};
+use asterism_spool::{SpoolSettings, UploadFailure};
+
+use crate::harness::*;
+
+/// Relays 0 and 4 are no neighbors. All have run for longer than the age of a retry and its margin.
+fn start_world(configured_peer_count: usize) -> World {
+    let settings = SpoolSettings {
+        configured_peer_count,
+        ..create_settings()
+    };
+    let mut world = World::start_with(1, 8, settings);
+    world.run_for(5 * TAKEOVER_MS);
+    world.retry_query = Some(RetryQuery { age_s: 4 });
+    world
+}
+
+/// Sends upload 0 as a repeat, and returns how many of its envelopes arrive within the normal delay.
+fn count_timely_envelopes(world: &mut World, index: usize) -> usize {
+    world.submit_envelopes(index, 0, EPOCH, true, 200);
+    world.await_answer(0).unwrap();
+    world.run_for(DELAY_MS + 600);
+    world.deliveries.len()
+}
+
+#[test]
+fn retry_at_another_relay_is_confirmed_and_not_stored_again() {
+    // A client of release 0.3 states no age, and a relay that is down does not matter.
+    for (retry_query, is_relay_down) in [(None, false), (Some(RetryQuery { age_s: 1 }), true)] {
+        let mut world = start_world(7);
+        world.send_uploads(0, 0..1);
+        world.retry_query = retry_query;
+        if is_relay_down {
+            world.kill_relay(7);
+        }
+        world.submit_upload(4, 0, EPOCH, true);
+        world.await_answer(0).unwrap();
+        world.run_for(21 * DELAY_MS);
+        assert_eq!(world.count_duplicates(), 0);
+    }
+}
+
+#[test]
+fn repeated_upload_that_no_relay_has_stored_is_delivered_in_time() {
+    assert_eq!(count_timely_envelopes(&mut start_world(7), 4), 200);
+}
+
+#[test]
+fn repeated_upload_keeps_its_long_delay_unless_every_relay_can_deny_it() {
+    type Cause = fn(&mut World);
+    let causes: [(&str, Cause); 8] = [
+        ("no age", |world| world.retry_query = None),
+        ("older than the processes", |world| {
+            world.retry_query = Some(RetryQuery { age_s: 16 })
+        }),
+        ("relay down", |world| world.kill_relay(0)),
+        ("neighbor down", |world| {
+            world.kill_relay(3);
+            world.run_for(TAKEOVER_MS);
+        }),
+        ("restart", |world| {
+            world.restart_relay(0);
+            world.run_for(2000);
+        }),
+        ("leaving", |world| {
+            world.relays[0].role = RelayRole::Leaving;
+            world.run_for(2000);
+        }),
+        ("removal", |world| {
+            world.relays[0].role = RelayRole::Removed;
+            world.run_for(2000);
+        }),
+        ("hidden relay", |world| *world = start_world(8)),
+    ];
+    for (name, apply_cause) in causes {
+        let mut world = start_world(6);
+        apply_cause(&mut world);
+        let count = count_timely_envelopes(&mut world, 4);
+        assert!(count < 30, "{name}: {count}");
+    }
+}
+
+#[test]
+fn upload_with_an_unknown_outcome_is_not_denied() {
+    let mut world = start_world(7);
+    world.broken_links.extend([(1, 0), (2, 0)]);
+    world.submit_envelopes(0, 0, EPOCH, false, 200);
+    assert_eq!(world.await_answer(0), Err(UploadFailure::Unknown));
+    world.broken_links.clear();
+    world.run_for(1000);
+    // The first attempt accounts for up to 200.
+    assert!(count_timely_envelopes(&mut world, 4) < 230);
+}
+
+#[test]
+fn attempts_that_race_give_at_most_one_copy_the_normal_delay() {
+    // The other attempt is a delayed first one, or another repeat.
+    for is_repeat in [false, true] {
+        for lead_ms in [0, 2, 4, 6, 10, 20, 1000] {
+            let mut world = start_world(7);
+            world.submit_envelopes(4, 0, EPOCH, true, 200);
+            world.run_for(lead_ms);
+            world.submit_envelopes(0, 0, EPOCH, is_repeat, 200);
+            world.run_for(DELAY_MS + 1000);
+            let count = world.deliveries.len();
+            assert!(
+                count < 230,
+                "is_repeat={is_repeat}, lead_ms={lead_ms}: {count}"
+            );
+        }
+    }
+}
