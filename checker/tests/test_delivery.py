@@ -15,7 +15,7 @@ from asterism_check.client.delivery import (
     verify_configuration,
     verify_response,
 )
-from asterism_check.client.endpoints import Schedule
+from asterism_check.client.schedules import Schedule, can_carry, find_carrier
 
 pytestmark = pytest.mark.short
 
@@ -79,3 +79,20 @@ def test_upload_matches_the_vectors():
     reports = [bytes.fromhex(report) for report in VECTORS["reports_2"][:-1]]
     upload = encrypt_upload(verify_configuration(DOCUMENT, KEYS[0]), reports)
     assert decrypt_envelopes(upload) == decrypt_envelopes(expected)[:-1]
+
+
+def test_epochs_and_carriers_match_the_vectors():
+    vectors = json.loads(
+        (Path(__file__).parents[2] / "crates/protocol/tests/data/schedule-vectors.json").read_text()
+    )
+    schedules = [Schedule(**each) for each in (vectors["schedule"], *vectors["named_schedules"])]
+    for case in vectors["cases"]:
+        epochs = [schedule.get_epoch(case["unix_s"]) for schedule in schedules]
+        for schedule, epoch, expected in zip(schedules, epochs, case["epochs"], strict=True):
+            assert (epoch, schedule.get_start_time(epoch), schedule.get_close_time(epoch)) == (
+                expected["epoch"],
+                expected["start_s"],
+                expected["close_s"],
+            )
+            assert [other for other in epochs if can_carry(schedules, epoch, other)] == expected["can_carry"]
+            assert find_carrier(schedules, epoch, case["unix_s"]) == epochs[1]

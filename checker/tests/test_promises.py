@@ -4,7 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from asterism_check.client.endpoints import NO_RESPONSE, Schedule
+from asterism_check.client.endpoints import NO_RESPONSE
+from asterism_check.client.schedules import Schedule
 from asterism_check.record.history import Export, Sealed, Submission, Totals
 from asterism_check.record.model import Model
 from asterism_check.record.promises import CHECKS, find_violations

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
 
-from .endpoints import Schedule
+from .schedules import Schedule, get_schedule_id
 from .voprf import prefix_length
 
 SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_128_GCM)
@@ -65,6 +65,16 @@ def verify_response(body: bytes, verification_key: bytes) -> tuple[Configuration
     return configuration, hashlib.sha256(tail).digest() + len(configuration.retired_metric_ids).to_bytes(4)
 
 
+def verify_named_configurations(body: bytes, verification_key: bytes) -> list[Configuration]:
+    """Returns the named schedules' configurations in a response of version 3."""
+    heads, remainder = [], body[4 : 4 + int.from_bytes(body[2:4])]
+    while remainder:
+        end_offset = 2 + int.from_bytes(remainder[:2])
+        heads.append(remainder[2:end_offset])
+        remainder = remainder[end_offset:]
+    return [verify_configuration(head, verification_key) for head in heads[1:]]
+
+
 def verify_configuration(document: bytes, verification_key: bytes, summary: bytes = b"") -> Configuration:
     """With `summary`, `document` is a head, and the result has no metric IDs."""
     context = b"asterism-v2 configuration" if summary else b"asterism-v1 configuration"
@@ -87,9 +97,9 @@ def verify_configuration(document: bytes, verification_key: bytes, summary: byte
     if any(list(each) != sorted(each) for each in id_lists):
         raise ValueError("metric_ids or retired_metric_ids are not in ascending order")
     epoch, slot, revision, randomness_key, envelope_key = fields[3:]
-    return Configuration(
-        Schedule(*fields[:3]), epoch, slot, revision, randomness_key, envelope_key, *id_lists
-    )
+    origin_s, length_s, grace_period_s = fields[:3]
+    schedule = Schedule(origin_s, length_s, grace_period_s, get_schedule_id(epoch))
+    return Configuration(schedule, epoch, slot, revision, randomness_key, envelope_key, *id_lists)
 
 
 def encode_info(epoch: int) -> bytes:

@@ -3,10 +3,11 @@
 import http.client
 import json
 import ssl
-import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
+
+from .schedules import Schedule
 
 NO_RESPONSE = 0
 NOT_CONNECTED = -1
@@ -21,22 +22,6 @@ class Response:
     headers: dict[str, str] = field(default_factory=dict)
 
 
-@dataclass(frozen=True)
-class Schedule:
-    origin_s: int
-    length_s: int
-    grace_period_s: int
-
-    def get_current_epoch(self) -> int:
-        return int((time.time() - self.origin_s) // self.length_s)
-
-    def get_end_time(self, epoch: int) -> int:
-        return self.origin_s + (epoch + 1) * self.length_s
-
-    def get_close_time(self, epoch: int) -> int:
-        return self.get_end_time(epoch) + self.grace_period_s
-
-
 class Endpoints:
     def __init__(self, directory: Path) -> None:
         description = json.loads((directory / "cluster.json").read_text())
@@ -45,7 +30,12 @@ class Endpoints:
         self.randomness_urls: list[str] = description["randomness_urls"]
         self.relay_urls: list[str] = description.get("relay_urls", [])
         self.verification_key: str = description.get("verification_key", "")
-        self.schedule = Schedule(**json.loads((directory / "randomness.json").read_text())["epochs"])
+        service = json.loads((directory / "randomness.json").read_text())
+        # By ID, so the default schedule is first.
+        self.schedules = [
+            Schedule(**each) for each in (service["epochs"], *service.get("named_schedules", ()))
+        ]
+        self.schedule = self.schedules[0]
         self.operator_headers = {"Authorization": f"Bearer {description['operator_token']}"}
         self._directory = directory
         self.load_certificates()

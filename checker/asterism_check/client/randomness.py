@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from ..polling import wait_until
 from .endpoints import Endpoints
+from .schedules import get_schedule_id
 from .sealing import Layer, Metric, Values, derive_layers
 from .voprf import evaluate_inputs
 
@@ -36,7 +37,7 @@ class RandomnessClient:
         return derive_layers(metric, epoch, values, outputs)
 
     def _fetch_public_key(self, epoch: int) -> bytes | None:
-        if epoch < self._endpoints.schedule.get_current_epoch():
+        if epoch < self._endpoints.schedules[get_schedule_id(epoch)].get_current_epoch():
             raise EpochEndedError(epoch)
         return self._fetch_key(epoch)
 
@@ -46,7 +47,10 @@ class RandomnessClient:
             response = self._endpoints.send_request(random.choice(urls) + path, timeout_s=2)
             if response.status != 200:
                 return None
-            keys.append(json.loads(response.body)["public_keys"].get(str(epoch)))
+            document = json.loads(response.body)
+            if path == "/v1/keys":
+                document = [document, *document.get("named_schedules", ())][get_schedule_id(epoch)]
+            keys.append(document["public_keys"].get(str(epoch)))
         return bytes.fromhex(keys[0]) if keys[0] and keys[0] == keys[1] else None
 
     def _post_elements(self, epoch: int, body: bytes) -> bytes | None:

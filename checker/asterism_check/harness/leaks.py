@@ -6,8 +6,9 @@ import random
 import re
 from collections.abc import Iterable
 
+from ..client.schedules import get_schedule_id
 from ..record.model import Model
-from ..record.recording_client import METRIC, VALUE_PATTERN
+from ..record.recording_client import VALUE_PATTERN, create_metric
 from .cluster import Cluster
 
 SAMPLED_SHARE_COUNT = 12
@@ -60,9 +61,10 @@ def find_leaks(cluster: Cluster, model: Model, other_values: Iterable[str]) -> l
     for server in cluster.list_servers():
         for path, content in server.read_files():
             search_content(str(path), content, path == server.log_path)
-    metric_route = f"/v1/epochs/{epoch}/metrics/{METRIC.name}"
+    metric = create_metric(model.schedules[get_schedule_id(epoch)])
+    metric_route = f"/v1/epochs/{epoch}/metrics/{metric.name}"
     routes = ["/metrics", "/v1/status", "/v1/epochs", f"{metric_route}/values?limit=10000"]
-    routes += [f"{metric_route}/breakdown?limit=10000&attribute={name}" for name, _ in METRIC.attributes]
+    routes += [f"{metric_route}/breakdown?limit=10000&attribute={name}" for name, _ in metric.attributes]
     for url in cluster.list_urls("operator"):
         for route in routes:
             search_content(url + route, cluster.endpoints.query_operator(url + route).body, True)

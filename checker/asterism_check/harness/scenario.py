@@ -16,7 +16,7 @@ from ..client.sealing import Values
 from ..polling import DEFAULT_TIMEOUT_S, sleep_until, wait_until
 from ..record.model import THRESHOLD
 from ..record.promises import find_violations, summarize_history
-from ..record.recording_client import METRIC, RecordingClient, generate_values
+from ..record.recording_client import RecordingClient, generate_values
 from ..record.uploading_client import UploadingClient
 from .cluster import Cluster
 from .leaks import find_files, find_leaks, sample_sealed_shares
@@ -37,7 +37,8 @@ class Scenario:
         for server in self.cluster.list_servers():
             server.start_process()
         self.cluster.wait_until_ready()
-        self.cluster.register_metric(METRIC)
+        for metric in self.client.metrics:
+            self.cluster.register_metric(metric)
 
     def start_with_relays(self, **relay_settings: int) -> Cluster:
         """Starts the servers, and then the mixing relays with `relay_settings` in their configuration."""
@@ -133,7 +134,7 @@ class Scenario:
             totals = self.client.read_totals(url, epoch)
             return totals is not None and totals.state == "closed"
 
-        sleep_until(self.schedule.get_close_time(epoch))
+        sleep_until(self.client.get_schedule(epoch).get_close_time(epoch))
         urls = self.cluster.list_urls("operator", *node_ids)
         wait_until(lambda: all(map(is_closed, urls)), f"epoch {epoch} is closed on {urls}")
         report = self.client.seal_singleton(epoch)

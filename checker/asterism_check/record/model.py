@@ -5,7 +5,8 @@ from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from ..client.endpoints import NOT_CONNECTED, Schedule
+from ..client.endpoints import NOT_CONNECTED
+from ..client.schedules import Schedule
 from ..client.sealing import Values
 from .history import Background, Counts, Event, Export, Relayed, Sealed, Submission, Totals, select_events
 
@@ -33,8 +34,8 @@ Groups = dict[int, dict[Values, Group]]
 class Model:
     """`attempted` is the upper bound: reports that may be stored. `acknowledged` is the lower bound."""
 
-    def __init__(self, history: list[Event], schedule: Schedule) -> None:
-        self.schedule = schedule
+    def __init__(self, history: list[Event], *schedules: Schedule) -> None:
+        self.schedules = schedules
         self.reports = {report.report_id: report for report in select_events(history, Sealed)}
         self.submissions = select_events(history, Submission)
         self.uploads = select_events(history, Relayed)

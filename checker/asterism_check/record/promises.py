@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import islice
 
 from ..client.endpoints import NO_RESPONSE, NOT_CONNECTED
+from ..client.schedules import get_schedule_id
 from ..client.sealing import Values
 from .history import Counts, Export
 from .model import THRESHOLD, Group, Model, is_lower
@@ -104,7 +105,9 @@ def check_no_early_close(model: Model) -> Iterator[str]:
             if status == 410:
                 observations.append((model.reports[report_id].epoch, submission.end_time))
     for epoch, time in observations:
-        if (remaining_s := model.schedule.get_close_time(epoch) - time) > CLOCK_TOLERANCE_S:
+        if (
+            remaining_s := model.schedules[get_schedule_id(epoch)].get_close_time(epoch) - time
+        ) > CLOCK_TOLERANCE_S:
             yield f"epoch {epoch} closed {remaining_s:.1f} s early"
 
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from ..client.endpoints import Endpoints, Response
 from ..client.randomness import RandomnessClient
+from ..client.schedules import Schedule, get_schedule_id
 from ..client.sealing import (
     NO_SHARE,
     ClientState,
@@ -42,20 +43,36 @@ def generate_values(prefix: Values = ()) -> Values:
     return prefix + tuple(generate_value() for _ in METRIC.attributes[len(prefix) :])
 
 
+def create_metric(schedule: Schedule) -> Metric:
+    """Returns the recorded metric of `schedule`. The cluster refuses equal attributes on two schedules."""
+    if not schedule.id:
+        return METRIC
+    attributes = tuple((f"{name}_{schedule.id}", max_bytes) for name, max_bytes in METRIC.attributes)
+    return Metric(f"{METRIC.name}_{schedule.id}", attributes, schedule=schedule.name)
+
+
 class RecordingClient:
     def __init__(self, directory: Path, history_directory: Path) -> None:
         self.endpoints = Endpoints(directory)
         self.schedule = self.endpoints.schedule
+        self.schedules = self.endpoints.schedules
+        self.metrics = list(map(create_metric, self.schedules))
         self.randomness = RandomnessClient(self.endpoints)
         self.recorder = Recorder(history_directory)
         self.send_collector_request: Callable[[str, bytes, float], Response] = self.endpoints.send_request
         self._history_directory = history_directory
 
+    def get_schedule(self, epoch: int) -> Schedule:
+        return self.schedules[get_schedule_id(epoch)]
+
+    def get_metric(self, epoch: int) -> Metric:
+        return self.metrics[get_schedule_id(epoch)]
+
     def seal_cohort(
         self, epoch: int, values: Values, client_count: int, repeat_count: int = 1
     ) -> list[bytes]:
         """Returns `repeat_count` reports of `values` from each of `client_count` new clients."""
-        layers = self.randomness.fetch_layers(METRIC, epoch, values)
+        layers = self.randomness.fetch_layers(self.get_metric(epoch), epoch, values)
         clients = [ClientState() for _ in range(client_count)]
         return [
             self.seal_layers(epoch, values, client.attach_shares(layers)) for client in clients * repeat_count
@@ -64,19 +81,19 @@ class RecordingClient:
     def seal_singleton(self, epoch: int) -> bytes:
         """Returns the only report of a new value. It needs no key, so `epoch` may have ended."""
         values = generate_values()
-        layers = derive_layers(METRIC, epoch, values, [os.urandom(64) for _ in values])
+        layers = derive_layers(self.get_metric(epoch), epoch, values, [os.urandom(64) for _ in values])
         return self.seal_layers(epoch, values, ClientState().attach_shares(layers))
 
     def seal_layers(self, epoch: int, values: Values, layers: list[Layer]) -> bytes:
         # The protocol accepts any slot, such as that of a client with a wrong clock.
         slot = random.randrange(168 if random.random() < 0.95 else 65536)
-        report = seal_report(METRIC, epoch, slot, os.urandom(12), layers)
+        report = seal_report(self.get_metric(epoch), epoch, slot, os.urandom(12), layers)
         share_xs = ["" if layer.share == NO_SHARE else layer.share[:16].hex() for layer in layers]
         self.recorder.record_event(Sealed(hash_truncated(report).hex(), epoch, list(values), share_xs))
         return report
 
     def post_reports(self, url: str, reports: list[bytes], timeout_s: float = 10) -> list[int]:
-        """Sends one request and returns each report's status. Only reports of METRIC are recorded."""
+        """Sends one request and returns each report's status. Only reports of `metrics` are recorded."""
         path, body = ("", reports[0]) if len(reports) == 1 else ("/batch", prefix_length(*reports))
         start_time = time.time()
         response = self.send_collector_request(f"{url}/v1/reports{path}", body, timeout_s)
@@ -84,11 +101,11 @@ class RecordingClient:
         statuses = [response.status] * len(reports)
         if response.status == 200:
             statuses = list(struct.unpack(f">{len(reports)}H", response.body))
-        metric_id = METRIC.compute_digest()[:8]
+        metric_ids = {metric.compute_digest()[:8] for metric in self.metrics}
         if recorded := {
             hash_truncated(report).hex(): status
             for report, status in zip(reports, statuses, strict=True)
-            if report[1:9] == metric_id
+            if report[1:9] in metric_ids
         }:
             has_retry_after = "retry-after" in response.headers
             self.recorder.record_event(Submission(url, start_time, end_time, recorded, has_retry_after))
@@ -111,7 +128,10 @@ class RecordingClient:
         wait_until(post_pending, f"{len(reports)} reports have a final status", timeout_s)
         return list(statuses.values()).count(204)
 
-    def read_export(self, url: str, epoch: int, metric: Metric = METRIC, query: str = "") -> Export | None:
+    def read_export(
+        self, url: str, epoch: int, metric: Metric | None = None, query: str = ""
+    ) -> Export | None:
+        metric = metric or self.get_metric(epoch)
         start_time = time.time()
         response = self.endpoints.query_operator(
             f"{url}/v1/epochs/{epoch}/metrics/{metric.name}/export{query}"
@@ -124,7 +144,7 @@ class RecordingClient:
         export = Export(
             url, start_time, end_time, epoch, rows, response.headers["asterism-counts"] == "final"
         )
-        if metric == METRIC:
+        if metric in self.metrics:
             self.recorder.record_event(export)
         return export
 
@@ -139,7 +159,7 @@ class RecordingClient:
         return totals
 
     def load_model(self) -> Model:
-        return Model(load_history(self._history_directory), self.schedule)
+        return Model(load_history(self._history_directory), *self.schedules)
 
     def record_settled_reads(self, urls: list[str]) -> None:
         """Waits until all acknowledged reports are visible, then records what each of `urls` publishes.
@@ -147,8 +167,13 @@ class RecordingClient:
         After a timeout it records the deficient reads, so that the checks name the missing reports.
         """
         model = self.load_model()
-        first_epoch = min(report.epoch for report in model.reports.values())
-        epochs = range(first_epoch, self.schedule.get_current_epoch() + 1)
+        sealed_epochs = sorted({report.epoch for report in model.reports.values()}, reverse=True)
+        first_epochs = {self.get_schedule(epoch): epoch for epoch in sealed_epochs}
+        epochs = [
+            epoch
+            for schedule, first_epoch in first_epochs.items()
+            for epoch in range(first_epoch, schedule.get_current_epoch() + 1)
+        ]
         deadline = time.monotonic() + DEFAULT_TIMEOUT_S
         for url in urls:
             # An epoch that passed while the cluster was down may not exist.

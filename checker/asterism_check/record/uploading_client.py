@@ -5,9 +5,17 @@ import time
 from itertools import cycle
 from pathlib import Path
 
-from ..client.delivery import ENVELOPE_COUNTS, Configuration, Upload, encrypt_upload, verify_configuration
+from ..client.delivery import (
+    ENVELOPE_COUNTS,
+    Configuration,
+    Upload,
+    encrypt_upload,
+    verify_configuration,
+    verify_named_configurations,
+)
 from ..client.endpoints import NO_RESPONSE, Response
 from ..client.randomness import RandomnessClient
+from ..client.schedules import find_carrier
 from ..client.sealing import hash_truncated
 from ..polling import DEFAULT_TIMEOUT_S, wait_until
 from .history import Relayed
@@ -29,15 +37,13 @@ class UploadingClient(RecordingClient):
         if response.status != 200:
             return None
         configuration = verify_configuration(response.body, bytes.fromhex(self.endpoints.verification_key))
-        first = self.configurations.setdefault(configuration.epoch, configuration)
-        if first.clear_variable_fields() != configuration.clear_variable_fields():
-            raise ValueError(f"{url} serves {configuration} after {first}")
-        if configuration.schedule != self.schedule:
-            raise ValueError(f"{url} serves {configuration.schedule}, expected {self.schedule}")
+        self._store_configuration(url, configuration)
         return configuration
 
-    def encrypt_reports(self, reports: list[bytes]) -> Upload:
-        return encrypt_upload(self.configurations[get_epoch(reports[0])], reports)
+    def encrypt_reports(self, reports: list[bytes], carrier: int | None = None) -> Upload:
+        return encrypt_upload(
+            self.configurations[get_epoch(reports[0]) if carrier is None else carrier], reports
+        )
 
     def post_upload(
         self,
@@ -65,16 +71,29 @@ class UploadingClient(RecordingClient):
     ) -> int:
         """Returns the number of reports with a receipt. The others got 410 after the end of their epoch."""
         confirmed_count = 0
-        for epoch in set(map(get_epoch, reports)):
-            pending = [report for report in reports if get_epoch(report) == epoch]
+        carriers = {epoch: self._find_carrier(epoch) for epoch in set(map(get_epoch, reports))}
+        for carrier in set(carriers.values()):
+            pending = [report for report in reports if carriers[get_epoch(report)] == carrier]
             for index in range(0, len(pending), ENVELOPE_COUNTS[-1]):
                 batch = pending[index : index + ENVELOPE_COUNTS[-1]]
-                is_confirmed = self._deliver_upload(batch, urls or self.endpoints.relay_urls, timeout_s)
-                confirmed_count += len(batch) * is_confirmed
+                if self._deliver_upload(carrier, batch, urls or self.endpoints.relay_urls, timeout_s):
+                    confirmed_count += len(batch)
+                else:
+                    carried = [report for report in batch if get_epoch(report) != carrier]
+                    confirmed_count += self.deliver_reports(carried, urls, timeout_s)
         return confirmed_count
 
-    def _deliver_upload(self, reports: list[bytes], urls: list[str], timeout_s: float) -> bool:
-        upload, is_repeat = self.encrypt_reports(reports), False
+    def _find_carrier(self, epoch: int) -> int:
+        def find_known_carrier() -> Configuration | None:
+            carrier = find_carrier(self.schedules, epoch, time.time())
+            if carrier not in self.configurations:
+                self._fetch_randomness_key(carrier)
+            return self.configurations.get(carrier)
+
+        return wait_until(find_known_carrier, f"the carrier of epoch {epoch} has a configuration").epoch
+
+    def _deliver_upload(self, carrier: int, reports: list[bytes], urls: list[str], timeout_s: float) -> bool:
+        upload, is_repeat = self.encrypt_reports(reports, carrier), False
         url_cycle = cycle(random.sample(urls, len(urls)))
 
         def post_to_next_relay() -> int | None:
@@ -82,18 +101,33 @@ class UploadingClient(RecordingClient):
             # The short timeout abandons requests that are still in flight, so retries race with them.
             request_timeout_s = random.choice((0.6, 3))
             status = self.post_upload(next(url_cycle), upload, reports, is_repeat, request_timeout_s).status
-            if status == 200 or (status == 410 and upload.epoch < self.schedule.get_current_epoch()):
+            if status == 200 or (status == 410 and carrier < self.get_schedule(carrier).get_current_epoch()):
                 return status
             is_repeat |= status in (NO_RESPONSE, 500)
             if random.random() < NEW_SESSION_PROBABILITY:
-                upload, is_repeat = self.encrypt_reports(reports), True
+                upload, is_repeat = self.encrypt_reports(reports, carrier), True
             return None
 
         return wait_until(post_to_next_relay, "an upload has a final status", timeout_s) == 200
 
     def _fetch_randomness_key(self, epoch: int) -> bytes | None:
-        self.fetch_configuration(random.choice(self.endpoints.relay_urls))
+        url = random.choice(self.endpoints.relay_urls)
+        if self.get_schedule(epoch) == self.schedule:
+            self.fetch_configuration(url)
+        elif (
+            response := self.endpoints.send_request(f"{url}/v1/configuration?version=3", None, 1)
+        ).status == 200:
+            key = bytes.fromhex(self.endpoints.verification_key)
+            for configuration in verify_named_configurations(response.body, key):
+                self._store_configuration(url, configuration)
         return self.configurations[epoch].randomness_key if epoch in self.configurations else None
+
+    def _store_configuration(self, url: str, configuration: Configuration) -> None:
+        first = self.configurations.setdefault(configuration.epoch, configuration)
+        if first.clear_variable_fields() != configuration.clear_variable_fields():
+            raise ValueError(f"{url} serves {configuration} after {first}")
+        if configuration.schedule not in self.schedules:
+            raise ValueError(f"{url} serves {configuration.schedule}, expected one of {self.schedules}")
 
 
 def get_epoch(report: bytes) -> int:

@@ -12,7 +12,7 @@ from ..client.sealing import ClientState
 from .history import Background
 from .model import THRESHOLD
 from .promises import CLOCK_TOLERANCE_S, MAX_REVEAL_LAG_S
-from .recording_client import METRIC, RecordingClient, generate_values
+from .recording_client import RecordingClient, generate_values
 
 SENDER_COUNT = 16
 REQUEST_INTERVAL_S = 0.04
@@ -33,11 +33,12 @@ def run_writer(client: RecordingClient, is_stopped: Callable[[], bool]) -> None:
             time.sleep(REQUEST_INTERVAL_S)
             deliveries = [delivery for delivery in deliveries if not delivery.done() or delivery.exception()]
             if len(pool) < POOL_SIZE:
-                epoch = client.schedule.get_current_epoch()
+                schedule = random.choice(client.schedules)
+                epoch = schedule.get_current_epoch()
                 try:
                     pool += seal_random_cohort(client, epoch)
                 except EpochEndedError:
-                    if time.time() < client.schedule.get_end_time(epoch) - CLOCK_TOLERANCE_S:
+                    if time.time() < schedule.get_end_time(epoch) - CLOCK_TOLERANCE_S:
                         raise
                 random.shuffle(pool)
             if pool and len(deliveries) < SENDER_COUNT:
@@ -62,7 +63,9 @@ def seal_random_cohort(client: RecordingClient, epoch: int) -> list[bytes]:
     if kind == "repeated":
         return client.seal_cohort(epoch, values, 8, 7)
     if kind == "restored":  # 49 clients, one of which loses its tag records and repeats its share.
-        layers = ClientState().attach_shares(client.randomness.fetch_layers(METRIC, epoch, values))
+        layers = ClientState().attach_shares(
+            client.randomness.fetch_layers(client.get_metric(epoch), epoch, values)
+        )
         repeats = [client.seal_layers(epoch, values, layers) for _ in range(4)]
         return client.seal_cohort(epoch, values, THRESHOLD - 2) + repeats
     # 49 to 51 clients share all values. Up to two more share a prefix, which moves the boundary inward.
@@ -72,11 +75,12 @@ def seal_random_cohort(client: RecordingClient, epoch: int) -> list[bytes]:
 
 
 def run_readers(client: RecordingClient, is_stopped: Callable[[], bool]) -> None:
-    """Reads the three latest epochs from every node concurrently."""
+    """Reads the three latest epochs of each schedule from every node concurrently."""
 
     def poll_node(url: str) -> None:
         while not is_stopped():
-            epoch = max(0, client.schedule.get_current_epoch() - random.choice((0, 0, 0, 1, 1, 2)))
+            schedule, age = random.choice(client.schedules), random.choice((0, 0, 0, 1, 1, 2))
+            epoch = max(schedule.get_first_epoch(), schedule.get_current_epoch() - age)
             client.read_export(url, epoch)
             client.read_totals(url, epoch)
             time.sleep(random.uniform(0, 2 * READ_INTERVAL_S))
