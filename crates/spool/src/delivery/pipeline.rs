@@ -18,6 +18,8 @@ use crate::data::{FileId, FileRange, Output};
 use crate::state::context::Context;
 
 const MAX_STEP_COUNT: usize = 16;
+/// After this long without a commit, a further step would only add to what a takeover repeats.
+const MAX_UNANSWERED_MS: i64 = 1500;
 /// A peer that takes over repeats the committed batches of a step, so such a step gets more time.
 const PARTIAL_STEP_TIMEOUT_FACTOR: i64 = 4;
 const MIN_RETRY_DELAY_MS: i64 = 50;
@@ -46,6 +48,8 @@ struct Step {
     /// By action ID.
     sent_batches: BTreeMap<u64, (Bytes, Transmission)>,
     has_committed_batch: bool,
+    /// No further step starts then, because the collectors may refuse it too.
+    has_failed_batch: bool,
     /// The lowest revision of a provisional verdict.
     provisional_revision: Option<u32>,
     /// The revision of a final verdict.
@@ -103,8 +107,7 @@ impl Pipeline {
         self.cursors.expire_cursors(&context.files, has_steps);
     }
 
-    /// Starts to read envelopes that depart until `due_ms`. Beside other steps it waits until half of a
-    /// step is due, so a relay that keeps to its schedule has one step that a takeover could repeat.
+    /// Starts to read envelopes that depart until `due_ms`.
     pub fn start_step(&mut self, context: &mut Context, window: &CongestionWindow, due_ms: i64) {
         if self.has_gap && self.is_idle() {
             self.expire_cursors(context);
@@ -113,15 +116,15 @@ impl Pipeline {
         let unreleased_bytes: usize = self.steps.iter().map(|step| step.size_bytes).sum();
         let has_capacity = self.steps.is_empty()
             || (self.steps.len() < MAX_STEP_COUNT
+                && context.now_ms() - self.progress_ms < MAX_UNANSWERED_MS
                 && unreleased_bytes + step_bytes <= window.limit_bytes()
-                && self.steps.iter().all(|step| step.unsent_batches.is_empty()));
+                && (self.steps.iter()).all(|step| step.unsent_batches.is_empty() && !step.has_failed_batch));
         let has_query = context.record.create_batch_query(self.epoch).is_some();
         if self.is_reading || self.has_gap || !has_capacity || !has_query {
             return;
         }
-        let min_bytes = if self.is_idle() { 0 } else { step_bytes / 2 };
-        let (epoch, sizes_bytes) = (self.epoch, [min_bytes, step_bytes]);
-        let mut reads = (self.cursors).select_envelopes(context, epoch, due_ms, sizes_bytes);
+        let epoch = self.epoch;
+        let mut reads = (self.cursors).select_envelopes(context, epoch, due_ms, step_bytes);
         if reads.is_empty() {
             return;
         }
@@ -257,6 +260,7 @@ impl Pipeline {
             (step.has_committed_batch, self.progress_ms) = (true, now_ms);
         } else {
             step.unsent_batches.push(batch);
+            step.has_failed_batch = true;
             self.retry_ms =
                 now_ms + (now_ms - self.progress_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
         }

@@ -49,14 +49,13 @@ impl Cursors {
         self.backlog
     }
 
-    /// Takes envelopes that depart until `due_ms`, with an expected size of at most `max_bytes`. Takes
-    /// none if less than `min_bytes` are due.
+    /// Takes envelopes that depart until `due_ms`, with an expected size of at most `max_bytes`.
     pub fn select_envelopes(
         &mut self,
         context: &Context,
         epoch: Epoch,
         due_ms: i64,
-        [min_bytes, max_bytes]: [usize; 2],
+        max_bytes: usize,
     ) -> Vec<SegmentRead> {
         let (arbiter, due_ms) = (context.create_arbiter(), due_ms as f64);
         let segments = (context.files.iterate_epoch(epoch))
@@ -69,9 +68,6 @@ impl Cursors {
             sizes.sum()
         };
         let due_bytes = estimate_bytes(&candidates, due_ms);
-        if due_bytes < min_bytes as f64 {
-            return Vec::new();
-        }
         let first_ms = (candidates.iter().map(|each| each.departure_ms)).fold(due_ms, f64::min);
         let (mut span_ms, mut end_ms, mut size_bytes) = (due_ms - first_ms, due_ms, due_bytes);
         while size_bytes > max_bytes as f64 && end_ms > first_ms {

@@ -34,6 +34,17 @@ fn backlog_takes_few_round_trips_of_a_distant_collector() {
 }
 
 #[test]
+fn envelope_does_not_wait_for_the_commit_of_an_earlier_step() {
+    let mut world = World::start();
+    world.commit_ms = 1200..1201;
+    world.send_uploads(0, 0..200);
+    world.run_for(DELAY_MS + 600);
+    assert_eq!(world.count_duplicates(), 0);
+    let deliveries = world.deliveries.windows(2);
+    assert!(deliveries.map(|pair| pair[1].time_ms - pair[0].time_ms).max() < Some(600));
+}
+
+#[test]
 fn steps_that_end_in_any_order_release_only_what_is_committed() {
     for seed in 0..12 {
         let mut world = create_backlog(seed, 1000, 16 << 10);

@@ -417,7 +417,8 @@ impl World {
 
     fn advance_transfers(&mut self, index: usize) {
         let transfers = std::mem::take(&mut self.relays[index].transfers);
-        let step_bytes = self.relays[index].uplink_bytes_per_s.unwrap() / UPLINK_STEPS_PER_S;
+        // A batch that was on a limited link times out after the end of the limit.
+        let step_bytes = self.relays[index].uplink_bytes_per_s.unwrap_or(0) / UPLINK_STEPS_PER_S;
         let share_bytes = step_bytes / transfers.len();
         for mut transfer in transfers {
             transfer.sent_bytes += share_bytes;
