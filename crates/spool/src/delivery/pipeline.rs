@@ -118,7 +118,8 @@ impl Pipeline {
             || (self.steps.len() < MAX_STEP_COUNT
                 && context.now_ms() - self.progress_ms < MAX_UNANSWERED_MS
                 && unreleased_bytes + step_bytes <= window.limit_bytes()
-                && (self.steps.iter()).all(|step| step.unsent_batches.is_empty() && !step.has_failed_batch));
+                && (self.steps.iter())
+                    .all(|step| step.unsent_batches.is_empty() && !step.has_failed_batch));
         let has_query = context.record.create_batch_query(self.epoch).is_some();
         if self.is_reading || self.has_gap || !has_capacity || !has_query {
             return;

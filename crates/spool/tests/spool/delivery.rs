@@ -41,7 +41,12 @@ fn envelope_does_not_wait_for_the_commit_of_an_earlier_step() {
     world.run_for(DELAY_MS + 600);
     assert_eq!(world.count_duplicates(), 0);
     let deliveries = world.deliveries.windows(2);
-    assert!(deliveries.map(|pair| pair[1].time_ms - pair[0].time_ms).max() < Some(600));
+    assert!(
+        deliveries
+            .map(|pair| pair[1].time_ms - pair[0].time_ms)
+            .max()
+            < Some(600)
+    );
 }
 
 #[test]
