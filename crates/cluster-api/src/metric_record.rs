@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
-use asterism_protocol::{Epoch, Metric};
+use asterism_protocol::{Epoch, Metric, Mode};
 use asterism_storage::{FormatVersion, since_v5};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
@@ -41,6 +41,9 @@ pub struct MetricAnnotations {
     /// The numeric attributes of which clients record only integers.
     #[serde(with = "since_v5")]
     pub integer_attributes: BTreeSet<String>,
+    /// The earlier metric whose trend this one continues.
+    #[serde(with = "since_v5")]
+    pub supersedes: Option<String>,
 }
 
 /// JSON and TOML omit an empty declaration, because release 0.3 refuses unknown fields. A derived
@@ -48,18 +51,23 @@ pub struct MetricAnnotations {
 impl Serialize for MetricAnnotations {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let is_text = serializer.is_human_readable();
-        let mut declarations = Vec::from(self.list_declarations());
-        declarations.retain(|(_, names)| match is_text {
-            true => !names.is_empty(),
+        let has_field = |is_set: bool| match is_text {
+            true => is_set,
             false => FormatVersion::get_active() >= FormatVersion::V5,
-        });
-        let mut fields =
-            serializer.serialize_struct("MetricAnnotations", 3 + declarations.len())?;
+        };
+        let mut declarations = Vec::from(self.list_declarations());
+        declarations.retain(|(_, names)| has_field(!names.is_empty()));
+        let has_supersedes = has_field(self.supersedes.is_some());
+        let field_count = 3 + declarations.len() + usize::from(has_supersedes);
+        let mut fields = serializer.serialize_struct("MetricAnnotations", field_count)?;
         fields.serialize_field("description", &self.description)?;
         fields.serialize_field("owner", &self.owner)?;
         fields.serialize_field("expires_ms", &self.expires_ms)?;
         for (field, names) in declarations {
             fields.serialize_field(field, names)?;
+        }
+        if has_supersedes {
+            fields.serialize_field("supersedes", &self.supersedes)?;
         }
         fields.end()
     }
@@ -77,9 +85,10 @@ impl MetricAnnotations {
             .is_some_and(|expires_ms| expires_ms <= unix_ms)
     }
 
-    /// Returns whether an attribute is declared constant or integer.
+    /// Returns whether a field is set that release 0.3 lacks.
     pub fn has_declarations(&self) -> bool {
-        (self.list_declarations().iter()).any(|(_, names)| !names.is_empty())
+        self.supersedes.is_some()
+            || (self.list_declarations().iter()).any(|(_, names)| !names.is_empty())
     }
 
     fn list_declarations(&self) -> [(&'static str, &BTreeSet<String>); 2] {
@@ -124,6 +133,23 @@ impl MetricAnnotations {
             )),
             _ => Ok(()),
         }
+    }
+
+    /// Checks `supersedes` of `metric` against `metrics`, which are in the order of their registration.
+    pub fn validate_predecessor(&self, metric: &Metric, metrics: &[Metric]) -> Result<(), String> {
+        let Some(name) = &self.supersedes else {
+            return Ok(());
+        };
+        let mut earlier_metrics = metrics.iter().take_while(|&other| other != metric);
+        let expected = match earlier_metrics.find(|other| other.name() == name) {
+            None => "a metric that is registered before this one",
+            Some(other) if other.schedule() != metric.schedule() => "a metric on the same schedule",
+            Some(other) if [other.mode(), metric.mode()].contains(&Mode::DifferentiallyPrivate) => {
+                "neither metric to be differentially_private"
+            }
+            Some(_) => return Ok(()),
+        };
+        Err(format!("supersedes is {name:?}, expected {expected}"))
     }
 
     /// Refuses a new expiry that has passed, because a mistyped date would retire the metric for good.

@@ -23,6 +23,7 @@ mod scope;
 mod server;
 mod source;
 mod tokens;
+mod versions;
 
 pub use asterism_s3::S3Config;
 pub use config::{ArchiveConfig, LIMITED_TOKENS_FILE, OperatorConfig};

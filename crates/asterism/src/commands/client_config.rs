@@ -1,15 +1,16 @@
 //! `client-config`: everything that a client ships with. None of it is secret.
 
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas};
 use asterism_envelope::{CONFIGURATION_PATH, EpochConfiguration, VerificationKey};
 use asterism_query::documents::MetricList;
+use clap::Args;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use super::DirectoryArgument;
 use crate::operator_client::OperatorClient;
 use crate::terminal::print_json;
 
@@ -17,7 +18,17 @@ use crate::terminal::print_json;
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
-pub async fn run_command(directory: &Path) -> Result<()> {
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: DirectoryArgument,
+    /// Leave out the retired metrics. An application that still records one then gets an error.
+    #[arg(long)]
+    omit_retired: bool,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let directory = &arguments.cluster.directory;
     let file = ClusterFile::load(directory)?;
     let verification_key = (file
         .verification_key
@@ -29,7 +40,7 @@ pub async fn run_command(directory: &Path) -> Result<()> {
         retired,
         ..
     } = client.list_metrics().await?;
-    metrics.retain(|metric| !retired.contains_key(metric.name()));
+    metrics.retain(|metric| !(arguments.omit_retired && retired.contains_key(metric.name())));
     verify_key(&file, &verification_key).await?;
     let certificates = [file.relay_ca_certificate, file.randomness_ca_certificate];
     let certificates: Option<String> = certificates

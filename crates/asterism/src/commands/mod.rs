@@ -116,7 +116,7 @@ pub enum Command {
     #[command(subcommand)]
     SigningKey(signing_key::Arguments),
     /// Print the URLs, verification key, epochs and metrics that clients ship with, as JSON.
-    ClientConfig(DirectoryArgument),
+    ClientConfig(client_config::Arguments),
     /// Send a simulated fleet's reports, and optionally verify every count.
     Simulate(simulate::Arguments),
     /// Measure reports per server CPU-second on a temporary cluster.
@@ -167,9 +167,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Randomness(arguments) => block_on(randomness::run_command(arguments)),
         Command::Relay(arguments) => block_on(relay::run_command(arguments)),
         Command::SigningKey(arguments) => signing_key::run_command(arguments),
-        Command::ClientConfig(arguments) => {
-            block_on(client_config::run_command(&arguments.directory))
-        }
+        Command::ClientConfig(arguments) => block_on(client_config::run_command(arguments)),
         Command::Simulate(arguments) => block_on(simulate::run_command(arguments)),
         Command::Benchmark(arguments) => block_on(benchmark::run_command(arguments)),
         Command::Plan(arguments) => plan::run_command(arguments),

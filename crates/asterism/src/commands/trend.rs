@@ -214,6 +214,12 @@ fn print_trend(trend: &Trend) -> Result<()> {
     eprintln!(
         "\n- marks a count that is not published, which is not the same as 0. ≥ marks a lower bound."
     );
+    if !trend.joined_metrics.is_empty() {
+        let names = trend.joined_metrics.join(", ");
+        eprintln!(
+            "The counts include the superseded {names}. A client may report several versions."
+        );
+    }
     match trend.is_sampled {
         true => eprintln!("A change is a 95% confidence interval."),
         false => eprintln!("{SHARE_DEFINITION}"),

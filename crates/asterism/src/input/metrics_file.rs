@@ -110,6 +110,7 @@ struct MetricTable {
     constant_attributes: BTreeSet<String>,
     #[serde(default)]
     integer_attributes: BTreeSet<String>,
+    supersedes: Option<String>,
 }
 
 impl MetricTable {
@@ -129,6 +130,7 @@ impl MetricTable {
             expires_ms: self.expires,
             constant_attributes: self.constant_attributes,
             integer_attributes: self.integer_attributes,
+            supersedes: self.supersedes,
         };
         annotations
             .validate_fields(&metric)

@@ -33,6 +33,11 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     for (name, entry) in &annotations {
         (entry.validate_new_expiry(name)).map_err(anyhow::Error::msg)?;
     }
+    for metric in &metrics {
+        let (name, entry) = (metric.name(), annotations.get(metric.name()));
+        (entry.map_or(Ok(()), |entry| entry.validate_predecessor(metric, &metrics)))
+            .map_err(|error| anyhow::anyhow!("metric {name:?}: {error}"))?;
+    }
     let mut ports = PortAllocator::new(options.base_port, options.tls)?;
     let plans = plan_nodes(options, &mut ports)?;
     let log_location = options.parse_log_location()?;

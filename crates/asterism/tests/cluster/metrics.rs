@@ -266,6 +266,17 @@ async fn annotations_can_be_updated_and_an_expired_metric_is_retired() {
     directory
         .assert_failure(apply, "a later expiry cannot resume it")
         .await;
+
+    // The next build can still record the metric, and a new version continues its trend.
+    assert_eq!(directory.run_command("client-config").await, client_config);
+    let pruned_config = directory.run_command("client-config --omit-retired").await;
+    assert!(client_config.contains("\"theme\"") && !pruned_config.contains("\"theme\""));
+    let successor =
+        "[[metric]]\nname = 'theme2'\nsupersedes = 'theme'\nattributes = [{ name = 'a' }]";
+    directory.write_file("new.toml", successor);
+    directory.run_command(apply).await;
+    let path = "/v1/epochs/0/metrics/theme2/trend?value=x";
+    (cluster.wait_for_field(path, "/joined_metrics/0", "theme")).await;
 }
 
 #[tokio::test]

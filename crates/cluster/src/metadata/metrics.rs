@@ -48,6 +48,7 @@ impl Metadata {
         for (name, annotations) in entries {
             let metric = self.find_metric(&name)?;
             (annotations.validate_fields(metric))
+                .and_then(|()| annotations.validate_predecessor(metric, &self.metrics))
                 .map_err(|error| format!("metric {name:?}: {error}"))?;
             let metric_id = metric.id();
             let is_retired = self.retired_metrics.contains_key(&metric_id);
@@ -55,7 +56,7 @@ impl Metadata {
             if is_retired && annotations.expires_ms > record.annotations.expires_ms {
                 return Err(format!(
                     "metric {name:?} is retired, so a later expiry cannot resume it; register it \
-                     under a new name"
+                     under a new name, with `supersedes` to continue its trend"
                 ));
             }
             record.annotations = annotations;
@@ -226,6 +227,7 @@ mod tests {
 
         let declared = MetricAnnotations {
             constant_attributes: ["a".into()].into(),
+            supersedes: Some("earlier".into()),
             ..Default::default()
         };
         for (version, expected) in [
@@ -241,6 +243,32 @@ mod tests {
             let entries = [("theme".into(), expected.clone())].into();
             let command = AdminCommand::ApplyAnnotatedMetrics(vec![], entries);
             assert_eq!(command.get_required_version(), version);
+        }
+    }
+
+    #[test]
+    fn metric_supersedes_only_an_earlier_one_that_is_not_private() {
+        let create_metric = |name| Metric::new(name, 50, vec![Attribute::new("a", 1)]).unwrap();
+        let private = (create_metric("private")
+            .with_mode(asterism_protocol::Mode::DifferentiallyPrivate))
+        .unwrap();
+        let mut metadata = create_metadata(3, None).unwrap();
+        let metrics = vec![private, create_metric("v1"), create_metric("v2")];
+        metadata.register_metrics(metrics).unwrap();
+        for (name, predecessor, expected) in [
+            ("v2", "v1", "accepted"),
+            ("v1", "v2", "registered before"),
+            ("v2", "v2", "registered before"),
+            ("v2", "v0", "registered before"),
+            ("v2", "private", "differentially_private"),
+        ] {
+            let annotations = MetricAnnotations {
+                supersedes: Some(predecessor.into()),
+                ..Default::default()
+            };
+            let result = metadata.annotate_metrics([(name.into(), annotations)].into());
+            let message = result.err().unwrap_or("accepted".into());
+            assert!(message.contains(expected), "{message}");
         }
     }
 

@@ -202,6 +202,7 @@ function updateTrend() {
         `Change from epoch ${formatEpoch(compared[0])} to ${formatEpoch(compared[1])}. `,
       compared.length > 0 && isPrivate(view.metric) && "It is a 95% confidence interval. ",
       changes.includes("?") && "?: unknown. ",
+      trend.joined_metrics && `Includes the superseded ${trend.joined_metrics.join(", ")}. `,
       hasRowSums && "Lines are row sums, in which a client counts once for each of its rows. ",
       "Dotted: provisional or a lower bound. Gap: not published.",
       unavailableEpochs.length > 0 && ` Cannot be read now: epoch ${unavailableEpochs.join(", ")}.`,

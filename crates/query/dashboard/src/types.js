@@ -36,7 +36,7 @@
 /** @typedef {Record<"accepted" | "duplicate" | "counted" | "sealed" | "invalid", number>} ReportCounts */
 /** @typedef {EpochSummary & {reports: ReportCounts, row_count: number}} EpochDocument */
 /** @typedef {EpochSummary & {counts: (Figures & {change: Interval} | null)[], is_unavailable?: boolean, is_lower_bound: boolean, absence: Absence, unpublished_share: Interval | null, statistics?: Statistics}} TrendPoint */
-/** @typedef {{values: string[], points: TrendPoint[]}} Trend */
+/** @typedef {{values: string[], joined_metrics?: string[], points: TrendPoint[]}} Trend */
 /** @typedef {{code: string, severity: "info" | "warning" | "critical", message: string, remedy: string}} Cause */
 /** @typedef {{state: "healthy" | "degraded" | "critical", causes: Cause[]}} Health */
 

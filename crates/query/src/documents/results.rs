@@ -236,6 +236,9 @@ pub struct ValueCount {
 pub struct Trend {
     /// The requested values.
     pub values: Vec<String>,
+    /// The superseded metrics whose reports the points include.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub joined_metrics: Vec<String>,
     /// One point per epoch, ascending.
     pub points: Vec<TrendPoint>,
     /// True for a differentially private metric, whose counts are those of a sample.

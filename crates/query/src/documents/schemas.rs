@@ -100,6 +100,8 @@ pub struct MetricAnnotations {
     constant_attributes: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     integer_attributes: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    supersedes: Option<String>,
 }
 
 #[derive(JsonSchema)]

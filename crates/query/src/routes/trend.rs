@@ -6,6 +6,7 @@ use asterism_cluster_api::{EpochState, ReadError};
 use asterism_http::Problem;
 use axum::Json;
 use axum::extract::State;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::parameters::{Parameters, build_bad_request, validate_prefix, validate_value};
@@ -17,8 +18,9 @@ use crate::documents::{Absence, Finality, Trend, TrendFigures, TrendPoint};
 use crate::error::QueryError;
 use crate::figures::compute_change;
 use crate::histogram::describe_numbers;
-use crate::ranking::{Freshness, Selection};
+use crate::ranking::Freshness;
 use crate::source::{EpochSource, MetricSource, fetch_confirmed_view, mark_stale};
+use crate::versions::{Version, VersionPoint, join_points, list_versions};
 
 const DEFAULT_TREND_EPOCH_COUNT: usize = 12;
 const MAX_TREND_EPOCH_COUNT: usize = 104;
@@ -58,20 +60,19 @@ pub async fn get_trend(
     };
     let is_stale = confirmed_view.is_none();
     let view = confirmed_view.as_ref().unwrap_or(&source.epoch.view);
-    let (services, scope, selection, names) = (&services, &scope, &selection, &values);
-    let metric_index = source.metric_index;
+    let versions = list_versions(&source, &scope, &selection, &values);
+    let (services, scope, versions, names) = (&services, &scope, &versions, &values);
     let read_point = |epoch| async move {
-        let mut source = MetricSource {
-            epoch: EpochSource::open_in_view(&services.cluster, view.clone(), epoch)?,
-            metric_index,
-        };
+        let mut epoch = EpochSource::open_in_view(&services.cluster, view.clone(), epoch)?;
         if is_stale {
-            mark_stale(&mut source.epoch.summary);
+            mark_stale(&mut epoch.summary);
         }
-        match read_trend_point(services, scope, &source, selection, names, max_age).await {
+        let reads = (versions.iter())
+            .map(|version| read_version_point(services, scope, &epoch, version, names, max_age));
+        match try_join_all(reads).await.map(join_points) {
             Err(QueryError::Read(ReadError::Unavailable { .. })) if allows_unavailable => {
                 Ok(TrendPoint {
-                    summary: source.epoch.summary,
+                    summary: epoch.summary,
                     is_unavailable: true,
                     counts: vec![None; names.len()],
                     is_lower_bound: false,
@@ -107,27 +108,35 @@ pub async fn get_trend(
     }
     add_changes(&mut points, source.metric().threshold());
     Ok(Json(Trend {
+        joined_metrics: (versions[1..]
+            .iter()
+            .map(|version| version.metric.name().into()))
+        .collect(),
         values,
         points,
         is_sampled: source.is_private(),
     }))
 }
 
-async fn read_trend_point(
+async fn read_version_point<'a>(
     services: &Services,
     scope: &TokenScope,
-    source: &MetricSource,
-    selection: &Selection,
+    epoch: &EpochSource,
+    version: &'a Version,
     values: &[String],
     max_age: Duration,
-) -> Result<TrendPoint, QueryError> {
+) -> Result<VersionPoint<'a>, QueryError> {
+    let source = &MetricSource {
+        epoch: epoch.clone(),
+        metric_index: version.metric_index,
+    };
     let freshness = Freshness {
         max_age,
         version: None,
     };
     let snapshot = services
         .rankings
-        .get_snapshot(source, selection, freshness)
+        .get_snapshot(source, &version.selection, freshness)
         .await?;
     let context = snapshot.get_context(scope);
     let counts = values.iter().map(|value| {
@@ -136,7 +145,7 @@ async fn read_trend_point(
             change: Default::default(),
         })
     });
-    Ok(TrendPoint {
+    let point = TrendPoint {
         summary: source.epoch.summary,
         is_unavailable: false,
         counts: counts.collect(),
@@ -145,6 +154,11 @@ async fn read_trend_point(
         unpublished_share: context.compute_unpublished_share(),
         statistics: describe_numbers(source, &snapshot, &context)
             .map(|(histogram, _)| histogram.statistics),
+    };
+    Ok(VersionPoint {
+        version,
+        point,
+        report_counts: context.get_report_count_range(),
     })
 }
 

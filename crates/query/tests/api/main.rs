@@ -15,3 +15,4 @@ mod s3;
 mod scopes;
 mod series;
 mod values;
+mod versions;

@@ -167,10 +167,23 @@ impl MemoryCluster {
         values: &[impl AsRef<[u8]>],
         counts: (u64, u64),
     ) {
+        self.add_metric_row(epoch, 0, shard_index, values, counts);
+    }
+
+    pub fn add_metric_row(
+        &self,
+        epoch: u32,
+        metric_index: u32,
+        shard_index: usize,
+        values: &[impl AsRef<[u8]>],
+        counts: (u64, u64),
+    ) {
         let shard = ShardId((shard_index % usize::from(self.shard_count)) as u16);
         let mut rows = self.rows.lock();
         let shard_rows = rows.entry((Epoch::new(epoch), shard)).or_default();
-        let row = shard_rows.entry(row_key::build_key(0, values)).or_default();
+        let row = shard_rows
+            .entry(row_key::build_key(metric_index, values))
+            .or_default();
         *row = (row.0 + counts.0, row.1 + counts.1);
     }
 }
