@@ -59,3 +59,15 @@ Half of the reports were confirmed after 32 s, 90% after 56 s, 99% after 62 s an
   The log's one write at a time therefore capped the cluster at 270,000 reports/s. No earlier profile showed that, because all had the log on a local disk.
 - The relays refused 3.3% of the requests while their cores were mostly idle. A client that three relays refuse waits 30 to 150 s, which is the whole tail. The two relays with the most stolen time refused the most.
 - 1.7% of the reports arrived at a second shard as duplicates, because a collector hedges a batch that is slow by the standard of one region.
+
+## With pipelines and parallel streams: commit a9fe07a7
+
+These two runs also had the relays' connection pool of b59f7634. Their VMs had no IFMA. Both were stopped before the verification, while a few hundred or thousand reports still waited in the delay for repeats.
+
+**The steady state kept up.** From the 25th second, the relays refused nothing, the nodes committed 450,000 reports/s with no duplicate, and the log had no backlog.
+
+**The bottleneck moved to the epoch's first day,** which is the first 9 s of this workload. Every prefix then needs an evaluation, and the six replicas had no idle time at 200,000 evaluations/s each.
+Their goodput then fell to 95,000: refused clients went to the replicas directly, and each replica dropped up to 4,000 such connections per second. 3% of the reports ended in the clients' backoff of 30 to 150 s.
+
+In the second run, all 10 servers of region c were cut off after 30 s. The other relays refused next to nothing, and 1% of the reports were delivered twice. The confirmations fell to 260,000/s and were back at 440,000/s after 50 s.
+A third of the clients first waited 3 s for a dead relay, and a ninth for two. After 7 minutes, the nodes had accepted 31,480,100 of 31,500,000 reports, and 20,076 envelopes waited in the delay for repeats.
