@@ -25,7 +25,7 @@ use crate::routes::build_unavailable;
 use crate::upstream::parse_base_url;
 
 const MAX_ATTEMPT_COUNT: usize = 3;
-/// A further replica gets the request after this time, in case the previous one is frozen.
+/// A further replica gets the request if the previous one has answered none for this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Replicas that are at most this much slower than the fastest share the load evenly.
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(20);
@@ -47,14 +47,26 @@ struct Replica {
     pending_bytes: AtomicUsize,
     /// A request has had no response since the last successful poll.
     is_unresponsive: AtomicBool,
-    /// The latest request has succeeded, which replaces the next poll.
+    /// A request has succeeded since the last poll, which replaces the next. An overloaded replica
+    /// refuses most new connections, so a poll could fail while it works at its capacity.
     has_succeeded: AtomicBool,
+    /// When the replica last answered an evaluation, with any status.
+    response_time: Mutex<Option<Instant>>,
     /// The smoothed duration of requests and polls. It includes the replica's queue while this relay
     /// uses the replica, and otherwise falls to the round trip.
     latency: Mutex<Option<Duration>>,
 }
 
 impl Replica {
+    /// Returns whether the replica is busy rather than frozen or unreachable.
+    fn is_answering(&self) -> bool {
+        (self.response_time.lock()).is_some_and(|time| time.elapsed() < HEDGE_DELAY)
+    }
+
+    fn can_answer_by(&self, deadline: Instant) -> bool {
+        Instant::now() + self.latency.lock().unwrap_or_default() * 5 / 4 < deadline
+    }
+
     /// A slow sample may include a new connection's handshake, so it counts less than a fast one.
     fn record_latency(&self, sample: Duration) {
         let mut latency = self.latency.lock();
@@ -103,35 +115,44 @@ impl Replicas {
     ) -> Result<Bytes, Problem> {
         let detail = "no randomness replica accepts this relay's request";
         let mut problem = Problem::new(StatusCode::BAD_GATEWAY, detail);
-        let mut candidates = self.rank_replicas().into_iter().take(MAX_ATTEMPT_COUNT);
-        let mut attempts = FuturesUnordered::new();
+        let ranked = self.rank_replicas().into_iter().take(MAX_ATTEMPT_COUNT);
+        // An answer after the deadline would only take capacity from other clients.
+        let mut candidates = (ranked.enumerate())
+            .filter(|&(rank, index)| rank == 0 || self.replicas[index].can_answer_by(deadline))
+            .map(|(_, index)| index);
+        let (mut attempts, mut current_index) = (FuturesUnordered::new(), None);
         while Instant::now() < deadline {
-            let index = candidates.next();
-            attempts.extend(index.map(|index| self.start_attempt(index, epoch, elements.clone())));
-            let hedge_time = deadline.min(Instant::now() + HEDGE_DELAY);
-            let result = match timeout_at(hedge_time, attempts.next()).await {
-                Ok(None) => break,
-                Ok(Some(result)) => Ok(result.ok().and_then(Result::ok)),
-                Err(error) => Err(error),
-            };
-            if let (Some(index), Err(_)) = (index, &result) {
-                self.replicas[index].is_unresponsive.store(true, Relaxed);
+            if current_index.is_none() {
+                current_index = candidates.next();
+                let start = |index| self.start_attempt(index, epoch, elements.clone());
+                attempts.extend(current_index.map(start));
             }
-            problem = match result {
-                Ok(Some((StatusCode::OK, body))) if body.len() == elements.len() => {
-                    return Ok(body);
+            let hedge_time = deadline.min(Instant::now() + HEDGE_DELAY);
+            let response = match timeout_at(hedge_time, attempts.next()).await {
+                Ok(None) => break,
+                Ok(Some(result)) => result.ok().flatten(),
+                Err(_) => {
+                    // A hedge against a long queue would double the load of an overloaded service.
+                    let is_frozen = |index: &mut usize| !self.replicas[*index].is_answering();
+                    if let Some(index) = current_index.take_if(is_frozen) {
+                        self.replicas[index].is_unresponsive.store(true, Relaxed);
+                    }
+                    problem = build_overload_problem();
+                    continue;
                 }
-                Ok(Some((status @ StatusCode::GONE, _))) => {
+            };
+            current_index = None;
+            problem = match response {
+                Some((StatusCode::OK, body)) if body.len() == elements.len() => return Ok(body),
+                Some((status @ StatusCode::GONE, _)) => {
                     return Err(Problem::new(status, format!("epoch {epoch} has ended")));
                 }
                 // Another replica's clock may be ahead.
-                Ok(Some((status @ StatusCode::TOO_EARLY, _))) => {
+                Some((status @ StatusCode::TOO_EARLY, _)) => {
                     Problem::new(status, format!("epoch {epoch} has not started"))
                 }
-                Ok(Some((StatusCode::SERVICE_UNAVAILABLE, _))) | Err(_) => {
-                    build_unavailable("the randomness service is overloaded or unhealthy")
-                }
-                Ok(_) => problem,
+                Some((StatusCode::SERVICE_UNAVAILABLE, _)) => build_overload_problem(),
+                _ => problem,
             };
         }
         Err(problem)
@@ -172,7 +193,7 @@ impl Replicas {
         index: usize,
         epoch: Epoch,
         elements: Bytes,
-    ) -> JoinHandle<Result<(StatusCode, Bytes), Failure>> {
+    ) -> JoinHandle<Option<(StatusCode, Bytes)>> {
         let (replicas, size_bytes, start_time) = (self.clone(), elements.len(), Instant::now());
         self.replicas[index]
             .pending_bytes
@@ -181,14 +202,24 @@ impl Replicas {
             let replica = &replicas.replicas[index];
             let result = replicas.request_evaluation(replica, epoch, elements).await;
             replica.pending_bytes.fetch_sub(size_bytes, Relaxed);
-            let has_succeeded = matches!(result, Ok((StatusCode::OK, _)));
-            replica.has_succeeded.store(has_succeeded, Relaxed);
-            if has_succeeded {
-                replica.record_latency(start_time.elapsed());
-            } else if result.is_err() {
-                replica.is_unresponsive.store(true, Relaxed);
+            match result {
+                Ok((status, body)) => {
+                    *replica.response_time.lock() = Some(Instant::now());
+                    if status == StatusCode::OK {
+                        replica.has_succeeded.store(true, Relaxed);
+                        replica.record_latency(start_time.elapsed());
+                    }
+                    Some((status, body))
+                }
+                // The replica has shed a new connection. Status 502 would send the clients to it.
+                Err(_) if replica.is_answering() => {
+                    Some((StatusCode::SERVICE_UNAVAILABLE, Bytes::new()))
+                }
+                Err(_) => {
+                    replica.is_unresponsive.store(true, Relaxed);
+                    None
+                }
             }
-            result
         })
     }
 
@@ -246,6 +277,10 @@ impl Replicas {
     }
 }
 
+fn build_overload_problem() -> Problem {
+    build_unavailable("the randomness service is overloaded or unhealthy")
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
@@ -254,6 +289,10 @@ mod tests {
     use super::*;
 
     impl Replicas {
+        pub fn set_latency(&self, index: usize, latency: Duration) {
+            *self.replicas[index].latency.lock() = Some(latency);
+        }
+
         pub fn get_latency(&self, index: usize) -> Option<Duration> {
             *self.replicas[index].latency.lock()
         }

@@ -1,6 +1,5 @@
 //! Tests of a forwarder in front of mock replicas, which answer each element with itself.
 
-use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,6 +13,8 @@ use super::*;
 const TOKEN: &str = "the-forwarding-token";
 /// The status of a replica that never answers an evaluation.
 const FROZEN: u16 = 0;
+/// The status of a replica that closes the connection instead.
+const DISCONNECTED: u16 = 1;
 
 #[derive(Default)]
 struct MockReplica {
@@ -42,7 +43,7 @@ impl MockReplica {
     async fn handle_request(
         self: Arc<Self>,
         request: Request,
-    ) -> Result<asterism_http::Response, Infallible> {
+    ) -> std::io::Result<asterism_http::Response> {
         let (head, body) = request.into_parts();
         let body = body.read_to_end(1 << 20).await.unwrap();
         let delay = *self.delay.lock();
@@ -59,6 +60,9 @@ impl MockReplica {
         };
         if status == FROZEN {
             return std::future::pending().await;
+        }
+        if status == DISCONNECTED {
+            return Err(ErrorKind::ConnectionAborted.into());
         }
         let mut response = build_response(OCTET_STREAM, body);
         *response.status_mut() = status.try_into().unwrap();
@@ -207,9 +211,7 @@ async fn polls_and_requests_measure_the_latency() {
     assert!(forwarder.replicas.get_latency(0) >= Some(Duration::from_millis(40)));
     // Without polls, only the request can set it.
     let unpolled = Arc::new(Replicas::new(&build_file(&replicas)).unwrap());
-    let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
-    let result = unpolled.evaluate_elements(Epoch::new(7), vec![1; 32].into(), deadline);
-    result.await.unwrap();
+    assert_eq!(send_element(&unpolled, Duration::from_secs(60)).await, 200);
     assert!(unpolled.get_latency(0) >= Some(Duration::from_millis(40)));
 }
 
@@ -219,6 +221,61 @@ async fn answer_after_the_hedge_delay_is_used() {
     let forwarder = start_forwarder(&replicas).await;
     *replicas[0].delay.lock() = Duration::from_millis(520);
     assert_eq!(send_elements(&forwarder, 1, 7, 1).await, 200);
+}
+
+/// Sends one element without a merger or polls. Returns the status.
+async fn send_element(replicas: &Arc<Replicas>, timeout: Duration) -> u16 {
+    let deadline = tokio::time::Instant::now() + timeout;
+    let result = replicas.evaluate_elements(Epoch::new(7), vec![1; 32].into(), deadline);
+    (result.await).map_or_else(|problem| problem.to_response().status().as_u16(), |_| 200)
+}
+
+#[tokio::test]
+async fn refused_request_skips_a_replica_that_would_answer_too_late() {
+    let mocks = [503, 200].map(MockReplica::start);
+    let replicas = Arc::new(Replicas::new(&build_file(&mocks)).unwrap());
+    replicas.set_latency(0, Duration::ZERO);
+    for (latency_s, expected) in [(50, 503), (5, 200)] {
+        replicas.set_latency(1, Duration::from_secs(latency_s));
+        assert_eq!(
+            send_element(&replicas, Duration::from_secs(60)).await,
+            expected
+        );
+    }
+}
+
+#[tokio::test]
+async fn slow_request_is_not_hedged_while_its_replica_answers_others() {
+    let mocks = [FROZEN, 200].map(MockReplica::start);
+    let replicas = Arc::new(Replicas::new(&build_file(&mocks)).unwrap());
+    replicas.set_latency(0, Duration::ZERO);
+    replicas.set_latency(1, Duration::from_millis(100));
+    let other_requests = async {
+        wait_until(|| mocks[0].requests.lock().len() == 1).await;
+        mocks[0].status.store(200, Relaxed);
+        loop {
+            replicas.set_latency(0, Duration::ZERO);
+            send_element(&replicas, Duration::from_secs(60)).await;
+        }
+    };
+    tokio::select! {
+        status = send_element(&replicas, Duration::from_millis(900)) => assert_eq!(status, 503),
+        () = other_requests => {}
+    }
+    assert!(mocks[1].requests.lock().is_empty());
+}
+
+#[tokio::test]
+async fn lost_connection_means_overload_only_while_the_replica_answers_others() {
+    let mocks = [MockReplica::start(DISCONNECTED)];
+    let replicas = Arc::new(Replicas::new(&build_file(&mocks)).unwrap());
+    for (status, expected) in [(DISCONNECTED, 502), (200, 200), (DISCONNECTED, 503)] {
+        mocks[0].status.store(status, Relaxed);
+        assert_eq!(
+            send_element(&replicas, Duration::from_secs(60)).await,
+            expected
+        );
+    }
 }
 
 #[tokio::test]
