@@ -1,7 +1,7 @@
 //! One attribute of a metric: text, an enumeration, or a number in buckets.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
@@ -146,6 +146,23 @@ impl Attribute {
         }
         Ok(())
     }
+}
+
+/// Returns the process's only copy of `labels`. Many metrics have the same enumerations, and each shard
+/// of each open epoch decodes all definitions, so separate copies would multiply.
+pub(crate) fn intern_labels(labels: Arc<[String]>) -> Arc<[String]> {
+    static LISTS: LazyLock<Mutex<HashSet<Arc<[String]>>>> = LazyLock::new(Mutex::default);
+    let mut lists = LISTS.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(known) = lists.get(&labels) {
+        return known.clone();
+    }
+    if lists.len() == lists.capacity() {
+        lists.retain(|list| Arc::strong_count(list) > 1);
+        let used_count = lists.len();
+        lists.reserve(used_count);
+    }
+    lists.insert(labels.clone());
+    labels
 }
 
 fn get_default_max_bytes() -> u16 {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use crate::attribute::intern_labels;
 use crate::report::GCM_TAG_SIZE_BYTES;
 use crate::{Attribute, SHARE_SIZE_BYTES, Share, TAG_SIZE_BYTES};
 
@@ -87,7 +88,10 @@ impl LayerFormat {
     /// `attribute` must be valid.
     pub(crate) fn new(layout: Layout, attribute: &Attribute) -> Self {
         let is_compact = layout == Layout::Compact;
-        let labels = is_compact.then(|| attribute.list_labels()).flatten();
+        let labels = is_compact
+            .then(|| attribute.list_labels())
+            .flatten()
+            .map(intern_labels);
         let (max_integer, text_size_bytes) = match &labels {
             Some(labels) => (labels.len() - 1, 0),
             None => (attribute.max_bytes.into(), attribute.max_bytes),

@@ -1,5 +1,7 @@
 //! Enumerations, explicit boundaries and the compact layout.
 
+use std::sync::Arc;
+
 use asterism_protocol::*;
 
 const EPOCH: Epoch = Epoch::new(7);
@@ -97,6 +99,21 @@ fn value_outside_an_enumeration_without_a_fallback_is_refused() {
     let expected = ValueError::NotListed("a".into());
     assert_eq!(metric.encode_values(&["A"]), Err(expected.clone()));
     assert_eq!(build_oprf_input(&metric, EPOCH, &["A"]), Err(expected));
+}
+
+#[test]
+fn equal_enumerations_share_their_memory_until_no_metric_has_them() {
+    let parse_labels = |label: &str| {
+        let metric = parse_attribute(&format!("values = ['{label}']")).unwrap();
+        metric.attributes()[0].values.clone().unwrap()
+    };
+    let (kept, dropped) = (
+        parse_labels("kept"),
+        Arc::downgrade(&parse_labels("dropped")),
+    );
+    (0..1000).for_each(|index| drop(parse_labels(&index.to_string())));
+    assert!(Arc::ptr_eq(&kept, &parse_labels("kept")));
+    assert!(dropped.upgrade().is_none());
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::attribute::intern_labels;
 use crate::report::{copy_prefix, encode_length};
 use crate::{
     Attribute, BucketsError, HEADER_SIZE_BYTES, LabelsError, LayerFormat, Layout,
@@ -110,6 +111,9 @@ impl Metric {
 
     fn from_definition(mut definition: Definition) -> Result<Self, MetricError> {
         definition.validate_fields()?;
+        for attribute in &mut definition.attributes {
+            attribute.values = attribute.values.take().map(intern_labels);
+        }
         definition.compact |= (definition.attributes.iter())
             .any(|attribute| attribute.values.is_some() || attribute.boundaries.is_some());
         let layout = match definition.compact {
