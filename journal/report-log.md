@@ -113,7 +113,7 @@ but the VM's processors waited up to 82 s for their host, so the figures are rou
 From the source of `object_store` 0.14.3:
 
 - A create-only write to a directory is an fsync of `KEY#N`, a hard link, and an fsync of the directory. If the link exists, it returns without that last fsync, so a retry after a timeout could confirm a file that is not durable. The store syncs again.
-- Its deletion has no fsync, and its listing is unordered and hides `KEY#N`. A crashed writer's file would have outlived the close, so the store lists and deletes with `std::fs`.
+- Its deletion has no fsync, and its listing is unordered and hides `KEY#N`. A crashed writer's file would have outlived the close, so the store lists and deletes with `std::fs`. It now also writes that way, [past the page cache](node-traffic.md#cpu-time).
 - It creates missing parents, which would turn a missing mount into an empty log. Each request resolves the root first.
 - On S3 it reports a 409 as "already exists", although nothing was written. The store confirms with a `HEAD`.
 
