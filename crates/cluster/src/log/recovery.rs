@@ -3,6 +3,7 @@
 //! Only bytes that were never fsynced may be dropped, because a replica has acknowledged all others to
 //! its peers. A log that ends before its sync marker, or has a hole, is corrupt.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -171,7 +172,11 @@ pub(crate) fn verify_segment_part(
         return Err(StorageError::corrupt(path, reason));
     }
     let end_offset = range.end.min(range.start + step_bytes);
-    let mut buffer = Vec::new();
+    thread_local! {
+        /// Zeroing a new buffer for each step would cost as much as the checksums.
+        static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    }
+    let mut buffer = BUFFER.take();
     let content = read_uncached(&*file, range.start..end_offset, size_bytes, &mut buffer);
     let content = content.with_path(path)?;
     let mut valid_bytes = match range.start {
@@ -184,9 +189,11 @@ pub(crate) fn verify_segment_part(
         valid_bytes = index + payloads.end;
         index = skip_padding(content, range.start, valid_bytes);
     }
+    let is_consumed = index == content.len();
+    BUFFER.set(buffer);
     let offset = range.start + valid_bytes as u64;
     match (end_offset == range.end, valid_bytes) {
-        (true, _) if index == content.len() => Ok(None),
+        (true, _) if is_consumed => Ok(None),
         (true, _) => {
             let reason = format!("valid records end at {offset}, expected {end_offset}");
             Err(StorageError::corrupt(path, reason))
@@ -210,7 +217,7 @@ fn read_uncached<'a>(
         file.enable_direct_io();
     }
     let length = (end_offset - start_offset) as usize;
-    *buffer = vec![0; length + BLOCK_BYTES];
+    buffer.resize(buffer.len().max(length + BLOCK_BYTES), 0);
     let index = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
     let blocks = &mut buffer[index..index + length];
     file.read_at(start_offset, blocks)?;
