@@ -1,4 +1,4 @@
-# The allocator keeps free memory for 10 s
+# The allocator keeps free memory
 
 ## Problem
 
@@ -23,7 +23,7 @@ the shared machine affected them alike. Figures are three times a node's CPU, in
 
 With single `girasol` reports, the three settings differed by less than 5%. Never purging raised a node's peak RSS from 1,297 to
 1,887 MiB in the 1.5 M run. We chose 10 s, which removes nine tenths of the purges and still returns the memory of a deleted epoch
-promptly. `MIMALLOC_PURGE_DELAY` overrides it, in milliseconds.
+promptly. It was [later raised to 60 s](node-traffic.md#cpu-time). `MIMALLOC_PURGE_DELAY` overrides it, in milliseconds.
 
 An intake's payload also grew from zero by reallocation, which touched fresh pages in every size class on every collector
 thread: 1.3 µs per report in a run of 900,000 single reports. It now starts at the size of the previous intake.

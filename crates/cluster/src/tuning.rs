@@ -8,7 +8,7 @@ pub const TICK_INTERVAL_MS: u64 = 50;
 pub(crate) const HEARTBEAT_TICKS: u64 = 5;
 pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = HEARTBEAT_TICKS * TICK_INTERVAL_MS;
 /// Work for which nobody waits is committed in one of this many ticks, which is a heartbeat's.
-pub(crate) const DEFERRAL_TICKS: u64 = 4 * HEARTBEAT_TICKS;
+pub(crate) const DEFERRAL_TICKS: u64 = 2 * HEARTBEAT_TICKS;
 pub(crate) const DEFERRAL_INTERVAL_MS: u64 = DEFERRAL_TICKS * TICK_INTERVAL_MS;
 
 /// A read that fails with `EIO` is repeated this often before the file counts as damaged.

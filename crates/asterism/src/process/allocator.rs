@@ -18,7 +18,7 @@ const PURGE_DELAY_OPTION: mi_option_t = 15;
 const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
 
 /// mimalloc, with huge pages only for large tables. If the whole heap had them, each thread would
-/// clear 2 MiB for its first buffer of each size class (`journal/page-faults.md`).
+/// clear 2 MiB for its first buffer of each size class (`journal/node-traffic.md`).
 struct Allocator;
 
 // SAFETY: mimalloc fulfills the contract, and the advice changes no content.

@@ -1,7 +1,7 @@
 //! Decides in which ticks a shard's leader may propose an exchange.
 //!
 //! An exchange costs each replica an fsync and about ten wake-ups, whatever its size. Under
-//! sustained load from relays, a node therefore proposes those of all its shards together, once a
+//! sustained load from relays, a node therefore proposes those of all its shards together, twice a
 //! second. See `journal/node-cost-behind-relays.md`.
 
 use asterism_shard::compute_exchange_interval_ms;
@@ -20,7 +20,7 @@ const LOW_LOAD_INTERVAL_MS_PER_SHARD: u64 = 8;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Urgency {
     Low,
-    /// A second's input would take a large part of its credit, or the epoch drains.
+    /// The input of one deferral would take a large part of its credit, or the epoch drains.
     Medium,
     /// It closes, or has enough work to amortize an exchange.
     High,
@@ -124,7 +124,7 @@ mod tests {
         assert_eq!(list_ticks(1..41, Urgency::Low).len(), 40);
         assert_eq!(list_ticks(41..1001, Urgency::High).len(), 960);
         assert_eq!(list_ticks(1001..1020, Urgency::Medium), [1005, 1010, 1015]);
-        assert_eq!(list_ticks(1020..1080, Urgency::Low), [1020, 1040, 1060]);
+        assert_eq!(list_ticks(1020..1050, Urgency::Low), [1020, 1030, 1040]);
         assert_eq!(list_ticks(2000..2040, Urgency::Low).len(), 40);
     }
 
@@ -133,6 +133,6 @@ mod tests {
         let schedule = &mut ExchangeSchedule::new(6);
         list_exchange_ticks(schedule, 1..101, Urgency::High);
         schedule.add_token(101 * TICK_INTERVAL_MS);
-        assert_eq!(list_exchange_ticks(schedule, 102..120, Urgency::Low), [102]);
+        assert_eq!(list_exchange_ticks(schedule, 102..110, Urgency::Low), [102]);
     }
 }

@@ -97,10 +97,9 @@ fn batches_of_relays_share_the_log_writes_of_the_exchanges() {
     let write_count = WRITE_COUNT.get();
     simulation.run_for(500);
     assert_eq!(ACCEPTED_COUNT.get(), 1500);
-    // In a second, each of 3 nodes writes one round of each of 3 leaders, and its sync marker.
-    // A round of more than 32 entries exceeds the window of appends, and takes two writes.
+    // In a second, each of 3 nodes writes the 2 rounds of each of 3 leaders, and its sync marker.
     assert!(
-        (30..=3 * 7 * 10).contains(&write_count),
+        (50..=3 * 7 * 10).contains(&write_count),
         "write_count={write_count}"
     );
 }
