@@ -33,6 +33,9 @@ Nothing is rebuilt, because the shards have more than the log. If the writers ou
 2. A collector sends the open gaps to every randomness replica, at once and then every 2 s, and gets all earlier ones back. The metadata opens each again that it lacks.
    A gap is a stream and a revision, so a later record from the log's snapshot closes it again, and no count of versions can hide it.
 
+The first version asked the replicas only after the vote. A single disk from before the outage then passed the log's check, voted beside its stopped witness, and lost reports that waiting would have saved (1 of 160 seeds with outages).
+That check now fails if the replicas have a gap that the disk lacks.
+
 A replay after a start ends only once a collector has asked the replicas, so the mark precedes the first read. A run without an outage has no gap, and so no mark from either rule.
 
 The replicas have no credential of the aggregator. The random ID of the log serves as one: a stranger cannot add a gap, but can use up the 64 slots of a replica before the cluster's first request, which `status` reports.

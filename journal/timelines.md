@@ -51,6 +51,7 @@ Waiting for the witness in both cases would stop each restart beside a dead node
 
 **The stall that followed.** About 1 seed in 300 lost the old disk a second time, before the witness had copied the shard again. One replica remained, and the epoch waited for `recover`, which only started a rebuild.
 Keeping the witness's branch until its replacement is complete would not help, because it must never be elected. The metadata leader now starts that rebuild itself: every node of the shard is up and has seen no leader for 20 s, and those that are still voters are no majority.
+A seed then found two voters on different branches, each refusing the other's candidacy, so a replica that has seen a fork counts as no voter.
 A timeout alone would rebuild for hours after a slow disk or a partition. With a gap, the last replica may have more than the log, so the operator still decides.
 
 **Which node is old.** The incident named the node whose record the witness read first, or the witness itself, and the tests had pinned those names. A start whose own positions are too low is now inspected first, and named alone.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::NodeId;
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Gap};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Timelines;
@@ -56,6 +56,9 @@ pub(crate) struct Evidence {
     /// The latest timelines of the logs in `log_tails`.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub timelines: BTreeMap<RaftGroupId, Timelines>,
+    /// The gaps of the report log that the sender's collector has read from the randomness replicas.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub witnessed_gaps: Option<Vec<Gap>>,
 }
 
 /// A start after which a node voted although some witnesses had not answered.

@@ -41,7 +41,7 @@ pub(crate) struct NodeReport {
     #[serde(default, with = "asterism_storage::since_v5")]
     pub erased_epochs: Option<Tombstone>,
     /// The node's shards that have long had no leader. Each has the number of voters that its replica
-    /// knows, or `None` if that is no voter.
+    /// knows, or `None` if that is no voter or is on a lost branch.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub leaderless_shards: BTreeMap<RaftGroupId, Option<usize>>,
     /// Like `randomness`, for each named schedule.

@@ -4,6 +4,12 @@ use super::{RollbackDetector, RollbackScope};
 use crate::ids::RaftGroupId;
 
 impl RollbackDetector {
+    /// Returns whether the replica of `group` has refused its vote to another branch. Raft prefers
+    /// that branch, whose replicas therefore refuse theirs too.
+    pub fn has_forked(&self, group: RaftGroupId) -> bool {
+        self.forked_groups.contains(&group)
+    }
+
     /// Records the loss that a fork of `group` proves. Raft cannot merge two branches, so the one
     /// that has elected a leader stays, and this node rebuilds its replica.
     pub fn handle_forked_group(
@@ -24,6 +30,7 @@ impl RollbackDetector {
         }
         scope.state.request_save();
         if !is_from_leader {
+            self.forked_groups.insert(group);
             return;
         }
         if group == RaftGroupId::Metadata {

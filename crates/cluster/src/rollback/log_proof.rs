@@ -49,10 +49,11 @@ impl RollbackDetector {
         };
         let mut live_epochs =
             (scope.get_known_metadata().into_iter()).flat_map(Metadata::iterate_live_epochs);
-        content
-            .closes
-            .iter()
-            .all(|&epoch| scope.is_close_known(epoch))
+        self.knows_witnessed_gaps(scope)
+            && content
+                .closes
+                .iter()
+                .all(|&epoch| scope.is_close_known(epoch))
             && live_epochs.all(|(epoch, record)| {
                 scope.is_close_known(epoch) || has_recorded_objects(content, epoch, record)
             })
@@ -147,12 +148,12 @@ impl RollbackScope<'_> {
     }
 
     /// The metadata on the disk is all that a node has before its group has a leader.
-    fn get_known_metadata(&self) -> Option<&Metadata> {
+    pub(super) fn get_known_metadata(&self) -> Option<&Metadata> {
         let metadata = self.sync.metadata().or(self.state.metadata_copy.metadata());
         metadata.map(|metadata| &**metadata)
     }
 
-    fn is_close_known(&self, epoch: Epoch) -> bool {
+    pub(super) fn is_close_known(&self, epoch: Epoch) -> bool {
         let mut pings =
             (self.peers.addresses().keys()).filter_map(|&node| self.peers.get_last_ping(node));
         self.state.current.tombstone.contains(epoch)

@@ -82,6 +82,8 @@ pub(crate) struct RollbackDetector {
     /// The starts of each peer that this node has admitted, the latest first.
     admitted_boot_ids: BTreeMap<NodeId, VecDeque<u64>>,
     has_resolved_fork: bool,
+    /// The groups in which a candidate has lacked a committed entry of this node's replica.
+    forked_groups: BTreeSet<RaftGroupId>,
     /// The nodes of which this process has heard that they voted without this node's check.
     unwitnessed_voters: BTreeSet<NodeId>,
     /// When the mark of each unverified epoch may be requested again.
@@ -226,6 +228,7 @@ impl RollbackDetector {
     pub fn forget_replica_log(&mut self, group: RaftGroupId) {
         self.boot_logs.remove(&group);
         self.admitted_groups.remove(&group);
+        self.forked_groups.remove(&group);
         self.raft_senders.retain(|&(other, _)| other != group);
     }
 }

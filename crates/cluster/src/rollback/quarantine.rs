@@ -549,6 +549,7 @@ impl RollbackDetector {
         ping.rollback.is_quarantined.then_some(())?;
         let mut evidence = Evidence {
             non_voter_logs: scope.replicas.removed_logs().clone(),
+            witnessed_gaps: self.gaps.answer.clone(),
             ..Evidence::default()
         };
         for &group in scope.state.current.replicas.keys() {
@@ -624,7 +625,7 @@ impl RollbackScope<'_> {
             })
     }
 
-    fn get_evidence(&self, node: NodeId) -> Option<&Evidence> {
+    pub(super) fn get_evidence(&self, node: NodeId) -> Option<&Evidence> {
         self.peers.get_last_ping(node)?.0.rollback.evidence.as_ref()
     }
 

@@ -161,7 +161,8 @@ impl Inspector<'_> {
                 }
                 let replica = self.replicas.get(&group).filter(|own| own.is_active())?;
                 let voters = replica.voters();
-                Some((group, voters.contains(&replica.id).then_some(voters.len())))
+                let is_voter = voters.contains(&replica.id) && !self.rollback.has_forked(group);
+                Some((group, is_voter.then_some(voters.len())))
             });
         shards.collect()
     }

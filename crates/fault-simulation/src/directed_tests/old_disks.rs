@@ -137,6 +137,18 @@ fn emptied_store_does_not_take_the_place_of_a_witness() {
     assert_no_acknowledgement(&mut simulation, 20_000);
 }
 
+/// The store has no position that the copy lacks, because it was down.
+#[test]
+fn disk_from_before_a_gap_waits_for_its_witness_although_the_store_is_up() {
+    let mut simulation = start_simulation(create_outage_scenario(90));
+    simulation.schedule_event(5000, |own| own.store.outage = Some(StoreOutage::Refused));
+    restore_old_copy(&mut simulation, (MountedSnapshot, 6000, 20_000));
+    simulation.store.outage = None;
+    assert_no_acknowledgement(&mut simulation, 20_000);
+    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
+    simulation.finish_run();
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Witness {
     Returns,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 
+use asterism_cluster::JobQueue;
 use asterism_cluster_api::{Acknowledgement, AdminCommand, CauseCode, IntakeOutcome, NodeId};
 use asterism_protocol::Epoch;
 use asterism_storage::Disk;
@@ -449,6 +450,41 @@ fn restore_that_lacks_only_the_last_objects_loses_nothing() {
                 panic!("method={method:?}, witness_delay_ms={witness_delay_ms}")
             });
         });
+}
+
+/// The witness returns to another branch, of which one replica is left. Without a saved position of
+/// the old disk, it sees only a candidate that lacks a committed entry, and keeps its replica.
+#[test]
+fn epoch_is_rebuilt_if_the_old_disk_is_erased_after_its_vote() {
+    let mut simulation = start_idle_cluster(90);
+    simulation.scenario.profile = Profile::Overlapping;
+    simulation.start_readers();
+    // The first object of a stream changes the metadata, which must not fork.
+    simulation.submit_report(WITNESS);
+    simulation.run_for(1000);
+    simulation.inject_crash(LAGGING_NODE, 7100);
+    simulation.run_for(5000);
+    let restore_ms = simulation.now_ms + 2000;
+    let disk = simulation.copy_disk(RESTORED_NODE, MountedSnapshot);
+    for id in [WITNESS, COLLECTOR] {
+        simulation.get_host_mut(id).get_job_delay_ms =
+            |queue| MINUTE_MS * u64::from(queue == JobQueue::State);
+    }
+    assert_eq!(simulation.submit_report(WITNESS), IntakeOutcome::Accepted);
+    simulation.run_for(restore_ms - simulation.now_ms);
+    for id in [WITNESS, COLLECTOR] {
+        simulation.inject_crash(id, 15_000);
+        simulation.get_host_mut(id).get_job_delay_ms = |_| 0;
+    }
+    simulation.replace_disk(RESTORED_NODE, disk, 100);
+    simulation.faults.may_have_forked = true;
+    simulation.start_clients();
+    simulation.run_for(14_900);
+    simulation.inject_empty_disk(RESTORED_NODE, 100);
+    simulation.run_for(40_000);
+    let view = &simulation.hosts[&WITNESS].process.as_ref().unwrap().view;
+    assert_eq!(view.epochs[&Epoch::new(0)].generation, 1);
+    finish_without_loss(simulation);
 }
 
 /// The node votes after the timeout, and its epoch is rebuilt. In the last case the epoch closes

@@ -79,10 +79,12 @@ impl Simulation {
                 .insert(lagging, self.now_ms + age_ms);
         }
         let disk = self.hosts[&id].disk.create_deep_copy();
-        // A lagging node learns the log positions from pings. For a younger copy without any trace,
-        // see `known_issue_rollback_without_a_trace_loses_reports_while_its_witness_is_down`.
+        // A lagging node learns the log positions from pings, and can miss those of a younger copy. If
+        // that lacks only the report log's last objects, it votes, and the current nodes rebuild.
         if age_ms < 1000 {
             disk.remount();
+            self.faults.damaged_nodes.extend(&current);
+            self.faults.may_have_forked = true;
         }
         self.schedule_step(id, age_ms, move |simulation| {
             current
