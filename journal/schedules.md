@@ -67,7 +67,22 @@ Deriving a day's key from the week's seed would keep it recoverable until the we
 exchange with the peers. A replica of 0.3.1 ignores trailing bytes of a request, and would have answered with the default chain, so the schedule is a new request variant instead.
 Its first seed comes from the one replica with `generates_seeds`, once all peers have answered that they have none.
 
+## Checks
+
+| Check | Result |
+|---|---|
+| The independent checker, with epochs of 10, 20 and 40 s and a calendar month: a power loss, one disk of each service, a lost majority and the loss of every disk, each before the common end and before the common close | 8 of 8 scenarios exact and unmarked, with about 17,000 confirmed reports each |
+| `run_seeds 0 60 --schedules` | 60 of 60, with 1,232 closed epochs |
+| `run_seeds 0 80 --relays --schedules` | 76 of 80. Seeds 29, 59 and 69 mark complete epochs, and seed 35 is listed below. |
+| `run_seeds 100 40 --store-outages --schedules` | 38 of 40. Without `--schedules`, seeds 100 to 199 all pass. |
+
+The three marks are the limit of `recover` that `docs/fault-model.md` lists: the outage covered a whole short epoch, which no default epoch of the simulation is short enough for. The mark then spreads to the carried epochs.
+The simulation now expects exactly that case for named schedules.
+
 ## What went wrong
+
+The TypeScript client stores an unanswered upload, and repeats it after a restart. A week's report can outlive its carrier, and envelopes that are sent under the next day cannot be opened, although the relay confirms them.
+The stored IDs therefore name the carrier, which also keeps a tab of 0.3.1 from resuming such an upload.
 
 A change of one ping at a node's start, which had no other effect, made eight directed tests of rollbacks fail. They depend on who wins an election. The ping was restored.
 
@@ -76,3 +91,7 @@ A change of one ping at a node's start, which had no other effect, made eight di
 - A report that is undelivered at the end of its epoch is uploaded under that epoch, which names its schedule.
 - Without a finest schedule, the two uploads of a week that spans two months are not padded to each other.
 - The fair share of disk space is checked for the carrier only.
+- Three seeds fail on `f17d8394`, each within one epoch. Their causes are not established:
+  - `132 --store-outages --schedules`: a report is read during an outage of the store, and an old disk then votes without its witness. The epoch closes without that report and without a mark. The report was probably not yet acknowledged.
+  - `133 --store-outages --schedules`: after old disks, outages and a node's replacement, one shard stays without a leader.
+  - `35 --relays --schedules`: an old disk joins a majority while two of five nodes are down. They then discard intact replicas, and the log restores the epoch.

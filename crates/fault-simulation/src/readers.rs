@@ -153,7 +153,7 @@ impl Simulation {
                 assert_at_least(
                     &rows,
                     &earlier_rows,
-                    "P3: a read is lower than an earlier one",
+                    &format!("P3: a read of {target:?} is lower than an earlier one"),
                 );
                 let observed = simulation.model.observed_rows.entry(target).or_default();
                 for (key, &count) in &rows {
