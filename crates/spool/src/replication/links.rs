@@ -43,9 +43,9 @@ impl Links {
     }
 
     /// Returns the age from which a commit is overdue. A new connection needs two round trips to open,
-    /// and five more to send a commit.
+    /// and up to seven more to send a commit.
     pub fn get_overdue_age_ms(&self, peer_index: usize) -> i64 {
-        SLOW_WRITE_MS + 8 * self.get_round_trip_ms(peer_index)
+        SLOW_WRITE_MS + 10 * self.get_round_trip_ms(peer_index)
     }
 
     pub fn record_commit(&mut self, duration_ms: i64) {

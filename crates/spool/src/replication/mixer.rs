@@ -153,9 +153,14 @@ impl Mixer {
 
     fn start_mix(&mut self, context: &mut Context, links: &Links, pool: Pool, ids: &[FileId]) {
         let (id, mut header) = context.create_header(pool, merge_windows(context, pool, ids));
-        // The header has this order too, so that no repair moves the copy across the slow link.
+        // A slow link carries a recipe, but no full copy. The header has this order too, so that no
+        // repair moves the copy across that link.
         let mut candidates = context.peers.successors().to_vec();
-        candidates.sort_by_key(|&index| links.is_slow(index, context.now_ms()));
+        candidates.sort_by_key(|&index| {
+            let has_inputs =
+                (ids.iter()).all(|&id| context.files[id].is_held_by(index) == Some(true));
+            links.is_slow(index, context.now_ms()) && !has_inputs
+        });
         let names = candidates
             .iter()
             .map(|&index| context.peers[index].name.clone());

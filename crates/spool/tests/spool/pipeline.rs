@@ -231,6 +231,25 @@ fn burst_is_sent_in_requests_of_about_one_mebibyte() {
 }
 
 #[test]
+fn segment_follows_its_journal_across_a_slow_link_and_later_files_avoid_that_link() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..200);
+    world.link_delays_ms.insert((0, 1), 100);
+    world.submit_upload(0, 200, EPOCH, false);
+    world.run_for(50);
+    world.link_delays_ms.insert((0, 1), 190);
+    world.send_uploads(0, 201..202);
+    world.network.request_bytes.clear();
+    world.run_for(5000);
+    assert!(world.network.count_request_bytes() < 50_000);
+    assert_eq!(world.list_files(1), world.list_files(0));
+    world.send_uploads(0, 202..400);
+    world.run_for(10_000);
+    assert!(world.network.request_bytes[&(0, 1)] < 50_000);
+    assert_eq!(world.list_files(2).len(), 1);
+}
+
+#[test]
 fn silent_successor_leaves_only_the_uploads_of_the_first_moment_unknown() {
     let mut world = World::start_with(1, 2, create_settings());
     world.isolate_relay(1);
