@@ -8,10 +8,11 @@ use crate::state::peers::Peers;
 
 /// A shorter wait, apart from the round trips, is never refused.
 const MIN_AGE_LIMIT_MS: i64 = 100;
-/// By this time after the start of a stall that all relays share, each peer has reported it.
-const SUSTAINED_DELAY_MS: i64 = 2000;
-/// The uploads that find out whether a link has recovered are slow. This pause keeps them rare.
-const REFUSAL_PERIOD_MS: i64 = 2000;
+/// A queue that is too old for less time has met a single slow write or a lost packet.
+const SUSTAINED_DELAY_MS: i64 = 750;
+/// The uploads that find out whether a link has recovered are slow. So the period doubles each time.
+const MIN_REFUSAL_PERIOD_MS: i64 = 2000;
+const MAX_REFUSAL_PERIOD_MS: i64 = 8000;
 /// A queue that is too old again this soon after a refusal period starts the next one at once.
 const PROBATION_MS: i64 = 3000;
 /// An older confirmation says nothing about the present.
@@ -22,11 +23,14 @@ const SMOOTHING_DIVISOR: i64 = 4;
 pub(super) struct LoadShedder {
     /// `None` unless enough neighbors take uploads.
     age_limit_ms: Option<i64>,
+    /// When the earlier of the polls was sent from which the limit is derived.
+    polled_ms: i64,
     /// The smoothed wait of the oldest upload of each commit, and the time of the last commit.
     mean_wait_ms: Option<(i64, i64)>,
-    /// Since when every commit has exceeded the limit.
+    /// Since when the age of the queue has exceeded the limit.
     slow_since_ms: Option<i64>,
     refusal_end_ms: Option<i64>,
+    refusal_period_ms: i64,
 }
 
 impl LoadShedder {
@@ -37,11 +41,20 @@ impl LoadShedder {
     /// Derives the limit from the second fastest neighbor, because two must be able to take the load.
     pub fn update_limit(&mut self, peers: &Peers, links: &Links) {
         let reachable_peers = peers.iterate_neighbors().filter(|peer| peer.is_reachable());
-        let mut waits_ms = Vec::from_iter(
-            reachable_peers.map(|peer| peer.extension.as_ref()?.confirmation_ms.map(i64::from)),
-        );
-        waits_ms.sort_by_key(|wait_ms| wait_ms.unwrap_or(i64::MAX));
-        let wait_ms = waits_ms.iter().take(2).next_back().copied().flatten();
+        let mut answers = Vec::from_iter(reachable_peers.map(|peer| {
+            let wait_ms = peer
+                .extension
+                .as_ref()
+                .and_then(|each| each.confirmation_ms);
+            (wait_ms.map(i64::from), peer.answered_ms)
+        }));
+        answers.sort_by_key(|(wait_ms, _)| wait_ms.unwrap_or(i64::MAX));
+        answers.truncate(2);
+        let wait_ms = answers.last().and_then(|&(wait_ms, _)| wait_ms);
+        self.polled_ms = answers
+            .iter()
+            .map(|&(_, time_ms)| time_ms)
+            .fold(i64::MAX, i64::min);
         let round_trips_ms =
             (peers.successors().iter()).map(|&index| links.get_round_trip_ms(index));
         let round_trip_ms = round_trips_ms.max().unwrap_or(0);
@@ -56,19 +69,24 @@ impl LoadShedder {
             mean_ms + (wait_ms - mean_ms) / SMOOTHING_DIVISOR
         });
         self.mean_wait_ms = Some((mean_ms, now_ms));
-        let since_ms = self.slow_since_ms.filter(|_| previous_ms.is_some());
-        self.slow_since_ms = self
-            .exceeds_limit(wait_ms)
-            .then_some(since_ms.unwrap_or(now_ms));
     }
 
     /// `age_ms` is that of the oldest unanswered upload.
     pub fn observe_queue(&mut self, age_ms: i64, now_ms: i64) {
-        let is_sustained = (self.slow_since_ms.zip(self.mean_wait_ms))
-            .is_some_and(|(since_ms, (_, last_ms))| last_ms - since_ms >= SUSTAINED_DELAY_MS);
-        if self.exceeds_limit(age_ms) && (is_sustained || self.is_on_probation(now_ms)) {
-            (self.refusal_end_ms, self.slow_since_ms) = (Some(now_ms + REFUSAL_PERIOD_MS), None);
+        if self.age_limit_ms.is_none_or(|limit_ms| age_ms <= limit_ms) {
+            self.slow_since_ms = None;
+            return;
         }
+        let since_ms = *self.slow_since_ms.get_or_insert(now_ms);
+        // Only a later poll shows that the neighbors do not share the stall.
+        let is_confirmed = now_ms - since_ms >= SUSTAINED_DELAY_MS && self.polled_ms > since_ms;
+        self.refusal_period_ms = match self.is_on_probation(now_ms) {
+            true if self.is_refusing(now_ms) => self.refusal_period_ms,
+            true => MAX_REFUSAL_PERIOD_MS.min(2 * self.refusal_period_ms),
+            false if is_confirmed => MIN_REFUSAL_PERIOD_MS,
+            false => return,
+        };
+        self.refusal_end_ms = Some(now_ms + self.refusal_period_ms);
     }
 
     /// Returns [`crate::message::PollExtension::confirmation_ms`].
@@ -82,10 +100,6 @@ impl LoadShedder {
     fn get_mean_wait_ms(&self, now_ms: i64) -> Option<i64> {
         let (mean_ms, time_ms) = self.mean_wait_ms?;
         (now_ms - time_ms < SAMPLE_LIFETIME_MS).then_some(mean_ms)
-    }
-
-    fn exceeds_limit(&self, age_ms: i64) -> bool {
-        self.age_limit_ms.is_some_and(|limit_ms| age_ms > limit_ms)
     }
 
     fn is_on_probation(&self, now_ms: i64) -> bool {

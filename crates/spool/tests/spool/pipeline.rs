@@ -278,20 +278,22 @@ fn relay_on_a_slow_link_refuses_uploads_and_its_neighbors_avoid_it_until_it_reco
     let mut world = start_distant_relays(1, 6, 0);
     let normal_ms = FLEET_LOAD.run_for(&mut world, 3000).get_percentile_ms(99);
     world.network.bytes_per_ms.insert(3, 200);
-    FLEET_LOAD.run_for(&mut world, 5000);
+    let outcome = FLEET_LOAD.run_for(&mut world, 1500);
+    assert!(outcome.refusal_counts.contains_key(&3));
     let outcome = FLEET_LOAD.run_for(&mut world, 10_000);
     assert_eq!(Vec::from_iter(outcome.refusal_counts.keys()), [&3]);
-    assert!(outcome.get_percentile_ms(98) <= normal_ms * 3 / 2);
+    assert!(outcome.get_percentile_ms(99) <= normal_ms * 3 / 2);
     assert_eq!(outcome.unknown_count, 0);
     world.network.bytes_per_ms.clear();
-    world.run_for(2500);
+    world.run_for(8500);
     FLEET_LOAD.run_for(&mut world, 1000).check_all_confirmed();
 }
 
 #[test]
 fn no_relay_refuses_if_all_are_slow_or_stall_together_or_one_is_distant() {
     type Fault = fn(&mut World);
-    let faults: [Fault; 3] = [
+    let faults: [Fault; 4] = [
+        |world| (world.relays.iter_mut()).for_each(|relay| relay.job_duration_ms = 900),
         |world| (world.relays.iter_mut()).for_each(|relay| relay.job_duration_ms = 140),
         |world| {
             let end_ms = world.now_ms + 1500;
