@@ -74,7 +74,7 @@ Its first seed comes from the one replica with `generates_seeds`, once all peers
 | The independent checker, with epochs of 10, 20 and 40 s and a calendar month: a power loss, one disk of each service, a lost majority and the loss of every disk, each before the common end and before the common close | 8 of 8 scenarios exact and unmarked, with about 17,000 confirmed reports each |
 | `run_seeds 0 60 --schedules` | 60 of 60, with 1,232 closed epochs |
 | `run_seeds 0 80 --relays --schedules` | 76 of 80. Seeds 29, 59 and 69 mark complete epochs, and seed 35 is listed below. |
-| `run_seeds 100 40 --store-outages --schedules` | 38 of 40. Without `--schedules`, seeds 100 to 199 all pass. |
+| `run_seeds 100 40 --store-outages --schedules` | 38 of 40. Seeds 132 and 133 found two defects within one epoch, which `068e06a0` fixes. 100 seeds without `--schedules` had missed both. |
 
 The three marks are the limit of `recover` that `docs/fault-model.md` lists: the outage covered a whole short epoch, which no default epoch of the simulation is short enough for. The mark then spreads to the carried epochs.
 The simulation now expects exactly that case for named schedules.
@@ -91,7 +91,4 @@ A change of one ping at a node's start, which had no other effect, made eight di
 - A report that is undelivered at the end of its epoch is uploaded under that epoch, which names its schedule.
 - Without a finest schedule, the two uploads of a week that spans two months are not padded to each other.
 - The fair share of disk space is checked for the carrier only.
-- Three seeds fail on `f17d8394`, each within one epoch. Their causes are not established:
-  - `132 --store-outages --schedules`: a report is read during an outage of the store, and an old disk then votes without its witness. The epoch closes without that report and without a mark. The report was probably not yet acknowledged.
-  - `133 --store-outages --schedules`: after old disks, outages and a node's replacement, one shard stays without a leader.
-  - `35 --relays --schedules`: an old disk joins a majority while two of five nodes are down. They then discard intact replicas, and the log restores the epoch.
+- Seed 35 with `--relays --schedules` fails on `f17d8394`. An old disk joins a majority while two of five nodes are down. Those then discard intact replicas, and the log restores the epoch. The cause is not established, and the seed takes another course on later commits.

@@ -3,7 +3,7 @@
 
 mod codes;
 
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Schedules};
 pub use codes::CauseCode;
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,26 @@ impl Health {
     /// Merges the causes that differ only in their nodes or only in their epochs, and appends
     /// those to each message.
     pub fn from_causes(causes: impl IntoIterator<Item = Cause>) -> Self {
+        Self::merge_causes(causes, |epoch| epoch.to_string())
+    }
+
+    /// Like [`Self::from_causes`]. Messages give the period of each named schedule's epoch too.
+    pub fn from_epoch_causes(
+        causes: impl IntoIterator<Item = Cause>,
+        schedules: Schedules<'_>,
+    ) -> Self {
+        Self::merge_causes(causes, |epoch| {
+            match schedules.get_name(epoch.schedule_id()) {
+                Some(name) => format!("{epoch} = {name} {}", schedules.format_period(epoch)),
+                None => epoch.to_string(),
+            }
+        })
+    }
+
+    fn merge_causes(
+        causes: impl IntoIterator<Item = Cause>,
+        format_epoch: impl Fn(Epoch) -> String,
+    ) -> Self {
         let mut merged: Vec<Cause> = Vec::new();
         for cause in causes {
             let is_similar = |known: &&mut Cause| {
@@ -94,7 +114,9 @@ impl Health {
             }
         }
         merged.sort_by_key(|cause| std::cmp::Reverse(cause.severity));
-        merged.iter_mut().for_each(Cause::append_subjects);
+        merged
+            .iter_mut()
+            .for_each(|cause| cause.append_subjects(&format_epoch));
         let state = match merged.first().map(|cause| cause.severity) {
             None | Some(Severity::Info) => HealthState::Healthy,
             Some(Severity::Warning) => HealthState::Degraded,
@@ -144,10 +166,11 @@ impl Cause {
         self.code == code.as_str()
     }
 
-    fn append_subjects(&mut self) {
+    fn append_subjects(&mut self, format_epoch: impl Fn(Epoch) -> String) {
+        let epochs = Vec::from_iter(self.epochs.iter().copied().map(format_epoch));
         let subjects = [
             format_subjects("node", &self.nodes),
-            format_subjects("epoch", &self.epochs),
+            format_subjects("epoch", &epochs),
         ];
         let subjects: Vec<_> = subjects.into_iter().flatten().collect();
         if !subjects.is_empty() {
@@ -191,6 +214,20 @@ fn format_subjects(noun: &str, items: &[impl ToString]) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn message_names_the_period_of_a_named_schedule() {
+        let named = [Schedules::new(Default::default(), &[])
+            .create_named("monthly", 0, 0)
+            .unwrap()];
+        let epochs = [Epoch::new(7), named[0].id.get_epoch(684)];
+        let cause = Cause::new(CauseCode::NodeDown, "a").with_epochs(epochs);
+        let health = Health::from_epoch_causes([cause], Schedules::new(Default::default(), &named));
+        assert_eq!(
+            health.causes[0].message,
+            "a (epochs 7, 2147484332 = monthly 2027-01)."
+        );
+    }
 
     #[test]
     fn state_follows_the_highest_severity() {

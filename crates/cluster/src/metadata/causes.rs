@@ -62,7 +62,7 @@ pub(super) fn compute_health(
             .filter(|cause| !metadata.has_incident(cause))
             .cloned(),
     );
-    Health::from_causes(causes)
+    Health::from_epoch_causes(causes, metadata.settings.schedules())
 }
 
 /// `up_count` includes the node that reports the cause.

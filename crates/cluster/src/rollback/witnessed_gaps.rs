@@ -92,7 +92,10 @@ impl RollbackDetector {
         {
             self.gaps.next_request_ms = now_ms + REQUEST_INTERVAL_MS;
             // This node's copy of the metadata may only lag, and the request then changes nothing.
-            tracing::info!(?gaps, "the randomness replicas have gaps that this node lacks");
+            tracing::info!(
+                ?gaps,
+                "the randomness replicas have gaps that this node lacks"
+            );
             (scope.context).commit_rebuild_change(RebuildChange::RestoreGaps(gaps.clone()));
         }
         // Only an incident can mark an epoch that has no record.
