@@ -7,6 +7,8 @@ Half of that was user space, concentrated in the functions that first touch a co
 shutdown token and key. A request waits about 9 ms for its commit while hundreds of others pass, so we read
 the profile as two rounds of cache misses per request. The echo cycles through 100 connections without waiting.
 
+The relays and replicas [now use this path too](client-path.md), and it performs the TLS handshakes itself.
+
 ## Choice
 
 One task per thread owns all connections (`crates/http/src/fast_path`). It reads up to 64 requests into
