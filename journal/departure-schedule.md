@@ -36,7 +36,7 @@ A neighbor of 0.3.1 has no vote. With two relays of which one is down, the relay
 ## A takeover at the end of the window
 
 If the last owner may have delivered a part unseen, the window now ends no earlier than an eighth of `max_delay` after the takeover, once per file and process. [An earlier attempt](takeover-within-the-window.md) at this failed
-`relay_that_reports_without_delivering_is_taken_over`. It extended the window at each claim. The extension now happens when the holder becomes the owner, and that test passes.
+`relay_that_reports_without_delivering_is_taken_over`. Here the extension happens when the holder becomes the owner, not when it claims the file, and that test passes.
 
 ## A restart loop
 
