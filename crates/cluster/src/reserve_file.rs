@@ -9,6 +9,9 @@ use crate::job::Task;
 
 /// The base size is this fraction of `disk_reserve_mib`.
 const BASE_DIVISOR: u64 = 32;
+/// Each fsync of a log takes a whole block, and a drain or a close needs about 50 of them however few
+/// reports it has. A small `disk_reserve_mib` must cover that too.
+const MIN_BASE_BYTES: u64 = 384 << 10;
 /// This fraction of the base size stays through a close, for the tombstone.
 const REMAINDER_DIVISOR: u64 = 8;
 /// The free space in which an ordinary save of the node state succeeds without a release.
@@ -43,7 +46,8 @@ impl ReserveFile {
     pub fn new(size_bytes: u64, disk_reserve_bytes: u64) -> Self {
         Self {
             size_bytes,
-            base_bytes: disk_reserve_bytes / BASE_DIVISOR,
+            base_bytes: (disk_reserve_bytes / BASE_DIVISOR)
+                .max(MIN_BASE_BYTES.min(disk_reserve_bytes / 16)),
             drain_bytes: 0,
             is_log_space_released: false,
             is_resizing: false,
