@@ -75,6 +75,7 @@ Its first seed comes from the one replica with `generates_seeds`, once all peers
 | `run_seeds 0 60 --schedules` | 60 of 60, with 1,232 closed epochs |
 | `run_seeds 0 80 --relays --schedules` | 76 of 80. Seeds 29, 59 and 69 mark complete epochs, and seed 35 is listed below. |
 | `run_seeds 100 40 --store-outages --schedules` | 38 of 40. Seeds 132 and 133 found two defects within one epoch, which `068e06a0` fixes. 100 seeds without `--schedules` had missed both. |
+| After that fix: `run_seeds 140 60 --store-outages --schedules` and `run_seeds 80 48 --relays --schedules` | 108 of 108, with 1,950 closed epochs |
 
 The three marks are the limit of `recover` that `docs/fault-model.md` lists: the outage covered a whole short epoch, which no default epoch of the simulation is short enough for. The mark then spreads to the carried epochs.
 The simulation now expects exactly that case for named schedules.
