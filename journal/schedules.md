@@ -60,6 +60,7 @@ A day's slot lasts 8.6 minutes, about one mixing delay, so clients round it down
 ## The metric list
 
 One list for all documents failed on paper: each document changes at most once per `max_delay`, on its own timer, so the lists would differ for minutes after each registration. Only the default schedule's document has the list.
+That broke retirement, which accepted a metric only through its own schedule's last keyed epoch: a review lost 60 confirmed reports with epochs shorter than `max_delay`. The default schedule's last keyed epoch now bounds it too.
 
 ## Key chains
 

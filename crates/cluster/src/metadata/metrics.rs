@@ -127,10 +127,16 @@ impl Metadata {
     /// metric still accepts it. A collector that lacks this change lists it in any epoch that has a key.
     pub(super) fn retire_metric(&mut self, name: &str) -> Result<(), String> {
         let metric = self.find_metric(name)?;
-        let (metric_id, schedule_id) = (metric.id(), self.find_schedule(metric)?.id);
+        let (metric_id, schedule) = (metric.id(), self.find_schedule(metric)?);
         let reserved_epochs = self.reserved_keys.keys().filter(|_| self.supports_v4());
         let keyed_epochs = self.epochs.keys().chain(reserved_epochs).copied();
-        let last_epoch = EpochVector::from_iter(keyed_epochs).get(schedule_id);
+        let last_epochs = EpochVector::from_iter(keyed_epochs);
+        let mut last_epoch = last_epochs.get(schedule.id);
+        if !schedule.id.is_default() {
+            // The list is in the default schedule's document, which a relay may keep while the others advance.
+            let close_ms = self.settings.schedule.close_ms(last_epochs.get_default());
+            last_epoch = last_epoch.max(schedule.epoch_at(close_ms));
+        }
         self.retired_metrics.entry(metric_id).or_insert(last_epoch);
         Ok(())
     }
@@ -270,6 +276,31 @@ mod tests {
             let message = result.err().unwrap_or("accepted".into());
             assert!(message.contains(expected), "{message}");
         }
+    }
+
+    #[test]
+    fn retired_metric_of_a_named_schedule_is_accepted_while_a_default_epoch_may_list_it() {
+        let mut metadata = create_metadata(3, None).unwrap();
+        let default_epoch = metadata.settings.schedule.epoch_at(1_800_000_000_000);
+        metadata.time_ms = metadata.settings.schedule.start_ms(default_epoch);
+        let named = metadata
+            .settings
+            .schedules()
+            .create_named("fast", 1, 0)
+            .unwrap();
+        metadata.add_schedule(named.clone()).unwrap();
+        let metric = Metric::new("theme", 50, vec![Attribute::new("a", 1)]).unwrap();
+        let metric = metric.with_schedule("fast").unwrap();
+        metadata.register_metrics(vec![metric.clone()]).unwrap();
+        metadata
+            .reserved_keys
+            .insert(default_epoch, Default::default());
+        metadata.retire_metric("theme").unwrap();
+        let close_ms = metadata.settings.schedule.close_ms(default_epoch);
+        assert_eq!(
+            metadata.retired_metrics[&metric.id()],
+            asterism_protocol::Schedule::from(&named).epoch_at(close_ms)
+        );
     }
 
     #[test]
