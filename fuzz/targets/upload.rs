@@ -3,7 +3,8 @@
 #![no_main]
 
 use asterism_envelope::{
-    BatchQuery, ConfigurationResponse, EpochConfiguration, MAX_ENVELOPE_COUNT, Upload, parse_plaintext,
+    BatchQuery, ConfigurationResponse, EpochConfiguration, MAX_ENVELOPE_COUNT, Upload,
+    parse_plaintext,
 };
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -19,8 +20,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Some(query) = str::from_utf8(input).ok().and_then(BatchQuery::parse) {
         assert_eq!(BatchQuery::parse(&query.to_string()), Some(query));
     }
-    if let Ok(configuration) =
-        ConfigurationResponse::parse(input).and_then(|response| response.documents[0].parse_unverified())
+    if let Ok(configuration) = ConfigurationResponse::parse(input)
+        .and_then(|response| response.documents[0].parse_unverified())
     {
         // A relay computes times from a configuration whose signature it cannot verify.
         let EpochConfiguration {
