@@ -45,7 +45,7 @@ A lying replica can mark an epoch, which is less than its power to refuse every 
 
 - The loss of all disks during an outage was marked only with relays. The replicas now show it to `recover` too.
 - `recover` marked every epoch whose key the log lacked, because the lost nodes might have served it during an outage. That would have left a gap at the replicas, and a client cannot report in an epoch whose randomness key no collector has fetched from them. So those epochs are no longer marked.
-  With relays, the one epoch stays marked whose key may have been reserved in the last moment before the loss.
+  With relays, the first such epoch stays marked if its key may have been reserved, because an outage that lasts until its creation gives that key to the relays without any gap.
 - A node on another cluster's log wrote its objects there, and the own log then lacked them without a gap. Only the leader had checked the owner. Now each process reads the last snapshot before any other request, and refuses reports beside a foreign log.
   Treating it as an outage was tried first: the gap then met rule 1, because the nodes stay in their quarantine while the cluster is suspended.
 

@@ -30,6 +30,9 @@ A leader now confirms its own snapshot by number, in its next change.
 The last row departs from "logged before anybody learns of it". A change that commits within one write of the store before the loss of all nodes is lost. The nodes find the same randomness key again, and a relay
 reports its name and its losses again. An operator's command of that instant must be repeated. Writing these ahead only while the store is up would have closed no case of an outage, at the price of a second path for each kind of change.
 
+At first the collectors gave a reserved key to the relays at once. An independent, model-run test lost all nodes 2.5 s after a rollover, beside a slow store, and recovered during the next epoch. The relays had confirmed 10,722 reports under a key that nobody had.
+A reserved key is now served only after the leader has committed that a snapshot names it. That costs one more version of the metadata per epoch.
+
 A key is a separate object, sealed with HPKE to the recovery key, so that the close can erase it without rewriting the chain. The close marker is `closes/E`, outside `epochs/E/`, and stays.
 The first design deleted it with the epoch, after which a writer that had missed the close would have found none.
 

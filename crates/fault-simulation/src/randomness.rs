@@ -154,6 +154,9 @@ impl Simulation {
                 replicas[1 - index].is_down = true;
             }
         }
+        let are_down = replicas.each_ref().map(|replica| replica.is_down);
+        let time_ms = self.get_log_time_ms();
+        tracing::warn!(time_ms, ?are_down, "changing the randomness replicas");
         if !self.faults.has_stopped {
             self.schedule_event(rng.random_range(1000..8000), |simulation| {
                 simulation.inject_randomness_fault(rng)

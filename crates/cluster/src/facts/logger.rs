@@ -344,6 +344,22 @@ impl FactLogger {
         if metadata.facts.is_suspended && self.logged.is_some() {
             return Some(FactChange::SetSuspended(false));
         }
+        let is_logged = |&epoch: &Epoch| {
+            let fingerprint = metadata.get_key(epoch).map(compute_fingerprint);
+            (self.get_snapshot())
+                .is_some_and(|own| own.metadata.get_key(epoch) == fingerprint.as_ref())
+        };
+        let epochs = BTreeSet::from_iter(
+            metadata
+                .facts
+                .unlogged_keys
+                .iter()
+                .copied()
+                .filter(is_logged),
+        );
+        if !epochs.is_empty() {
+            return Some(FactChange::ConfirmKeys(epochs));
+        }
         // An old copy that has yet to read the log must not pass the versions of its lost history.
         let is_due = is_failing
             && !self.is_outage_recorded

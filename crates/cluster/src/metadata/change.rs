@@ -103,7 +103,10 @@ impl Metadata {
             Change::RecordLostEpoch(epoch, record) => {
                 self.epochs.entry(epoch).or_insert(record);
             }
-            Change::ReserveKey(epoch, key) => _ = self.reserved_keys.insert(epoch, key),
+            Change::ReserveKey(epoch, key) => {
+                self.reserved_keys.insert(epoch, key);
+                (self.facts.unlogged_keys).extend(self.facts.is_enabled.then_some(epoch));
+            }
             Change::SetOldRelayCount(epoch, count) => {
                 self.get_epoch_mut(epoch)?.old_relay_count = count;
             }

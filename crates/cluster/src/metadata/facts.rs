@@ -39,6 +39,9 @@ pub(crate) struct FactsRecord {
     marked_closes: BTreeSet<Epoch>,
     /// The closed epochs that may still have objects.
     pub pending_deletions: BTreeSet<Epoch>,
+    /// The epochs whose reserved key the log may lack. Relays do not get it yet, because they would
+    /// confirm uploads that nobody can open after the loss of all nodes.
+    pub unlogged_keys: BTreeSet<Epoch>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +62,8 @@ pub(crate) enum FactChange {
     RecordOutage,
     /// The store lacks a snapshot that it had, so it was emptied or restored from an old copy.
     RecordStoreLoss,
+    /// The last snapshot has the keys of these epochs, or they no longer have one.
+    ConfirmKeys(BTreeSet<Epoch>),
 }
 
 /// Why the metadata cannot merge a snapshot without `recover`.
@@ -264,6 +269,9 @@ impl Metadata {
             FactChange::ConfirmGeneration(generation) => self.facts.generation = generation,
             FactChange::ConfirmCloseMarker(epoch) => _ = self.facts.marked_closes.insert(epoch),
             FactChange::ConfirmDeletion(epoch) => _ = self.facts.pending_deletions.remove(&epoch),
+            FactChange::ConfirmKeys(epochs) => {
+                self.facts.unlogged_keys.retain(|own| !epochs.contains(own))
+            }
             FactChange::RecordOutage => self.record_outage(),
             FactChange::RecordStoreLoss => self.record_store_loss(),
         }

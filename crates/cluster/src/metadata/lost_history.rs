@@ -195,7 +195,8 @@ impl Metadata {
             logged_version,
             first_unserved_epochs: None,
         };
-        // Relays use a key as soon as it is reserved, which follows the creation of the previous epoch.
+        // A key is reserved after the creation of the previous epoch. Relays get one that the log lacks
+        // if an outage of the store lasts until its own epoch is created.
         let first_unserved_epochs = self.settings.select_epochs(|Schedule { id, .. }| {
             let first = history.first_unkeyed_epochs.get(id);
             let may_be_reserved =

@@ -41,7 +41,10 @@ impl Inspector<'_> {
                 };
                 (epoch, view)
             });
-        let reserved_keys = metadata.iter().flat_map(|metadata| &metadata.reserved_keys);
+        let reserved_keys = metadata.iter().flat_map(|metadata| {
+            (metadata.reserved_keys.iter())
+                .filter(|(epoch, _)| !metadata.facts.unlogged_keys.contains(epoch))
+        });
         let reserved_epochs = reserved_keys.map(|(&epoch, &hash_key)| {
             let view = EpochView {
                 state: EpochState::Open,

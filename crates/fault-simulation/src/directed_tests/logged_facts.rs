@@ -14,16 +14,20 @@ use crate::{DataLoss, Profile, RelayScenario, Scenario, start_simulation};
 const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 const EPOCH_LENGTH_S: u64 = 30;
 
-/// Returns a cluster with clients and readers, which fail the test if a count falls.
-fn start_cluster(has_relays: bool) -> Simulation {
-    let mut simulation = start_simulation(Scenario {
+fn create_cluster_scenario(has_relays: bool) -> Scenario {
+    Scenario {
         relays: has_relays.then_some(RelayScenario {
             profile: Profile::Healthy,
             max_delay_ms: 4000,
             ..FLEET
         }),
         ..create_outage_scenario(EPOCH_LENGTH_S)
-    });
+    }
+}
+
+/// Returns a cluster with clients and readers, which fail the test if a count falls.
+fn start_cluster(has_relays: bool) -> Simulation {
+    let mut simulation = start_simulation(create_cluster_scenario(has_relays));
     if has_relays {
         simulation.start_relays();
         simulation.start_browsers();
@@ -101,6 +105,34 @@ impl Simulation {
             }
         }
     }
+}
+
+/// The nodes are lost between the reservation of the key of epoch 2 and its write. Relays that had
+/// that key would confirm uploads of epoch 2 which nobody can open.
+#[test]
+fn relays_get_no_key_of_a_future_epoch_that_the_log_lacks() {
+    // Direct reports would open a gap beside the slow store.
+    let mut simulation = Simulation::new(create_cluster_scenario(true));
+    simulation.run_for(3000);
+    simulation.start_relays();
+    simulation.start_browsers();
+    // The recovery cannot tell this run from an outage that lasted until epoch 2 was created.
+    (simulation.relays.faults.undecidable_epochs).insert(Epoch::new(2));
+    simulation.run_into_epoch(0, 29_500);
+    simulation.store.max_delay_ms = 1000;
+    simulation.run_into_epoch(1, 2500);
+    simulation.erase_all_nodes();
+    simulation.store.max_delay_ms = 2;
+    simulation.run_into_epoch(2, 10_000);
+    simulation.recover_from_log(&[]);
+    simulation.wait_for_new_commit();
+    simulation.run_into_epoch(3, 10_000);
+    let lost_reports = (simulation.model.reports.iter()).filter(|own| {
+        own.report.epoch == Epoch::new(2)
+            && own.acknowledged_ms.is_some()
+            && own.committed_ms.is_none()
+    });
+    assert_eq!(lost_reports.count(), 0);
 }
 
 /// The offsets are in the grace period of epoch 1, during its close, in the middle of epoch 2, and

@@ -110,7 +110,7 @@ const DATA_LOSS_FAULTS: [(&str, InjectFault); 4] = [
 ];
 
 #[derive(Default)]
-pub(super) struct RelayFaults {
+pub(crate) struct RelayFaults {
     /// The only relay that may lose data while faults overlap, or after it has hidden damage. With
     /// zones, all relays of its zone lose data together.
     faulty_relay: Option<RelayId>,

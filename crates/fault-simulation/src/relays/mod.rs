@@ -48,7 +48,7 @@ pub(crate) struct Relays {
     pub ledger: Ledger,
     /// An epoch whose batches every collector answers with 503.
     pub unavailable_epoch: Option<Epoch>,
-    faults: RelayFaults,
+    pub faults: RelayFaults,
     /// Whether the last status had no `relay_zone_dependency`.
     is_zone_tolerant: bool,
     /// The sampled times at which overlapping faults were active, or their victims were recovering.
