@@ -110,7 +110,8 @@ fn follower_catches_up_over_a_link_on_which_an_append_takes_seconds() {
     );
 }
 
-/// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production.
+/// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production. Each of the three shards has
+/// a third of it, and the link from its leader is slower than that.
 #[test]
 fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     // Readers would add their deadline of 30 s, which a leader on that link misses.
@@ -120,7 +121,7 @@ fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     let mut simulation = add_load(simulation);
     (0..8).for_each(|_| simulation.send_new_reports());
     let expected_count = count_acknowledgements(&mut simulation, 10_000);
-    simulation.network.bytes_per_ms.insert(FAULTY_NODE, 20);
+    simulation.network.bytes_per_ms.insert(FAULTY_NODE, 10);
     simulation.inject_empty_disk(FAULTY_NODE, 100);
     simulation.run_for(50_000);
     let actual_count = count_acknowledgements(&mut simulation, 10_000);
@@ -132,6 +133,7 @@ fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     let status = simulation.fetch_status().unwrap();
     assert_eq!(status.epochs[0].tolerated_failure_count, 0);
     simulation.stop_faults();
+    simulation.network.bytes_per_ms.insert(FAULTY_NODE, 20);
     simulation.wait_for_status("the replicas are rebuilt", 600_000, |status| {
         status.epochs[0].tolerated_failure_count == 1
     });
