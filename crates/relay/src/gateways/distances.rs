@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A busy machine answers some health checks late, so the fastest of this many is the round trip.
 const SAMPLE_COUNT: usize = 16;
+/// By how much the first check may exceed the round trip, because it also opens the connection and
+/// may be late. Each further sample halves this.
+const FIRST_SAMPLE_ERROR_MS: u64 = 250;
 /// Collectors whose round trips differ by at most this, such as those of one region, share the load.
 const TOLERANCE_MS: u64 = 10;
 /// A collector holds a batch for up to 2 s to share its commit. Any longer wait shows a queue.
@@ -43,8 +46,9 @@ impl Distances {
         let available = distances.filter(|distance| now_ms >= distance.busy_until_ms);
         if let Some(nearest_ms) = available.map(Distance::round_trip_ms).min() {
             urls.retain(|&url| {
-                (self.0.get(url))
-                    .is_some_and(|each| each.round_trip_ms() <= nearest_ms + TOLERANCE_MS)
+                (self.0.get(url)).is_some_and(|each| {
+                    each.round_trip_ms() <= nearest_ms + TOLERANCE_MS + each.estimate_error_ms()
+                })
             });
         }
     }
@@ -53,6 +57,10 @@ impl Distances {
 impl Distance {
     fn round_trip_ms(&self) -> u64 {
         self.round_trips_ms.iter().copied().min().unwrap_or(0)
+    }
+
+    fn estimate_error_ms(&self) -> u64 {
+        (2 * FIRST_SAMPLE_ERROR_MS) >> self.round_trips_ms.len()
     }
 }
 
@@ -71,7 +79,7 @@ mod tests {
         let mut distances = Distances::default();
         assert_eq!(select_collectors(&distances, 0), "abcd");
         for (url, duration_ms) in [("a", 1), ("b", 11), ("c", 80), ("d", 150)] {
-            distances.record_round_trip(url, duration_ms);
+            (0..SAMPLE_COUNT).for_each(|_| distances.record_round_trip(url, duration_ms));
         }
         distances
     }
@@ -87,6 +95,17 @@ mod tests {
             assert_eq!(select_collectors(&distances, 7999), expected);
         }
         assert_eq!(select_collectors(&distances, 8000), "ab");
+    }
+
+    #[test]
+    fn first_checks_exclude_a_collector_only_by_a_large_difference() {
+        let mut distances = Distances::default();
+        for expected in ["abc", "abc", "ab", "ab", "a"] {
+            for (url, duration_ms) in [("a", 1), ("b", 40), ("c", 80), ("d", 262)] {
+                distances.record_round_trip(url, duration_ms);
+            }
+            assert_eq!(select_collectors(&distances, 0), expected);
+        }
     }
 
     #[test]
