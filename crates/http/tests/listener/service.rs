@@ -114,6 +114,8 @@ async fn concurrent_sessions_get_their_own_responses_and_close_with_the_last() {
             let response = exchange_text(&mut stream, &format_request(&body)).await;
             assert!(response == format!("fast / [] {body}"), "client {client}");
             (stream.write_all(format_request("last").as_bytes()).await).unwrap();
+            // `write_all` may leave records in the TLS session, and a read does not send them.
+            stream.flush().await.unwrap();
             let (head, body) = read_response(&mut stream).await;
             assert!(head.contains(&"connection: close".into()) && body == "fast / [] last");
             // Without `close_notify`, this read would fail.
@@ -133,6 +135,7 @@ async fn hyper_serves_the_other_requests_with_the_same_service_and_headers() {
     let response = exchange_text(&mut stream, &format_request(&large_body)).await;
     assert!(response == format!("hyper / [] {large_body}"));
     stream.write_all(GET_REQUEST.as_bytes()).await.unwrap();
+    stream.flush().await.unwrap();
     let (mut hyper_head, body) = read_response(&mut stream).await;
     assert_eq!(body, r#"hyper /a?b ["1", "2"] "#);
     for head in [&mut fast_head, &mut hyper_head] {
