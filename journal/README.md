@@ -8,10 +8,15 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Key recovery with invalid shares](key-recovery.md)
 - [Evaluating the OPRF directly on curve25519-dalek](oprf-throughput.md)
 - [Curve arithmetic in SIMD lanes](simd-lanes.md)
+- [A limb format for each instruction set](limb-formats.md)
 - [Agreeing on epoch keys and destroying them](randomness-key-lifetime.md)
 - [Committing one randomness key per epoch](epoch-key-commitment.md)
 - [A check element instead of a proof](check-element.md)
 - [One evaluation queue per replica](evaluation-queue.md)
+- [Several schedules in one cluster](schedules.md)
+- [Compact reports](compact-reports.md)
+- [The configuration has a summary of the metric list](metric-list-summary.md)
+- [A trend across the versions of a metric](metric-versions.md)
 
 ## Clients
 
@@ -37,6 +42,12 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [One rule for every loss of a relay's data](spool-damage.md)
 - [The spool's cost per session](spool-cost.md)
 - [The relay's cost per session](relay-cost.md)
+- [The sessions of relays and replicas on the fast path](client-path.md)
+- [Copies between relays at any distance](pipelined-replication.md)
+- [Pipelined deliveries](pipelined-deliveries.md)
+- [One departure schedule per segment](departure-schedule.md)
+- [Asking the other relays for a receipt](receipt-lookup.md)
+- [Delivering without the metadata majority](provisional-verdicts.md)
 - [Distributing evaluations among threads and replicas](evaluation-distribution.md)
 - [What a relay admits and serves](relay-admission.md)
 - [Serving the next epoch](next-epoch.md)
@@ -62,6 +73,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Request memory counts until it is free](request-memory.md)
 - [Shedding TLS connections](load-shedding.md)
 - [The nodes' cost behind relays](node-cost-behind-relays.md)
+- [The nodes' bytes and fixed costs behind relays](node-traffic.md)
 
 ## Replication
 
@@ -87,6 +99,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Erasing an epoch's key from the metadata's files](epoch-key-erasure.md)
 - [Timelines, and votes by proof](timelines.md)
 - [The write path of the report log](report-log.md)
+- [Gaps that old copies forget](forgotten-gaps.md)
 - [The metadata in the report log](logged-facts.md)
 - [Rebuilding an epoch from the report log](rebuild.md)
 - [Three known issues that are limits](limits-of-disks-and-clocks.md)
@@ -139,6 +152,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The peak through relays on separate machines](peak-on-separate-machines.md)
 - [The peak on ten cores](peak-on-ten-cores.md)
 - [Thirty relays at ten times the peak](thirty-relays.md)
+- [Where the time goes at full size](time-profile.md)
 - [Clients, relays and the cluster in one simulation](relay-simulation.md)
 - [Performance](performance-0.2.md) and [large runs](sizing-0.2.md) of releases 0.1 and 0.2
 
