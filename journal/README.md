@@ -153,6 +153,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The peak on ten cores](peak-on-ten-cores.md)
 - [Thirty relays at ten times the peak](thirty-relays.md)
 - [Where the time goes at full size](time-profile.md)
+- [The release build's settings](build-settings.md)
 - [Clients, relays and the cluster in one simulation](relay-simulation.md)
 - [Performance](performance-0.2.md) and [large runs](sizing-0.2.md) of releases 0.1 and 0.2
 
