@@ -53,6 +53,10 @@ A lying replica can mark an epoch, which is less than its power to refuse every 
 
 - **No randomness replica hears of the gap, or none that did answers before the close.** If they are all unreachable during the outage, every party outside the nodes has seen what a crash of all nodes at its start would show.
   That run must stay unmarked. Refusing reports instead would make the store's outage and the replicas' one of the cluster. A relay's version still marks most such runs.
+  The simulation stops replicas at random, and its check excuses no loss, so two seeds with outages failed on this limit. In `--store-outages 101048` both replicas were down when an old disk voted, and the gap was restored 2 s later.
+  In `--store-outages --schedules 132`, at commit `f17d8394`, the replica that answered lacked a gap which the other had, and a count fell by one in an epoch that closed without a mark. The replicas do not copy gaps from each other, which would narrow this case.
 - **All nodes end within one request of the gap's commit.** The acknowledgement does not wait for the replicas. That is a decision: a direct report has already spent half of its time on the store.
 - **A false mark.** A majority that restarts together while `status` lists `report_log_gap` is marked although its disks are current, since the copies of that instant have the same bytes. A gap whose writer has ended lasts until the close, so this holds for the rest of the epoch.
   Recording that the writer has ended would shorten that. It needs the writer's identity in each record, and an order between that change and rule 1.
+
+At commit `0cbcde47`, 200 new seeds without outages and 150 with outages passed.
