@@ -71,3 +71,35 @@ Their goodput then fell to 95,000: refused clients went to the replicas directly
 
 In the second run, all 10 servers of region c were cut off after 30 s. The other relays refused next to nothing, and 1% of the reports were delivered twice. The confirmations fell to 260,000/s and were back at 440,000/s after 50 s.
 A third of the clients first waited 3 s for a dead relay, and a ninth for two. After 7 minutes, the nodes had accepted 31,480,100 of 31,500,000 reports, and 20,076 envelopes waited in the delay for repeats.
+
+## After the work: commit 0cbcde47
+
+One run, which verified. **99% of the reports were counted after 74 s, and all after 80 s, against the limit of 76.5 s.** Its VMs were of family 26 with IFMA, which is faster than family 25,
+so its CPU figures do not compare with the first table. The first run's machines were not short of CPU, though.
+
+| Phase | Machines | Half, 90%, last, in s | Limit | Computing | Sending | Disk | Stolen | Waiting | Waiting for | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Evaluate | 6 replicas | 59, 60, 60 | 60 | 7% | 3% | 0% | 2% | 89% | Arrivals | No tail |
+| Store | 15 relays | 61, 61, 61 | 60.5 | | | | | | Arrivals | No tail |
+| Deliver | 15 relays | 74, 75, 75 | 76 | 8% | 28% | 3% | 10% | 52% | The mixing delay | It had 7% more work |
+| Log and commit | 9 nodes | 74, 75, 75 | 76.5 | 11% | 12% | 1% | 4% | 73% | Deliveries | It had 6% more work |
+| | The store | | | 14% | 15% | 0% | 9% | 62% | The nodes | |
+
+The phases end before their limits because the last percent of the envelopes is spread over the delay's last seconds.
+
+| Request | Median | Slowest 1% | Limit |
+|---|---|---|---|
+| Confirmation | 681 ms | 1,706 ms | 400 and 720 ms |
+| Evaluation | 106 ms | 224 ms | 82 and 152 ms |
+
+The last report was confirmed after 62 s, and none was a duplicate. The servers used 37.5 µs per report: relays 20.3, replicas 4.1 and nodes 13.1. Relays sent 1,030 B per report instead of 1,780.
+
+One relay's VM lost 46% of its time to its host. That relay refused most uploads and stored a seventh of its share. The others took its clients, so it caused no tail in any phase.
+
+## What stands in the way
+
+- **The job is within 5% of its limit,** which the arrivals and the mixing delay set. A higher rate would test more, and was not run.
+- **A confirmation takes 1.7 times its limit at the median, and 2.4 times at the slowest percent.** Its parts were not timed. 6% of the sessions were first refused by the slow relay and repeated all round trips at another.
+  The relays also pace handshakes and commits, by up to about 40 ms in all. A client picks a relay in any region, and one in its own would save four of the five long round trips.
+- **The cost is twice its floor** of 19 µs, which is an estimate for another processor. The [relays' profile](client-path.md#the-wrong-guess-and-what-remains) is flat, and the [IFMA ladder](limb-formats.md) is at 94% of its ports' limit, so that floor is probably too low.
+- The workload `catalog`, the loss of a region on this commit, and the production delay have not run at this size.
