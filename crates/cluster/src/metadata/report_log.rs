@@ -174,13 +174,17 @@ impl Metadata {
         let had_gap = record.log.has_gap();
         // The shards may lack the objects of such a gap, which arrive after the replay's scan.
         let closes_earlier_gap = matches!(change, LogChange::UpdateStream(stream, update)
-            if !update.has_gap && (update.generation < record.generation || record.is_unverified())
+            if !update.has_gap && update.generation < record.generation
                 && record.log.get_stream(stream).is_some_and(|former| former.has_gap));
         record.log.apply_change(change);
-        if record.log.has_gap() && !had_gap {
+        let has_gap = record.log.has_gap();
+        // Any open gap marks an unverified epoch, so only the last one needs a replay. A slow store
+        // opens and closes gaps faster than a scan ends, and each request restarts the scan.
+        let closes_last_gap = record.is_unverified() && had_gap && !has_gap;
+        if has_gap && !had_gap {
             self.record_outage();
         }
-        if closes_earlier_gap {
+        if closes_earlier_gap || closes_last_gap {
             self.request_replay(epoch);
         }
     }

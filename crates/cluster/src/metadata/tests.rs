@@ -81,6 +81,41 @@ fn loss_incident_adds_only_the_skipped_epochs_between_the_first_and_the_current_
 }
 
 #[test]
+fn unverified_epoch_stays_marked_and_requests_a_replay_only_when_its_last_gap_closes() {
+    let epoch = Epoch::new(1);
+    let mut metadata = run_controller(create_metadata(3, None).unwrap(), &observe_time(100));
+    let record = metadata.get_epoch_mut(epoch).unwrap();
+    record.has_log = true;
+    record.record_unverified();
+    // The stream, its `has_gap`, and then the expected `replay_count` and mark.
+    let steps = [
+        (0, true, 0, true),
+        (1, true, 0, true),
+        (1, false, 0, true),
+        (1, true, 0, true),
+        (0, false, 0, true),
+        (1, false, 1, false),
+        (1, false, 1, false),
+    ];
+    for (revision, (stream, has_gap, replay_count, is_marked)) in (1..).zip(steps) {
+        let update = StreamRecord {
+            revision,
+            generation: 0,
+            object_count: 0,
+            has_gap,
+        };
+        let stream = asterism_report_log::StreamId(stream);
+        metadata.apply_log_change(epoch, LogChange::UpdateStream(stream, update));
+        let record = &metadata.epochs[&epoch];
+        assert_eq!(
+            (record.replay_count(), record.may_lack_reports()),
+            (replay_count, is_marked),
+            "revision={revision}"
+        );
+    }
+}
+
+#[test]
 fn replicas_are_balanced_and_in_distinct_zones() {
     for node_count in [6, 12, 48, 96] {
         let metadata = run_controller(
