@@ -33,11 +33,15 @@ fn promises_hold_under_every_kind_of_fault() {
 
 #[test]
 fn promises_hold_from_the_receipt_of_a_relay() {
-    let summaries = run_seeds(10, Scenario::from_seed_with_relays);
-    let sum_counts =
-        |get_count: fn(&Summary) -> usize| summaries.iter().map(get_count).sum::<usize>();
-    assert!(sum_counts(|summary| summary.receipt_count) > 2000);
-    assert!(sum_counts(|summary| summary.incomplete_epoch_count) > 0);
+    // Seeds 7, 17 and 27 may destroy the disks of several relays. Whether one of them loses an
+    // upload depends on its timing.
+    const SEEDS: [u64; 12] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 17, 27];
+    let summaries = run_seeds(SEEDS.len() as u64, |index| {
+        Scenario::from_seed_with_relays(SEEDS[index as usize])
+    });
+    let receipt_counts = summaries[..10].iter().map(|summary| summary.receipt_count);
+    assert!(receipt_counts.sum::<usize>() > 2000);
+    assert!((summaries.iter()).any(|summary| summary.incomplete_epoch_count > 0));
 }
 
 #[test]
