@@ -49,6 +49,20 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Fails unless every relay is known to drain named schedules. Otherwise every close would wait.
+    pub fn check_schedule_support(&self) -> Result<(), String> {
+        let old_relays = self.relays.iter().filter(|relay| !relay.supports_schedules);
+        let names = Vec::from_iter(old_relays.map(|relay| &relay.report.name));
+        match names.is_empty() {
+            true => Ok(()),
+            false => Err(format!(
+                "the relays {names:?} have not reported release 0.4 or later, so no epoch could \
+                 close with a named schedule; upgrade every node, then upgrade and start these \
+                 relays or remove them, and repeat the command"
+            )),
+        }
+    }
+
     /// Fails if the removal of relay `name` would leave a relay without a peer, which confirms no upload.
     pub fn check_relay_removal(&self, name: &str) -> Result<(), String> {
         check_remaining_relays(&self.relays, name)
@@ -118,6 +132,10 @@ pub struct RelayStatus {
     /// Its failure domain, or empty.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub zone: String,
+    /// See [`RelaySync::supports_schedules`](crate::RelaySync::supports_schedules). False without a
+    /// report, and while a node has release 0.3.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub supports_schedules: bool,
 }
 
 impl RelayStatus {

@@ -35,6 +35,9 @@ pub struct RelaySync {
     /// Those [`RelayDirective::former_peers`] of `directive_version` with which it shares no file.
     #[serde(default)]
     pub unused_peers: BTreeSet<String>,
+    /// Whether it drains the epochs of named schedules. Release 0.3 does not.
+    #[serde(default)]
+    pub supports_schedules: bool,
 }
 
 impl RelaySync {

@@ -57,7 +57,12 @@ impl Workload {
         };
         let mut metrics = Vec::from(METRIC_SHAPES.map(create_metric));
         for (metric, schedule) in metrics.iter_mut().zip(named_schedules.iter().rev()) {
-            *metric = (metric.clone().with_schedule(&schedule.name)).expect("the name is valid");
+            // The cluster refuses the same first attribute on two schedules.
+            let mut attributes = metric.attributes().to_vec();
+            attributes[0].name.clone_from(&schedule.name);
+            *metric = Metric::new(metric.name(), metric.threshold(), attributes)
+                .and_then(|metric| metric.with_schedule(&schedule.name))
+                .expect("the name is valid");
         }
         Self {
             metrics,

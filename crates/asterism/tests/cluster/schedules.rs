@@ -170,7 +170,7 @@ async fn schedule_is_added_to_a_running_cluster() {
     let copy = define_metric("theme", Some("daily")).replacen("theme", "theme_daily", 1);
     directory.write_file("copy.toml", &copy);
     directory
-        .assert_failure("metrics apply copy.toml", "has the same attributes as")
+        .assert_failure("metrics apply copy.toml", "with the same attributes as")
         .await;
 
     report_once(

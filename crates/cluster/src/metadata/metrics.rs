@@ -304,6 +304,35 @@ mod tests {
     }
 
     #[test]
+    fn metrics_of_two_schedules_must_not_start_with_the_same_attributes() {
+        let create_metric = |name, attribute_names: &str, max_bytes| {
+            let attributes =
+                (attribute_names.chars()).map(|name| Attribute::new(name.to_string(), max_bytes));
+            Metric::new(name, 50, attributes.collect()).unwrap()
+        };
+        for (attribute_names, max_bytes, expected) in [
+            ("xy", 8, "same attributes"),
+            ("xy", 9, "same attributes"),
+            ("x", 8, "same attributes"),
+            ("xyz", 8, "same attributes"),
+            ("xz", 8, "same attributes"),
+            ("yx", 8, "same attributes"),
+            ("zy", 8, "accepted"),
+            ("y", 8, "accepted"),
+        ] {
+            let mut metadata = create_metadata(3, None).unwrap();
+            let named = metadata.settings.schedules().create_named("fast", 1, 0);
+            metadata.add_schedule(named.unwrap()).unwrap();
+            let metrics = ["first", "second"].map(|name| create_metric(name, "xy", 8));
+            metadata.register_metrics(metrics.into()).unwrap();
+            let metric = create_metric("other", attribute_names, max_bytes).with_schedule("fast");
+            let result = metadata.register_metrics(vec![metric.unwrap()]);
+            let message = result.err().unwrap_or("accepted".into());
+            assert!(message.contains(expected), "{attribute_names}: {message}");
+        }
+    }
+
+    #[test]
     fn first_epoch_is_that_of_the_first_registration() {
         let metric = Metric::new("theme", 50, vec![Attribute::new("a", 1)]).unwrap();
         let mut metadata = create_metadata(3, None).unwrap();

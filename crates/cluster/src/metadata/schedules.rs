@@ -4,6 +4,8 @@
 //! epoch, so what they hold or lose of it concerns every epoch that it can carry. See
 //! `journal/schedules.md`.
 
+use std::collections::BTreeSet;
+
 use asterism_cluster_api::EpochState;
 use asterism_protocol::{Epoch, Metric, NamedSchedule, Schedule, ScheduleId, Schedules};
 
@@ -28,19 +30,19 @@ impl Metadata {
             metric.name(), metric.schedule().unwrap_or_default()))
     }
 
-    /// Returns the schedule of `metric`, unless another schedule has a metric with the same attributes.
+    /// Returns the schedule of `metric`, unless another schedule has a metric with comparable rows.
     /// A week's counts minus those of its published days would be the counts of its sealed days.
     pub(super) fn check_schedule(&self, metric: &Metric) -> Result<Schedule, String> {
         let is_conflict = |other: &&Metric| {
             other.schedule() != metric.schedule()
-                && other.attributes() == metric.attributes()
+                && has_common_prefix(metric, other)
                 && !self.retired_metrics.contains_key(&other.id())
         };
         match self.metrics.iter().find(is_conflict) {
             Some(other) if !self.metrics.contains(metric) => Err(format!(
-                "metric {:?} has the same attributes as {:?} on schedule {:?}, so the \
+                "metric {:?} starts with the same attributes as {:?} on schedule {:?}, so the \
                  difference of their counts could disclose values below the threshold; keep one of \
-                 them, or rename an attribute if they measure different things",
+                 them, or rename the first attribute if they measure different things",
                 metric.name(),
                 other.name(),
                 other.schedule().unwrap_or(Schedules::DEFAULT_NAME)
@@ -109,6 +111,17 @@ impl Metadata {
             (self.epochs.entry(epoch)).and_modify(|record| record.has_lost_reports = true);
         }
     }
+}
+
+/// Returns whether the first `n` attributes of both metrics have the same names in any order, for
+/// some `n`. Every prefix is a published row, so their rows of that depth may count the same values.
+fn has_common_prefix(left: &Metric, right: &Metric) -> bool {
+    let (mut left_names, mut right_names) = (BTreeSet::new(), BTreeSet::new());
+    (left.attributes().iter().zip(right.attributes())).any(|(left, right)| {
+        left_names.insert(&left.name);
+        right_names.insert(&right.name);
+        left_names == right_names
+    })
 }
 
 /// Stores the default schedule's entry as the last expired epoch, like the versions before 5.

@@ -205,6 +205,12 @@ pub async fn add_schedule(
     State(services): ServiceState,
     JsonBody(schedule): JsonBody<NamedSchedule>,
 ) -> AdminResponse {
+    let status = fetch_status(services.cluster.as_ref()).await;
+    let status = status.map_err(|_| build_problem(Unavailable::Timeout.into()))?;
+    if !status.settings.named_schedules.contains(&schedule) {
+        (status.check_schedule_support())
+            .map_err(|cause| build_problem(AdminError::Rejected(cause)))?;
+    }
     execute_command(&services, AdminCommand::AddSchedule(schedule)).await
 }
 

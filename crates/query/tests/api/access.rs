@@ -193,6 +193,40 @@ async fn scrape_omits_old_epochs_in_their_grace_period() {
 }
 
 #[tokio::test]
+async fn new_schedule_is_refused_until_every_relay_supports_schedules() {
+    let fixture = Fixture::start().await;
+    let cluster = &fixture.cluster;
+    cluster.has_status.store(true, SeqCst);
+    let settings = asterism_cluster_api::Cluster::get_view(&**cluster)
+        .settings
+        .clone();
+    let schedule = settings
+        .schedules()
+        .create_named("daily", 86_400, 0)
+        .unwrap();
+    let add_schedule = async |support_flags: [bool; 3]| {
+        let relays = (1..).zip(support_flags).map(|(number, is_supported)| {
+            let mut relay = asterism_cluster_api::RelayStatus::default();
+            relay.report.name = format!("relay-{number}");
+            relay.supports_schedules = is_supported;
+            relay
+        });
+        *cluster.relays.lock() = relays.collect();
+        let request = fixture.build_request(Method::POST, "/v1/schedules");
+        let request = request.bearer_auth(ADMIN_TOKEN).json(&schedule);
+        request.send().await.unwrap()
+    };
+    let expected = r#"["relay-2", "relay-3"] have not reported release 0.4"#;
+    assert_problem(add_schedule([true, false, false]).await, 422, expected).await;
+    assert!(cluster.commands.lock().is_empty());
+    assert_eq!(add_schedule([true; 3]).await.status(), 204);
+
+    // The repetition of a committed command succeeds, whatever the relays report.
+    cluster.update_view(|view| view.settings.named_schedules.push(schedule.clone()));
+    assert_eq!(add_schedule([false; 3]).await.status(), 204);
+}
+
+#[tokio::test]
 async fn admin_routes_execute_their_command_only_with_an_admin_token() {
     use AdminCommand::*;
     let fixture = Fixture::start().await;

@@ -30,6 +30,7 @@ pub struct MemoryCluster {
     pub command_error: Mutex<Option<AdminError>>,
     /// Without it, the node has no status.
     pub has_status: AtomicBool,
+    pub relays: Mutex<Vec<asterism_cluster_api::RelayStatus>>,
     pub causes: Mutex<Vec<Cause>>,
     pub read_count: AtomicUsize,
     /// Runs before each read of a shard.
@@ -85,6 +86,7 @@ impl MemoryCluster {
             commands: Mutex::default(),
             command_error: Mutex::default(),
             has_status: false.into(),
+            relays: Mutex::default(),
             causes: Mutex::default(),
             read_count: 0.into(),
             read_callback: Mutex::new(Box::new(|| ())),
@@ -304,6 +306,7 @@ impl Cluster for MemoryCluster {
         let status = serde_json::json!({
             "settings": self.view.borrow().settings, "cluster_time_ms": 0, "confirmed_time_ms": 0,
             "current_epoch": 0, "next_node_id": 2, "nodes": [], "epochs": [],
+            "relays": *self.relays.lock(),
             "metadata": {"replicas": [], "healthy_replicas": [], "tolerated_failure_count": 0},
         });
         Ok(serde_json::from_value(status).unwrap())

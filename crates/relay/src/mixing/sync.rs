@@ -107,6 +107,7 @@ impl Mixing {
         let mut sync = RelaySync {
             report,
             zone: self.zone.clone(),
+            supports_schedules: true,
             ..self.spool.create_sync()
         };
         // A client needs the configuration before it can upload, and a valid certificate.

@@ -134,6 +134,7 @@ impl RelayTracker {
             role: RelayRole::Joining,
             spool: Some(entry.sync.spool.clone()),
             zone: entry.sync.zone.clone(),
+            supports_schedules: entry.sync.supports_schedules,
         });
         let peer_names = metadata.into_iter().flat_map(|metadata| {
             self.entries.values().flat_map(|entry| {
