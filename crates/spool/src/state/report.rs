@@ -277,9 +277,10 @@ impl SpoolState {
     }
 
     fn list_lost_epochs(&self) -> BTreeSet<Epoch> {
-        self.select_epochs(|epoch, record| {
-            let has_key_loss = record.has_unknown_key() && self.context.files.has_envelopes(epoch);
-            record.loss_report_count > 0 || (!record.is_closed && has_key_loss)
+        // A client that got the replaced key here may upload to a relay that has the new one. That
+        // relay confirms envelopes which no collector can open, so none need be stored here.
+        self.select_epochs(|_, record| {
+            record.loss_report_count > 0 || (!record.is_closed && record.has_unknown_key())
         })
     }
 

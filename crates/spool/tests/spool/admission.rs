@@ -128,7 +128,7 @@ fn directive_of_a_lagging_collector_is_ignored() {
 }
 
 #[test]
-fn replaced_key_refuses_its_epoch_and_is_a_loss_only_where_envelopes_wait() {
+fn replaced_key_refuses_its_epoch_and_is_a_loss_wherever_it_was_served() {
     let mut world = World::start();
     world.send_uploads(0, 0..1);
     world
@@ -140,7 +140,8 @@ fn replaced_key_refuses_its_epoch_and_is_a_loss_only_where_envelopes_wait() {
         Err(Refusal::UnknownKey(EPOCH).into())
     );
     assert_eq!(world.get_report(0).lost_epochs, [EPOCH].into());
-    assert_eq!(world.get_report(2).lost_epochs, [].into());
+    // Its refused client sends the same bytes to another relay, which may have the new key.
+    assert_eq!(world.get_report(2).lost_epochs, [EPOCH].into());
     assert!(world.deliveries.is_empty());
 }
 
