@@ -45,7 +45,11 @@ Without this wait, `restore_of_all_nodes_loses_nothing` read 0 clients after 79.
 Two cases need `recover`. Until then the nodes serve nothing, and raise `recovery_needed`:
 
 - The snapshot is from a later recovery. These nodes may be the lost majority, and must not fight the recovered cluster.
-- It has the key of a started epoch that the nodes lack. A new key would give up that epoch's reports. The key of a future epoch is simply replaced.
+- It has a key that the nodes lack, of an epoch that has started or, in a cluster with relays, of any epoch. A new key would give up the reports under the logged one.
+
+At first the key of a future epoch was always replaced, on the assumption that it had sealed nothing. But relays serve that key from the epoch's start without asking the nodes, and an independent, model-run test lost 70 confirmed reports that way.
+Waiting for every relay to drop the key does not help, because the dangerous relay is the unreachable one. Reserving two epochs ahead would keep such a restore automatic, but a copy of a disk would open one more epoch.
+So with relays, a restore of all nodes from before the last rollover needs `recover`.
 
 A cluster without an epoch waits for the store, because the files of `init` may have replaced all nodes. An independent, model-run test had shown the alternative: after 3 s they created epoch 0 with a new key, and lost its 90 logged reports.
 

@@ -179,16 +179,25 @@ impl Metadata {
         self.facts.is_enabled && metrics.iter().any(|metric| !names.contains(metric.name()))
     }
 
-    /// Fails if the snapshot `logged` needs a recovery. The key of an epoch that has not started by
-    /// `unix_ms` has sealed nothing, so another one may replace it.
+    /// Fails if the snapshot `logged` needs a recovery, because it has a key that this state lacks
+    /// and that may have sealed reports.
+    ///
+    /// Relays get a key an epoch ahead, and serve it without asking the nodes again. So only in a
+    /// cluster without relays may another key replace that of an epoch that starts after `unix_ms`.
     pub fn check_merge(&self, logged: &Self, unix_ms: u64) -> Result<(), MergeError> {
         if Generation::from_counter(logged.version) > Generation::from_counter(self.version) {
             return Err(MergeError::Superseded);
         }
-        let mut epochs = logged.iterate_keys().map(|(epoch, _)| epoch);
-        let missing_epoch =
-            epochs.find(|&epoch| !self.knows_epoch(epoch) && logged.has_started(epoch, unix_ms));
-        missing_epoch.map_or(Ok(()), |epoch| Err(MergeError::KeyMissing(epoch)))
+        let has_relays = !logged.relays.is_empty();
+        let missing_key = logged.iterate_keys().find(|&(epoch, fingerprint)| {
+            match self.reserved_keys.get(&epoch) {
+                Some(own_key) => has_relays && compute_fingerprint(own_key) != *fingerprint,
+                None => {
+                    !self.knows_epoch(epoch) && (has_relays || logged.has_started(epoch, unix_ms))
+                }
+            }
+        });
+        missing_key.map_or(Ok(()), |(epoch, _)| Err(MergeError::KeyMissing(epoch)))
     }
 
     fn knows_epoch(&self, epoch: Epoch) -> bool {
@@ -217,6 +226,10 @@ impl Metadata {
             Some(own) if own.version >= logged.version => (own.clone(), Some(&restored)),
             _ => (restored.clone(), own),
         };
+        // Relays have no reserved key that the log lacks, so the logged one replaces it.
+        for (epoch, key) in restored.iterate_keys() {
+            (base.reserved_keys.entry(epoch)).and_modify(|own_key| *own_key = *key);
+        }
         if let Some(other) = other {
             let keys = other
                 .iterate_keys()

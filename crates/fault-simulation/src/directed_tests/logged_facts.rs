@@ -8,6 +8,7 @@ use super::receipts::FLEET;
 use super::rollbacks::{create_outage_scenario, start_without_readers};
 use crate::faults::RestoreMethod::{BlockSnapshot, FileCopy, MountedSnapshot};
 use crate::faults::recovery::{OUTAGE_MS, create_recover_command};
+use crate::relays::Address;
 use crate::simulation::{Simulation, StoreOutage};
 use crate::{DataLoss, Profile, RelayScenario, Scenario, start_simulation};
 
@@ -172,7 +173,34 @@ fn loss_of_all_nodes_loses_no_report_result_or_metric() {
         });
 }
 
-/// A copy from epoch 0 has the key of epoch 1, but not that of epoch 2.
+/// The relays have the key of epoch 2, and reach no collector until they have confirmed uploads
+/// under it.
+#[test]
+fn restore_of_all_nodes_keeps_the_key_that_relays_have_for_the_next_epoch() {
+    let mut simulation = start_cluster(true);
+    simulation.run_into_epoch(0, 8000);
+    let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, FileCopy)));
+    simulation.run_into_epoch(1, 15_000);
+    for id in simulation.list_relays() {
+        simulation.block_relay_links(id, 25_000, |address| match address {
+            Address::Node(_) => [1.0; 2],
+            _ => [0.0; 2],
+        });
+    }
+    for (id, disk) in old_disks {
+        simulation.replace_disk(id, disk, 100);
+    }
+    simulation.run_for(100);
+    simulation.workload.revealed_keys.clear();
+    simulation.run_for(6000);
+    if simulation.has_cause(NODES[0], CauseCode::RecoveryNeeded) {
+        simulation.recover_from_log(&[]);
+    }
+    simulation.run_into_epoch(2, 15_000);
+    simulation.finish_exactly();
+}
+
+/// A copy from epoch 0 has the key of epoch 1, but not that of epoch 2, which relays get in epoch 1.
 #[test]
 fn restore_of_all_nodes_loses_nothing() {
     let cases = [
@@ -206,11 +234,12 @@ fn restore_of_all_nodes_loses_nothing() {
             simulation.run_for(100);
             simulation.workload.revealed_keys.clear();
             simulation.run_for(6000);
+            let is_key_in_use = epoch + u32::from(has_relays) > 1;
             assert_eq!(
                 simulation.has_cause(NODES[0], CauseCode::RecoveryNeeded),
-                epoch > 1
+                is_key_in_use
             );
-            if epoch > 1 {
+            if is_key_in_use {
                 simulation.recover_from_log(&[]);
             }
             simulation.finish_exactly();

@@ -745,6 +745,24 @@ fn retired_metric_is_accepted_in_the_epoch_whose_key_is_reserved() {
     );
 }
 
+/// Old copies reserve a key of their own if they start during an outage of the store.
+#[test]
+fn logged_key_of_the_next_epoch_replaces_another_reserved_one() {
+    let next_epoch = EPOCH.next();
+    let mut own = Fixture::new("abc").metadata;
+    let (logged, logged_key) = (own.create_snapshot(), own.reserved_keys[&next_epoch]);
+    assert_eq!(own.check_merge(&logged, 150_000), Ok(()));
+    own.reserved_keys.insert(next_epoch, [7; 32]);
+    assert_eq!(
+        own.check_merge(&logged, 150_000),
+        Err(crate::metadata::MergeError::KeyMissing(next_epoch))
+    );
+    let keys = [(next_epoch, logged_key)].into();
+    let combined = Metadata::combine_histories(Some(&own), (1, &logged), &keys);
+    assert_eq!(combined.get_key(next_epoch), Some(&logged_key));
+    assert_eq!(combined.check_merge(&logged, 150_000), Ok(()));
+}
+
 #[test]
 fn deletion_waits_for_a_missing_relay_across_restarts_of_the_nodes() {
     for is_forced in [false, true] {
