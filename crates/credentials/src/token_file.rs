@@ -117,7 +117,10 @@ impl<Scope: Clone + Default + Send + Sync + 'static> TokenFile<Scope> {
         parse_scope: ScopeParser<Scope>,
     ) -> Result<Self, TokenFileError> {
         let path = path.to_owned();
-        watch_files(move || read_tokens(&path, is_optional, parse_scope)).map(Self)
+        watch_files(vec![path.clone()], move || {
+            read_tokens(&path, is_optional, parse_scope)
+        })
+        .map(Self)
     }
 }
 

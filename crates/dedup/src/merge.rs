@@ -38,6 +38,7 @@ impl Merge {
             self.output.append_keys(&sorted_keys)?;
             merged_count += keys.len();
         }
+        self.output.sync()?;
         Ok(false)
     }
 

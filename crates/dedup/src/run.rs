@@ -170,10 +170,15 @@ impl RunWriter {
             keys = &keys[key_count..];
         }
         if self.writer.size_bytes() - self.synced_bytes >= Self::SYNC_INTERVAL_BYTES {
-            self.writer.sync()?;
-            self.synced_bytes = self.writer.size_bytes();
+            self.sync()?;
         }
         Ok(())
+    }
+
+    /// Fsyncs the file, and releases its descriptor until the next write.
+    pub(crate) fn sync(&mut self) -> Result<()> {
+        self.synced_bytes = self.writer.size_bytes();
+        self.writer.sync()
     }
 
     /// Completes and fsyncs the file.

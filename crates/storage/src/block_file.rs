@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::descriptor_budget::ReopenableFile;
+use crate::descriptor_budget::{ReopenableFile, reopen_file};
 use crate::disk::{Disk, File};
 use crate::error::{Result, StorageError};
 
@@ -33,13 +33,14 @@ thread_local! {
 
 /// Writes an immutable file sequentially. The file is unreadable until it is finished.
 pub struct BlockWriter {
-    file: Arc<dyn File>,
+    /// With a `reopening_disk`, it is open only from a write to the next fsync.
+    file: Option<Arc<dyn File>>,
     path: Arc<Path>,
     /// Complete pages, followed by the payload of the incomplete page.
     buffer: Vec<u8>,
     buffer_offset: u64,
     size_bytes: u64,
-    /// Present if the reader of the finished file may reopen it there.
+    /// Present if this writer and the reader of the finished file may reopen it there.
     reopening_disk: Option<Arc<dyn Disk>>,
 }
 
@@ -50,7 +51,7 @@ impl BlockWriter {
             .create_file(path)
             .map_err(|error| StorageError::io(path, error))?;
         Ok(Self {
-            file,
+            file: Some(file),
             path: path.into(),
             buffer: Vec::new(),
             buffer_offset: 0,
@@ -59,9 +60,10 @@ impl BlockWriter {
         })
     }
 
-    /// Makes [`Self::finish`] apply [`BlockReader::into_reopenable`].
-    pub(crate) fn with_reopenable_reader(mut self, disk: Arc<dyn Disk>) -> Self {
-        self.reopening_disk = Some(disk);
+    /// Closes the empty file until the first write, and makes [`Self::finish`] apply
+    /// [`BlockReader::into_reopenable`].
+    pub(crate) fn into_reopenable(mut self, disk: Arc<dyn Disk>) -> Self {
+        (self.file, self.reopening_disk) = (None, Some(disk));
         self
     }
 
@@ -89,15 +91,20 @@ impl BlockWriter {
     }
 
     /// Fsyncs the pages written so far. Periodic calls bound the duration of [`Self::finish`].
-    pub fn sync(&self) -> Result<()> {
-        self.file
-            .sync()
-            .map_err(|error| StorageError::io(&*self.path, error))
+    ///
+    /// A file of a [`FileSet`](crate::FileSet) then takes no descriptor until its next write. It
+    /// cannot be closed earlier, because a later descriptor may not report a failed writeback.
+    pub fn sync(&mut self) -> Result<()> {
+        if let Some(file) = &self.file {
+            (file.sync()).map_err(|error| StorageError::io(&*self.path, error))?;
+        }
+        self.file.take_if(|_| self.reopening_disk.is_some());
+        Ok(())
     }
 
     /// Completes and fsyncs the file. The caller fsyncs the directory.
-    pub fn finish(mut self) -> Result<BlockReader> {
-        let reopening_disk = self.reopening_disk.take();
+    pub fn finish(self) -> Result<BlockReader> {
+        let reopening_disk = self.reopening_disk.clone();
         let reader = self.finish_unsynced()?;
         // Only the descriptor that has written the file is certain to report a failed writeback.
         reader.sync()?;
@@ -116,7 +123,7 @@ impl BlockWriter {
             .extend(encode_footer(self.size_bytes, FORMAT_VERSION));
         self.write_buffer()?;
         Ok(BlockReader {
-            handle: FileHandle::Open(self.file),
+            handle: FileHandle::Open(self.file.expect("write_buffer has opened the file")),
             path: self.path,
             size_bytes: self.size_bytes,
         })
@@ -130,9 +137,16 @@ impl BlockWriter {
     }
 
     fn write_buffer(&mut self) -> Result<()> {
-        self.file
-            .write_at(self.buffer_offset, &self.buffer)
-            .map_err(|error| StorageError::io(&*self.path, error))?;
+        let convert_error = |error| StorageError::io(&*self.path, error);
+        if let (None, Some(disk)) = (&self.file, &self.reopening_disk) {
+            let file = reopen_file(&**disk, &self.path, self.buffer_offset);
+            self.file = Some(file.map_err(convert_error)?);
+        }
+        let file = self
+            .file
+            .as_ref()
+            .expect("only a reopenable file is closed");
+        (file.write_at(self.buffer_offset, &self.buffer)).map_err(convert_error)?;
         self.buffer_offset += self.buffer.len() as u64;
         self.buffer.clear();
         Ok(())

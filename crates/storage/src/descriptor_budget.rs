@@ -56,14 +56,7 @@ impl ReopenableFile {
         if let Some((file, _)) = self.retained.get() {
             return Ok(file.clone());
         }
-        let file = self.disk.open_file(&self.path)?;
-        let size_bytes = file.get_size()?;
-        if size_bytes != self.size_bytes {
-            return Err(io::Error::other(format!(
-                "the reopened file has {size_bytes} bytes, expected {}",
-                self.size_bytes
-            )));
-        }
+        let file = reopen_file(&*self.disk, &self.path, self.size_bytes)?;
         self.retain_if_permitted(&file);
         Ok(file)
     }
@@ -72,5 +65,20 @@ impl ReopenableFile {
         if let Some(permit) = self.disk.acquire_descriptor_permit() {
             self.retained.get_or_init(|| (file.clone(), permit));
         }
+    }
+}
+
+/// Opens the file at `path`, which had `expected_bytes` when it was closed.
+pub(crate) fn reopen_file(
+    disk: &dyn Disk,
+    path: &Path,
+    expected_bytes: u64,
+) -> io::Result<Arc<dyn File>> {
+    let file = disk.open_file(path)?;
+    match file.get_size()? {
+        size_bytes if size_bytes == expected_bytes => Ok(file),
+        size_bytes => Err(io::Error::other(format!(
+            "the reopened file has {size_bytes} bytes, expected {expected_bytes}"
+        ))),
     }
 }

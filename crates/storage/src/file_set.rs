@@ -100,7 +100,8 @@ impl FileSet {
         size_bytes > limit_bytes && (size_bytes > 2 * limit_bytes || !is_disk_short())
     }
 
-    /// Creates a file with an ID above that of every existing file.
+    /// Creates a file with an ID above that of every existing file. To pause the writer across jobs,
+    /// call [`BlockWriter::sync`], which releases its descriptor.
     pub fn create_file(&self) -> Result<(FileId, BlockWriter)> {
         let id = {
             let mut state = self.state.lock();
@@ -108,7 +109,7 @@ impl FileSet {
             state.last_id
         };
         let writer = BlockWriter::create(&*self.disk, &Self::get_path(&self.directory, id))?;
-        Ok((id, writer.with_reopenable_reader(self.disk.clone())))
+        Ok((id, writer.into_reopenable(self.disk.clone())))
     }
 
     /// Opens a finished file.

@@ -122,8 +122,7 @@ fn failure_to_reopen_a_file_is_not_damage() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "Too many open files")]
-fn known_issue_unfinished_files_exceed_a_low_open_file_limit() {
+fn unfinished_files_fit_a_low_open_file_limit() {
     let disk = MemoryDisk::new(0);
     disk.set_open_file_limit(Some(8));
     let mut writers = Vec::new();
@@ -132,4 +131,26 @@ fn known_issue_unfinished_files_exceed_a_low_open_file_limit() {
         let files = FileSet::open(Arc::new(disk.clone()), directory, &[]).unwrap();
         writers.push(files.create_file().unwrap());
     }
+}
+
+#[test]
+fn writers_that_sync_between_steps_share_one_descriptor() -> Result<()> {
+    const STEP_BYTES: usize = 300_000;
+    let disk = MemoryDisk::new(0);
+    disk.set_open_file_limit(Some(1));
+    let files = FileSet::open(Arc::new(disk.clone()), "set".into(), &[])?;
+    let mut writers = [files.create_file()?.1, files.create_file()?.1];
+    for step in 0..6 {
+        let writer = &mut writers[usize::from(step % 2)];
+        writer.append(&vec![step; STEP_BYTES])?;
+        assert_eq!(disk.count_open_files(), 1);
+        writer.sync()?;
+    }
+    for (first_step, writer) in (0..).zip(writers) {
+        let mut content = Vec::new();
+        (writer.finish()?).read_into_vec(0, 3 * STEP_BYTES as u64, &mut content)?;
+        let steps = [0, 2, 4].map(|step| vec![first_step + step; STEP_BYTES]);
+        assert!(content == steps.concat());
+    }
+    Ok(())
 }

@@ -53,9 +53,14 @@ pub(crate) struct Endpoints {
 
 impl Identity {
     pub fn watch(options: TransportOptions) -> Result<Self, TransportError> {
+        let paths = vec![
+            options.ca_certificate_path.clone(),
+            options.certificate_path.clone(),
+            options.private_key_path.clone(),
+        ];
         Ok(Self {
             node_id: options.node_id,
-            endpoints: watch_files(move || read_endpoints(&options).map(Some))?,
+            endpoints: watch_files(paths, move || read_endpoints(&options).map(Some))?,
         })
     }
 

@@ -5,6 +5,7 @@ mod curve_backend;
 mod data_directory;
 mod logging;
 mod node;
+mod resource_budget;
 
 use std::time::Duration;
 

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::certificate_expiry::watch_node_certificate;
 use super::curve_backend::{CURVE_SERVICE, wait_for_disagreement};
+use super::resource_budget::MachineResources;
 use crate::config::{Config, NodeConfig};
 
 /// Runs the node until `shutdown` is cancelled or one of its services stops.
@@ -20,6 +21,9 @@ pub async fn run_node(
     mut registry: Registry,
     shutdown: CancellationToken,
 ) -> Result<()> {
+    let cluster_config = MachineResources::measure(&config.data_directory)
+        .fit_budget(config.cluster.unwrap_or_default())
+        .context("cannot start [node]")?;
     let transport = TransportOptions {
         node_id: identity.id.0,
         listen_address: identity.listen_address,
@@ -30,7 +34,7 @@ pub async fn run_node(
     let report_log = config.report_log.map(|config| config.open_store());
     let node_shutdown = CancellationToken::new();
     let node = asterism_cluster::start_node(
-        config.cluster.unwrap_or_default(),
+        cluster_config,
         transport,
         &config.data_directory,
         report_log.transpose()?,

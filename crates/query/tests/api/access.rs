@@ -569,8 +569,7 @@ async fn is_token_refused_without_descriptors() -> bool {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a valid token got 401")]
-async fn known_issue_node_without_descriptors_refuses_a_valid_token() {
+async fn node_without_descriptors_accepts_a_valid_token() {
     const CHILD_VARIABLE: &str = "ASTERISM_TEST_HAS_LOW_OPEN_FILE_LIMIT";
     const REFUSED_EXIT_CODE: i32 = 41;
     if std::env::var_os(CHILD_VARIABLE).is_some() {
@@ -581,7 +580,7 @@ async fn known_issue_node_without_descriptors_refuses_a_valid_token() {
     let output = std::process::Command::new("sh")
         .args(["-c", r#"ulimit -n 256 && exec "$@""#, "sh"])
         .arg(std::env::current_exe().unwrap())
-        .arg("known_issue_node_without_descriptors_refuses_a_valid_token")
+        .arg("node_without_descriptors_accepts_a_valid_token")
         .env(CHILD_VARIABLE, "1")
         .output()
         .unwrap();

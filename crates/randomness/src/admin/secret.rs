@@ -31,7 +31,7 @@ impl ReplicaSecret {
     /// Reloads `path` in the background, so that replacing the file revokes the earlier secret.
     pub fn watch(path: &Path) -> Result<WatchedSecret, StorageError> {
         let path = path.to_owned();
-        watch_files(move || Self::load(&path).map(Some))
+        watch_files(vec![path.clone()], move || Self::load(&path).map(Some))
     }
 
     pub fn derive_forwarding_token(&self) -> Zeroizing<String> {

@@ -62,7 +62,7 @@ impl EvaluationForwarder {
     /// Follows the file at `path`, so that no change of it needs a restart.
     pub fn watch(path: &Path) -> Result<ForwarderWatch, RelayError> {
         let (path, current) = (path.to_owned(), Arc::new(Mutex::new(None)));
-        watch_files(move || {
+        watch_files(vec![path.clone()], move || {
             let mut current = current.lock();
             let result = Self::reload_file(&path, current.take());
             *current = result.map_err(|cause| RelayError::Forwarding(path.clone(), cause))?;

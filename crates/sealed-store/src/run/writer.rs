@@ -72,7 +72,7 @@ impl RunWriter {
             + self.tombstones.get_memory_bytes()
     }
 
-    pub fn sync(&self) -> Result<()> {
+    pub fn sync(&mut self) -> Result<()> {
         self.file.sync()
     }
 
