@@ -2,7 +2,11 @@
 
 import argparse
 import json
+import os
+import select
 import sys
+import time
+from functools import partial
 from pathlib import Path
 
 from .record.promises import find_violations, summarize_history
@@ -54,4 +58,7 @@ def main() -> int:
 
 
 if __name__ == "__main__":
+    if "FAKETIME" in os.environ:
+        # Under libfaketime 0.9.10, the absolute `clock_nanosleep` of `time.sleep` fails with EINVAL.
+        setattr(time, "sleep", partial(select.select, [], [], []))  # noqa: B010
     sys.exit(main())

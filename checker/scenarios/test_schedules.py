@@ -1,12 +1,14 @@
-"""Faults while the epochs of three schedules close at once, and a calendar month continues."""
+"""Faults while the epochs of three schedules close at once."""
 
 import json
 import time
+from datetime import UTC, datetime
 
 import pytest
 from test_recovery import is_incomplete
 from test_relay_faults import erase_spool, start_uploads
 
+from asterism_check.harness.server import FAKETIME_LIBRARIES
 from asterism_check.polling import sleep_until, wait_until
 
 INIT_OPTIONS = (
@@ -61,6 +63,46 @@ def test_promises_hold_for_each_schedule(create_scenario, fault, offset_s):
     epochs = [epoch for epoch, groups in acknowledged.items() if groups]
     assert {*closing_epochs, month} <= {*epochs}
     assert not [epoch for epoch in epochs if is_incomplete(cluster, epoch)]
+
+
+def shift_all_clocks(monkeypatch, unix_time):
+    """Sets the wall clock of this process, and of those that it starts, to `unix_time`."""
+    get_real_time = time.time
+    offset_s = round(unix_time - get_real_time())
+    monkeypatch.setattr(time, "time", lambda: get_real_time() + offset_s)
+    monkeypatch.setenv("LD_PRELOAD", FAKETIME_LIBRARIES[0])
+    monkeypatch.setenv("FAKETIME", f"{offset_s:+d}")
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+
+
+@pytest.mark.parametrize(
+    "fault", [pytest.param(name, marks=[pytest.mark.short] * (name == "power_loss")) for name in FAULTS]
+)
+def test_day_week_and_calendar_month_close_at_once(create_scenario, monkeypatch, fault):
+    end_time = datetime(2026, 6, 1, tzinfo=UTC).timestamp()  # A Monday.
+    shift_all_clocks(monkeypatch, end_time - 40)
+    options = f"--epoch-origin {end_time - 7 * 86_400:.0f} --grace-period 4s"
+    scenario = create_scenario(f"{options} --schedule daily=1d --schedule monthly=month")
+    cluster = start_uploads(scenario, MAX_DELAY_MS)
+    sleep_until(end_time - 2)
+    FAULTS[fault](cluster)
+    cluster.wait_until_ready()
+    epochs = [schedule.get_epoch(end_time - 1) for schedule in scenario.client.schedules]
+    for epoch in epochs:
+        scenario.wait_for_deletion(epoch)
+    scenario.check_promises()
+    acknowledged = scenario.client.load_model().acknowledged
+    urls = [f"{cluster.list_urls('operator')[0]}/v1/epochs/{epoch}" for epoch in epochs]
+    periods = [json.loads(cluster.endpoints.query_operator(url).body)["period"] for url in urls]
+    assert periods == ["2026-W22", "2026-05-31", "2026-05"]
+    assert all(acknowledged[epoch] and acknowledged[epoch + 1] for epoch in epochs)
+    assert not [epoch for epoch in epochs if is_incomplete(cluster, epoch)]
+    for name, period, epoch in zip(("default", "daily", "monthly"), periods, epochs, strict=True):
+        expected = cluster.run_command("epoch", "show", str(epoch))
+        for selector in (period, str(epoch)):
+            assert cluster.run_command("epoch", "show", "--schedule", name, selector) == expected
+    with pytest.raises(AssertionError, match='is not of schedule "daily"'):
+        cluster.run_command("epoch", "show", "--schedule", "daily", str(epochs[0]))
 
 
 @pytest.mark.short

@@ -27,7 +27,8 @@ class Server:
         self.command = [str(binary), "serve", "--config", str(directory / "config.toml")]
         self._control_directory = directory / "control"
         self._control_directory.mkdir()
-        self._environment = {"LD_PRELOAD": str(shim), "CHECK_CONTROL_DIRECTORY": str(self._control_directory)}
+        libraries = f"{shim}:{FAKETIME_LIBRARIES[0]}" if "FAKETIME" in os.environ else str(shim)
+        self._environment = {"LD_PRELOAD": libraries, "CHECK_CONTROL_DIRECTORY": str(self._control_directory)}
         self.process: subprocess.Popen[bytes] | None = None
         for path in self.list_files():
             os.setxattr(path, SYNCED_SIZE, path.stat().st_size.to_bytes(8, sys.byteorder))

@@ -3,9 +3,9 @@
 use anyhow::{Result, bail, ensure};
 use asterism_cluster_api::EpochState;
 use asterism_deployment::get_response_status;
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, ScheduleId, Schedules};
 use asterism_query::documents::{
-    ConfirmTimeRequest, EpochDocument, EpochSelector, EpochSummary, ExpireRequest,
+    ConfirmTimeRequest, EpochDocument, EpochList, EpochSelector, EpochSummary, ExpireRequest,
 };
 use clap::Subcommand;
 use reqwest::{Method, StatusCode};
@@ -71,11 +71,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             epoch,
         } => {
             let client = OperatorClient::load(&cluster.directory)?;
-            print_totals(
-                &client,
-                resolve_epoch(&client, epoch, schedule.as_deref()).await?,
-            )
-            .await
+            let name = (schedule.as_deref()).filter(|&name| name != Schedules::DEFAULT_NAME);
+            let epoch = resolve_epoch(&client, epoch, name).await?;
+            if let Some(schedule) = &schedule {
+                let list = client.get_json("/v1/epochs", &[]).await?;
+                check_schedule(&list, epoch, schedule)?;
+            }
+            print_totals(&client, epoch).await
         }
         Arguments::ConfirmTime { cluster, yes } => {
             let client = OperatorClient::load(&cluster.directory)?;
@@ -206,6 +208,20 @@ pub async fn print_totals(client: &OperatorClient, epoch: Epoch) -> Result<()> {
 pub fn format_state(state: EpochState, is_incomplete: bool) -> String {
     let suffix = if is_incomplete { ", incomplete" } else { "" };
     format!("{state:?}{suffix}").to_lowercase()
+}
+
+/// An epoch's number includes its schedule, which may contradict the name `schedule`.
+fn check_schedule(list: &EpochList, epoch: Epoch, schedule: &str) -> Result<()> {
+    let expected_id = match list.named_current_epochs.get(schedule) {
+        Some(current_epoch) => current_epoch.schedule_id(),
+        None if schedule == Schedules::DEFAULT_NAME => ScheduleId::DEFAULT,
+        None => bail!("the cluster has no schedule {schedule:?}"),
+    };
+    ensure!(
+        epoch.schedule_id() == expected_id,
+        "epoch {epoch} is not of schedule {schedule:?}; omit --schedule, or select the epoch by its period"
+    );
+    Ok(())
 }
 
 /// Names an epoch in a table. The number of an epoch of a named schedule says nothing to a reader.
