@@ -36,7 +36,28 @@ Nothing is rebuilt, because the shards have more than the log. If the writers ou
 The first version asked the replicas only after the vote. A single disk from before the outage then passed the log's check, voted beside its stopped witness, and lost reports that waiting would have saved (1 of 160 seeds with outages).
 That check now fails if the replicas have a gap that the disk lacks.
 
-A replay after a start ends only once a collector has asked the replicas, so the mark precedes the first read. A run without an outage has no gap, and so no mark from either rule.
+### Intersecting quorums
+
+At first no acknowledgement waited for the replicas, and a start took any answer, or none after 5 s. Two seeds with outages then lost reports without a mark: in one, both replicas were down when an old disk voted,
+and in the other, the replica that answered lacked a gap which the other had. Now a gap is fsynced at half of the replicas before its first acknowledgement, and a start needs the answers of more than half.
+
+| Option | Assessment |
+|---|---|
+| The replicas copy gaps from each other | It only narrows the case: the one that has the gap can stop before the other returns. The collectors repeat open gaps every 2 s, which has the same effect. |
+| Store at all replicas, read any | One replica and the store would stop the cluster. |
+| A replica answers alone if it was never out of contact | A restart of all nodes is such a break, so it never could. |
+| Mark at once without a read quorum | Reads go on, but a reboot beside a slow replica raises a false alert. |
+| **Wait 8 minutes, then mark until the quorum answers** | Chosen. It is the rule for a missing store, and P3 holds. |
+
+The check is a state of the metadata, and only an exchange that began after its request ends it. A flag in each process would have let a lagging node's earlier answer pass.
+It also covers the epochs that are created while it is due, because old copies create the epoch of the outage again.
+
+The first acknowledgement of an outage now waits for one more round trip and fsync. The exchange used to wait for every replica before its next request, so one that hung would have delayed that by 1.5 s. Requests now overlap.
+
+### A backlog without a disk
+
+A failed write of the backlog made the gap permanent, so one error of a disk during an outage marked every later rebuild or restart of that epoch. But no rule depends on that file: only the process that has opened a gap closes it.
+Such objects now wait in memory, up to 1/32 of the budget.
 
 The replicas have no credential of the aggregator. The random ID of the log serves as one: a stranger cannot add a gap, but can use up the 64 slots of a replica before the cluster's first request, which `status` reports.
 A lying replica can mark an epoch, which is less than its power to refuse every client. It learns when the store has failed.
@@ -51,12 +72,8 @@ A lying replica can mark an epoch, which is less than its power to refuse every 
 
 ## What stays
 
-- **No randomness replica hears of the gap, or none that did answers before the close.** If they are all unreachable during the outage, every party outside the nodes has seen what a crash of all nodes at its start would show.
-  That run must stay unmarked. Refusing reports instead would make the store's outage and the replicas' one of the cluster. A relay's version still marks most such runs.
-  The simulation stops replicas at random, and its check excuses no loss, so two seeds with outages failed on this limit. In `--store-outages 101048` both replicas were down when an old disk voted, and the gap was restored 2 s later.
-  In `--store-outages --schedules 132`, at commit `f17d8394`, the replica that answered lacked a gap which the other had, and a count fell by one in an epoch that closed without a mark. The replicas do not copy gaps from each other, which would narrow this case.
-- **All nodes end within one request of the gap's commit.** The acknowledgement does not wait for the replicas. That is a decision: a direct report has already spent half of its time on the store.
+- **The replicas that have the gap lose it.** They lose their disks before a collector has repeated the gap to another one, and all nodes return from old copies. Every record of the outage is then destroyed.
+  The same holds if over 256 other gaps displace it within 2 s of the nodes' end, and for copies from before the cluster had the ID of its log.
+- **A wait and a mark for a missing replica.** With two replicas, a restart of a majority needs both. No rule can avoid that while one alone may store a gap.
 - **A false mark.** A majority that restarts together while `status` lists `report_log_gap` is marked although its disks are current, since the copies of that instant have the same bytes. A gap whose writer has ended lasts until the close, so this holds for the rest of the epoch.
   Recording that the writer has ended would shorten that. It needs the writer's identity in each record, and an order between that change and rule 1.
-
-At commit `0cbcde47`, 200 new seeds without outages and 150 with outages passed.

@@ -6,6 +6,7 @@
 mod admin;
 mod config;
 mod epoch_vector;
+mod gap_exchange;
 mod health;
 mod intake_rules;
 mod metric_record;
@@ -25,11 +26,12 @@ pub use admin::{AdminCommand, AdminError, NodeCommand};
 pub use asterism_envelope::{
     RelayDirective, RelayReport, RelayRole, RelaySync, SpoolReport, VerificationKey,
 };
-use asterism_protocol::{Epoch, GapsDocument, KeysDocument};
+use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use bytes::Bytes;
 pub use config::{ClusterConfig, ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId};
 pub use epoch_vector::EpochVector;
+pub use gap_exchange::{GapAnswers, GapRequest};
 pub use health::{Acknowledgement, Cause, CauseCode, Health, HealthState, Severity};
 pub use intake_rules::Refusal;
 pub use metric_record::{MetricAnnotations, MetricRecord};
@@ -125,9 +127,12 @@ pub trait Cluster: Send + Sync + 'static {
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>);
 
     /// Returns the open gaps of the report log, for the randomness replicas to keep, or `None` while the
-    /// node knows no log. `witnessed` has the gaps that they have answered with. The cluster marks the
-    /// epoch of each one that it has forgotten.
-    async fn sync_gaps(&self, witnessed: Option<GapsDocument>) -> Option<GapsDocument>;
+    /// node knows no log.
+    async fn create_gap_request(&self) -> Option<GapRequest>;
+
+    /// Passes on the answers to such a request, after each of them. The cluster acknowledges the reports
+    /// of a gap once it is stored, and marks the epoch of each gap that it has forgotten.
+    fn report_gap_answers(&self, answers: GapAnswers);
 
     /// Passes on the state of a relay. Returns `None` until the node is ready and every node is upgraded.
     async fn sync_relay(&self, sync: RelaySync) -> Option<RelayDirective>;

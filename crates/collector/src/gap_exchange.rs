@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use asterism_cluster_api::{Cause, CauseCode};
+use asterism_cluster_api::{Cause, CauseCode, GapAnswers, GapRequest};
 use asterism_http::read_body;
 use asterism_http::upstream::{HttpVersion, ReloadingClient, build_url, describe_root_cause};
 use asterism_protocol::{GAPS_PATH, GapsDocument, MAX_GAPS_DOCUMENT_BYTES};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use reqwest::{StatusCode, Url};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{CollectorError, Context};
 
@@ -40,56 +41,59 @@ impl GapExchange {
         })
     }
 
-    /// Runs until it is aborted, or the node stops.
+    /// Runs until it is aborted, or the node stops. Acknowledgements wait for a new gap, so its request
+    /// does not wait for an earlier one to a replica that hangs.
     pub async fn exchange_gaps(self) {
         let cluster = &self.context.cluster;
         let mut views = cluster.watch_view();
-        let (mut sent_document, mut due_time) = (None, Instant::now());
+        let mut exchanges = FuturesUnordered::new();
+        let (mut last_request, mut due_time) = (None, Instant::now());
         loop {
-            let document = cluster.sync_gaps(None).await;
-            if document != sent_document || Instant::now() >= due_time {
-                if let Some(document) = &document {
-                    cluster
-                        .sync_gaps(Some(self.send_to_replicas(document).await))
-                        .await;
-                }
-                (sent_document, due_time) = (document, Instant::now() + EXCHANGE_INTERVAL);
+            let request = cluster.create_gap_request().await;
+            let is_repetition = (request.as_ref().zip(last_request.as_ref()))
+                .is_some_and(|(request, last)| request.is_repetition_of(last));
+            if !is_repetition || Instant::now() >= due_time {
+                exchanges.extend(request.clone().map(|request| self.send_request(request)));
+                (last_request, due_time) = (request, Instant::now() + EXCHANGE_INTERVAL);
             }
-            if let Ok(Err(_)) = timeout_at(due_time, views.changed()).await {
-                return;
+            loop {
+                tokio::select! {
+                    Some(()) = exchanges.next() => {}
+                    () = sleep_until(due_time) => break,
+                    result = views.changed() => match result {
+                        Ok(()) => break,
+                        Err(_) => return,
+                    },
+                }
             }
         }
     }
 
-    /// Returns the union of the answers. The poller of the keys reports a replica that is down.
-    async fn send_to_replicas(&self, document: &GapsDocument) -> GapsDocument {
-        let results = join_all(
-            self.urls
-                .iter()
-                .map(|url| self.send_document(url, document)),
-        )
-        .await;
-        let mut merged = GapsDocument {
-            log_id: document.log_id,
-            gaps: Vec::new(),
-        };
-        let mut causes = Vec::new();
-        for (url, result) in self.urls.iter().zip(results) {
+    /// Passes on each answer as it arrives. The poller of the keys reports a replica that is down.
+    async fn send_request(&self, request: GapRequest) {
+        let (cluster, document) = (&self.context.cluster, &request.document);
+        let mut answers = GapAnswers::new(request.clone(), self.urls.len());
+        if self.urls.is_empty() {
+            return cluster.report_gap_answers(answers);
+        }
+        let (mut results, mut causes) = (FuturesUnordered::new(), Vec::new());
+        for url in &self.urls {
+            results.push(async move { (url, self.send_document(url, document).await) });
+        }
+        while let Some((url, result)) = results.next().await {
             match result {
-                Ok(answer) => merged.gaps.extend(answer.gaps),
-                Err((Some(StatusCode::INSUFFICIENT_STORAGE), _)) => {
-                    let origin = url.origin().ascii_serialization();
-                    let message = format!(
-                        "Randomness replica {origin} has no space for the gaps of this report log, \
-                         until its operator deletes its file `gaps` and restarts it"
-                    );
-                    causes.push(Cause::new(CauseCode::RandomnessReplicaDown, message));
+                Ok(answer) => {
+                    answers.add_answer(&answer.gaps);
+                    cluster.report_gap_answers(answers.clone());
+                }
+                Err((Some(status), _)) if !is_gateway_error(status) => {
+                    causes.push(describe_refusal(url, status))
                 }
                 Err((_, error)) => tracing::debug!(%url, error, "cannot exchange the log's gaps"),
             }
         }
-        self.context.cluster.report_causes(SERVICE, causes);
-        merged
+        causes.sort_by(|first, second| first.message.cmp(&second.message));
+        cluster.report_causes(SERVICE, causes);
     }
 
     async fn send_document(
@@ -106,4 +110,25 @@ impl GapExchange {
             .map_err(|error| (None, error.to_string()))?;
         serde_json::from_slice(&body).map_err(|error| (None, error.to_string()))
     }
+}
+
+fn describe_refusal(url: &Url, status: StatusCode) -> Cause {
+    let problem = match status {
+        StatusCode::INSUFFICIENT_STORAGE => {
+            "has no space for the gaps of this report log, until its \
+                                             operator deletes its file `gaps` and restarts it"
+                .to_owned()
+        }
+        _ => format!(
+            "answers POST {GAPS_PATH} with {status}; upgrade it, and check its disk and any proxy"
+        ),
+    };
+    let origin = url.origin().ascii_serialization();
+    let message = format!("Randomness replica {origin} {problem}");
+    Cause::new(CauseCode::RandomnessReplicaDown, message)
+}
+
+/// A proxy answers with these for a replica that is down.
+fn is_gateway_error(status: StatusCode) -> bool {
+    (502..=504).contains(&status.as_u16())
 }

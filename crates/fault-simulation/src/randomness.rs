@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster::Event;
-use asterism_cluster_api::{ClusterView, NodeId};
+use asterism_cluster_api::{ClusterView, GapAnswers, GapRequest, NodeId};
 use asterism_protocol::{Epoch, GapsDocument, KeysDocument, PublicKeyBytes};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -21,7 +21,7 @@ pub(crate) struct RandomnessService {
     /// The first key of each epoch that any node published.
     pub published_keys: BTreeMap<Epoch, PublicKeyBytes>,
     /// By replica and `log_id`. A restored replica keeps them, so only an outage hides one.
-    gaps: BTreeMap<(usize, u64), GapsDocument>,
+    pub gaps: BTreeMap<(usize, u64), GapsDocument>,
     has_faults: bool,
 }
 
@@ -84,7 +84,9 @@ impl Simulation {
         for id in processes.collect::<Vec<_>>() {
             let documents = documents.to_vec();
             self.schedule_input(id, 2, Event::ReportRandomness(documents));
-            self.exchange_gaps(id.0);
+        }
+        for node in Vec::from_iter(self.hosts.keys().copied()) {
+            self.exchange_gaps(node);
         }
         self.schedule_event(POLL_INTERVAL_MS, Self::poll_randomness);
     }
@@ -95,29 +97,36 @@ impl Simulation {
         Some(host.process.as_ref()?.id)
     }
 
-    /// The collector of `node` deposits its gaps at the replicas, and passes on theirs.
+    /// Stores the gaps of `node` at the replicas, and passes on theirs. Node 3 gets only the answer that
+    /// its acknowledgements need, and otherwise depends on its peers, like a node without a collector.
     pub fn exchange_gaps(&mut self, node: NodeId) {
-        let Some(id) = self.find_collector(node) else {
+        let Some(id) = (self.hosts.get(&node)).and_then(|host| Some(host.process.as_ref()?.id))
+        else {
             return;
         };
-        let reply = self.create_reply(move |simulation, document: Option<GapsDocument>| {
-            let Some(GapsDocument { log_id, gaps }) = document else {
+        let has_collector = node != NodeId(3);
+        let reply = self.create_reply(move |simulation, request: Option<GapRequest>| {
+            let Some(request) =
+                request.filter(|own| has_collector || !own.document.gaps.is_empty())
+            else {
                 return;
             };
             let service = &mut simulation.randomness;
-            let mut merged = GapsDocument {
-                log_id,
-                gaps: Vec::new(),
-            };
+            let mut answers = GapAnswers::new(request, service.replicas.len());
             for index in (0..2).filter(|&index| !service.replicas[index].is_down) {
-                let known = service.gaps.entry((index, log_id)).or_default();
-                known.merge_gaps(&gaps);
-                merged.merge_gaps(&known.gaps);
+                let GapsDocument { log_id, gaps } = &answers.request.document;
+                let known = service.gaps.entry((index, *log_id)).or_default();
+                known.merge_gaps(gaps);
+                if has_collector {
+                    answers.add_answer(&known.gaps);
+                } else if !answers.has_write_quorum() {
+                    answers.add_answer(&[]);
+                }
             }
-            let event = Event::SyncGaps(Some(merged), Box::new(drop));
+            let event = Event::ReportGapAnswers(answers);
             simulation.schedule_input(id, GAP_RESPONSE_DELAY_MS, event);
         });
-        self.schedule_input(id, 0, Event::SyncGaps(None, Box::new(reply)));
+        self.schedule_input(id, 0, Event::CreateGapRequest(Box::new(reply)));
     }
 
     /// Stops, restores and reseeds replicas and moves their clocks, beside the faults of the nodes.

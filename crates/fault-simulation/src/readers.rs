@@ -13,6 +13,8 @@ use crate::workload::CachedKey;
 
 /// With a majority up, a committed report is visible after this time.
 const REVEAL_DEADLINE_MS: u64 = 30_000;
+/// After an outage of a majority, reads wait up to this long for a randomness replica that is down.
+const REPLICA_WAIT_MS: u64 = 480_000;
 const TIMELINESS_CHECK_INTERVAL_MS: u64 = 3000;
 
 pub(crate) fn create_rows_query() -> ShardQuery {
@@ -74,6 +76,14 @@ impl Simulation {
         self.schedule_event(interval_ms, Self::read_random_shard);
         if !self.has_healthy_majority() {
             self.model.last_outage_ms = self.now_ms;
+            self.model.replica_wait_end_ms = self.now_ms + REPLICA_WAIT_MS;
+        } else if self.randomness.replicas.iter().all(|own| !own.is_down) {
+            // Each collector asks the replicas once per second.
+            let end_ms = &mut self.model.replica_wait_end_ms;
+            *end_ms = (*end_ms).min(self.now_ms + 1500);
+        } else if self.now_ms < self.model.replica_wait_end_ms {
+            self.model.replica_wait_end_ms = self.model.last_outage_ms + REPLICA_WAIT_MS;
+            self.model.last_timely_read_ms = self.now_ms;
         }
         let Some(process) = self.select_ready_process() else {
             return;

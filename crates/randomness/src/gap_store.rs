@@ -12,31 +12,38 @@ use asterism_http::{Method, Problem, Request, Response, StatusCode, build_json_r
 use asterism_protocol::{GapsDocument, MAX_GAP_COUNT, MAX_GAPS_DOCUMENT_BYTES};
 use asterism_storage::{Disk, StorageError, read_atomic, write_atomic};
 use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 
 const FILE_NAME: &str = "gaps";
 const FILE_VERSION: u32 = 1;
 const MAX_LOG_COUNT: usize = 64;
 /// A log that has had no request for this long may be replaced.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
-const SAVE_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(50);
+const SAVE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Below the timeout of a collector's request.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct GapStore {
     disk: Arc<dyn Disk>,
     state: Mutex<State>,
     /// Orders the last save after a periodic one that still runs.
     save_lock: Mutex<()>,
+    changed: Notify,
+    /// The `change_count` that the file has.
+    saved_count: watch::Sender<u64>,
 }
 
 #[derive(Default)]
 struct State {
     /// By `log_id`, each with the time of its last request.
     logs: BTreeMap<u64, (GapsDocument, Instant)>,
-    has_changed: bool,
+    change_count: u64,
     has_save_failed: bool,
 }
 
 impl GapStore {
-    /// A damaged file counts as empty, because the other replicas have the same gaps.
+    /// A damaged file counts as empty, like a new disk. The collectors send the open gaps again.
     pub fn open(disk: Arc<dyn Disk>) -> Self {
         let documents = read_documents(&*disk)
             .inspect_err(|error| tracing::warn!(%error, "cannot read the gaps of the report logs"));
@@ -48,6 +55,8 @@ impl GapStore {
                 ..State::default()
             }),
             save_lock: Mutex::default(),
+            changed: Notify::new(),
+            saved_count: watch::Sender::new(0),
             disk,
         }
     }
@@ -57,12 +66,27 @@ impl GapStore {
             return Err(Problem::method_not_allowed("POST"));
         }
         let body = (request.into_body().read_to_end(MAX_GAPS_DOCUMENT_BYTES)).await?;
-        let document = serde_json::from_slice(&body).map_err(|error| {
+        let document: GapsDocument = serde_json::from_slice(&body).map_err(|error| {
             let detail = format!("invalid gaps document: {error}");
             Problem::new(StatusCode::BAD_REQUEST, detail)
         })?;
-        let merged = self.merge_document(&document, Instant::now())?;
-        Ok(build_json_response(&merged))
+        Ok(build_json_response(&self.store_document(&document).await?))
+    }
+
+    /// Returns once the gaps of `document` are durable, because the cluster then acknowledges their reports.
+    async fn store_document(&self, document: &GapsDocument) -> Result<GapsDocument, Problem> {
+        let merged = self.merge_document(document, Instant::now())?;
+        let change_count = self.state.lock().change_count;
+        let mut saved_counts = self.saved_count.subscribe();
+        let save =
+            saved_counts.wait_for(|&count| count >= change_count || document.gaps.is_empty());
+        match tokio::time::timeout(SAVE_TIMEOUT, save).await {
+            Ok(_) => Ok(merged),
+            Err(_) => Err(Problem::new(
+                StatusCode::INTERNAL_SERVER_ERROR,
+                format!("the replica has not saved the gaps within {SAVE_TIMEOUT:?}"),
+            )),
+        }
     }
 
     fn merge_document(
@@ -76,7 +100,8 @@ impl GapStore {
             return Err(Problem::new(StatusCode::BAD_REQUEST, detail));
         }
         let state = &mut *self.state.lock();
-        if !state.logs.contains_key(&log_id) {
+        let is_new_log = !state.logs.contains_key(&log_id);
+        if is_new_log {
             if state.logs.len() >= MAX_LOG_COUNT {
                 (state.logs).retain(|_, (_, time)| now.duration_since(*time) < IDLE_TIMEOUT);
             }
@@ -84,37 +109,45 @@ impl GapStore {
                 let detail = format!("the replica has the gaps of {MAX_LOG_COUNT} other logs");
                 return Err(Problem::new(StatusCode::INSUFFICIENT_STORAGE, detail));
             }
-            state.has_changed = true;
         }
         let gaps = Vec::new();
         let (known, time) =
             (state.logs.entry(log_id)).or_insert((GapsDocument { log_id, gaps }, now));
         *time = now;
-        state.has_changed |= known.merge_gaps(&document.gaps);
+        if known.merge_gaps(&document.gaps) || is_new_log {
+            state.change_count += 1;
+            self.changed.notify_one();
+        }
         Ok(known.clone())
     }
 
     pub async fn save_periodically(self: &Arc<Self>) {
         loop {
-            tokio::time::sleep(SAVE_INTERVAL).await;
-            if self.state.lock().has_changed {
-                let store = self.clone();
-                // The task fails only if the runtime stops, or after the panic hook has reported it.
-                let _ = tokio::task::spawn_blocking(move || store.save_changes()).await;
+            self.changed.notified().await;
+            let store = self.clone();
+            // The task fails only if the runtime stops, or after the panic hook has reported it.
+            let _ = tokio::task::spawn_blocking(move || store.save_changes()).await;
+            let mut delay = MIN_SAVE_INTERVAL;
+            if self.state.lock().has_save_failed {
+                self.changed.notify_one();
+                delay = SAVE_RETRY_DELAY;
             }
+            tokio::time::sleep(delay).await;
         }
     }
 
     /// Blocks until the file is durable. The next call repeats a failed write.
     pub fn save_changes(&self) {
         let _guard = self.save_lock.lock();
-        let payload = {
-            let mut state = self.state.lock();
-            if !std::mem::take(&mut state.has_changed) {
+        let (change_count, payload) = {
+            let state = self.state.lock();
+            if state.change_count == *self.saved_count.borrow() {
                 return;
             }
             let documents = Vec::from_iter(state.logs.values().map(|(document, _)| document));
-            postcard::to_stdvec(&documents).expect("every sequence has a known length")
+            let payload =
+                postcard::to_stdvec(&documents).expect("every sequence has a known length");
+            (state.change_count, payload)
         };
         let result = write_atomic(&*self.disk, Path::new(FILE_NAME), FILE_VERSION, &payload);
         let mut state = self.state.lock();
@@ -122,7 +155,9 @@ impl GapStore {
             tracing::warn!(%error, "cannot save the gaps of the report logs; the write is retried");
         }
         state.has_save_failed = result.is_err();
-        state.has_changed |= result.is_err();
+        if result.is_ok() {
+            self.saved_count.send_replace(change_count);
+        }
     }
 }
 
@@ -153,12 +188,21 @@ mod tests {
         }
     }
 
-    #[test]
-    fn saved_gaps_survive_a_power_loss_and_belong_to_one_log() {
+    #[tokio::test]
+    async fn confirmed_gaps_survive_a_power_loss_and_belong_to_one_log() {
         let (disk, now) = (MemoryDisk::new(0), Instant::now());
-        let store = GapStore::open(Arc::new(disk.clone()));
-        store.merge_document(&create_document(1, 2), now).unwrap();
-        store.save_changes();
+        let store = Arc::new(GapStore::open(Arc::new(disk.clone())));
+        let requests = async {
+            disk.set_sync_failure(true);
+            assert!(store.store_document(&create_document(1, 2)).await.is_err());
+            assert!(store.store_document(&create_document(1, 0)).await.is_ok());
+            disk.set_sync_failure(false);
+            assert!(store.store_document(&create_document(1, 2)).await.is_ok());
+        };
+        tokio::select! {
+            () = requests => {}
+            () = store.save_periodically() => unreachable!(),
+        }
         disk.lose_power();
         let store = GapStore::open(Arc::new(disk));
         for (log_id, gap_count) in [(1, 2), (2, 0)] {

@@ -27,9 +27,9 @@ pub(crate) struct RollbackPing {
     /// The epochs that the sender has served in a history that a recovery has given up.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub abandoned_epochs: BTreeSet<Epoch>,
-    /// See [`crate::rollback::RollbackDetector::has_checked_gaps`].
+    /// True if the sender's collector reaches a read quorum of the randomness replicas.
     #[serde(default, with = "asterism_storage::since_v5")]
-    pub has_checked_gaps: bool,
+    pub has_gap_quorum: bool,
 }
 
 impl RollbackPing {
@@ -56,7 +56,8 @@ pub(crate) struct Evidence {
     /// The latest timelines of the logs in `log_tails`.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub timelines: BTreeMap<RaftGroupId, Timelines>,
-    /// The gaps of the report log that the sender's collector has read from the randomness replicas.
+    /// The gaps of the report log that the sender's collector has read from a quorum of the randomness
+    /// replicas, after the receiver's start.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub witnessed_gaps: Option<Vec<Gap>>,
 }

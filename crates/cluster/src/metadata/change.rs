@@ -61,6 +61,7 @@ impl Metadata {
             .try_for_each(|change| next.apply_change(change))?;
         next.reconcile_relays();
         next.mark_carried_epochs();
+        next.propagate_gap_check();
         debug_assert!(
             next.fits_cluster_version(),
             "a change set a field that cluster_version {} lacks",

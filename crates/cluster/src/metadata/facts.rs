@@ -383,6 +383,7 @@ impl Metadata {
 
     /// The disks that have lost commits of the metadata may have lost reports too.
     fn record_lost_history(&mut self, logged: &Self) {
+        self.request_gap_check();
         let epochs = (self.iterate_live_epochs()).filter(|&(epoch, record)| {
             record.is_logged() || logged.has_started(epoch, self.time_ms)
         });
@@ -397,6 +398,7 @@ impl Metadata {
 
     /// The recovery of the shards judges an epoch with a gap, whose survivors may have more than the log.
     pub(super) fn rebuild_logged_epochs(&mut self) {
+        self.request_gap_check();
         let epochs = self
             .iterate_live_epochs()
             .filter(|(_, record)| record.is_logged());

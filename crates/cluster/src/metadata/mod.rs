@@ -5,6 +5,7 @@ mod causes;
 mod change;
 mod controller;
 mod facts;
+mod gap_check;
 mod incidents;
 mod lost_history;
 mod metrics;
@@ -35,6 +36,7 @@ pub(crate) use causes::create_no_quorum_cause;
 pub(crate) use change::Change;
 pub(crate) use controller::plan_changes;
 pub(crate) use facts::{FactChange, MergeError, compute_fingerprint};
+pub(crate) use gap_check::{GapCheck, GapCheckState};
 pub(crate) use observation::{
     ClusterTime, GroupReport, HealthReport, NodeObservation, NodeReport, Observations,
 };
@@ -112,6 +114,8 @@ pub(crate) struct Metadata {
     /// Like `seed_generation`, for the key chain of each named schedule.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub named_seed_generations: BTreeMap<ScheduleId, u32>,
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub gap_check: GapCheck,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,6 +261,7 @@ impl Metadata {
             next_epoch: EpochVector::default(),
             expired_below: EpochVector::default(),
             named_seed_generations: BTreeMap::new(),
+            gap_check: GapCheck::default(),
             cluster_version: FormatVersion::CURRENT,
             seed_generation: 0,
             incidents: Vec::new(),

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::controller::create_epoch;
-use super::{Change, EpochRecord, Metadata, Observations, ShardRecord};
+use super::{Change, EpochRecord, GapCheck, GapCheckState, Metadata, Observations, ShardRecord};
 use crate::history::Dependencies;
 use crate::ids::{GenerationId, RaftGroupId};
 use crate::message::GenerationIds;
@@ -38,6 +38,8 @@ pub(crate) struct RebuildRecord {
     percent: u8,
     /// See [`RebuildChange::RecordUnverified`].
     is_unverified: bool,
+    /// See [`Metadata::propagate_gap_check`].
+    pub gap_check: GapCheckState,
     /// By stream, the number of leading objects that this generation has committed.
     replayed_counts: BTreeMap<StreamId, u64>,
     /// The commits of those objects.
@@ -105,6 +107,9 @@ pub(crate) enum RebuildChange {
     RecordUnverified(Epoch),
     /// The randomness replicas have these gaps. Each that the metadata lacks makes its epoch unverified.
     RestoreGaps(Vec<Gap>),
+    /// Like `RequestReplay`, and with a check for forgotten gaps, because the disks may be old.
+    RequestChecks(Epoch),
+    UpdateGapCheck(GapCheck),
 }
 
 impl EpochRecord {
@@ -126,7 +131,14 @@ impl EpochRecord {
 
     /// Returns whether neither the log nor the shards are known to have the reports of a gap.
     fn has_uncovered_gap(&self) -> bool {
-        self.log.has_gap_before(self.generation) || self.is_unverified() && self.log.has_gap()
+        self.log.has_gap_before(self.generation)
+            || self.is_unverified() && self.log.has_gap()
+            || self.rebuild.gap_check == GapCheckState::Overdue
+    }
+
+    /// Returns whether the epoch is logged, and its last replay has not ended.
+    pub(super) fn awaits_final_replay(&self) -> bool {
+        self.get_replay_state() != ReplayState::Complete
     }
 
     pub(super) fn record_unverified(&mut self) {
@@ -181,7 +193,9 @@ impl EpochRecord {
     }
 
     pub fn blocks_reads(&self) -> bool {
-        self.is_rebuilding() || self.get_replay_state() == ReplayState::Checking
+        self.is_rebuilding()
+            || self.get_replay_state() == ReplayState::Checking
+            || self.rebuild.gap_check == GapCheckState::Due
     }
 
     /// Fails if `query` must wait for a replay.
@@ -251,6 +265,9 @@ impl EpochRecord {
         }
         rebuild.percent = rebuild.percent.max(progress.percent);
         if progress.is_finished && id.is_final {
+            if rebuild.gap_check == GapCheckState::Due {
+                return;
+            }
             rebuild.state = ReplayState::Complete;
             // Until now, the writer could have uploaded what it has on its disk.
             self.has_lost_reports |= self.has_uncovered_gap();
@@ -304,10 +321,16 @@ impl Metadata {
                     restart: Some((id, version)),
                     state: ReplayState::Rebuilding,
                     replay_count: record.replay_count() + 1,
+                    gap_check: record.rebuild.gap_check,
                     ..RebuildRecord::default()
                 };
             }
             RebuildChange::RequestReplay(epoch) => self.request_replay(epoch),
+            RebuildChange::RequestChecks(epoch) => {
+                self.request_replay(epoch);
+                self.request_gap_check();
+            }
+            RebuildChange::UpdateGapCheck(update) => self.update_gap_check(update),
             RebuildChange::RecordUnverified(epoch) => {
                 self.get_epoch_mut(epoch)?.record_unverified()
             }

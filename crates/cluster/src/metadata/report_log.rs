@@ -4,11 +4,14 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::EpochState;
-use asterism_protocol::{Epoch, Gap};
+use asterism_protocol::{Epoch, Gap, GapsDocument, MAX_GAP_COUNT};
 use asterism_report_log::StreamId;
 use serde::{Deserialize, Serialize};
 
 use super::{EpochRecord, Metadata};
+
+/// A node repeats this many gaps of other nodes per epoch, for a replica that has missed them.
+const MAX_REPEATED_GAP_COUNT: usize = 16;
 
 /// It is empty once the epoch is closed.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +133,22 @@ impl EpochRecord {
 }
 
 impl Metadata {
+    /// Lists open gaps for the randomness replicas, including each one for which `is_own_gap` holds.
+    pub fn create_gaps_document(&self, is_own_gap: impl Fn(&Gap) -> bool) -> GapsDocument {
+        let (mut gaps, mut other_gaps) = (Vec::new(), Vec::new());
+        for (epoch, record) in self.iterate_live_epochs() {
+            let (own, others): (Vec<_>, _) = record.log.iterate_gaps(epoch).partition(&is_own_gap);
+            gaps.extend(own);
+            other_gaps.extend(others.into_iter().take(MAX_REPEATED_GAP_COUNT));
+        }
+        gaps.append(&mut other_gaps);
+        gaps.truncate(MAX_GAP_COUNT);
+        GapsDocument {
+            log_id: self.facts.cluster_id,
+            gaps,
+        }
+    }
+
     /// Opens `gap` again if this history has forgotten it, and so perhaps its reports. A later record
     /// from the stream's writer or from a snapshot can still close it.
     pub(super) fn restore_gap(&mut self, gap: &Gap) {

@@ -92,7 +92,6 @@ macro_rules! borrow_rebuild_inputs {
             peers: &$node.peers,
             replicas: &$node.replicas,
             key_positions: &$node.intakes.key_positions,
-            has_checked_gaps: $node.rollback.has_checked_gaps(),
         }
     };
 }
@@ -257,8 +256,14 @@ impl Node {
                     self.publish_view();
                 }
             }
-            Event::SyncGaps(witnessed, reply) => {
-                reply((self.rollback).sync_gaps(borrow_rollback_scope!(self), witnessed));
+            Event::CreateGapRequest(reply) => {
+                let is_own_gap = |gap: &_| self.log_writer.is_own_gap(gap);
+                let scope = borrow_rollback_scope!(self);
+                reply(RollbackDetector::create_gap_request(scope, is_own_gap));
+            }
+            Event::ReportGapAnswers(answers) => {
+                self.log_writer.record_stored_gaps(&answers);
+                (self.rollback).record_gap_answers(borrow_rollback_scope!(self), answers);
             }
             Event::TakeReplayBatch(reply) => self.replayer.queue_reply(reply, now.monotonic_ms),
             Event::FinishReplayBatch(id, output) => {

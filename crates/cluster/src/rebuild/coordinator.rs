@@ -178,9 +178,7 @@ impl Coordinator {
             }
         }
         run.advance_barrier(context, run_id);
-        if inputs.are_gaps_known(now_ms) {
-            run.commit_progress(context, metadata, self.last_store_success_ms);
-        }
+        run.commit_progress(context, metadata, self.last_store_success_ms);
     }
 }
 

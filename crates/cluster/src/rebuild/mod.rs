@@ -39,8 +39,6 @@ use crate::store_calls::StoreResult;
 use crate::time::Interval;
 
 const CHECK_INTERVAL_MS: u64 = 500;
-/// How long a node that has started waits for any collector to ask the randomness replicas for gaps.
-const GAP_CHECK_TIMEOUT_MS: u64 = 5000;
 
 /// Asks a node to commit the reports of consecutive objects.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -97,20 +95,9 @@ pub(crate) struct RebuildInputs<'a> {
     pub peers: &'a PeerTable,
     pub replicas: &'a ReplicaSet,
     pub key_positions: &'a KeyPositions,
-    /// See [`crate::rollback::RollbackDetector::has_checked_gaps`].
-    pub has_checked_gaps: bool,
 }
 
 impl RebuildInputs<'_> {
-    /// Returns false while the metadata may lack a gap, so that a replay would prove nothing.
-    fn are_gaps_known(&self, now_ms: u64) -> bool {
-        let mut pings =
-            (self.peers.iterate_nodes()).filter_map(|node| self.peers.get_ping(node, now_ms));
-        self.has_checked_gaps
-            || now_ms >= self.sync.starting_since_ms() + GAP_CHECK_TIMEOUT_MS
-            || pings.any(|(ping, _)| ping.rollback.has_checked_gaps)
-    }
-
     fn is_metadata_leader(&self) -> bool {
         (self.replicas.get(&RaftGroupId::Metadata)).is_some_and(|replica| replica.is_leader())
     }

@@ -1,4 +1,6 @@
 //! The objects that wait on this node's disk while the store is down, and their upload.
+//! An object that the disk does not take waits in memory. Only the process that has opened a gap
+//! closes it, so that needs no other rule.
 //! Each stream's objects are uploaded in order, and several streams at once.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +19,8 @@ use crate::tuning::MIB;
 
 /// A file uses whole blocks.
 const BLOCK_SIZE_BYTES: u64 = 4096;
+/// The objects in memory take no further one at this fraction of the memory budget.
+const MEMORY_DIVISOR: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -26,6 +30,10 @@ pub(super) struct Backlog {
     epochs: BTreeSet<Epoch>,
     /// The streams whose first object is being read or uploaded.
     uploads: BTreeSet<(Epoch, StreamId)>,
+    /// The objects that are being saved.
+    saves: BTreeMap<ObjectId, Arc<UnsealedObject>>,
+    /// The objects of `streams` that have no file.
+    resident_objects: BTreeMap<ObjectId, Arc<UnsealedObject>>,
     is_removing_epoch: bool,
     retry_ms: u64,
 }
@@ -71,19 +79,52 @@ impl Backlog {
         self.streams.keys().any(|&(other, _)| other == epoch)
     }
 
-    /// The backlog never takes the space whose lack would make the cluster refuse reports.
     pub fn has_space(&self, context: &Context, disk: &DiskMonitor) -> bool {
+        self.has_disk_space(context, disk) || self.has_memory_space(context)
+    }
+
+    /// The backlog never takes the space whose lack would make the cluster refuse reports.
+    fn has_disk_space(&self, context: &Context, disk: &DiskMonitor) -> bool {
         self.size_bytes() < context.config.report_log_backlog_mib.saturating_mul(MIB)
             && disk.get_local_scarcity().is_none()
     }
 
-    pub fn save_object(&mut self, context: &mut Context, object: Arc<UnsealedObject>) {
+    fn has_memory_space(&self, context: &Context) -> bool {
+        let sizes = (self.resident_objects.values()).map(|object| object.get_reports_bytes());
+        sizes.sum::<usize>()
+            < context.config.memory_budget_mib.saturating_mul(1 << 20) / MEMORY_DIVISOR
+    }
+
+    /// Requires [`Self::has_space`]. Returns false if a [`BacklogEvent::Saved`] follows.
+    pub fn add_object(
+        &mut self,
+        context: &mut Context,
+        disk: &DiskMonitor,
+        object: Arc<UnsealedObject>,
+    ) -> bool {
         self.epochs.insert(object.header.id.epoch);
-        context.start_job(Task::Backlog(BacklogTask::Save(object)));
+        let is_resident = !self.has_disk_space(context, disk);
+        if is_resident {
+            self.insert_resident_object(object);
+        } else {
+            self.saves.insert(object.header.id, object.clone());
+            context.start_job(Task::Backlog(BacklogTask::Save(object)));
+        }
+        is_resident
+    }
+
+    fn insert_resident_object(&mut self, object: Arc<UnsealedObject>) {
+        self.insert_object(object.header.id, object.get_reports_bytes() as u64);
+        self.resident_objects.insert(object.header.id, object);
     }
 
     /// Starts the next removal or uploads. Their queue orders a removal after each save.
-    pub fn poll_backlog(&mut self, context: &mut Context, metadata: &Metadata) {
+    pub fn poll_backlog(
+        &mut self,
+        context: &mut Context,
+        store: &mut StoreClient,
+        metadata: &Metadata,
+    ) {
         if self.is_removing_epoch || context.now_ms() < self.retry_ms {
             return;
         }
@@ -106,7 +147,13 @@ impl Backlog {
                     stream,
                     sequence,
                 };
-                context.start_job(Task::Backlog(BacklogTask::Read(id)));
+                match self.resident_objects.get(&id).cloned() {
+                    Some(object) => {
+                        let call = LogCall::Upload(id, object.get_reports_bytes());
+                        store.create_object(context, call, move || object.seal());
+                    }
+                    None => context.start_job(Task::Backlog(BacklogTask::Read(id))),
+                }
             }
         }
     }
@@ -129,10 +176,19 @@ impl Backlog {
     ) -> Option<BacklogEvent> {
         match outcome {
             BacklogOutcome::Saved(id, result) => {
-                let has_succeeded = result.is_ok();
+                let object = self
+                    .saves
+                    .remove(&id)
+                    .filter(|_| self.has_memory_space(context));
+                let has_succeeded = result.is_ok() || object.is_some();
                 match result {
                     Ok(size_bytes) => self.insert_object(id, size_bytes),
-                    Err(error) => context.send_signal(Signal::IoFailed(error)),
+                    Err(error) => {
+                        object
+                            .into_iter()
+                            .for_each(|object| self.insert_resident_object(object));
+                        context.send_signal(Signal::IoFailed(error));
+                    }
                 }
                 return Some(BacklogEvent::Saved { id, has_succeeded });
             }
@@ -152,6 +208,7 @@ impl Backlog {
                 self.is_removing_epoch = false;
                 self.epochs.remove(&epoch);
                 self.streams.retain(|&(other, _), _| other != epoch);
+                self.resident_objects.retain(|id, _| id.epoch != epoch);
             }
             BacklogOutcome::EpochRemoved(_, Err(error)) => {
                 self.is_removing_epoch = false;
@@ -179,6 +236,8 @@ impl Backlog {
             stream.size_bytes -= stream.objects.remove(&id.sequence).unwrap_or(0);
         }
         self.streams.retain(|_, stream| !stream.objects.is_empty());
-        context.start_job(Task::Backlog(BacklogTask::Remove(id)));
+        if self.resident_objects.remove(&id).is_none() {
+            context.start_job(Task::Backlog(BacklogTask::Remove(id)));
+        }
     }
 }

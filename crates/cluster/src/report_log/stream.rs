@@ -6,7 +6,7 @@
 //!  └──────► OpeningGap ◄─────────┘           │
 //!           │    └─────► Saving ─────────────┘
 //!           ├─ no space: stalled, and Due again in a second
-//!           └─ the gap does not commit: Due again
+//!           └─ the gap is not committed and stored: Due again
 //! ```
 //!
 //! While a write is stalled, intakes pass without an object, after a permanent gap has committed.
@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use asterism_cluster_api::{IntakeOutcome, Unavailable};
-use asterism_protocol::Epoch;
+use asterism_protocol::{Epoch, Gap};
 use asterism_report_log::{ObjectHeader, ObjectId, StreamId, StreamSummary, UnsealedObject};
 
 use super::admission::{PendingIntake, check_epoch, has_shard_leader};
@@ -47,7 +47,8 @@ const STALL_RETRY_DELAY_MS: u64 = 1000;
 /// An intake may have used up its time before the write, as in an election. The store gets at least
 /// this long before it counts as slow. Ticks do not count a pause of this process.
 const MIN_STORE_TICKS: u64 = 400 / TICK_INTERVAL_MS;
-/// A gap needs the metadata's majority. Without it, the store is tried again at this interval.
+/// A gap needs the metadata's majority and the randomness replicas. Without them, the store is tried
+/// again at this interval.
 const STORE_RETRY_TICKS: u64 = 3000 / TICK_INTERVAL_MS;
 /// With more ranges and positions in its summary, a stream is replaced by a new one.
 const MAX_SUMMARY_ENTRY_COUNT: usize = 1024;
@@ -70,6 +71,8 @@ pub(super) struct Stream {
     /// True if the backlog has lost an object, so that the gap never closes.
     has_hole: bool,
     needs_permanent_gap: bool,
+    /// True once a write quorum of the randomness replicas has a permanent gap of the epoch.
+    is_permanent_gap_stored: bool,
     record: DesiredRecord,
     fence: Fence,
 }
@@ -82,7 +85,7 @@ struct Write {
     stage: Stage,
     /// The tick in which the write last left [`Stage::Due`].
     attempt_tick: u64,
-    /// True once neither the store nor the disk has taken the object.
+    /// True once neither the store nor the backlog has taken the object.
     is_stalled: bool,
 }
 
@@ -127,6 +130,7 @@ impl Stream {
             logged_count: 0,
             has_hole: false,
             needs_permanent_gap: false,
+            is_permanent_gap_stored: false,
             record: DesiredRecord::new(generation),
             fence: Fence::default(),
         }
@@ -137,6 +141,20 @@ impl Stream {
         (self.epoch, summary.generation, &self.epoch_key) == (epoch, generation, epoch_key)
             && summary.count_entries() <= MAX_SUMMARY_ENTRY_COUNT
             && !self.has_hole
+    }
+
+    /// Returns whether `gap` covers this stream.
+    pub fn is_in_gap(&self, gap: &Gap) -> bool {
+        gap.epoch == self.epoch && gap.stream.is_none_or(|stream| stream == self.id.0)
+    }
+
+    /// A write quorum of the randomness replicas has stored `gap`.
+    pub fn record_stored_gap(&mut self, gap: &Gap) {
+        match gap.stream {
+            _ if !self.is_in_gap(gap) => {}
+            Some(_) => self.record.record_stored_gap(gap.revision),
+            None => self.is_permanent_gap_stored = true,
+        }
     }
 
     pub fn has_intakes(&self) -> bool {
@@ -357,10 +375,11 @@ impl Stream {
                 }
             }
             Stage::OpeningGap if self.record.open_gap(log.get_stream(self.id), now_ms) => {
-                scope
-                    .backlog
-                    .save_object(scope.context, write.object.clone());
-                Stage::Saving
+                let object = write.object.clone();
+                match (scope.backlog).add_object(scope.context, scope.inputs.disk, object) {
+                    true => Stage::Finished,
+                    false => Stage::Saving,
+                }
             }
             Stage::OpeningGap if elapsed_ticks >= STORE_RETRY_TICKS => {
                 Stage::Due { start_ms: now_ms }
@@ -394,7 +413,7 @@ impl Stream {
             return;
         }
         self.needs_permanent_gap = true;
-        if log.has_permanent_gap() {
+        if log.has_permanent_gap() && self.is_permanent_gap_stored {
             self.release_write(scope.released);
             (self.queue.drain(..)).for_each(|pending| scope.released.push_unlogged(pending));
         }

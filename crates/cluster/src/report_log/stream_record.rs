@@ -11,6 +11,8 @@ pub(super) struct DesiredRecord {
     record: StreamRecord,
     /// The revision that last opened the gap.
     gap_revision: u64,
+    /// The highest revision whose gap a write quorum of the randomness replicas has stored.
+    stored_revision: u64,
     last_gap_use_ms: u64,
     next_count_ms: u64,
 }
@@ -25,13 +27,14 @@ impl DesiredRecord {
                 has_gap: false,
             },
             gap_revision: 0,
+            stored_revision: 0,
             last_gap_use_ms: 0,
             next_count_ms: 0,
         }
     }
 
-    /// Requests a gap, and returns whether `committed` has it. An earlier revision does not count,
-    /// because the request that has ended its gap may still commit.
+    /// Requests a gap, and returns whether `committed` and the randomness replicas have it. An earlier
+    /// revision does not count, because the request that has ended its gap may still commit.
     pub fn open_gap(&mut self, committed: Option<StreamRecord>, now_ms: u64) -> bool {
         self.last_gap_use_ms = now_ms;
         if !std::mem::replace(&mut self.record.has_gap, true) {
@@ -39,6 +42,11 @@ impl DesiredRecord {
             self.gap_revision = self.record.revision;
         }
         committed.is_some_and(|committed| committed.revision >= self.gap_revision)
+            && self.stored_revision >= self.gap_revision
+    }
+
+    pub fn record_stored_gap(&mut self, revision: u64) {
+        self.stored_revision = self.stored_revision.max(revision);
     }
 
     pub fn defer_count(&mut self, time_ms: u64) {
@@ -74,6 +82,8 @@ mod tests {
         let mut desired = DesiredRecord::new(0);
         assert!(!desired.open_gap(None, 0));
         let first_gap = desired.get_update(None);
+        assert!(!desired.open_gap(first_gap, 0));
+        desired.record_stored_gap(1);
         assert!(desired.open_gap(first_gap, 0));
         desired.update_record(0, false, GAP_LINGER_MS);
         assert_eq!(desired.get_update(first_gap), None);
@@ -81,6 +91,10 @@ mod tests {
         assert!(!desired.get_update(first_gap).unwrap().has_gap);
         // The metadata still has the first gap, but its end may be in the leader's log.
         assert!(!desired.open_gap(first_gap, GAP_LINGER_MS));
-        assert!(desired.open_gap(desired.get_update(first_gap), GAP_LINGER_MS));
+        let second_gap = desired.get_update(first_gap);
+        assert!(!desired.open_gap(second_gap, GAP_LINGER_MS));
+        desired.record_stored_gap(3);
+        assert!(!desired.open_gap(first_gap, GAP_LINGER_MS));
+        assert!(desired.open_gap(second_gap, GAP_LINGER_MS));
     }
 }

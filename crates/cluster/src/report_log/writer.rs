@@ -1,7 +1,7 @@
 //! Assigns each intake to a stream, and connects the streams to the store, the disk and the metadata.
 
-use asterism_cluster_api::{Cause, CauseCode, IntakeOutcome, Submission, Unavailable};
-use asterism_protocol::Epoch;
+use asterism_cluster_api::{Cause, CauseCode, GapAnswers, IntakeOutcome, Submission, Unavailable};
+use asterism_protocol::{Epoch, Gap};
 use asterism_report_log::{ObjectId, StoreResponse, StreamId};
 use rand::RngExt;
 
@@ -130,7 +130,8 @@ impl LogWriter {
             (self.streams.iter_mut()).for_each(|stream| stream.poll_stream(&mut scope));
             (self.streams)
                 .retain(|stream| stream.has_intakes() || !metadata.is_closed(stream.epoch));
-            self.backlog.poll_backlog(context, metadata);
+            self.backlog
+                .poll_backlog(context, &mut self.store, metadata);
             self.commit_changes(context, metadata);
         } else {
             let refusal = Some(IntakeOutcome::Unavailable(Unavailable::NotReady));
@@ -203,6 +204,20 @@ impl LogWriter {
                 }
             }
             LogCall::Probe | LogCall::Cleanup(..) => {}
+        }
+    }
+
+    /// Returns whether an acknowledgement of this process can depend on `gap`.
+    pub fn is_own_gap(&self, gap: &Gap) -> bool {
+        self.streams.iter().any(|stream| stream.is_in_gap(gap))
+    }
+
+    /// See [`asterism_cluster_api::Cluster::report_gap_answers`].
+    pub fn record_stored_gaps(&mut self, answers: &GapAnswers) {
+        if answers.has_write_quorum() {
+            for gap in &answers.request.document.gaps {
+                (self.streams.iter_mut()).for_each(|stream| stream.record_stored_gap(gap));
+            }
         }
     }
 

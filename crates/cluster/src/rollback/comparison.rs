@@ -24,7 +24,7 @@ impl RollbackDetector {
             .filter(|&&other| other == group || group == RaftGroupId::Metadata)
             .filter_map(|other| other.epoch())
             .filter(|&epoch| group.epoch().is_some() || state.tombstone.has_started(epoch));
-        for node in self.list_suspects(state.node_id) {
+        for node in self.list_suspects() {
             let found_forks = state.rollback.found_forks.entry(node);
             found_forks.or_default().extend(epochs.clone());
         }

@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 use asterism_cluster_api::{EpochState, NodeId};
 use asterism_protocol::Epoch;
 
+use super::fork::UNKNOWN_NODE;
 use super::{RollbackDetector, RollbackScope};
-use crate::message::UnverifiedVote;
+use crate::message::{RollbackRisk, UnverifiedVote};
 use crate::metadata::{EpochRecord, Metadata, RebuildChange};
 
 const REQUEST_INTERVAL_MS: u64 = 1000;
@@ -25,12 +26,17 @@ impl RollbackDetector {
             let starts = disks
                 .iter()
                 .flat_map(|disk| &disk.starts.unwitnessed_starts);
-            let votes = starts.flat_map(|start| start.unverified_votes.values());
-            let epochs = votes.flat_map(|vote| &vote.epochs);
-            let epochs = epochs.filter(|&&epoch| metadata.epochs.contains_key(&epoch));
-            marks.extend(epochs.map(|&epoch| (node, epoch)));
+            for start in starts {
+                let epochs = start
+                    .unverified_votes
+                    .values()
+                    .flat_map(|vote| &vote.epochs);
+                let epochs = epochs.filter(|&&epoch| metadata.epochs.contains_key(&epoch));
+                marks.extend(epochs.map(|&epoch| (select_suspect(node, start.risk), epoch)));
+            }
         }
         for start in &mut state.rollback.unwitnessed_starts {
+            let suspect = select_suspect(state.node_id, start.risk);
             start.unverified_votes.retain(|_, vote| {
                 // A witness that finds a loss marks the epochs by itself.
                 vote.witnesses.retain(|&node, disk_id| {
@@ -41,7 +47,7 @@ impl RollbackDetector {
                 if vote.witnesses.len() < vote.required_count {
                     return false;
                 }
-                marks.extend(vote.epochs.iter().map(|&epoch| (state.node_id, epoch)));
+                marks.extend(vote.epochs.iter().map(|&epoch| (suspect, epoch)));
                 // The node state keeps the mark of any other epoch from now on.
                 vote.epochs.retain(|&epoch| {
                     !has_ended(metadata, epoch)
@@ -106,6 +112,14 @@ impl RollbackScope<'_> {
                 .collect(),
             required_count,
         }
+    }
+}
+
+/// Every voter of an unverified majority has restarted, so only the trace of a copy points to one.
+fn select_suspect(node: NodeId, risk: RollbackRisk) -> NodeId {
+    match risk {
+        RollbackRisk::Copied => node,
+        _ => UNKNOWN_NODE,
     }
 }
 

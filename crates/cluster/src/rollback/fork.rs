@@ -21,12 +21,16 @@ use crate::node_state::PeerDisk;
 
 const MAX_UNWITNESSED_START_COUNT: usize = 8;
 
+/// The key in `found_forks` of the epochs whose mark has no evidence against a particular disk. No
+/// node has this ID.
+pub(super) const UNKNOWN_NODE: NodeId = NodeId(0);
+
 /// The metadata leader marks the epochs of this cause incomplete.
 pub(super) fn create_fork_cause(node: NodeId, epochs: &BTreeSet<Epoch>) -> Cause {
     let message = "A node voted with an old or unverified copy of its disk while its witnesses \
                    were down, so reports and operator commands from that time may be lost";
     Cause::new(CauseCode::OldDiskVoted, message)
-        .with_nodes([node])
+        .with_nodes(Some(node).filter(|&node| node != UNKNOWN_NODE))
         .with_epochs(epochs.iter().copied())
 }
 
@@ -190,9 +194,9 @@ impl RollbackDetector {
     }
 
     /// Returns the nodes that can have caused a fork which no log position attributes to one of them.
-    pub(super) fn list_suspects(&self, default_node: NodeId) -> BTreeSet<NodeId> {
+    pub(super) fn list_suspects(&self) -> BTreeSet<NodeId> {
         match self.unwitnessed_voters.is_empty() {
-            true => [default_node].into(),
+            true => [UNKNOWN_NODE].into(),
             false => self.unwitnessed_voters.clone(),
         }
     }
@@ -213,7 +217,7 @@ impl RollbackDetector {
             return;
         };
         let suspects = match lossy_logs.is_empty() {
-            true => self.list_suspects(node),
+            true => self.list_suspects(),
             false => [node].into(),
         };
         let (boot_id, disk) = (self.boot_id, scope.get_peer_disk_mut(node, start.disk_id));

@@ -23,6 +23,8 @@ const REPLAY_REQUEST_TIMEOUT_MS: u64 = 3000;
 pub(super) struct ReplayRequest {
     /// [`EpochRecord::replay_count`] before the first attempt.
     initial_count: u64,
+    /// The version of the check for forgotten gaps at that time.
+    initial_check_version: u64,
     next_attempt_ms: u64,
 }
 
@@ -100,28 +102,31 @@ impl RollbackDetector {
         }
     }
 
-    /// Returns true once a replay of `epoch` that follows this start is committed, or none can run.
+    /// Returns true once a replay of `epoch` and a check for forgotten gaps are requested after this
+    /// start, or no replay can run.
     pub(super) fn poll_replay(&mut self, scope: &mut RollbackScope, epoch: Epoch) -> bool {
-        let record = scope
-            .sync
-            .metadata()
-            .and_then(|metadata| metadata.epochs.get(&epoch));
+        let Some(metadata) = scope.sync.metadata() else {
+            return true;
+        };
+        let (record, check_version) = (metadata.epochs.get(&epoch), metadata.gap_check.version);
         let Some(record) = record.filter(|record| record.is_rebuildable()) else {
             return true;
         };
         let request = self.replay_requests.entry(epoch).or_insert(ReplayRequest {
             initial_count: record.replay_count(),
+            initial_check_version: check_version,
             next_attempt_ms: 0,
         });
         let (is_committed, now_ms) = (
-            record.replay_count() != request.initial_count,
+            record.replay_count() != request.initial_count
+                && check_version != request.initial_check_version,
             scope.context.now_ms(),
         );
         if !is_committed && now_ms >= request.next_attempt_ms {
             request.next_attempt_ms = now_ms + REPLAY_REQUEST_TIMEOUT_MS;
             scope
                 .context
-                .commit_rebuild_change(RebuildChange::RequestReplay(epoch));
+                .commit_rebuild_change(RebuildChange::RequestChecks(epoch));
         }
         is_committed
     }

@@ -181,7 +181,10 @@ impl RollbackDetector {
                     logged_epochs::select_marked_epochs(state, sync.metadata()?, node, epochs);
                 Some(fork::create_fork_cause(node, &epochs))
             });
-        forks.chain(self.describe_witness_wait(state))
+        let gap_check = (sync.metadata()).and_then(|metadata| self.describe_gap_check(metadata));
+        forks
+            .chain(self.describe_witness_wait(state))
+            .chain(gap_check)
     }
 
     pub fn create_rollback_ping(
@@ -203,7 +206,7 @@ impl RollbackDetector {
             evidence: self.collect_evidence(scope, receiver),
             unwitnessed_starts: scope.list_unwitnessed_starts(receiver),
             start_ms: self.start_ms,
-            has_checked_gaps: self.has_checked_gaps(),
+            has_gap_quorum: self.has_gap_quorum(scope.context.now_ms()),
         }
     }
 

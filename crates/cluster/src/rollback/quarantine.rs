@@ -21,7 +21,7 @@ use crate::message::{Evidence, Ping, RaftMessage, RollbackRisk};
 use crate::node_state::NodeState;
 
 /// P3 allows 10 minutes. The rest is for the elections, the replay of the logs and the reveal.
-const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
+pub(super) const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
 /// How long the marks wait for the time of the randomness service, which no node has at its start.
 const SERVICE_TIMEOUT_MS: u64 = 5000;
 /// Bounds the marks for the epochs that a copy has missed.
@@ -73,7 +73,7 @@ impl Quarantine {
 pub(super) struct PeerRun {
     boot_id: u64,
     /// When the first ping with `boot_id` arrived.
-    first_ping_ms: u64,
+    pub first_ping_ms: u64,
     /// The ticks since its last ping in which it counted as down.
     down_tick_count: u64,
     /// The disk and the time of its last ping outside a quarantine, and the nodes that were down then.
@@ -549,7 +549,7 @@ impl RollbackDetector {
         ping.rollback.is_quarantined.then_some(())?;
         let mut evidence = Evidence {
             non_voter_logs: scope.replicas.removed_logs().clone(),
-            witnessed_gaps: self.gaps.answer.clone(),
+            witnessed_gaps: self.list_witnessed_gaps(receiver),
             ..Evidence::default()
         };
         for &group in scope.state.current.replicas.keys() {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use asterism_cluster_api::{
-    AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, Health,
-    IntakeOutcome, ReadError, RelayDirective, RelaySync, ReplayBatch, ReplayOutput, ScarceResource,
-    Submission, TimeReading, Unavailable, VerificationKey,
+    AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, GapAnswers,
+    GapRequest, Health, IntakeOutcome, ReadError, RelayDirective, RelaySync, ReplayBatch,
+    ReplayOutput, ScarceResource, Submission, TimeReading, Unavailable, VerificationKey,
 };
-use asterism_protocol::{Epoch, GapsDocument, KeysDocument};
+use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use crossbeam_utils::atomic::AtomicCell;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -161,9 +161,14 @@ impl Cluster for ClusterHandle {
             .await?
     }
 
-    async fn sync_gaps(&self, witnessed: Option<GapsDocument>) -> Option<GapsDocument> {
-        self.call_node(move |reply| Event::SyncGaps(witnessed, reply))
-            .await?
+    async fn create_gap_request(&self) -> Option<GapRequest> {
+        self.call_node(Event::CreateGapRequest).await?
+    }
+
+    fn report_gap_answers(&self, answers: GapAnswers) {
+        let input = move || Event::ReportGapAnswers(answers);
+        // A node that has stopped publishes no keys.
+        let _ = self.inputs.send(Box::new(input));
     }
 
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>) {

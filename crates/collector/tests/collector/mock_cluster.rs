@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, Cluster, ClusterSettings, ClusterStatus, ClusterView,
-    EpochState, EpochView, Health, IntakeOutcome, NodeId, ReadError, ScarceResource, Submission,
-    TimeReading, Unavailable,
+    EpochState, EpochView, GapAnswers, GapRequest, Health, IntakeOutcome, NodeId, ReadError,
+    ScarceResource, Submission, TimeReading, Unavailable,
 };
-use asterism_protocol::{Epoch, EpochSchedule, GapsDocument, KeysDocument, Metric};
+use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Metric};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -191,9 +191,11 @@ impl<S: Shards> Cluster for MockCluster<S> {
             })
     }
 
-    async fn sync_gaps(&self, _: Option<GapsDocument>) -> Option<GapsDocument> {
+    async fn create_gap_request(&self) -> Option<GapRequest> {
         None
     }
+
+    fn report_gap_answers(&self, _: GapAnswers) {}
 
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>) {
         *self.randomness_documents.write() = documents;

@@ -174,6 +174,25 @@ fn unlogged_report_is_acknowledged_only_after_its_gap_has_committed() {
     assert_eq!(simulation.list_log_causes(), ["report_log_gap"]);
 }
 
+#[test]
+fn unlogged_report_is_acknowledged_only_after_a_replica_has_stored_its_gap() {
+    for is_permanent in [false, true] {
+        let mut simulation = start_idle_cluster(600);
+        simulation.get_host_mut(COLLECTOR_NODE).has_report_log = !is_permanent;
+        simulation.inject_crash(COLLECTOR_NODE, 100);
+        simulation.run_for(3000);
+        simulation.store.outage = Some(StoreOutage::Refused);
+        (simulation.randomness.replicas.iter_mut()).for_each(|replica| replica.is_down = true);
+        assert_eq!(simulation.submit_report(COLLECTOR_NODE), UNKNOWN_OUTCOME);
+        simulation.randomness.replicas[1].is_down = false;
+        simulation.run_for(2000);
+        assert_eq!(
+            simulation.submit_report(COLLECTOR_NODE),
+            IntakeOutcome::Accepted
+        );
+    }
+}
+
 /// Elections and pauses use up the time of the waiting intakes.
 #[test]
 fn no_gap_opens_while_the_store_answers() {
@@ -234,8 +253,34 @@ fn backlog_survives_a_power_loss_and_its_gap_stays() {
 }
 
 #[test]
+fn backlog_that_the_disk_does_not_take_waits_in_memory_and_its_gap_closes() {
+    for inject_fault in [
+        Simulation::inject_failed_fsync,
+        Simulation::inject_full_disk,
+    ] {
+        let mut simulation = start_idle_cluster(600);
+        simulation.restart_with_budget(4);
+        simulation.run_for(3000);
+        inject_fault(&mut simulation, COLLECTOR_NODE, 20_000);
+        simulation.store.outage = Some(StoreOutage::Refused);
+        for _ in 0..5 {
+            assert_eq!(
+                simulation.submit_report(COLLECTOR_NODE),
+                IntakeOutcome::Accepted
+            );
+            simulation.run_for(1000);
+        }
+        assert_eq!(simulation.count_unlogged_reports(), 5);
+        simulation.store.outage = None;
+        simulation.wait_for_log_causes(&[]);
+        assert_eq!(simulation.count_unlogged_reports(), 0);
+    }
+}
+
+#[test]
 fn gap_is_permanent_without_space_for_the_backlog_and_the_stream_continues() {
     let mut simulation = start_idle_cluster(600);
+    simulation.restart_with_budget(0);
     let disk = &simulation.hosts[&COLLECTOR_NODE].disk;
     disk.set_capacity(Some(disk.get_used_bytes() + (12 << 20)));
     simulation.run_for(3000);

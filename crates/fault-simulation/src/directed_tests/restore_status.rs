@@ -7,10 +7,12 @@ use asterism_shard::{ShardId, ShardResponse};
 use asterism_storage::MemoryDisk;
 use rayon::prelude::*;
 
+use super::create_scenario;
 use super::report_log::start_idle_cluster;
 use super::rollbacks::{
     RESTART_TIMEOUT_MS, create_outage_scenario, finish_without_loss, start_without_readers,
 };
+use crate::faults::Restore;
 use crate::faults::RestoreMethod::{self, FileCopy, MountedSnapshot};
 use crate::faults::recovery::create_recover_command;
 use crate::readers::{create_rows_query, decode_rows};
@@ -106,7 +108,6 @@ fn restore_all_nodes_during_gap(do_copies_have_gap: bool) {
         .for_each(|method| {
             let mut simulation = start_without_readers(create_outage_scenario(60));
             simulation.run_for(5000);
-            set_replicas_down(&mut simulation, do_copies_have_gap);
             let mut old_disks = copy_all_disks(&simulation, method);
             start_outage(&mut simulation);
             if do_copies_have_gap {
@@ -117,7 +118,9 @@ fn restore_all_nodes_during_gap(do_copies_have_gap: bool) {
             let report_count = read_report_count(&mut simulation, process).unwrap();
             simulation.store.outage = None;
             restore_all_disks(&mut simulation, old_disks);
-            set_replicas_down(&mut simulation, false);
+            if do_copies_have_gap {
+                simulation.randomness.gaps.clear();
+            }
             assert_loss_is_marked(simulation, report_count);
         });
 }
@@ -130,6 +133,110 @@ fn copies_from_within_a_gap_show_the_mark_before_any_lower_count() {
 #[test]
 fn copies_from_before_a_gap_show_the_mark_before_any_lower_count() {
     restore_all_nodes_during_gap(false);
+}
+
+/// Only replica 0 hears of the gap, and it is down when all nodes return from earlier copies.
+fn restore_without_the_replica_of_a_gap(epoch_length_s: u64) -> (Simulation, u64) {
+    let mut simulation = start_without_readers(create_outage_scenario(epoch_length_s));
+    simulation.run_for(5000);
+    let old_disks = copy_all_disks(&simulation, MountedSnapshot);
+    simulation.randomness.replicas[1].is_down = true;
+    start_outage(&mut simulation);
+    let process = simulation.select_ready_process().unwrap();
+    let report_count = read_report_count(&mut simulation, process).unwrap();
+    simulation.stop_faults();
+    simulation.randomness.replicas[0].is_down = true;
+    restore_all_disks(&mut simulation, old_disks);
+    simulation.store.outage = None;
+    simulation.randomness.replicas[1].is_down = false;
+    (simulation, report_count)
+}
+
+/// Checks that epoch 0 can be neither read nor closed for `duration_ms`, and that `status` says why.
+fn assert_epoch_waits(simulation: &mut Simulation, duration_ms: u64) {
+    let end_ms = simulation.now_ms + duration_ms;
+    while simulation.now_ms < end_ms {
+        simulation.run_for(500);
+        if let Some(process) = simulation.select_ready_process() {
+            assert_eq!(read_report_count(simulation, process), None);
+        }
+    }
+    let status = simulation.fetch_status().unwrap();
+    let cause = status.health.find_cause(CauseCode::WitnessMissing).unwrap();
+    assert!(cause.epochs.contains(&EPOCH) && !status.epochs[0].is_incomplete);
+}
+
+#[test]
+fn reads_and_the_close_wait_for_the_only_replica_that_has_a_gap() {
+    let (mut simulation, report_count) = restore_without_the_replica_of_a_gap(30);
+    assert_epoch_waits(&mut simulation, 40_000);
+    set_replicas_down(&mut simulation, false);
+    assert_loss_is_marked(simulation, report_count);
+}
+
+#[test]
+fn epoch_is_marked_if_the_only_replica_that_has_its_gap_stays_down() {
+    let (mut simulation, report_count) = restore_without_the_replica_of_a_gap(450);
+    let timeout_ms = simulation.now_ms + 480_000;
+    assert_epoch_waits(&mut simulation, 460_000);
+    simulation.run_for(timeout_ms - 2000 - simulation.now_ms);
+    assert_loss_is_marked(simulation, report_count);
+}
+
+#[test]
+fn mark_of_a_restart_without_a_replica_ends_when_that_returns() {
+    let mut simulation = start_idle_cluster(3600);
+    assert_eq!(simulation.submit_report(NODES[0]), IntakeOutcome::Accepted);
+    simulation.randomness.replicas[0].is_down = true;
+    simulation.restart_nodes();
+    simulation.run_for(RESTART_TIMEOUT_MS);
+    assert_eq!(simulation.submit_report(NODES[0]), IntakeOutcome::Accepted);
+    simulation.run_for(470_000);
+    let process = simulation.select_ready_process().unwrap();
+    assert!(read_report_count(&mut simulation, process).is_some());
+    assert!(simulation.is_incomplete(EPOCH));
+    set_replicas_down(&mut simulation, false);
+    simulation.run_for(3000);
+    assert!(!simulation.is_incomplete(EPOCH));
+}
+
+/// The readers assert that the reveals stay on time.
+#[test]
+fn outage_and_single_restarts_without_a_replica_stop_nothing() {
+    let mut simulation = start_simulation(create_scenario(100, 2));
+    simulation.randomness.replicas[0].is_down = true;
+    simulation.store.outage = Some(StoreOutage::Hung);
+    for id in NODES {
+        simulation.run_for(20_000);
+        simulation.inject_crash(id, 1000);
+    }
+    simulation.store.outage = None;
+    finish_without_loss(simulation);
+}
+
+/// Node 3 misses the outage, and only replica 0 hears of its gap.
+#[test]
+fn old_disk_does_not_vote_while_the_replica_that_has_a_gap_is_down() {
+    let mut simulation = start_simulation(create_outage_scenario(60));
+    simulation.run_for(5000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.randomness.replicas[1].is_down = true;
+    simulation.inject_restore(Restore {
+        node: NODES[1],
+        method: MountedSnapshot,
+        lagging_nodes: vec![NODES[2]],
+        age_ms: 8000,
+        witness_delay_ms: 20_000,
+    });
+    simulation.run_for(8000);
+    simulation.store.outage = None;
+    simulation.randomness.replicas[0].is_down = true;
+    simulation.randomness.replicas[1].is_down = false;
+    simulation.run_for(30_000);
+    set_replicas_down(&mut simulation, false);
+    simulation.stop_faults();
+    simulation.verify_final_state();
+    simulation.check_repair_count(NODES[0]);
 }
 
 /// The copies have the key of epoch 1, and skip epoch 2. The outage goes on after the restore.

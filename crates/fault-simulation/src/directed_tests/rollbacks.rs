@@ -1,5 +1,6 @@
 //! Old copies of a disk whose witnesses are down, and restarts that must not be taken for one.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
@@ -105,14 +106,10 @@ fn acknowledge_fork(simulation: &mut Simulation, suspects: &[NodeId]) {
         status.health.find_cause(CauseCode::OldDiskVoted).is_some()
     });
     let health = simulation.fetch_status().unwrap().health;
-    let cause = health.find_cause(CauseCode::OldDiskVoted).unwrap();
-    let nodes = Vec::from_iter(cause.nodes.iter().filter(|id| !suspects.contains(id)));
-    assert_eq!(
-        nodes,
-        [&RESTORED_NODE],
-        "old_disk_voted names {:?}",
-        cause.nodes
-    );
+    let causes = (health.causes.iter()).filter(|cause| cause.has_code(CauseCode::OldDiskVoted));
+    let mut nodes = BTreeSet::from_iter(causes.flat_map(|cause| cause.nodes.iter().copied()));
+    nodes.retain(|id| !suspects.contains(id));
+    assert_eq!(nodes, [RESTORED_NODE].into(), "{:?}", health.causes);
     // The witness reports the second if the lost history has closed an epoch.
     for code in [CauseCode::OldDiskVoted, CauseCode::ResultDiverged] {
         let code = code.as_str().into();
@@ -472,8 +469,9 @@ fn epoch_is_rebuilt_if_the_old_disk_is_erased_after_its_vote() {
     }
     assert_eq!(simulation.submit_report(WITNESS), IntakeOutcome::Accepted);
     simulation.run_for(restore_ms - simulation.now_ms);
+    // If node 3 leads, it has stepped down when they return.
     for id in [WITNESS, COLLECTOR] {
-        simulation.inject_crash(id, 15_000);
+        simulation.inject_crash(id, 20_000);
         simulation.get_host_mut(id).get_job_delay_ms = |_| 0;
     }
     simulation.replace_disk(RESTORED_NODE, disk, 100);
@@ -662,8 +660,7 @@ fn fork_without_a_log_is_found_when_a_partition_heals() {
     simulation.run_for(partition_ms - 1);
     forget_deletions(&mut simulation);
     simulation.run_for(20_000);
-    // Epoch 0 closes before the partition heals, so either unverified voter marks it.
-    finish_with_fork_of_nodes(simulation, lost_ms, &[LAGGING_NODE]);
+    finish_with_fork(simulation, lost_ms);
 }
 
 #[test]

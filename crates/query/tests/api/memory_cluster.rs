@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use asterism_cluster_api::*;
-use asterism_protocol::{Epoch, EpochSchedule, GapsDocument, Metric};
+use asterism_protocol::{Epoch, EpochSchedule, Metric};
 use asterism_shard::{
     MetricCounters, RowPageBuilder, ShardCounters, ShardId, ShardQuery, ShardResponse, row_key,
 };
@@ -325,9 +325,11 @@ impl Cluster for MemoryCluster {
         None
     }
 
-    async fn sync_gaps(&self, _: Option<GapsDocument>) -> Option<GapsDocument> {
+    async fn create_gap_request(&self) -> Option<GapRequest> {
         None
     }
+
+    fn report_gap_answers(&self, _: GapAnswers) {}
 
     fn report_randomness(&self, _: Vec<Option<asterism_protocol::KeysDocument>>) {}
 }
