@@ -113,8 +113,8 @@ def create_parties(directory):
     (directory / "shared/log").mkdir(parents=True)
     for command in (
         f"randomness init -d service --hosts {replicas} --tls",
-        f"init -d cluster --metrics metrics.toml --randomness-service service/randomness.json --hosts {nodes} "
-        f"--zones a,b,c --report-log {directory}/shared/log --tls",
+        f"init -d cluster --metrics metrics.toml --randomness-service service/randomness.json "
+        f"--hosts {nodes} --zones a,b,c --report-log {directory}/shared/log --tls",
         "relay export -d cluster",
         f"relay init -d relays --gateways cluster/gateways.json --hosts {relays} --zones a,b,c --tls",
         "relay import -d cluster relays/relays.json",
