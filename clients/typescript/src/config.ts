@@ -24,6 +24,11 @@ const GRACE_PERIOD_DIVISOR = 8;
 export interface ClientOptions {
   /** Base URLs of the mixing relays: `relay_urls` in cluster.json. */
   relayUrls?: readonly string[];
+  /**
+   * How many of the last `relayUrls` lead to another region than the client's. A session starts at
+   * one of the others, and tries one of these second. Default: 0.
+   */
+  fallbackRelayCount?: number;
   /** Required with `relayUrls`: the hexadecimal `verification_key` in cluster.json. */
   verificationKey?: string;
   /** Keys that may replace `verificationKey`. A signature by one revokes the keys before it. */
@@ -83,11 +88,16 @@ export type DropReason =
 
 type DestinationOptions = Pick<
   ClientOptions,
-  "relayUrls" | "verificationKey" | "standbyVerificationKeys" | "collectorUrls"
+  | "relayUrls"
+  | "fallbackRelayCount"
+  | "verificationKey"
+  | "standbyVerificationKeys"
+  | "collectorUrls"
 >;
 
 export interface RelaySettings {
   relayUrls: string[];
+  fallbackRelayCount: number;
   /** Hexadecimal, in the order in which they replace each other. */
   verificationKeys: string[];
 }
@@ -126,6 +136,7 @@ export type Config = Required<
 export function resolveConfig(options: ClientOptions): Config {
   const {
     relayUrls,
+    fallbackRelayCount,
     verificationKey,
     standbyVerificationKeys,
     collectorUrls,
@@ -174,6 +185,7 @@ export function resolveConfig(options: ClientOptions): Config {
   return {
     destination: resolveDestination({
       relayUrls,
+      fallbackRelayCount,
       verificationKey,
       standbyVerificationKeys,
       collectorUrls,
@@ -224,14 +236,20 @@ function readNodeUptimeMs(): number | undefined {
 
 function resolveDestination({
   relayUrls,
+  fallbackRelayCount = 0,
   verificationKey,
   standbyVerificationKeys = [],
   collectorUrls,
 }: DestinationOptions): Config["destination"] {
   if (collectorUrls === undefined) {
+    const urls = validateList("relayUrls", relayUrls);
     return {
-      relayUrls: validateList("relayUrls", relayUrls).map((url) =>
-        validateRelayUrl("relayUrls", url),
+      relayUrls: urls.map((url) => validateRelayUrl("relayUrls", url)),
+      fallbackRelayCount: validateInteger(
+        "fallbackRelayCount",
+        fallbackRelayCount,
+        0,
+        urls.length - 1,
       ),
       verificationKeys: [
         validateVerificationKey("verificationKey", verificationKey),

@@ -547,6 +547,24 @@ test("an upload with an unknown outcome moves to the next relay in the list", as
   }
 });
 
+test("a fallback relay is the second choice, but no successor of a near one", async () => {
+  const options = { ...ALL_RELAYS, fallbackRelayCount: 1 };
+  for (let index = 0; index < 12; index++) {
+    for (const uploadResults of [[503], [0, 0]]) {
+      const isRefusal = uploadResults.length === 1;
+      const mock = Object.assign(new MockRelays(), { uploadResults });
+      await mock.deliverValue("es", await mock.openClient(options));
+      const indexes = mock.uploads.map(({ url }) => RELAY_URLS.indexOf(new URL(url).origin));
+      assert.ok(indexes[0] < 2);
+      assert.equal(indexes.at(-1), isRefusal ? 2 : 1 - indexes[0]);
+    }
+  }
+  await assert.rejects(
+    new MockRelays().openClient({ ...options, fallbackRelayCount: 3 }),
+    /fallbackRelayCount/,
+  );
+});
+
 test("a held report waits for an epoch that is announced early", async () => {
   const mock = Object.assign(new MockRelays(), { replicaLagsMs: [2000, 2000] });
   const client = await mock.openClient({ holdUntilKeyDestroyed: true });

@@ -21,6 +21,9 @@ pub(crate) const DEFAULT_MAX_SEND_DELAY: Duration = Duration::from_secs(600);
 pub struct ClientConfig {
     /// Base URLs of the mixing relays. Empty if the client sends to `collector_urls` instead.
     pub relay_urls: Vec<String>,
+    /// How many of the last `relay_urls` lead to another region than the client's. A session starts at
+    /// one of the others, and tries one of these second. Default: 0.
+    pub fallback_relay_count: usize,
     /// The key that signs the configuration which the relays serve. Required with `relay_urls`.
     pub verification_key: Option<VerificationKey>,
     /// The keys that may replace `verification_key`, in order. After a signature by one of them, the
@@ -83,6 +86,7 @@ impl ClientConfig {
     ) -> Self {
         Self {
             relay_urls: Vec::new(),
+            fallback_relay_count: 0,
             verification_key: None,
             standby_verification_keys: Vec::new(),
             root_certificates: None,
@@ -103,6 +107,15 @@ impl ClientConfig {
         let refuse = |message| Err(ClientError::Config(message));
         if self.verification_key.is_none() && !self.relay_urls.is_empty() {
             return refuse("verification_key is missing, expected one with relay_urls".into());
+        }
+        let (count, max_count) = (
+            self.fallback_relay_count,
+            self.relay_urls.len().saturating_sub(1),
+        );
+        if count > max_count {
+            return refuse(format!(
+                "fallback_relay_count is {count}, expected 0 to {max_count}"
+            ));
         }
         for url in &self.relay_urls {
             check_relay_url("an entry of relay_urls", url)?;

@@ -12,6 +12,8 @@ use crate::{
 #[serde(deny_unknown_fields)]
 struct Document {
     relay_urls: Vec<String>,
+    #[serde(default)]
+    fallback_relay_count: usize,
     verification_key: VerificationKey,
     #[serde(default)]
     standby_verification_keys: Vec<VerificationKey>,
@@ -46,6 +48,7 @@ impl ClientConfig {
         );
         let max_send_delay = document.max_send_delay_ms.map(Duration::from_millis);
         Ok(Self {
+            fallback_relay_count: document.fallback_relay_count,
             standby_verification_keys: document.standby_verification_keys,
             root_certificates: document.root_certificates,
             named_schedules: document.named_schedules,

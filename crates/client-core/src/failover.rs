@@ -27,6 +27,8 @@ const MAX_REFUSAL_COUNT: usize = 3;
 pub struct ServerPool {
     /// By descending preference.
     indexes: Vec<usize>,
+    /// The servers from this index on are the fallbacks, which are in another region than the others.
+    first_fallback_index: usize,
     /// A backoff with an epoch delays only the uploads of that epoch.
     backoffs: BTreeMap<(usize, Option<Epoch>), Backoff>,
     /// The backoff of the evaluations that a relay forwards.
@@ -71,8 +73,20 @@ pub struct UploadAttempts {
 impl ServerPool {
     /// Returns a pool in random order. `server_count` must not be 0 if the pool is used.
     pub fn new(server_count: usize, max_backoff: Duration, generator: &mut Generator) -> Self {
+        Self::with_fallbacks(server_count, 0, max_backoff, generator)
+    }
+
+    /// Like [`Self::new`]. The last `fallback_count` servers, which must not be all, are never the first
+    /// choice, and one of them is the second.
+    pub fn with_fallbacks(
+        server_count: usize,
+        fallback_count: usize,
+        max_backoff: Duration,
+        generator: &mut Generator,
+    ) -> Self {
         let mut pool = Self {
             indexes: Vec::from_iter(0..server_count),
+            first_fallback_index: server_count - fallback_count,
             backoffs: BTreeMap::new(),
             forwarding_backoff: Backoff::default(),
             refusal_count: 0,
@@ -156,7 +170,11 @@ impl ServerPool {
     /// The collector sees which two relays delivered a duplicate. A random second relay would split
     /// the duplicates into small sets, in which they are easier to link.
     pub(crate) fn prefer_successor(&mut self, index: usize) {
-        self.prefer_server((index + 1) % self.indexes.len());
+        let group = match index < self.first_fallback_index {
+            true => 0..self.first_fallback_index,
+            false => self.first_fallback_index..self.indexes.len(),
+        };
+        self.prefer_server(group.start + (index + 1 - group.start) % group.len());
     }
 
     /// Returns whether to repeat a forwarded evaluation at the relay, after a backoff. Status 503
@@ -188,6 +206,15 @@ impl ServerPool {
 
     pub(crate) fn shuffle_servers(&mut self, generator: &mut Generator) {
         self.indexes.shuffle(generator);
+        if self.first_fallback_index < self.indexes.len() {
+            // If the first choice fails, its whole region may have failed.
+            for is_fallback in [true, false] {
+                let mut indexes = self.indexes.iter().copied();
+                let index =
+                    indexes.find(|&index| (index >= self.first_fallback_index) == is_fallback);
+                self.prefer_server(index.expect("the pool has servers of both kinds"));
+            }
+        }
     }
 
     pub(crate) fn reset_backoff(&mut self, index: usize) {

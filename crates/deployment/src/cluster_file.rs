@@ -27,7 +27,10 @@ pub struct ClusterFile {
     /// URLs with shared DNS names, with which clients ship instead of `relay_urls`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_relay_urls: Vec<String>,
-    /// The equivalent for `randomness_urls`.
+    /// How many of the last `public_relay_urls` lead to another region than the client's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fallback_relay_count: Option<usize>,
+    /// The equivalent of `public_relay_urls` for `randomness_urls`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_randomness_urls: Vec<String>,
     /// The cluster's schedule. A file of release 0.3.0 or earlier lacks it.

@@ -44,7 +44,13 @@ export class Relays {
     private readonly settings: RelaySettings,
     timers: Timers,
   ) {
-    this.pool = new ServerPool(config, "relay", settings.relayUrls, timers);
+    this.pool = new ServerPool(
+      config,
+      "relay",
+      settings.relayUrls,
+      timers,
+      settings.fallbackRelayCount,
+    );
   }
 
   endSession(): void {

@@ -35,6 +35,8 @@ export class ServerPool {
     private readonly service: Service,
     private readonly urls: readonly string[],
     private readonly timers: Timers,
+    /** The last `fallbackCount` of `urls` are in another region than the others. */
+    private readonly fallbackCount = 0,
   ) {}
 
   /** The next session starts at a random server, so the choice identifies no client. */
@@ -118,14 +120,23 @@ export class ServerPool {
     throw lastError;
   }
 
-  /** Returns the servers without a pause: the preferred one, and then the others in random order. */
+  /**
+   * Returns the servers without a pause: the preferred one, and then the others in random order. A
+   * fallback follows the first choice, because the whole region of the first may have failed.
+   */
   listAvailableUrls(): string[] {
     const nowMs = this.config.readUnixMs();
     const { urls, preferredUrl, unresponsiveUrl, unansweredUrl = "" } = this;
-    const index = urls.indexOf(unansweredUrl);
-    const firstUrls = index < 0 ? [] : [unansweredUrl, urls[(index + 1) % urls.length]];
+    const firstFallbackIndex = urls.length - this.fallbackCount;
+    const groups = [urls.slice(0, firstFallbackIndex), urls.slice(firstFallbackIndex)];
+    const group = groups.find((group) => group.includes(unansweredUrl));
+    const firstUrls = group
+      ? [unansweredUrl, group[(group.indexOf(unansweredUrl) + 1) % group.length]]
+      : [];
     if (preferredUrl !== undefined) firstUrls.unshift(preferredUrl);
-    return [...new Set([...firstUrls, ...shuffleItems(urls)])]
+    const randomUrls = groups.flatMap((group) => shuffleItems(group).slice(0, 1));
+    if (firstUrls.length > 0 || unresponsiveUrl !== undefined) randomUrls.reverse();
+    return [...new Set([...firstUrls, ...randomUrls, ...shuffleItems(urls)])]
       .filter((url) => this.getPauseEndMs(url) <= nowMs)
       .sort((left, right) => Number(left === unresponsiveUrl) - Number(right === unresponsiveUrl))
       .slice(0, MAX_REFUSAL_COUNT);

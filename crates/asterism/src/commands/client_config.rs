@@ -65,6 +65,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if !settings.named_schedules.is_empty() {
         document["named_schedules"] = json!(settings.named_schedules);
     }
+    if let Some(count) = file.fallback_relay_count {
+        document["fallback_relay_count"] = json!(count);
+    }
     print_json(&document)
 }
 

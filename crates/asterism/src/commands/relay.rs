@@ -32,7 +32,14 @@ pub enum Arguments {
     /// Apply a new gateways.json: the collectors, their CA and the relay token.
     Update(FileArguments),
     /// Make clients ship with URLs whose DNS names the relays share, so that added relays get traffic.
-    SetPublicUrls(UrlArguments),
+    SetPublicUrls {
+        #[command(flatten)]
+        arguments: UrlArguments,
+        /// Further URLs, whose names lead to another region than the client's. A client tries one of
+        /// them second.
+        #[arg(long = "fallback", value_name = "URL", num_args = 1.., value_delimiter = ',')]
+        fallback_urls: Vec<String>,
+    },
     /// Add a relay with the settings of an existing one.
     Add {
         #[command(flatten)]
@@ -157,10 +164,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             RelayService::load_own(&target.directory)?;
             Gateways::load(&path)?.update_relays(&target.directory)
         }
-        Arguments::SetPublicUrls(UrlArguments { service, urls }) => {
+        Arguments::SetPublicUrls {
+            arguments: UrlArguments { service, urls },
+            fallback_urls,
+        } => {
             let directory = &service.directory;
             let mut service = RelayService::load_own(directory)?;
-            service.set_public_urls(directory, urls)?;
+            service.set_public_urls(directory, urls, &fallback_urls)?;
             service.publish(directory)
         }
         Arguments::Add { server, zone } => add_relay(

@@ -44,6 +44,9 @@ pub struct RelayService {
     /// What clients ship with instead of each server's own URL. The servers share their DNS names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_urls: Vec<String>,
+    /// How many of the last `public_urls` lead to another region than the client's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    fallback_url_count: Option<usize>,
     /// Absent if the relays use plain HTTP.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_certificate: Option<String>,
@@ -111,6 +114,7 @@ impl RelayService {
                     .map(|((number, endpoint), zone)| RelayEntry::new(number, endpoint, zone)),
             ),
             public_urls: Vec::new(),
+            fallback_url_count: None,
             max_removed_number: None,
             ca_certificate: (authority.as_ref())
                 .map(|authority| authority.certificate_pem().to_owned()),
@@ -156,6 +160,13 @@ impl RelayService {
                 .iter()
                 .flat_map(|relay| [&relay.url, &relay.peer_url]);
             check_servers(urls, service.ca_certificate.as_deref())?;
+            if let Some(count) = service.fallback_url_count {
+                let url_count = service.public_urls.len();
+                ensure!(
+                    count < url_count,
+                    "fallback_url_count is {count}, expected fewer than the {url_count} public_urls"
+                );
+            }
             check_urls(&service.public_urls)
         })
     }
@@ -177,10 +188,17 @@ impl RelayService {
     }
 
     /// Replaces the URLs that clients ship with, and adds their names to the certificates.
-    pub fn set_public_urls(&mut self, directory: &Path, urls: Vec<String>) -> Result<()> {
+    pub fn set_public_urls(
+        &mut self,
+        directory: &Path,
+        mut urls: Vec<String>,
+        fallback_urls: &[String],
+    ) -> Result<()> {
+        urls.extend_from_slice(fallback_urls);
         check_confidential_urls(&urls)?;
         Party::Relay.certify_urls(directory, &urls)?;
         self.public_urls = urls;
+        self.fallback_url_count = (!fallback_urls.is_empty()).then_some(fallback_urls.len());
         Ok(())
     }
 
@@ -235,6 +253,7 @@ impl RelayService {
     pub fn add_urls(&self, file: &mut ClusterFile) {
         file.relay_urls = self.relays.iter().map(|relay| relay.url.clone()).collect();
         file.public_relay_urls = self.public_urls.clone();
+        file.fallback_relay_count = self.fallback_url_count;
         file.relay_ca_certificate = self.ca_certificate.clone();
     }
 

@@ -185,3 +185,17 @@ async fn changed_replicas_of_another_party_reach_their_peers_and_the_collectors(
             .await;
     }
 }
+
+#[tokio::test]
+async fn client_configuration_ends_with_the_fallback_urls() {
+    let cluster = TestCluster::start("--tls --nodes 1 --randomness-nodes 1 --relays 2").await;
+    for (options, expected_count) in [("--fallback ", 2), ("", 0)] {
+        let line = format!(
+            "relay set-public-urls https://a.invalid {options}https://b.invalid https://c.invalid"
+        );
+        cluster.directory.run_command(&line).await;
+        let config = ClientRelease::build(&cluster).await.config;
+        assert_eq!(config.relay_urls[2], "https://c.invalid");
+        assert_eq!(config.fallback_relay_count, expected_count);
+    }
+}

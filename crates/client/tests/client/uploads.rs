@@ -582,3 +582,39 @@ async fn third_replica_is_asked_after_the_connect_timeout_of_a_hedge() {
     client.record("m0", &VALUES).unwrap();
     timeout(15 * SECOND, client.flush()).await.unwrap();
 }
+
+/// Delivers with two near relays and two fallbacks. Returns the index of each request's relay.
+async fn list_relay_indexes(faults: &[(&'static str, Fault)]) -> Vec<usize> {
+    let relay_urls = Vec::from_iter((0..4).map(|index| format!("https://relay-{index}.invalid")));
+    let config = ClientConfig {
+        relay_urls: relay_urls.clone(),
+        fallback_relay_count: 2,
+        ..create_relay_config()
+    };
+    let relays = MockRelays::new();
+    relays.lock().faults.extend(faults);
+    let client = relays.open_client(config, &MemoryStore::default());
+    client.record("m0", &VALUES).unwrap();
+    timeout(DAY, client.flush()).await.unwrap();
+    let find_index = |url: &String| relay_urls.iter().position(|base| url.starts_with(base));
+    Vec::from_iter(relays.lock().urls.iter().filter_map(find_index))
+}
+
+#[tokio::test(start_paused = true)]
+async fn fallback_relay_is_the_second_choice_but_no_successor_of_a_near_one() {
+    let mut choices = BTreeSet::new();
+    for _ in 0..80 {
+        let indexes = list_relay_indexes(&[(CONFIGURATION_PATH, Fault::Unreachable)]).await;
+        choices.insert((indexes[0], indexes[1]));
+        let indexes = list_relay_indexes(&[(UPLOAD_PATH, Fault::LostResponse); 2]).await;
+        assert_eq!(indexes.last(), Some(&(1 - indexes[0])));
+    }
+    assert_eq!(choices, [(0, 2), (0, 3), (1, 2), (1, 3)].into());
+    for (fallback_relay_count, is_valid) in [(2, true), (3, false)] {
+        let config = ClientConfig {
+            fallback_relay_count,
+            ..create_relay_config()
+        };
+        assert_eq!(config.validate().is_ok(), is_valid);
+    }
+}

@@ -68,7 +68,12 @@ impl Mixing {
     pub fn new(config: &ClientConfig, timers: &Timers, generator: &mut Generator) -> Self {
         Self {
             schedule: UploadSchedule::new(config, timers),
-            relays: ServerPool::new(config.relay_urls.len(), timers.max_interval, generator),
+            relays: ServerPool::with_fallbacks(
+                config.relay_urls.len(),
+                config.fallback_relay_count,
+                timers.max_interval,
+                generator,
+            ),
             replicas: ServerPool::new(config.randomness_urls.len(), timers.max_interval, generator),
             session: None,
             list_request: None,
