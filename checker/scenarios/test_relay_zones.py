@@ -2,6 +2,7 @@
 
 import signal
 import time
+from itertools import combinations, permutations
 
 import pytest
 from test_relay_faults import start_uploads
@@ -10,6 +11,7 @@ from asterism_check.polling import wait_until
 
 INIT_OPTIONS = "--relays 6 --zones a,b,c --randomness-nodes 3"
 CLOSE_MARGIN_S = 10
+ROUND_TRIPS_S = (0.08, 0.12, 0.15)
 
 
 def wait_for_zones(cluster, zones):
@@ -57,6 +59,41 @@ def test_destroyed_zone_loses_nothing_and_delays_no_close(create_scenario):
     scenario.wait_for_close(epoch)
     assert time.time() < scenario.schedule.get_close_time(epoch) + CLOSE_MARGIN_S
     check_return_of_zone(scenario, servers)
+
+
+def separate_regions(cluster):
+    """Region N has the node, the relay and the randomness replica with that number."""
+    for source_id, target_id in permutations((1, 2, 3), 2):
+        node, relay = cluster.nodes[target_id].config, cluster.relays[target_id].config["relay"]
+        for address in (
+            node["node"]["listen_address"],
+            node["collector"]["listener"]["address"],
+            relay["mixing"]["peer_listener"]["address"],
+            cluster.randomness_replicas[target_id].config["randomness"]["listener"]["address"],
+        ):
+            port = int(address.split(":")[1])
+            proxy_port = cluster.network.start_proxy(source_id, target_id, port)
+            for servers in (cluster.nodes, cluster.relays):
+                servers[source_id].set_control(f"port-{port}", proxy_port)
+    for (left_id, right_id), round_trip_s in zip(combinations((1, 2, 3), 2), ROUND_TRIPS_S, strict=True):
+        cluster.network.set_round_trip([left_id], [right_id], round_trip_s)
+
+
+@pytest.mark.short
+def test_distant_regions_publish_what_a_destroyed_one_has_confirmed(create_scenario):
+    """The connections to the region stall without a reset, and it stays down."""
+    scenario = create_scenario("--zones a,b,c --relay-zones a,b,c --randomness-nodes 3")
+    separate_regions(scenario.cluster)
+    cluster = start_uploads(scenario, max_delay_ms=1000)
+    scenario.upload_cohort(1)
+    cluster.network.partition_nodes([1], [2, 3])
+    for server in (cluster.relays[1], cluster.nodes[1], cluster.randomness_replicas[1]):
+        server.kill_process()
+        server.erase_disk()
+    for relay_id in (2, 3):
+        scenario.upload_cohort(relay_id)
+    scenario.check_promises()
+    assert [each["epoch"] for each in cluster.wait_for_status()["epochs"] if each["is_incomplete"]] == []
 
 
 def test_running_fleet_gets_zones(create_scenario):

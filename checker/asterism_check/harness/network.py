@@ -1,10 +1,12 @@
 """TCP proxies between nodes. A blocked direction stalls silently, as with dropped packets."""
 
+import queue
 import socket
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from itertools import product
 
 
@@ -12,6 +14,7 @@ class Network:
     def __init__(self) -> None:
         self._blocked_links: set[tuple[int, int]] = set()
         self._blocked_initiators: set[int] = set()
+        self._delays_s: dict[tuple[int, int], float] = {}
         self._listeners: list[socket.socket] = []
 
     def block_links(self, source_ids: Iterable[int], target_ids: Iterable[int]) -> None:
@@ -20,6 +23,11 @@ class Network:
     def partition_nodes(self, left_ids: list[int], right_ids: list[int]) -> None:
         self.block_links(left_ids, right_ids)
         self.block_links(right_ids, left_ids)
+
+    def set_round_trip(self, left_ids: list[int], right_ids: list[int], round_trip_s: float) -> None:
+        """Delays the bytes of both directions. It limits no rate, and adds nothing to a TCP handshake."""
+        links = [*product(left_ids, right_ids), *product(right_ids, left_ids)]
+        self._delays_s |= dict.fromkeys(links, round_trip_s / 2)
 
     def block_new_connections(self, source_id: int) -> None:
         """Stalls the connections that `source_id` opens from now on. Those that it accepts still work."""
@@ -59,10 +67,13 @@ class Network:
             listener.shutdown(socket.SHUT_RDWR)
 
     def _copy_stream(self, source: socket.socket, target: socket.socket, link: tuple[int, int]) -> None:
+        receive_data: Callable[[], bytes] = partial(source.recv, 1 << 16)
+        if delay_s := self._delays_s.get(link):
+            receive_data = delay_stream(receive_data, delay_s)
         with suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while True:
-                data = source.recv(1 << 16)
+                data = receive_data()
                 while link in self._blocked_links:
                     time.sleep(0.05)
                 if not data:
@@ -70,3 +81,22 @@ class Network:
                 target.sendall(data)
         with suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)
+
+
+def delay_stream(receive_data: Callable[[], bytes], delay_s: float) -> Callable[[], bytes]:
+    """Returns a function with the results of `receive_data`, each `delay_s` after its arrival."""
+    chunks: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
+
+    def read_chunks() -> None:
+        with suppress(OSError):
+            while data := receive_data():
+                chunks.put((time.monotonic() + delay_s, data))
+        chunks.put((time.monotonic() + delay_s, b""))
+
+    def receive_delayed_data() -> bytes:
+        due_time, data = chunks.get()
+        time.sleep(max(0, due_time - time.monotonic()))
+        return data
+
+    threading.Thread(target=read_chunks, daemon=True).start()
+    return receive_delayed_data
