@@ -28,7 +28,10 @@ mod workload;
 pub use options::{DeliveryPath, RandomnessMode, SimulationOptions};
 pub use run::{Progress, SimulationRun, run_simulation};
 pub use sender::{Connection, Endpoint, Response};
-pub use sessions::{PreparedSessions, ServiceTraffic, SessionSummary};
+pub use sessions::{
+    PreparedSessions, REGION_CLIENT_NETWORK, REGION_COUNT, ServiceTraffic, SessionSummary,
+    find_client_region,
+};
 pub use summary::{CollectorSummary, LatencySummary, SecondSummary, Summary};
 pub use verify::{Verification, verify_run, wait_until_drained};
 pub use workload::{DEEP_DISTRIBUTIONS, Partition, WorkloadKind, get_reference_metrics};

@@ -41,6 +41,18 @@ pub struct SimulationOptions {
     /// Send only an epoch's first day, of N / 25 clients. Every prefix then needs an evaluation.
     #[arg(long = "first-day")]
     pub is_first_day: bool,
+    /// After the first day, the sessions arrive at 15 times --rate, and each day has new values in
+    /// every metric. Only on a path through relays.
+    #[arg(
+        long = "release-day",
+        requires = "rate",
+        conflicts_with = "is_first_day"
+    )]
+    pub is_release_day: bool,
+    /// Use the relays of the nearest region, as with DNS names that follow the client's location
+    /// and need 30 s to fail over. By default, each session selects any relay.
+    #[arg(long = "geographic-dns", conflicts_with = "has_real_clients")]
+    pub has_geographic_dns: bool,
     /// Run instances of the shipped client, which needs 20 times the CPU. Only with --path mixing.
     #[arg(long = "real-clients")]
     pub has_real_clients: bool,
@@ -86,6 +98,9 @@ pub struct SimulationOptions {
     /// Through relays, the sessions are timed so that the current epoch ends after their third day.
     #[arg(skip)]
     pub has_rollover: bool,
+    /// The clients have the addresses of the regions that `benchmark` emulates.
+    #[arg(skip)]
+    pub has_regions: bool,
     /// The clients that this process simulates, and the metrics that it verifies.
     #[arg(skip)]
     pub partition: Partition,
@@ -141,6 +156,8 @@ impl Default for SimulationOptions {
             report_count: DEFAULT_REPORT_COUNT,
             path: None,
             is_first_day: false,
+            is_release_day: false,
+            has_geographic_dns: false,
             has_real_clients: false,
             batch_size: 1,
             rate: None,
@@ -155,6 +172,7 @@ impl Default for SimulationOptions {
             address_header: None,
             is_all_day: false,
             has_rollover: false,
+            has_regions: false,
             partition: Partition::default(),
             epoch: None,
             start_unix_s: None,
@@ -242,9 +260,20 @@ impl SimulationOptions {
                 || !(self.has_real_clients || self.is_first_day),
             "--path is {path}, where --rollover-after-s excludes --first-day and --real-clients"
         );
+        for (name, is_given) in [
+            ("--start-at", self.start_unix_s.is_some()),
+            ("--release-day", self.is_release_day),
+            ("--geographic-dns", self.has_geographic_dns),
+            ("--regions", self.has_regions),
+        ] {
+            ensure!(
+                !is_given || path != DeliveryPath::Direct,
+                "--path is direct, but {name} needs a path through relays"
+            );
+        }
         ensure!(
-            self.start_unix_s.is_none() || path != DeliveryPath::Direct,
-            "--path is direct, but --start-at needs a path through relays"
+            !self.is_release_day || !(self.has_rollover || self.is_all_day),
+            "--release-day excludes --rollover-after-s and --all-day"
         );
         Ok(())
     }

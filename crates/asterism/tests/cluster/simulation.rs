@@ -310,6 +310,34 @@ async fn benchmark_counts_all_servers_while_one_of_each_kind_is_frozen() {
     assert_eq!(product.round(), 1e6);
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn clients_with_geographic_dns_leave_their_region_only_when_it_fails() {
+    let run_benchmark = async |options| {
+        let options = format!(
+            "--regions 60,80,100 --geographic-dns --reports 5250 --rate 1000 --seed 1 --json {options}"
+        );
+        let directory = TestDirectory::new();
+        directory.run_json_command(BENCHMARK, &options).await
+    };
+    let (healthy, failed) = tokio::join!(run_benchmark(""), run_benchmark("--fault region"));
+    let get_bytes = |results: &Value, pointer| {
+        results["traffic"]
+            .pointer(pointer)
+            .unwrap()
+            .as_u64()
+            .unwrap()
+    };
+    // A server on a loaded machine may refuse a request.
+    let [within_bytes, across_bytes] = ["/within_regions/clients", "/across_regions/clients"];
+    assert!(get_bytes(&healthy, within_bytes) > 10 * get_bytes(&healthy, across_bytes));
+    assert!(get_bytes(&failed, within_bytes) < 10 * get_bytes(&failed, across_bytes));
+    assert!(get_bytes(&healthy, "/across_regions/copies") > 5250 * 256);
+    assert_eq!(get_bytes(&healthy, "/within_regions/copies"), 0);
+    let latency = &healthy["simulation"]["sessions"]["confirmation_latency"];
+    assert!(latency["p50_ms"].as_f64().unwrap() > 60.0, "{latency}");
+}
+
 #[tokio::test]
 async fn standard_relay_gets_a_connection_per_session_or_per_request() {
     let count_connections = async |path| {
@@ -348,6 +376,13 @@ async fn invalid_options_are_named() {
         (
             "benchmark --first-day --rollover-after-s 9",
             "excludes --first-day",
+        ),
+        ("benchmark --fault region", "needs --regions"),
+        ("benchmark --regions 80,120", "expected 3"),
+        ("benchmark --regions --relays 2", "needs 3 to 64"),
+        (
+            "benchmark --regions --path direct",
+            "--regions needs a path",
         ),
         ("benchmark --reports 0", "--reports is 0"),
         ("benchmark --rate NaN", "--rate is NaN"),

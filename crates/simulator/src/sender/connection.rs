@@ -2,7 +2,7 @@
 //! no background task per connection.
 
 use std::io::Write;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -79,16 +79,18 @@ impl Endpoint {
         self.connect_from(None).await
     }
 
-    /// Like [`Self::connect`]. If the server is on IPv4 loopback, `loopback_source` is the source address.
-    pub(crate) async fn connect_from(&self, loopback_source: Option<IpAddr>) -> Result<Connection> {
+    /// Like [`Self::connect`]. `source` is the source address, unless only one of the two ends is on loopback.
+    pub(crate) async fn connect_from(&self, source: Option<Ipv4Addr>) -> Result<Connection> {
         let resolve = async || {
             lookup_host((self.host.as_str(), self.port))
                 .await
                 .map(Vec::from_iter)
         };
         let addresses = self.addresses.get_or_try_init(resolve).await?;
-        let socket = match (loopback_source, &addresses[..]) {
-            (Some(source), &[address]) if address.is_ipv4() && address.ip().is_loopback() => {
+        let socket = match (source, &addresses[..]) {
+            (Some(source), &[address])
+                if address.is_ipv4() && address.ip().is_loopback() == source.is_loopback() =>
+            {
                 let socket = TcpSocket::new_v4()?;
                 socket.bind((source, 0).into())?;
                 socket.connect(address).await?

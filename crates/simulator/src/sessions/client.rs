@@ -1,6 +1,5 @@
 //! The requests of one session, in the order in which the shipped client sends them.
 
-use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +12,7 @@ use asterism_oprf::{ELEMENT_SIZE_BYTES, format_evaluation_path};
 use asterism_protocol::{Epoch, ReportStatus};
 use tokio::time::{Instant, timeout};
 
+use super::addresses::get_source_address;
 use super::fleet::{Fleet, Route};
 use super::preparation::{Evaluation, ObliviousRequest, Requests, Session};
 use super::service::{Request, RetryPolicy, ServiceClient};
@@ -23,10 +23,11 @@ const OCTET_STREAM: &str = "application/octet-stream";
 impl Fleet {
     /// Returns once every report of `session` is confirmed.
     pub async fn run_session(&self, session: Session, statistics: &Statistics) -> Result<()> {
-        let address = get_source_address(session.client);
+        let address = get_source_address(session.client, self.options.has_regions);
         let period = &self.periods[session.period_index];
         let mut client = SessionClient {
             fleet: self,
+            due_offset: self.get_due_offset(session.position),
             carrier: period.carrier,
             epochs: period.list_epochs(),
             statistics,
@@ -53,15 +54,10 @@ impl Fleet {
     }
 }
 
-/// Linux accepts every address of 127.0.0.0/8 as a source, so on loopback each client has its own.
-/// Consecutive clients are in different /24 networks, which a relay counts as different sources.
-fn get_source_address(client: u64) -> IpAddr {
-    let [network, host, ..] = (client / 250).to_le_bytes();
-    Ipv4Addr::new(127, 1 + (client % 250) as u8, network, host).into()
-}
-
 struct SessionClient<'a> {
     fleet: &'a Fleet,
+    /// When the session was due, from the start of the run.
+    due_offset: Duration,
     carrier: Epoch,
     /// For each of the schema's schedules, the epoch of the reports, until a service shows that a later
     /// one has started.
@@ -110,10 +106,7 @@ impl SessionClient<'_> {
         (self.relays.send_request(policy, request_upload)).await?;
         let latency = configuration_duration + upload_time.elapsed();
         self.statistics
-            .samples
-            .borrow_mut()
-            .confirmation
-            .record(latency, 1);
+            .record_confirmation(self.due_offset, latency);
         Ok(())
     }
 
@@ -162,11 +155,7 @@ impl SessionClient<'_> {
         for report in reports {
             let (start_time, status) = (Instant::now(), ReportStatus::Accepted.code());
             self.send_oblivious_request(relay, report, status).await?;
-            self.statistics
-                .samples
-                .borrow_mut()
-                .confirmation
-                .record(start_time.elapsed(), 1);
+            (self.statistics).record_confirmation(self.due_offset, start_time.elapsed());
         }
         Ok(())
     }

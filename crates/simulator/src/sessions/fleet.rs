@@ -23,6 +23,8 @@ const GATEWAY_PATH: &str = "/.well-known/ohttp-gateway";
 const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// With a rollover, this many days precede it.
 const FIRST_EPOCH_DAY_COUNT: u64 = 3;
+/// The rate of a release day, as a multiple of the mean.
+pub(super) const BURST_FACTOR: f64 = 15.0;
 
 pub(super) struct Fleet {
     pub options: SimulationOptions,
@@ -75,7 +77,10 @@ impl Fleet {
         first_epochs: &[Epoch],
     ) -> Result<Self> {
         let (schedule, schedules) = (config.schedule(), config.schedules());
-        let relays = Service::new(cluster, ListenerKind::Relay, schedule, options)?;
+        let mut relays = Service::new(cluster, ListenerKind::Relay, schedule, options)?;
+        if options.has_geographic_dns {
+            relays.start_geographic_dns(options.has_regions).await;
+        }
         let workload = Workload::from_options(options);
         let fetch = async |kind, path: &str| {
             Replicas::new(cluster, kind, SETUP_TIMEOUT)?
@@ -157,6 +162,20 @@ impl Fleet {
             relays,
             randomness: Service::new(cluster, ListenerKind::Randomness, schedule, options)?,
         })
+    }
+
+    /// Returns the time from the start of the run until this process's session at `position`.
+    pub fn get_due_offset(&self, position: u64) -> Duration {
+        let interval_s = REPORTS_PER_SESSION as f64 / self.options.get_session_path_rate();
+        let burst_count = position.saturating_sub(self.find_burst_position().unwrap_or(u64::MAX));
+        let interval_count = (position - burst_count) as f64 + burst_count as f64 / BURST_FACTOR;
+        Duration::from_secs_f64(interval_s * interval_count)
+    }
+
+    /// Returns the position of the first session of `--release-day`'s burst.
+    pub fn find_burst_position(&self) -> Option<u64> {
+        let clients = (self.options.partition).get_clients(self.workload.client_count);
+        (self.options.is_release_day).then_some(clients.end - clients.start)
     }
 }
 

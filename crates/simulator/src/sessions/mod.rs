@@ -5,8 +5,10 @@
 //! little more than its TLS handshakes. No two sessions share a connection, TLS session, blinded
 //! element or encapsulation.
 
+mod addresses;
 mod client;
 mod fleet;
+mod geographic_dns;
 mod preparation;
 mod real_client;
 mod service;
@@ -26,6 +28,7 @@ use crate::run::{QUEUE_POLL_INTERVAL, RunEpoch, prepare_run, spawn_thread};
 use crate::verify::Baseline;
 use crate::workload::{REPORTS_PER_SESSION, Workload};
 use crate::{Progress, SimulationOptions, SimulationRun};
+pub use addresses::{REGION_CLIENT_NETWORK, REGION_COUNT, find_client_region};
 use fleet::{Fleet, Route};
 use preparation::{Preparer, Session};
 use summary::Statistics;
@@ -134,7 +137,7 @@ impl PreparedSessions {
         });
         let mut run = SimulationRun::new(options, epochs.collect(), self.baselines);
         run.summary.start_unix_ms = start_unix_time.as_millis() as u64;
-        statistics.fill_summary(&mut run.summary, duration, self.preparation_duration);
+        statistics.fill_summary(&mut run.summary, fleet, duration, self.preparation_duration);
         Ok(run)
     }
 }
@@ -181,9 +184,8 @@ async fn run_sessions(
             .await?;
         return Ok(statistics);
     }
-    let interval_s = REPORTS_PER_SESSION as f64 / fleet.options.get_session_path_rate();
     let wait_until_due = async |session: Session| {
-        let due_time = start_time + Duration::from_secs_f64(interval_s * session.position as f64);
+        let due_time = start_time + fleet.get_due_offset(session.position);
         sleep_until(due_time).await;
         Ok((
             session,

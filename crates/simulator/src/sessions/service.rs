@@ -2,7 +2,8 @@
 //! [`ServerPool`] decides on failover, backoff and hedging.
 
 use std::cell::RefCell;
-use std::net::IpAddr;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -24,6 +25,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::ServiceTraffic;
+use super::geographic_dns::GeographicDns;
 use crate::{Connection, Endpoint, SimulationOptions};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,7 +43,9 @@ struct ConnectFailure;
 /// The interchangeable servers of one kind.
 pub(super) struct Service {
     urls: Vec<String>,
-    endpoints: Vec<Endpoint>,
+    endpoints: Arc<[Endpoint]>,
+    /// Without it, each server has a name of its own.
+    dns: Option<GeographicDns>,
     address_header: Option<HeaderName>,
     has_keep_alive: bool,
     /// A run waits for its last session, so the overload backoff does not grow.
@@ -64,6 +68,7 @@ impl Service {
         let endpoints = urls.iter().map(|url| Endpoint::new(cluster, kind, url));
         Ok(Self {
             endpoints: endpoints.collect::<Result<_>>()?,
+            dns: None,
             urls,
             address_header: options.address_header.clone(),
             has_keep_alive: options.get_path() != crate::DeliveryPath::ObliviousUnpooled,
@@ -74,6 +79,10 @@ impl Service {
             progress_time: Mutex::new(Instant::now()),
             session_permits: Semaphore::new(MAX_CONCURRENT_SESSION_COUNT),
         })
+    }
+
+    pub async fn start_geographic_dns(&mut self, has_regions: bool) {
+        self.dns = Some(GeographicDns::start(&self.endpoints, has_regions).await);
     }
 
     pub async fn acquire_session_permit(&self) -> SemaphorePermit<'_> {
@@ -94,33 +103,43 @@ pub(super) enum RetryPolicy {
 
 pub(super) struct ServiceClient<'a> {
     service: &'a Service,
-    source_address: IpAddr,
+    source_address: Ipv4Addr,
     traffic: &'a RefCell<ServiceTraffic>,
     pool: ServerPool,
     /// Time 0 of `pool`.
     start_time: Instant,
     generator: StdRng,
     is_forwarding_delayed: bool,
-    /// By the index of the server.
+    /// By the index of the name, like `pool`.
     idle_connections: Vec<Option<Connection>>,
+    /// The server to which each name has last resolved.
+    server_indexes: Vec<usize>,
 }
 
 impl<'a> ServiceClient<'a> {
     pub fn new(
         service: &'a Service,
-        source_address: IpAddr,
+        source_address: Ipv4Addr,
         traffic: &'a RefCell<ServiceTraffic>,
     ) -> Self {
         let mut generator = StdRng::from_rng(&mut rand::rng());
+        let fallback_count = service.dns.as_ref().map_or(0, |_| service.urls.len());
+        let name_count = service.urls.len() + fallback_count;
         Self {
             service,
             source_address,
             traffic,
-            pool: ServerPool::new(service.urls.len(), service.max_backoff, &mut generator),
+            pool: ServerPool::with_fallbacks(
+                name_count,
+                fallback_count,
+                service.max_backoff,
+                &mut generator,
+            ),
             start_time: Instant::now(),
             generator,
             is_forwarding_delayed: false,
-            idle_connections: service.urls.iter().map(|_| None).collect(),
+            idle_connections: (0..name_count).map(|_| None).collect(),
+            server_indexes: (0..name_count).collect(),
         }
     }
 
@@ -196,7 +215,7 @@ impl<'a> ServiceClient<'a> {
                 failure = Failure::new(Some(&response));
                 Err(StatusError::new(response.status, &response.body).into())
             });
-            let url = &self.service.urls[index];
+            let url = &self.service.urls[self.server_indexes[index]];
             let error = match result.with_context(|| format!("request to {url} failed")) {
                 Ok(output) => return Ok(output),
                 Err(error) => error,
@@ -235,10 +254,13 @@ impl<'a> ServiceClient<'a> {
         Request(path, content): Request<'b>,
     ) -> impl Future<Output = Result<(HttpResponse, Option<Connection>)>> + use<'a, 'b> {
         let (service, traffic, source_address) = (self.service, self.traffic, self.source_address);
-        let endpoint = &service.endpoints[index];
         // A request on a closed connection has an unknown outcome, which makes an upload a repeat.
         let idle_connection = (self.idle_connections[index].take())
             .and_then(|mut connection| (!connection.is_closed()).then_some(connection));
+        if let (None, Some(dns)) = (&idle_connection, &service.dns) {
+            self.server_indexes[index] = dns.resolve_name(index, source_address);
+        }
+        let endpoint = &service.endpoints[self.server_indexes[index]];
         let exchange = async move {
             let mut connection = match idle_connection {
                 Some(connection) => connection,

@@ -1,14 +1,19 @@
 //! The measurements of the sessions.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use asterism_oprf::{BlindedBatch, PublicKey};
 use serde::Serialize;
 
+use super::fleet::{BURST_FACTOR, Fleet};
 use crate::summary::{LatencyHistogram, get_second_mut, merge_seconds};
 use crate::{LatencySummary, SecondSummary, Summary};
+
+/// A longer run has its confirmations by time only in JSON.
+const MAX_PRINTED_INTERVAL_COUNT: usize = 60;
 
 /// The part of a [`Summary`] that only a path through relays has.
 #[derive(Clone, Debug, Serialize)]
@@ -26,6 +31,10 @@ pub struct SessionSummary {
     /// A session's time at the relays, from its first connection until the receipt, with hedges and
     /// retries, and without its evaluation. With a standard relay, the time of one report.
     pub confirmation_latency: LatencySummary,
+    /// The same for the sessions that were due in each 10 s of the run, by the first second.
+    pub confirmation_by_10_s: BTreeMap<u64, LatencySummary>,
+    /// With `--release-day`, the mean rate of the confirmations in the whole seconds of the burst.
+    pub burst_reports_per_s: Option<f64>,
     /// A session's time for its evaluation.
     pub evaluation_latency: LatencySummary,
     /// The number of evaluation responses that the simulator verified.
@@ -59,7 +68,8 @@ pub(super) struct Statistics {
 #[derive(Default)]
 pub(super) struct Samples {
     pub start_delay: LatencyHistogram,
-    pub confirmation: LatencyHistogram,
+    /// By the start of the 10 s in which the session was due.
+    confirmations: BTreeMap<u64, LatencyHistogram>,
     pub evaluation: LatencyHistogram,
     pub evaluation_count: u64,
     /// The sampled evaluations, with their responses.
@@ -78,6 +88,15 @@ impl Statistics {
         second.max_latency_ms = second.max_latency_ms.max(latency.as_millis() as u64);
     }
 
+    /// `due_offset` is the time from the start of the run until the session was due.
+    pub fn record_confirmation(&self, due_offset: Duration, latency: Duration) {
+        let confirmations = &mut self.samples.borrow_mut().confirmations;
+        (confirmations
+            .entry(due_offset.as_secs() / 10 * 10)
+            .or_default())
+        .record(latency, 1);
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.relays.get_mut().merge(other.relays.into_inner());
         self.randomness
@@ -85,7 +104,13 @@ impl Statistics {
             .merge(other.randomness.into_inner());
         let (total, other) = (self.samples.get_mut(), other.samples.into_inner());
         total.start_delay.merge(&other.start_delay);
-        total.confirmation.merge(&other.confirmation);
+        for (start_s, histogram) in other.confirmations {
+            total
+                .confirmations
+                .entry(start_s)
+                .or_default()
+                .merge(&histogram);
+        }
         total.evaluation.merge(&other.evaluation);
         total.session.merge(&other.session);
         total.evaluation_count += other.evaluation_count;
@@ -93,7 +118,13 @@ impl Statistics {
         merge_seconds(&mut total.seconds, other.seconds);
     }
 
-    pub fn fill_summary(self, summary: &mut Summary, duration: Duration, preparation: Duration) {
+    pub fn fill_summary(
+        self,
+        summary: &mut Summary,
+        fleet: &Fleet,
+        duration: Duration,
+        preparation: Duration,
+    ) {
         let samples = self.samples.into_inner();
         let counts = samples
             .seconds
@@ -106,13 +137,29 @@ impl Statistics {
         summary.acknowledgement_latency = samples.session.summarize();
         summary.send_delay = samples.start_delay.summarize();
         summary.seconds = samples.seconds;
+        let mut confirmation = LatencyHistogram::default();
+        (samples.confirmations.values()).for_each(|histogram| confirmation.merge(histogram));
+        let session_count = summary.acknowledgement_latency.sample_count;
+        let burst_reports_per_s = fleet.find_burst_position().and_then(|position| {
+            let [start_s, end_s] = [position, session_count]
+                .map(|position| fleet.get_due_offset(position).as_secs_f64());
+            let seconds = summary
+                .seconds
+                .get(start_s.ceil() as usize..end_s as usize)?;
+            let report_count: u64 = seconds.iter().map(|second| second.acknowledged_count).sum();
+            (!seconds.is_empty()).then(|| report_count as f64 / seconds.len() as f64)
+        });
         summary.sessions = Some(SessionSummary {
-            session_count: summary.acknowledgement_latency.sample_count,
+            session_count,
             preparation_s: preparation.as_secs_f64(),
             offered_reports_per_s: summary.options.get_session_path_rate(),
             relays: self.relays.into_inner(),
             randomness: self.randomness.into_inner(),
-            confirmation_latency: samples.confirmation.summarize(),
+            confirmation_latency: confirmation.summarize(),
+            confirmation_by_10_s: (samples.confirmations.iter())
+                .map(|(&start_s, histogram)| (start_s, histogram.summarize()))
+                .collect(),
+            burst_reports_per_s,
             evaluation_latency: samples.evaluation.summarize(),
             verified_proof_count: self.verified_count,
         });
@@ -166,6 +213,13 @@ impl SessionSummary {
             summary.reports_per_s,
             self.offered_reports_per_s
         )?;
+        if let Some(rate) = self.burst_reports_per_s {
+            let offered_rate = BURST_FACTOR * self.offered_reports_per_s;
+            writeln!(
+                formatter,
+                "Burst:         {rate:.0} reports/s ({offered_rate:.0} offered)"
+            )?;
+        }
         for (label, traffic) in [
             ("Relays:    ", &self.relays),
             ("Randomness:", &self.randomness),
@@ -200,6 +254,13 @@ impl SessionSummary {
             "Whole session: {}",
             summary.acknowledgement_latency
         )?;
-        write!(formatter, "Confirmation:  {}", self.confirmation_latency)
+        write!(formatter, "Confirmation:  {}", self.confirmation_latency)?;
+        if (2..=MAX_PRINTED_INTERVAL_COUNT).contains(&self.confirmation_by_10_s.len()) {
+            formatter.write_str("\n  p99 in ms, by 10 s:")?;
+            for latency in self.confirmation_by_10_s.values() {
+                write!(formatter, " {:.0}", latency.p99_ms)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -36,6 +36,8 @@ pub(crate) const REPORTS_PER_CLIENT: u64 = 175;
 pub(crate) const REPORTS_PER_SESSION: u64 = 25;
 const MAX_PERIOD_COUNT: usize = 7;
 const RANK_COUNT: u64 = 1 << 40;
+/// The index of the attribute `version` in `deep` and `catalog`.
+const VERSION_LAYER: usize = 1;
 const REDRAW_PROBABILITY: f64 = 0.1;
 const HOT_CLIENT_FRACTION: f64 = 0.9;
 const SINGLETON_FRACTION: f64 = 0.5;
@@ -133,6 +135,8 @@ pub(crate) struct Workload {
     pub report_count: u64,
     pub client_count: u64,
     kind: WorkloadKind,
+    /// Each day after the first has a release, which changes the values of every metric.
+    has_releases: bool,
     distributions: Vec<Zipf>,
     value_seed: Seed,
     variant_seed: Seed,
@@ -156,6 +160,7 @@ impl Workload {
             report_count,
             client_count: report_count.div_ceil(REPORTS_PER_CLIENT),
             kind,
+            has_releases: false,
             distributions: parameters
                 .iter()
                 .map(|&(count, exponent)| Zipf::new(count, exponent))
@@ -178,6 +183,7 @@ impl Workload {
             workload.client_count = options.report_count.div_ceil(REPORTS_PER_SESSION);
         }
         workload.schema = options.get_schema();
+        workload.has_releases = options.is_release_day;
         workload
     }
 
@@ -378,8 +384,12 @@ impl Workload {
         let mut current = PackedValues::default();
         for (period, values) in (0..).zip(history.iter_mut()) {
             let seed = series_seed.derive_child(period);
-            if period == 0 || seed.to_fraction() < REDRAW_PROBABILITY {
-                current = self.draw_values(client, metric_index, seed);
+            if self.has_releases {
+                let first_round = self.find_first_round(client, metric_index).unwrap_or(0);
+                let round = first_round + period * self.get_period_round_count(metric_index);
+                current = self.draw_values(client, metric_index, seed, round / REPORTS_PER_SESSION);
+            } else if period == 0 || seed.to_fraction() < REDRAW_PROBABILITY {
+                current = self.draw_values(client, metric_index, seed, 0);
             }
             *values = current;
         }
@@ -394,19 +404,35 @@ impl Workload {
         }
     }
 
-    fn draw_values(&self, client: u64, metric_index: usize, seed: Seed) -> PackedValues {
+    /// Each `release` has other frequent values of the `version`, or of the rank.
+    fn draw_values(
+        &self,
+        client: u64,
+        metric_index: usize,
+        seed: Seed,
+        release: u64,
+    ) -> PackedValues {
+        let version_count = DEEP_DISTRIBUTIONS[VERSION_LAYER].0;
+        let apply_release = |(layer, index)| match layer {
+            VERSION_LAYER => (index + version_count - release) % version_count,
+            _ => index,
+        };
         if let Some(client) = self.get_catalog_client(client) {
+            let indexes = client.draw_indexes(&self.distributions, seed).into_iter();
             return self
                 .schema
-                .pack_values(client.draw_indexes(&self.distributions, seed));
+                .pack_values(indexes.enumerate().map(apply_release));
         }
         let draw_index =
             |index: usize| self.distributions[index].sample_index(seed.derive_child(index as u64));
         match self.kind {
-            WorkloadKind::Deep => self
-                .schema
-                .pack_values((0..self.schema.max_depth()).map(draw_index)),
-            _ => self.expand_rank(metric_index, draw_index(0)),
+            WorkloadKind::Deep => self.schema.pack_values(
+                (0..self.schema.max_depth())
+                    .map(draw_index)
+                    .enumerate()
+                    .map(apply_release),
+            ),
+            _ => self.expand_rank(metric_index, draw_index(0) ^ (release * (RANK_COUNT / 8))),
         }
     }
 

@@ -149,3 +149,28 @@ fn partition_index_must_be_below_the_count() {
         assert!(text.parse::<Partition>().is_err(), "{text}");
     }
 }
+
+#[test]
+fn each_release_changes_the_most_frequent_values() {
+    for workload in [
+        WorkloadKind::Girasol,
+        WorkloadKind::Deep,
+        WorkloadKind::Catalog,
+    ] {
+        let workload = Workload::from_options(&SimulationOptions {
+            workload,
+            report_count: 350_000,
+            is_release_day: true,
+            ..SimulationOptions::default()
+        });
+        let mut counts_by_day = vec![HashMap::new(); 7];
+        for measurement in list_measurements(&workload).filter(|each| each.metric_index == 1) {
+            let prefix = workload.list_prefixes(&measurement).nth(VERSION_LAYER);
+            let counts = &mut counts_by_day[measurement.report_index as usize / 50_000];
+            *counts.entry(prefix).or_insert(0) += 1;
+        }
+        let most_frequent = (counts_by_day.iter())
+            .map(|counts| counts.iter().max_by_key(|&(_, count)| count).unwrap().0);
+        assert_eq!(HashSet::<_>::from_iter(most_frequent).len(), 7);
+    }
+}

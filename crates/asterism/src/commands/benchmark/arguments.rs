@@ -5,10 +5,12 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, bail, ensure};
 use asterism_protocol::EpochSchedule;
-use asterism_simulator::{DeliveryPath, SimulationOptions};
+use asterism_simulator::{DeliveryPath, REGION_COUNT, SimulationOptions};
+use clap::builder::ArgPredicate;
 use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
 
+use super::regions::{ZONES, get_server_address, get_server_region};
 use super::servers::ServerKind;
 use crate::local_cluster::find_free_base_port;
 
@@ -47,7 +49,10 @@ pub struct Arguments {
     pub relay_count: u16,
     /// Randomness replicas.
     #[arg(long = "randomness-nodes", value_name = "N", help_heading = "Cluster")]
-    #[arg(default_value_t = 2)]
+    #[arg(
+        default_value_t = 2,
+        default_value_if("round_trips_ms", ArgPredicate::IsPresent, "3")
+    )]
     pub replica_count: u16,
     /// The longest time that a mixing relay holds an envelope. In production it is 480000. The
     /// default is the shortest with the same delivery intervals.
@@ -89,7 +94,18 @@ pub struct Arguments {
     #[arg(long, help_heading = "Cluster")]
     pub keep_directory: bool,
 
-    /// The failure of one server.
+    /// Put the clients, and the servers of each kind in turn, in three regions with these round
+    /// trips in milliseconds (Linux only) [default: 80,120,150]
+    #[arg(long = "regions", value_name = "AB,AC,BC", help_heading = "Regions")]
+    #[arg(num_args = 0..=1, value_delimiter = ',', default_missing_value = "80,120,150")]
+    #[arg(conflicts_with_all = ["has_real_clients", "is_all_day", "collector_count", "base_port"])]
+    pub round_trips_ms: Vec<u16>,
+    /// The share of the packets between two regions that is lost, in each direction.
+    #[arg(long, value_name = "PERCENT", help_heading = "Regions")]
+    #[arg(default_value_t = 0.0, requires = "round_trips_ms")]
+    pub loss_percent: f64,
+
+    /// The failure of one server, or of a region.
     #[arg(long, value_enum, value_name = "KIND", help_heading = "Events")]
     pub fault: Option<FaultKind>,
     /// The kinds of server of which one fails.
@@ -101,7 +117,7 @@ pub struct Arguments {
     )]
     #[arg(default_value = "node", value_delimiter = ',', requires = "fault")]
     pub fault_servers: Vec<ServerKind>,
-    /// The number of the server that fails.
+    /// The number of the server or the region that fails.
     #[arg(long, value_name = "N", help_heading = "Events")]
     #[arg(default_value_t = 1, requires = "fault")]
     pub fault_node: usize,
@@ -143,12 +159,15 @@ pub enum FaultKind {
     Kill,
     /// SIGSTOP after half of the reports.
     Freeze,
+    /// SIGKILL for all servers of a region after half of the reports. Their machines stop answering.
+    Region,
 }
 
 impl Arguments {
     /// Completes `simulation`. The default path is the private one, unless an option needs the direct.
     pub fn resolve_options(&mut self) {
         self.simulation.has_rollover = self.rollover_after_s.is_some();
+        self.simulation.has_regions = self.has_regions();
         self.simulation.is_all_day = self.is_all_day;
         self.simulation.has_real_clients |= self.is_all_day;
         let default_path = if self.simulation.find_direct_option().is_some() {
@@ -161,7 +180,8 @@ impl Arguments {
 
     pub fn validate(&self) -> Result<()> {
         let path = self.simulation.get_path();
-        for &kind in self.list_fault_servers() {
+        self.validate_regions()?;
+        for &kind in self.list_fault_kinds() {
             let (option, count, min_count) = match kind {
                 ServerKind::Relay if path == DeliveryPath::Direct => {
                     bail!("--fault-server is relay, but --path direct has none")
@@ -189,9 +209,76 @@ impl Arguments {
         self.simulation.validate()
     }
 
+    fn validate_regions(&self) -> Result<()> {
+        if !self.has_regions() {
+            ensure!(
+                self.fault != Some(FaultKind::Region),
+                "--fault region needs --regions"
+            );
+            return Ok(());
+        }
+        let (value_count, percent) = (self.round_trips_ms.len(), self.loss_percent);
+        ensure!(
+            value_count == REGION_COUNT,
+            "--regions has {value_count} round trips, expected {REGION_COUNT}"
+        );
+        ensure!(
+            (0.0..=50.0).contains(&percent),
+            "--loss-percent is {percent}, expected 0 to 50"
+        );
+        for (option, count) in [
+            ("--relays", self.relay_count),
+            ("--randomness-nodes", self.replica_count),
+            ("--nodes", self.node_count),
+        ] {
+            ensure!(
+                (3..=64).contains(&count),
+                "{option} is {count}, but --regions needs 3 to 64"
+            );
+        }
+        ensure!(
+            self.find_failed_region()
+                .is_none_or(|region| region < REGION_COUNT),
+            "--fault-node is {}, expected a region from 1 to {REGION_COUNT}",
+            self.fault_node
+        );
+        Ok(())
+    }
+
+    pub fn has_regions(&self) -> bool {
+        !self.round_trips_ms.is_empty()
+    }
+
+    /// Iterates over the kind and the index of each server.
+    pub fn iterate_servers(&self) -> impl Iterator<Item = (ServerKind, usize)> {
+        let counts = [
+            self.relay_count,
+            self.replica_count,
+            self.node_count + self.collector_count,
+        ];
+        (ServerKind::ALL.into_iter().zip(counts))
+            .flat_map(|(kind, count)| (0..count.into()).map(move |index| (kind, index)))
+    }
+
+    pub fn find_failed_region(&self) -> Option<usize> {
+        (self.fault == Some(FaultKind::Region)).then(|| self.fault_node.wrapping_sub(1))
+    }
+
+    /// Returns the kind and the index of each server that fails.
+    pub fn list_failed_servers(&self) -> Vec<(ServerKind, usize)> {
+        let is_failed = |&(kind, index): &(ServerKind, usize)| match self.find_failed_region() {
+            Some(region) => get_server_region(index) == region,
+            None => self.list_fault_kinds().contains(&kind) && index + 1 == self.fault_node,
+        };
+        self.iterate_servers().filter(is_failed).collect()
+    }
+
     /// Returns the kinds of which one server fails.
-    pub fn list_fault_servers(&self) -> &[ServerKind] {
-        self.fault.map_or(&[], |_| &self.fault_servers)
+    fn list_fault_kinds(&self) -> &[ServerKind] {
+        match self.fault {
+            None | Some(FaultKind::Region) => &[],
+            Some(_) => &self.fault_servers,
+        }
     }
 
     pub fn get_server_binary(&self) -> Result<PathBuf> {
@@ -200,21 +287,9 @@ impl Arguments {
 
     /// Returns the arguments of `init`. Those with default values are accepted by version 0.1 too.
     pub fn list_init_arguments(&self) -> Result<Vec<String>> {
-        let mut arguments = vec![
-            format!("--nodes={}", self.node_count),
-            format!("--collector-nodes={}", self.collector_count),
-            format!("--randomness-nodes={}", self.replica_count),
-            format!(
-                "--base-port={}",
-                self.base_port.map_or_else(find_free_base_port, Ok)?
-            ),
-        ];
+        let mut arguments = self.list_host_arguments()?;
         let has_tls = self.tls || self.simulation.get_path() != DeliveryPath::Direct;
         arguments.extend(has_tls.then(|| "--tls".into()));
-        arguments.extend(
-            (self.relay_count != DEFAULT_RELAY_COUNT)
-                .then(|| format!("--relays={}", self.relay_count)),
-        );
         arguments.extend(
             (self.replication_factor).map(|factor| format!("--replication-factor={factor}")),
         );
@@ -241,6 +316,34 @@ impl Arguments {
             arguments.push(format!("--epoch-length={length_s}"));
             arguments.push(format!("--grace-period={}", length_s / 2));
         }
+        Ok(arguments)
+    }
+
+    fn list_host_arguments(&self) -> Result<Vec<String>> {
+        if self.has_regions() {
+            let options = ["--relay-hosts", "--randomness-hosts", "--hosts"];
+            let hosts = self.iterate_servers().map(|(kind, index)| {
+                format!(
+                    "{}={}",
+                    options[kind as usize],
+                    get_server_address(kind, index)
+                )
+            });
+            return Ok(hosts.chain([format!("--zones={ZONES}")]).collect());
+        }
+        let mut arguments = vec![
+            format!("--nodes={}", self.node_count),
+            format!("--collector-nodes={}", self.collector_count),
+            format!("--randomness-nodes={}", self.replica_count),
+            format!(
+                "--base-port={}",
+                self.base_port.map_or_else(find_free_base_port, Ok)?
+            ),
+        ];
+        arguments.extend(
+            (self.relay_count != DEFAULT_RELAY_COUNT)
+                .then(|| format!("--relays={}", self.relay_count)),
+        );
         Ok(arguments)
     }
 }

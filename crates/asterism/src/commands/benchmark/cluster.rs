@@ -2,6 +2,7 @@
 //! `--server-binary` may be of another version.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -14,6 +15,8 @@ use tempfile::NamedTempFile;
 use toml::{Table, Value};
 
 use super::arguments::Arguments;
+use super::regions::{ZONES, get_server_address};
+use super::servers::ServerKind;
 use crate::files::{create_private_directory, read_file, write_private_file};
 use crate::input::format_metrics;
 use crate::local_cluster::find_free_base_port;
@@ -38,6 +41,9 @@ pub fn create_cluster(directory: &Path, arguments: &Arguments) -> Result<Cluster
         .get_schedule_arguments()
         .iter();
     init_arguments.extend(schedules.map(|text| format!("--schedule={text}")));
+    if arguments.has_regions() {
+        init_arguments.extend(list_region_arguments(&program, directory)?);
+    }
     let output = Command::new(&program)
         .args(["init", "--directory"])
         .arg(directory)
@@ -51,6 +57,10 @@ pub fn create_cluster(directory: &Path, arguments: &Arguments) -> Result<Cluster
         "`init` failed: {}",
         errors.trim().trim_start_matches("error: ")
     );
+    if arguments.has_regions() {
+        // With hosts, `init` expects the log's directory to be mounted later.
+        create_private_directory(&directory.join(layout::REPORT_LOG_DIRECTORY))?;
+    }
     let mut cluster = ClusterFile::load(directory)?;
     let path = arguments.simulation.get_path();
     if path == DeliveryPath::Direct {
@@ -74,6 +84,23 @@ pub fn create_cluster(directory: &Path, arguments: &Arguments) -> Result<Cluster
     }
     save_cluster_file(directory, &cluster)?;
     Ok(cluster)
+}
+
+/// Returns the further arguments that `init` needs with hosts, if the release of `program` has them.
+fn list_region_arguments(program: &Path, directory: &Path) -> Result<Vec<String>> {
+    let output = Command::new(program).args(["init", "--help"]).output();
+    let help = output
+        .with_context(|| format!("cannot run {}", program.display()))?
+        .stdout;
+    let log_directory = std::path::absolute(directory.join(layout::REPORT_LOG_DIRECTORY))?;
+    let options = [
+        ("--relay-zones", ZONES.into()),
+        ("--report-log", log_directory.to_string_lossy()),
+    ];
+    Ok((options.into_iter())
+        .filter(|(name, _)| String::from_utf8_lossy(&help).contains(name))
+        .map(|(name, value)| format!("{name}={value}"))
+        .collect())
 }
 
 /// A relay that may forward evaluations offers that only after it has reached a replica.
@@ -104,14 +131,23 @@ pub async fn wait_for_forwarding(directory: &Path, cluster: &ClusterFile) -> Res
         .with_context(|| format!("a relay forwards no evaluation after {FORWARDING_TIMEOUT:?}"))?
 }
 
-/// Returns the URL of each relay's metrics, if it has a spool.
-pub fn list_spool_metrics_urls(directory: &Path) -> Result<Vec<String>> {
+/// Returns the URL of the metrics of each relay that has a spool, and does not fail permanently.
+pub fn list_spool_metrics_urls(directory: &Path, arguments: &Arguments) -> Result<Vec<String>> {
     let mut urls = Vec::new();
-    for directory in layout::list_relay_directories(directory)? {
+    for (index, directory) in layout::list_relay_directories(directory)?
+        .into_iter()
+        .enumerate()
+    {
+        let is_down = arguments.fault_duration_s.is_none()
+            && (arguments.list_failed_servers()).contains(&(ServerKind::Relay, index));
         let relay = &read_config(&directory)?["relay"];
-        if relay.get("mixing").is_some() {
+        if relay.get("mixing").is_some() && !is_down {
             let address = relay["metrics_listener"]["address"].as_str();
-            urls.push(format!("http://{}/metrics", address.unwrap_or_default()));
+            let mut address: SocketAddr = address.unwrap_or_default().parse()?;
+            if arguments.has_regions() {
+                address.set_ip(get_server_address(ServerKind::Relay, index).into());
+            }
+            urls.push(format!("http://{address}/metrics"));
         }
     }
     Ok(urls)

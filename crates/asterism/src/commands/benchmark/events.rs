@@ -31,8 +31,8 @@ pub struct CloseTimes {
 /// Injects the fault that precedes the workload, if there is one.
 pub async fn inject_initial_fault(servers: &Servers, arguments: &Arguments) -> Result<()> {
     if arguments.fault == Some(FaultKind::Down) {
-        for &server_kind in arguments.list_fault_servers() {
-            servers.kill_server(server_kind, arguments.fault_node - 1)?;
+        for (server_kind, index) in arguments.list_failed_servers() {
+            servers.kill_server(server_kind, index)?;
         }
         sleep(FAILOVER_DELAY).await;
     }
@@ -49,25 +49,33 @@ pub async fn run_fault(
     let Some(kind) = arguments.fault else {
         return Ok(None);
     };
-    let index = arguments.fault_node - 1;
+    let set_region_failure = |has_failed| {
+        if let (Some(region), Some(network)) = (arguments.find_failed_region(), &servers.network) {
+            network.router.set_region_failure(region, has_failed);
+        }
+    };
     wait_for_acknowledgements(progress, 1).await;
     let start_time = Instant::now();
     if kind != FaultKind::Down {
         wait_for_acknowledgements(progress, progress.get_total_count() / 2).await;
     }
     let fault_time_s = start_time.elapsed().as_secs_f64();
-    for &server_kind in arguments.list_fault_servers() {
+    set_region_failure(true);
+    for (server_kind, index) in arguments.list_failed_servers() {
         match kind {
             FaultKind::Down => {}
-            FaultKind::Kill => servers.kill_server(server_kind, index)?,
+            FaultKind::Kill | FaultKind::Region => servers.kill_server(server_kind, index)?,
             FaultKind::Freeze => servers.signal_server(server_kind, index, Signal::STOP)?,
         }
     }
     if let Some(duration_s) = arguments.fault_duration_s {
         sleep(Duration::from_secs(duration_s.into())).await;
-        for &server_kind in arguments.list_fault_servers() {
+        set_region_failure(false);
+        for (server_kind, index) in arguments.list_failed_servers() {
             match kind {
-                FaultKind::Down | FaultKind::Kill => servers.start_stopped_servers()?,
+                FaultKind::Down | FaultKind::Kill | FaultKind::Region => {
+                    servers.start_stopped_servers()?
+                }
                 FaultKind::Freeze => servers.signal_server(server_kind, index, Signal::CONT)?,
             }
         }
@@ -93,7 +101,9 @@ pub async fn observe_close(
         .close_ms(FIRST_EPOCH);
     let close_time = Duration::from_millis(close_ms);
     sleep(close_time.saturating_sub(UNIX_EPOCH.elapsed()?)).await;
-    let failed_node_count = usize::from(arguments.list_fault_servers().contains(&ServerKind::Node));
+    let failed_node_count = (arguments.list_failed_servers().into_iter())
+        .filter(|&(kind, _)| kind == ServerKind::Node)
+        .count();
     let mut final_after_s = None;
     loop {
         let status = client.get_status().await?;

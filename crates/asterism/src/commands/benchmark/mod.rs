@@ -7,6 +7,7 @@ mod log_usage;
 mod measurements;
 mod network_usage;
 mod platform;
+mod regions;
 mod results;
 mod servers;
 
@@ -26,16 +27,21 @@ use crate::terminal::{create_spinner, print_json, print_line};
 pub use arguments::Arguments;
 use network_usage::read_loopback_payload_bytes;
 use results::Results;
-use servers::{ServerKind, Servers};
+use servers::Servers;
 
 /// The measurement starts this long before a fixed time of the first session.
 const START_LEAD_TIME: Duration = Duration::from_millis(200);
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(300);
+/// Below the default `max_delay`, a repeated upload waits for up to this multiple of it.
+const REPEAT_DELAY_FACTOR: u32 = 20;
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub async fn run_command(mut arguments: Arguments) -> Result<()> {
     arguments.resolve_options();
     arguments.validate()?;
+    if arguments.has_regions() {
+        regions::restart_in_namespace()?;
+    }
     let termination = wait_for_termination()?;
     let directory = tempfile::Builder::new()
         .prefix("asterism-benchmark-")
@@ -93,6 +99,8 @@ async fn run_benchmark<'a>(
         // The servers were idle during the preparation, whose length depends on the machine.
         servers.reset_cpu_time()?;
     }
+    let take_traffic = || Some(servers.network.as_ref()?.router.take_traffic());
+    take_traffic();
     let start_network_bytes = read_loopback_payload_bytes();
     let progress = Arc::new(Progress::default());
     let (run, fault_time_s, close) = tokio::try_join!(
@@ -107,8 +115,12 @@ async fn run_benchmark<'a>(
     wait_for_spools(directory, arguments).await?;
     wait_for_followers(cluster).await?;
     let mut usage = servers.measure_usage()?;
-    let network_bytes = (read_loopback_payload_bytes().zip(start_network_bytes))
-        .map(|(end_bytes, start_bytes)| end_bytes.saturating_sub(start_bytes));
+    let traffic = take_traffic();
+    let network_bytes = match &traffic {
+        Some(traffic) => Some(traffic.sum_bytes()),
+        None => (read_loopback_payload_bytes().zip(start_network_bytes))
+            .map(|(end_bytes, start_bytes)| end_bytes.saturating_sub(start_bytes)),
+    };
     let verification = verify_workload(cluster, &run).await?;
     if verification.repeated_export_count > 0 {
         // The pipeline had not drained after all. Counting the exports too is the safe error.
@@ -120,6 +132,7 @@ async fn run_benchmark<'a>(
         verification,
         usage,
         network_bytes,
+        traffic,
         report_log: log_usage::measure_report_log(directory),
         fault_time_s,
         close,
@@ -171,11 +184,7 @@ async fn add_measurements(
 
 /// The relays may still deliver padding and duplicates, and that work belongs to the run.
 async fn wait_for_spools(directory: &Path, arguments: &Arguments) -> Result<()> {
-    let mut urls = cluster::list_spool_metrics_urls(directory)?;
-    let has_failed_relay = arguments.list_fault_servers().contains(&ServerKind::Relay);
-    if has_failed_relay && arguments.fault_duration_s.is_none() && !urls.is_empty() {
-        urls.remove(arguments.fault_node - 1);
-    }
+    let urls = cluster::list_spool_metrics_urls(directory, arguments)?;
     let client = reqwest::Client::builder()
         .no_proxy()
         .tls_certs_only([])
@@ -197,9 +206,11 @@ async fn wait_for_spools(directory: &Path, arguments: &Arguments) -> Result<()> 
             }
         }
     };
-    tokio::time::timeout(BACKLOG_TIMEOUT, poll)
+    let timeout = BACKLOG_TIMEOUT
+        + Duration::from_millis(arguments.max_delay_ms.into()) * REPEAT_DELAY_FACTOR;
+    tokio::time::timeout(timeout, poll)
         .await
-        .with_context(|| format!("a relay still has envelopes after {BACKLOG_TIMEOUT:?}"))
+        .with_context(|| format!("a relay still has envelopes after {timeout:?}"))
 }
 
 /// A follower may apply its log late, and that work belongs to the run.

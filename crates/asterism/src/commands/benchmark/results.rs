@@ -9,6 +9,7 @@ use super::arguments::{Arguments, FaultKind};
 use super::events::CloseTimes;
 use super::log_usage::LogUsage;
 use super::measurements::RebuildCost;
+use super::regions::Traffic;
 use super::servers::{ClusterUsage, ServerKind, sum_cpu_s};
 use crate::terminal::{format_list, format_table};
 
@@ -20,6 +21,8 @@ pub struct Results<'a> {
     pub usage: ClusterUsage,
     /// The TCP payload of all hops. `None` except on Linux.
     pub network_bytes: Option<u64>,
+    /// Its parts, with `--regions`.
+    pub traffic: Option<Traffic>,
     /// `None` if the servers' release has no report log.
     pub report_log: Option<LogUsage>,
     pub fault_time_s: Option<f64>,
@@ -52,8 +55,8 @@ impl fmt::Display for Results<'_> {
             } else {
                 "killed"
             };
-            let kinds = self.arguments.list_fault_servers().iter();
-            let names = format_list(kinds.map(|kind| kind.format_name(self.arguments.fault_node)));
+            let servers = self.arguments.list_failed_servers().into_iter();
+            let names = format_list(servers.map(|(kind, index)| kind.format_name(index + 1)));
             writeln!(
                 formatter,
                 "Fault:         {names} {action} at {time_s:.1} s"
@@ -114,6 +117,23 @@ impl fmt::Display for Results<'_> {
                 "{:.0} network bytes per report",
                 size_bytes as f64 / report_count
             )?;
+        }
+        if let Some(traffic) = &self.traffic {
+            let report_count = self.simulation.options.report_count as f64;
+            for (name, hops) in [
+                ("within", &traffic.within_regions),
+                ("across", &traffic.across_regions),
+            ] {
+                let parts = hops.iter().map(|(hop, &size_bytes)| {
+                    format!("{hop:?} {:.0}", size_bytes as f64 / report_count).to_lowercase()
+                });
+                writeln!(
+                    formatter,
+                    "{:.0} bytes per report {name} regions: {}",
+                    hops.values().sum::<u64>() as f64 / report_count,
+                    Vec::from_iter(parts).join(", ")
+                )?;
+            }
         }
         if self.is_direct() {
             let randomness_cpu_s = sum_cpu_s(&self.usage.randomness_replicas);

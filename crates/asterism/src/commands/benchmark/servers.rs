@@ -14,6 +14,7 @@ use walkdir::WalkDir;
 
 use super::Arguments;
 use super::platform::{list_allowed_cores, pin_current_thread};
+use super::regions::Network;
 use crate::local_cluster::Process;
 use crate::setup::layout;
 
@@ -81,6 +82,8 @@ pub fn sum_cpu_s(usages: &[Usage]) -> f64 {
 
 /// Every server of the cluster. Dropping it kills them.
 pub struct Servers {
+    /// With `--regions`.
+    pub network: Option<Network>,
     program: PathBuf,
     servers: RefCell<Vec<Server>>,
     /// The cores of the clients. Empty without pinning.
@@ -115,9 +118,13 @@ impl Servers {
                 usage: Usage::default(),
             }));
         }
+        let shared_cores = assign_cores(&mut servers, arguments)?;
+        // The router's threads run on the clients' cores.
+        pin_thread(&shared_cores)?;
         let servers = Self {
+            network: (arguments.has_regions().then(|| Network::create(arguments))).transpose()?,
             program: arguments.get_server_binary()?,
-            shared_cores: assign_cores(&mut servers, arguments)?,
+            shared_cores,
             servers: RefCell::new(servers),
         };
         servers.start_stopped_servers()?;
@@ -125,13 +132,6 @@ impl Servers {
     }
 
     pub fn start_stopped_servers(&self) -> Result<()> {
-        let pin_thread = |cores: &[usize]| {
-            if cores.is_empty() {
-                Ok(())
-            } else {
-                pin_current_thread(cores)
-            }
-        };
         for server in self
             .servers
             .borrow_mut()
@@ -140,7 +140,13 @@ impl Servers {
         {
             // A server sizes its thread pools from the affinity that it starts with.
             pin_thread(&server.cores)?;
-            server.process = Some(Process::start_program(&self.program, &server.directory)?);
+            let start_process = || Process::start_program(&self.program, &server.directory);
+            server.process = Some(match &self.network {
+                Some(network) => {
+                    (network.get_namespace(server.kind, server.index)).run_inside(start_process)
+                }
+                None => start_process(),
+            }?);
         }
         pin_thread(&self.shared_cores)
     }
@@ -264,6 +270,14 @@ impl Server {
         self.usage.cpu_s = self.cpu_offset_s + process.accumulated_cpu_time() as f64 / 1000.0;
         self.usage.peak_rss_bytes = self.usage.peak_rss_bytes.max(process.memory());
         Ok(())
+    }
+}
+
+fn pin_thread(cores: &[usize]) -> Result<()> {
+    if cores.is_empty() {
+        Ok(())
+    } else {
+        pin_current_thread(cores)
     }
 }
 
