@@ -88,6 +88,16 @@ char *asterism_open(struct AsterismBytes settings_json,
                     bool has_saved_before,
                     struct AsterismClient **client);
 
+// Like `asterism_open`, for an application's tests. The client never asks for a save or a request, and
+// `asterism_list_pending` returns what a real one would report. `metrics_json` is an array of metric
+// definitions, or the output of `asterism client-config`.
+//
+// # Safety
+//
+// `metrics_json` is readable during the call.
+char *asterism_open_for_test(struct AsterismBytes metrics_json,
+                             struct AsterismClient **client);
+
 // Frees a client, which may be null. Changes that were not saved are lost.
 void asterism_close(struct AsterismClient *client);
 
@@ -99,7 +109,8 @@ void asterism_close(struct AsterismClient *client);
 void asterism_free_error(char *error);
 
 // Queues a measurement with one UTF-8 value per attribute. It is durable after the next save.
-// Returns null, or an error for `asterism_free_error`.
+// Returns null, or an error for `asterism_free_error`. It does not wait for another thread's call. An
+// error other than one of its arguments, such as a full queue, then yields `FAILED` instead.
 //
 // # Safety
 //
@@ -109,6 +120,30 @@ char *asterism_record(const struct AsterismClient *client,
                       const struct AsterismBytes *values,
                       size_t value_count,
                       uint64_t now_ms);
+
+// Adds `amount` to this epoch's `count` or `sum`, which is reported in the next epoch. `leading_values`
+// has one value for each attribute but the last. Otherwise it is like `asterism_record`.
+//
+// # Safety
+//
+// `leading_values` has `value_count` entries, and all byte ranges are readable during the call.
+char *asterism_add(const struct AsterismClient *client,
+                   struct AsterismBytes metric_name,
+                   const struct AsterismBytes *leading_values,
+                   size_t value_count,
+                   int64_t amount,
+                   uint64_t now_ms);
+
+// Like `asterism_record`, for this epoch's `max` or `last`, which is reported in the next epoch.
+//
+// # Safety
+//
+// `values` has `value_count` entries, and all byte ranges are readable during the call.
+char *asterism_set(const struct AsterismClient *client,
+                   struct AsterismBytes metric_name,
+                   const struct AsterismBytes *values,
+                   size_t value_count,
+                   uint64_t now_ms);
 
 // Returns the next action. Call it after every other call, until it returns `WAIT`. Every `now_ms`
 // is the Unix time in milliseconds, which may be wrong or jump.
@@ -162,7 +197,22 @@ void asterism_request_flush(const struct AsterismClient *client);
 // Returns the number of measurements that are neither acknowledged nor dropped.
 size_t asterism_count_pending(const struct AsterismClient *client);
 
-// Stops or resumes collection. Stopping erases every value and secret with the next save. Use it for
+// Returns the measurements that are not acknowledged yet, and the totals so far, for `asterism_free_list`.
+// The list is a JSON array of objects with `metric_name`, `values` and `count`. A running count, sum
+// or maximum also has its exact `aggregate_value`.
+char *asterism_list_pending(const struct AsterismClient *client);
+
+// Like `asterism_list_pending`, for the measurements that were acknowledged in the current epoch.
+char *asterism_list_sent(const struct AsterismClient *client, uint64_t now_ms);
+
+// Frees a list, which may be null.
+//
+// # Safety
+//
+// `list` comes from this library, and is not used again.
+void asterism_free_list(char *list);
+
+// Stops or resumes collection. Stopping erases both lists and every secret with the next save. Use it for
 // an opt-out: deleting the state instead would make the user a second client.
 void asterism_set_enabled(const struct AsterismClient *client,
                           bool is_enabled);

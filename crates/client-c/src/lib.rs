@@ -1,6 +1,7 @@
 //! The C interface of [`ClientCore`]. `include/asterism.h` is generated from this crate.
 //!
-//! No function starts a thread or does I/O. Each holds the client's lock while it computes.
+//! No function starts a thread or does I/O. Each holds the client's lock while it computes, but
+//! the recording functions do not wait for it.
 
 mod action;
 mod call_counter;
@@ -16,8 +17,8 @@ use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use asterism_client_core::{
-    Action, ClientConfig, ClientCore, ClientError, Event, HttpResponse, RequestId,
-    parse_retry_after,
+    Action, ClientConfig, ClientCore, ClientError, Event, HttpResponse, ListedMeasurement, Metric,
+    Operation, Recording, RequestId, parse_metrics, parse_retry_after,
 };
 use parking_lot::Mutex;
 use rand::rand_core::UnwrapErr;
@@ -25,13 +26,17 @@ use rand::rngs::SysRng;
 
 use crate::action::ActionBuffers;
 pub use crate::action::{AsterismAction, AsterismActionKind};
-use crate::call_counter::CallCounter;
+use crate::call_counter::{Call, CallCounter};
 use crate::fork_guard::ForkGuard;
 use crate::stored_state::classify_state;
 
 /// The client of one user profile.
 pub struct AsterismClient {
     core: Mutex<ClientCore>,
+    /// A copy of the core's, to validate a call without its lock.
+    metrics: Vec<Metric>,
+    /// The calls that found the core locked, with their Unix time and uptime.
+    deferred: Mutex<Vec<(Recording, u64, u64)>>,
     /// By thread, so that a poll frees nothing that another thread is reading.
     buffers: Mutex<HashMap<ThreadId, ActionBuffers>>,
     calls: CallCounter,
@@ -41,32 +46,69 @@ pub struct AsterismClient {
 }
 
 impl AsterismClient {
+    fn allocate(core: ClientCore) -> io::Result<*mut Self> {
+        Ok(Box::into_raw(Box::new(Self {
+            metrics: core.config().metrics.clone(),
+            core: Mutex::new(core),
+            deferred: Mutex::default(),
+            buffers: Mutex::default(),
+            calls: CallCounter::default(),
+            fork_guard: Mutex::new(ForkGuard::new()?),
+            has_reported_fork: false.into(),
+            open_time: boot_time::Instant::now(),
+        })))
+    }
+
     /// Returns `None` after a `fork` during another call.
     fn use_core<T>(&self, operation: impl FnOnce(&mut ClientCore) -> T) -> Option<T> {
         let _call = self.calls.begin_call().ok()?;
-        Some(operation(&mut self.core.lock()))
+        Some(operation(self.apply_deferred(&mut self.core.lock())))
     }
 
     fn update_core(&self, now_ms: u64, operation: impl FnOnce(&mut ClientCore)) {
         self.use_core(|core| operation(self.observe_uptime(core, now_ms)));
     }
 
-    /// Like [`Self::update_core`], for the calls that decide which process keeps the client.
-    fn claim_core<T>(
-        &self,
-        now_ms: u64,
-        operation: impl FnOnce(&mut ClientCore) -> T,
-    ) -> io::Result<T> {
-        let _call = self.calls.begin_call()?;
-        self.fork_guard.lock().claim_client()?;
-        Ok(operation(
-            self.observe_uptime(&mut self.core.lock(), now_ms),
-        ))
+    /// Begins one of the calls that decide which process keeps the client.
+    fn claim_client(&self) -> io::Result<Call<'_>> {
+        let call = self.calls.begin_call()?;
+        self.fork_guard.lock().claim_client().map(|()| call)
+    }
+
+    fn poll_action(&self, now_ms: u64) -> io::Result<Action> {
+        let _call = self.claim_client()?;
+        let mut core = self.core.lock();
+        Ok((self.observe_uptime(self.apply_deferred(&mut core), now_ms)).poll_action(now_ms))
+    }
+
+    /// Another thread may hold the lock for its cryptography, so this does not wait for it.
+    fn apply_recording(&self, recording: Recording, now_ms: u64) -> Result<(), Box<dyn Error>> {
+        let _call = self.claim_client()?;
+        if let Some(mut core) = self.core.try_lock() {
+            let core = self.observe_uptime(self.apply_deferred(&mut core), now_ms);
+            return Ok(core.apply(&recording, now_ms)?);
+        }
+        recording.validate(&self.metrics)?;
+        (self.deferred.lock()).push((recording, now_ms, self.read_uptime_ms()));
+        Ok(())
+    }
+
+    fn apply_deferred<'a>(&self, core: &'a mut ClientCore) -> &'a mut ClientCore {
+        let calls = std::mem::take(&mut *self.deferred.lock());
+        for (recording, now_ms, uptime_ms) in calls {
+            core.observe_uptime(uptime_ms, now_ms);
+            core.apply_deferred(&recording, now_ms);
+        }
+        core
     }
 
     fn observe_uptime<'a>(&self, core: &'a mut ClientCore, now_ms: u64) -> &'a mut ClientCore {
-        core.observe_uptime(self.open_time.elapsed().as_millis() as u64, now_ms);
+        core.observe_uptime(self.read_uptime_ms(), now_ms);
         core
+    }
+
+    fn read_uptime_ms(&self) -> u64 {
+        self.open_time.elapsed().as_millis() as u64
     }
 }
 
@@ -121,14 +163,30 @@ pub unsafe extern "C" fn asterism_open(
         // A generator with state in the process would repeat its output in each forked child.
         let generator = Box::new(UnwrapErr(SysRng));
         let core = ClientCore::open(config, classify_state(state, has_saved_before), generator)?;
-        *client = Box::into_raw(Box::new(AsterismClient {
-            core: Mutex::new(core),
-            buffers: Mutex::default(),
-            calls: CallCounter::default(),
-            fork_guard: Mutex::new(ForkGuard::new()?),
-            has_reported_fork: false.into(),
-            open_time: boot_time::Instant::now(),
-        }));
+        *client = AsterismClient::allocate(core)?;
+        Ok(())
+    })
+}
+
+/// Like `asterism_open`, for an application's tests. The client never asks for a save or a request, and
+/// `asterism_list_pending` returns what a real one would report. `metrics_json` is an array of metric
+/// definitions, or the output of `asterism client-config`.
+///
+/// # Safety
+///
+/// `metrics_json` is readable during the call.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn asterism_open_for_test(
+    metrics_json: AsterismBytes,
+    client: &mut *mut AsterismClient,
+) -> *mut c_char {
+    // SAFETY: The caller guarantees the range.
+    let metrics_json = unsafe { metrics_json.as_slice() };
+    *client = std::ptr::null_mut();
+    capture_error(|| {
+        let generator = Box::new(UnwrapErr(SysRng));
+        let core = ClientCore::open_for_test(parse_metrics(metrics_json)?, generator)?;
+        *client = AsterismClient::allocate(core)?;
         Ok(())
     })
 }
@@ -156,7 +214,8 @@ pub unsafe extern "C" fn asterism_free_error(error: *mut c_char) {
 }
 
 /// Queues a measurement with one UTF-8 value per attribute. It is durable after the next save.
-/// Returns null, or an error for `asterism_free_error`.
+/// Returns null, or an error for `asterism_free_error`. It does not wait for another thread's call. An
+/// error other than one of its arguments, such as a full queue, then yields `FAILED` instead.
 ///
 /// # Safety
 ///
@@ -167,6 +226,85 @@ pub unsafe extern "C" fn asterism_record(
     metric_name: AsterismBytes,
     values: *const AsterismBytes,
     value_count: usize,
+    now_ms: u64,
+) -> *mut c_char {
+    // SAFETY: The caller guarantees the array and each range.
+    unsafe {
+        apply_call(
+            client,
+            metric_name,
+            values,
+            value_count,
+            Operation::Record,
+            now_ms,
+        )
+    }
+}
+
+/// Adds `amount` to this epoch's `count` or `sum`, which is reported in the next epoch. `leading_values`
+/// has one value for each attribute but the last. Otherwise it is like `asterism_record`.
+///
+/// # Safety
+///
+/// `leading_values` has `value_count` entries, and all byte ranges are readable during the call.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn asterism_add(
+    client: &AsterismClient,
+    metric_name: AsterismBytes,
+    leading_values: *const AsterismBytes,
+    value_count: usize,
+    amount: i64,
+    now_ms: u64,
+) -> *mut c_char {
+    let operation = Operation::Add(amount);
+    // SAFETY: The caller guarantees the array and each range.
+    unsafe {
+        apply_call(
+            client,
+            metric_name,
+            leading_values,
+            value_count,
+            operation,
+            now_ms,
+        )
+    }
+}
+
+/// Like `asterism_record`, for this epoch's `max` or `last`, which is reported in the next epoch.
+///
+/// # Safety
+///
+/// `values` has `value_count` entries, and all byte ranges are readable during the call.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn asterism_set(
+    client: &AsterismClient,
+    metric_name: AsterismBytes,
+    values: *const AsterismBytes,
+    value_count: usize,
+    now_ms: u64,
+) -> *mut c_char {
+    // SAFETY: The caller guarantees the array and each range.
+    unsafe {
+        apply_call(
+            client,
+            metric_name,
+            values,
+            value_count,
+            Operation::Set,
+            now_ms,
+        )
+    }
+}
+
+/// # Safety
+///
+/// `values` has `value_count` entries, and all byte ranges are readable during the call.
+unsafe fn apply_call(
+    client: &AsterismClient,
+    metric_name: AsterismBytes,
+    values: *const AsterismBytes,
+    value_count: usize,
+    operation: Operation,
     now_ms: u64,
 ) -> *mut c_char {
     // SAFETY: The caller guarantees the array and each range.
@@ -187,7 +325,7 @@ pub unsafe extern "C" fn asterism_record(
             .map(decode_value)
             .collect::<Result<Vec<_>, _>>()?;
         let metric_name = String::from_utf8_lossy(metric_name);
-        Ok(client.claim_core(now_ms, |core| core.record(&metric_name, &values, now_ms))??)
+        client.apply_recording(Recording::new(&metric_name, &values, operation), now_ms)
     })
 }
 
@@ -196,7 +334,7 @@ pub unsafe extern "C" fn asterism_record(
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_poll_action(client: &AsterismClient, now_ms: u64) -> AsterismAction {
     let mut buffers = ActionBuffers::default();
-    let result = client.claim_core(now_ms, |core| core.poll_action(now_ms));
+    let result = client.poll_action(now_ms);
     let action = buffers.convert_action(match result {
         Ok(action) => action,
         Err(_) if client.has_reported_fork.swap(true, Relaxed) => {
@@ -311,7 +449,32 @@ pub extern "C" fn asterism_count_pending(client: &AsterismClient) -> usize {
     client.use_core(|core| core.count_pending()).unwrap_or(0)
 }
 
-/// Stops or resumes collection. Stopping erases every value and secret with the next save. Use it for
+/// Returns the measurements that are not acknowledged yet, and the totals so far, for `asterism_free_list`.
+/// The list is a JSON array of objects with `metric_name`, `values` and `count`. A running count, sum
+/// or maximum also has its exact `aggregate_value`.
+#[unsafe(no_mangle)]
+pub extern "C" fn asterism_list_pending(client: &AsterismClient) -> *mut c_char {
+    encode_list(client.use_core(|core| core.list_pending()))
+}
+
+/// Like `asterism_list_pending`, for the measurements that were acknowledged in the current epoch.
+#[unsafe(no_mangle)]
+pub extern "C" fn asterism_list_sent(client: &AsterismClient, now_ms: u64) -> *mut c_char {
+    encode_list(client.use_core(|core| core.list_sent(now_ms)))
+}
+
+/// Frees a list, which may be null.
+///
+/// # Safety
+///
+/// `list` comes from this library, and is not used again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn asterism_free_list(list: *mut c_char) {
+    // SAFETY: A list is allocated like an error message.
+    unsafe { asterism_free_error(list) }
+}
+
+/// Stops or resumes collection. Stopping erases both lists and every secret with the next save. Use it for
 /// an opt-out: deleting the state instead would make the user a second client.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_set_enabled(client: &AsterismClient, is_enabled: bool) {
@@ -337,6 +500,13 @@ pub extern "C" fn asterism_get_root_certificates(client: &AsterismClient) -> Ast
         AsterismBytes::new(pem.unwrap_or_default().as_bytes())
     };
     (client.use_core(borrow_pem)).unwrap_or(AsterismBytes::new(&[]))
+}
+
+fn encode_list(list: Option<Vec<ListedMeasurement>>) -> *mut c_char {
+    let json = serde_json::to_vec(&list.unwrap_or_default()).expect("a list has a JSON form");
+    CString::new(json)
+        .expect("JSON escapes a zero byte")
+        .into_raw()
 }
 
 fn capture_error(operation: impl FnOnce() -> Result<(), Box<dyn Error>>) -> *mut c_char {

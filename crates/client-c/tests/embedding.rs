@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use asterism_client_c::AsterismActionKind as Kind;
 use asterism_client_c::*;
-use asterism_client_core::{Attribute, Epoch, EpochSchedule, Metric, Mode};
+use asterism_client_core::{Aggregate, Attribute, Epoch, EpochSchedule, Metric, Mode};
 use asterism_envelope::{EnvelopeSecret, EpochConfiguration, SigningKey, Upload};
 use asterism_oprf::ServerKey;
 use asterism_protocol::{PublicKeyBytes, Slot};
@@ -186,6 +186,61 @@ fn retry_of_an_upload_is_no_repeat_only_after_a_connect_failure() {
     }
 }
 
+#[test]
+fn totals_of_the_previous_epoch_are_sent_and_listed() {
+    let _guard = TEST_LOCK.lock();
+    let (client, previous_epoch_ms) = (open_client(), NOW_MS - 2000);
+    add_and_set(client, previous_epoch_ms);
+    assert_eq!(deliver_measurements(client, NOW_MS), 2);
+    assert_eq!(take_list(asterism_list_pending(client)), "[]");
+    assert_eq!(
+        take_list(asterism_list_sent(client, NOW_MS)),
+        r#"[{"metric_name":"count","values":["7"],"count":1},{"metric_name":"max","values":["9"],"count":1}]"#
+    );
+}
+
+#[test]
+fn client_for_tests_asks_for_nothing_and_loses_no_call_of_any_thread() {
+    let _guard = TEST_LOCK.lock();
+    let json = serde_json::to_vec(&create_metrics()).unwrap();
+    let mut client = std::ptr::null_mut();
+    // SAFETY: The range is valid, and the client is never closed.
+    let client = unsafe {
+        assert!(asterism_open_for_test(borrow_bytes(&json), &mut client).is_null());
+        &*client
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| (0..500).for_each(|_| add_and_set(client, NOW_MS)));
+        }
+    });
+    assert_eq!(asterism_poll_action(client, NOW_MS).kind, Kind::Wait);
+    assert_eq!(
+        take_list(asterism_list_pending(client)),
+        r#"[{"metric_name":"count","values":["14000"],"count":1,"aggregate_value":14000.0},{"metric_name":"max","values":["9"],"count":1,"aggregate_value":9.0}]"#
+    );
+}
+
+fn add_and_set(client: &AsterismClient, now_ms: u64) {
+    let [count, max] = ["count", "max"].map(|name| borrow_bytes(name.as_bytes()));
+    for (amount, value) in [(3, b"9"), (4, b"2")] {
+        // SAFETY: The ranges are valid.
+        unsafe {
+            assert!(asterism_add(client, count, std::ptr::null(), 0, amount, now_ms).is_null());
+            assert!(asterism_set(client, max, &borrow_bytes(value), 1, now_ms).is_null());
+        }
+    }
+}
+
+fn take_list(list: *mut std::ffi::c_char) -> String {
+    // SAFETY: The library has returned the list, and it is freed once.
+    unsafe {
+        let json = std::ffi::CStr::from_ptr(list).to_str().unwrap().to_owned();
+        asterism_free_list(list);
+        json
+    }
+}
+
 fn open_client() -> &'static AsterismClient {
     let settings = serde_json::json!({
         "relay_urls": ["https://relay.invalid"],
@@ -278,8 +333,8 @@ fn sign_configuration(randomness_key: &ServerKey) -> Vec<u8> {
     configuration.sign(&[SigningKey::from_seed(&[0; 32])])
 }
 
-fn create_metrics() -> [Metric; 3] {
-    [
+fn create_metrics() -> [Metric; 5] {
+    let [language, single, private] = [
         ("language", Mode::AllValues),
         ("single", Mode::SingleValue),
         ("private", Mode::DifferentiallyPrivate),
@@ -287,7 +342,12 @@ fn create_metrics() -> [Metric; 3] {
     .map(|(name, mode)| {
         let metric = Metric::new(name, 50, vec![Attribute::new("locale", 8)]).unwrap();
         metric.with_mode(mode).unwrap()
-    })
+    });
+    let [count, max] = [Aggregate::Count, Aggregate::Max].map(|aggregate| {
+        let metric = Metric::new(aggregate.as_str(), 50, vec![Attribute::new("total", 8)]);
+        metric.unwrap().with_aggregate(aggregate).unwrap()
+    });
+    [language, single, private, count, max]
 }
 
 fn borrow_bytes(bytes: &[u8]) -> AsterismBytes {

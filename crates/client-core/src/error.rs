@@ -19,6 +19,17 @@ pub enum ClientError {
     /// A value is too long, or the number of values is wrong.
     #[error(transparent)]
     Value(#[from] ValueError),
+    /// The metric's `aggregate` requires another one of `record`, `add` and `set`.
+    #[error("metric {metric_name} takes its values from the method {expected_method}")]
+    WrongMethod {
+        /// The name of the metric.
+        metric_name: String,
+        /// The method that it takes.
+        expected_method: &'static str,
+    },
+    /// A `count` cannot decrease.
+    #[error("amount for the count {0} is negative, expected at least 0")]
+    NegativeAmount(String),
     /// The collector does not list this metric. Its measurements wait until it does, or expire.
     #[error("the collector has no metric {0} with this definition")]
     MetricNotRegistered(String),

@@ -39,21 +39,25 @@ mod error;
 pub mod failover;
 mod http;
 mod oblivious;
+mod recording;
 pub mod sealing;
 pub mod services;
 mod state;
 
 pub use asterism_envelope::VerificationKey;
 pub use asterism_protocol::{
-    Attribute, Buckets, Epoch, EpochSchedule, Metric, Mode, NamedSchedule, Scale,
+    Aggregate, Attribute, Buckets, Epoch, EpochSchedule, Metric, Mode, NamedSchedule, Scale,
 };
-pub use client::{Action, ClientCore, DropReason, DroppedMeasurement, Event, RequestId};
+pub use client::{
+    Action, AppliedBatch, ClientCore, DropReason, DroppedMeasurement, Event, RequestId,
+};
 pub use config::ClientConfig;
 pub use content_coding::{ACCEPTED_ENCODING, MAX_RESPONSE_BYTES, decode_content};
 pub use encoding::StoredState;
 pub use error::ClientError;
 pub use http::{HttpRequest, HttpResponse, Service, parse_retry_after};
 pub use oblivious::{OBLIVIOUS_REQUEST_MEDIA_TYPE, ObliviousError, ObliviousRelay, ResponseKey};
+pub use recording::{ListedMeasurement, Operation, Recording, parse_metrics};
 
 /// A cryptographically secure random generator.
 pub type Generator = dyn rand::CryptoRng + Send;

@@ -1,6 +1,6 @@
 //! The client of one user profile: [`ClientCore`] with a store, a transport and Tokio's timers.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use asterism_client_core::{Action, ClientCore, Event, RequestId, StoredState};
@@ -9,11 +9,14 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::recorder::{CallQueue, Writer};
 use crate::store::read_state;
-use crate::transport::describe_error;
+use crate::stored_core::{StoredCore, TransportResult};
+use crate::transport::NoTransport;
 use crate::{
-    ClientConfig, ClientError, Clock, ConnectError, DropReason, DroppedMeasurement, HttpResponse,
-    Result, StateStore, SystemClock, Transport, TransportError, create_generator, run_blocking,
+    ClientConfig, ClientError, Clock, DropReason, DroppedMeasurement, ListedMeasurement,
+    MemoryStore, Metric, Operation, Recorder, Recording, Result, StateStore, SystemClock,
+    Transport, create_generator, run_blocking,
 };
 
 /// Continuous recording extends the pause after a start, and a [`Clock`] that stands still never ends it.
@@ -23,9 +26,14 @@ const MAX_START_DELAY_COUNT: usize = 4;
 pub struct Client {
     /// Never locked across a request, so [`Client::record`] does not wait for the network.
     stored: Arc<Mutex<StoredCore>>,
+    queue: Arc<CallQueue>,
+    metrics: Arc<[Metric]>,
+    /// Started by the first [`Client::recorder`].
+    writer: OnceLock<Writer>,
     transport: Arc<dyn Transport>,
     clock: Arc<dyn Clock>,
     drop_handler: Arc<dyn Fn(DroppedMeasurement) + Send + Sync>,
+    error_handler: Arc<dyn Fn(&ClientError) + Send + Sync>,
     /// Held for a whole pass, so that only one pass at a time sends.
     pass_lock: tokio::sync::Mutex<()>,
     /// Signals each change by the application to every loop and pass.
@@ -61,22 +69,45 @@ impl Client {
     ) -> Result<Self> {
         let result = read_state(&mut store);
         let state = StoredState::from_read_result(&result)?;
+        let core = ClientCore::open(config, state, Box::new(create_generator()))?;
+        Ok(Self::from_core(core, transport, Box::new(store)))
+    }
+
+    /// Creates a client for an application's tests, without a server or a store. It validates each call,
+    /// and [`Client::list_pending`] returns what a real client would report.
+    pub fn open_for_test(metrics: Vec<Metric>) -> Result<Self> {
+        let core = ClientCore::open_for_test(metrics, Box::new(create_generator()))?;
+        Ok(Self::from_core(
+            core,
+            Arc::new(NoTransport),
+            Box::new(MemoryStore::default()),
+        ))
+    }
+
+    fn from_core(
+        core: ClientCore,
+        transport: Arc<dyn Transport>,
+        store: Box<dyn StateStore>,
+    ) -> Self {
+        let (config, queue) = (core.config(), Arc::<CallQueue>::default());
         let batching_delay = config.max_send_delay.min(Duration::from_secs(1));
         let max_failure_count =
             config.metrics.len() + config.relay_urls.len() + config.randomness_urls.len() + 1;
-        let core = ClientCore::open(config, state, Box::new(create_generator()))?;
-        let store = Box::new(store);
-        Ok(Self {
-            stored: Arc::new(Mutex::new(StoredCore { core, store })),
+        Self {
+            metrics: config.metrics.as_slice().into(),
+            queue: queue.clone(),
+            stored: Arc::new(Mutex::new(StoredCore { core, store, queue })),
+            writer: OnceLock::new(),
             transport,
             clock: Arc::new(SystemClock),
             drop_handler: Arc::new(drop),
+            error_handler: Arc::new(|_| {}),
             pass_lock: tokio::sync::Mutex::new(()),
             changes: watch::Sender::new(()),
             queue_emptied: Arc::default(),
             batching_delay,
             max_failure_count,
-        })
+        }
     }
 
     /// Replaces the system clock.
@@ -96,6 +127,44 @@ impl Client {
         }
     }
 
+    /// Calls `handler`, from the pass, for each step that has failed and will be retried, and for each
+    /// call of a [`Recorder`] that has failed after its return.
+    pub fn with_error_handler(
+        self,
+        handler: impl Fn(&ClientError) + Send + Sync + 'static,
+    ) -> Self {
+        let error_handler = Arc::new(handler);
+        Self {
+            error_handler,
+            ..self
+        }
+    }
+
+    /// Returns the recording methods for a thread that must not block. The first call starts a thread.
+    pub fn recorder(&self) -> Recorder {
+        self.writer.get_or_init(|| {
+            let (stored, clock, changes) = (
+                self.stored.clone(),
+                self.clock.clone(),
+                self.changes.clone(),
+            );
+            Writer::spawn(self.queue.clone(), move |should_save| {
+                let mut stored = stored.lock();
+                let now_ms = stored.catch_up(&*clock);
+                if should_save {
+                    // The next pass reports a failure, and retries the save.
+                    _ = stored.save_changes(now_ms);
+                    changes.send_replace(());
+                }
+            })
+        });
+        Recorder {
+            queue: self.queue.clone(),
+            metrics: self.metrics.clone(),
+            clock: self.clock.clone(),
+        }
+    }
+
     /// Queues a measurement, with one value per attribute. Blocks until the store has saved it.
     /// A disabled client only validates it.
     ///
@@ -110,19 +179,45 @@ impl Client {
         &self,
         measurements: &[(impl AsRef<str>, impl AsRef<[V]>)],
     ) -> Result<()> {
+        self.apply_batch(&Recording::from_measurements(measurements))
+    }
+
+    /// Adds `amount` to this epoch's `count` or `sum`, which is reported in the next epoch. Blocks until
+    /// the store has saved it. `leading_values` has one value for each attribute but the last, which
+    /// holds the total. An `amount` of 0 makes the client report a zero.
+    pub fn add(&self, metric_name: &str, leading_values: &[&str], amount: i64) -> Result<()> {
+        self.apply_batch(&[Recording::new(
+            metric_name,
+            leading_values,
+            Operation::Add(amount),
+        )])
+    }
+
+    /// Like [`Client::record`], for this epoch's `max` or `last`, which is reported in the next epoch.
+    /// A call that changes neither writes nothing.
+    pub fn set(&self, metric_name: &str, values: &[impl AsRef<str>]) -> Result<()> {
+        self.apply_batch(&[Recording::new(metric_name, values, Operation::Set)])
+    }
+
+    /// Performs calls of `record`, `add` and `set` with one write. After an error, none has an effect.
+    pub fn apply_batch(&self, recordings: &[Recording]) -> Result<()> {
         self.update_core(|stored, now_ms| {
-            stored.core.record_batch(measurements, now_ms)?;
+            let batch = stored.core.apply_batch(recordings, now_ms)?;
             stored.save_changes(now_ms).inspect_err(|_| {
-                for (metric_name, _) in measurements {
-                    stored.core.retract_measurement(metric_name.as_ref());
-                }
+                stored.core.retract_batch(batch);
                 // The failed save may have taken effect, and the application may exit next.
                 _ = stored.save_changes(now_ms);
             })
         })
     }
 
-    /// Stops collection, also across restarts, and erases every value, report and secret in one write.
+    /// Blocks until every earlier call of a [`Recorder`] is saved. Call it before the process may be killed.
+    pub fn save(&self) -> Result<()> {
+        self.update_core(StoredCore::save_changes)
+    }
+
+    /// Stops collection, also across restarts. One write erases every value, total, report and secret,
+    /// and the list of sent measurements.
     ///
     /// Use it for an opt-out. Deleting the store instead would make the user a second client.
     /// After an error this process still collects nothing, and retries the write.
@@ -146,9 +241,21 @@ impl Client {
         self.stored.lock().core.is_enabled()
     }
 
-    /// Returns the number of measurements that are neither acknowledged nor dropped.
+    /// Returns the number of measurements that are neither acknowledged nor dropped. A total counts
+    /// once its epoch has ended.
     pub fn count_pending(&self) -> usize {
-        self.stored.lock().core.count_pending()
+        self.read_core(ClientCore::count_pending_at)
+    }
+
+    /// Returns the measurements that are not acknowledged yet, and the totals so far. They are in the
+    /// order of the configuration's metrics, and then of their recording.
+    pub fn list_pending(&self) -> Vec<ListedMeasurement> {
+        self.read_core(|core, _| core.list_pending())
+    }
+
+    /// Returns the measurements that were acknowledged in the current epoch of their schedule.
+    pub fn list_sent(&self) -> Vec<ListedMeasurement> {
+        self.read_core(ClientCore::list_sent)
     }
 
     /// Delivers measurements until the future is dropped, which is safe at any point.
@@ -189,7 +296,7 @@ impl Client {
                 tracing::warn!(%error, "report delivery will be retried");
             }
             let queue_emptied = self.queue_emptied.notified();
-            if is_flush && self.count_pending() == 0 {
+            if is_flush && self.read_core(|core, _| core.is_test() || core.count_pending() == 0) {
                 return;
             }
             let deadline = Instant::now() + progress.next_delay;
@@ -206,7 +313,9 @@ impl Client {
     async fn run_pass(&self, is_flush: bool) -> Progress {
         let _pass = self.pass_lock.lock().await;
         if is_flush {
-            self.stored.lock().core.request_flush();
+            let mut stored = self.stored.lock();
+            stored.catch_up(&*self.clock);
+            stored.core.request_flush();
         }
         let mut progress = Progress {
             acknowledged_count: 0,
@@ -225,6 +334,7 @@ impl Client {
                 }
                 Action::Notify(Event::Acknowledged(count)) => progress.acknowledged_count += count,
                 Action::Notify(Event::Failed(error)) => {
+                    (self.error_handler)(&error);
                     progress.last_error = Some(error);
                     failure_count += 1;
                 }
@@ -254,7 +364,7 @@ impl Client {
         let (action, needed_ids) = run_blocking(move || {
             let mut stored = stored.lock();
             if let Some((id, result)) = response {
-                let now_ms = stored.read_clock(&*clock);
+                let now_ms = stored.catch_up(&*clock);
                 stored.handle_result(id, result, now_ms);
             }
             // Any other request belongs to a pass whose future was dropped.
@@ -285,16 +395,21 @@ impl Client {
         action
     }
 
+    fn read_core<T>(&self, read: impl FnOnce(&ClientCore, u64) -> T) -> T {
+        let mut stored = self.stored.lock();
+        let now_ms = stored.catch_up(&*self.clock);
+        read(&stored.core, now_ms)
+    }
+
     fn update_core(&self, update: impl FnOnce(&mut StoredCore, u64) -> Result<()>) -> Result<()> {
         let mut stored = self.stored.lock();
-        let now_ms = stored.read_clock(&*self.clock);
+        let now_ms = stored.catch_up(&*self.clock);
         let result = update(&mut stored, now_ms);
         self.changes.send_replace(());
         result
     }
 }
 
-type TransportResult = Result<HttpResponse, TransportError>;
 type Request<'a> = (RequestId, BoxFuture<'a, TransportResult>);
 
 /// Removes the first of `requests` that finishes within `delay`, and returns its result.
@@ -306,50 +421,4 @@ async fn wait_for_response(
     let (result, index, _) = timeout(delay, select_all(futures)).await.ok()?;
     let (id, _) = requests.remove(index);
     Some((id, result))
-}
-
-struct StoredCore {
-    core: ClientCore,
-    store: Box<dyn StateStore>,
-}
-
-impl StoredCore {
-    fn handle_result(&mut self, id: RequestId, result: TransportResult, now_ms: u64) {
-        let is_unsent = matches!(&result, Err(error) if error.is::<ConnectError>());
-        match result.map_err(|error| describe_error(&*error)) {
-            Err(reason) if is_unsent => self.core.handle_connect_failure(id, reason, now_ms),
-            result => self.core.handle_response(id, result, now_ms),
-        }
-    }
-
-    /// Returns the next action that is not a save.
-    fn poll_action(&mut self, clock: &dyn Clock) -> Action {
-        loop {
-            let now_ms = self.read_clock(clock);
-            match self.core.poll_action(now_ms) {
-                Action::SaveState(state) => {
-                    let error = self.store.save_state(&state).err();
-                    self.core.finish_save(error, now_ms);
-                }
-                action => return action,
-            }
-        }
-    }
-
-    fn save_changes(&mut self, now_ms: u64) -> Result<()> {
-        let Some(state) = self.core.begin_save() else {
-            return Ok(());
-        };
-        let result = self.store.save_state(&state);
-        self.core.handle_save_result(result.is_ok(), now_ms);
-        result.map_err(ClientError::Store)
-    }
-
-    fn read_clock(&mut self, clock: &dyn Clock) -> u64 {
-        let now_ms = clock.read_unix_ms();
-        if let Some(uptime_ms) = clock.read_uptime_ms() {
-            self.core.observe_uptime(uptime_ms, now_ms);
-        }
-        now_ms
-    }
 }

@@ -30,6 +30,9 @@
 //! # }
 //! ```
 //!
+//! [`Client::add`] and [`Client::set`] aggregate over an epoch. A user interface records through a
+//! [`Recorder`], and an application's tests use [`Client::open_for_test`].
+//!
 //! Without mixing relays, use [`ClientConfig::new`] and an [`ObliviousTransport`].
 //! [`BulkSubmitter`] reports for many clients at once, to import a table.
 
@@ -39,18 +42,21 @@ mod bulk;
 mod client;
 mod clock;
 mod oblivious;
+mod recorder;
 mod store;
+mod stored_core;
 mod transport;
 
 pub use asterism_client_core::{
-    Attribute, Buckets, ClientConfig, ClientError, DropReason, DroppedMeasurement, Epoch,
-    EpochSchedule, HttpRequest, HttpResponse, Metric, Mode, NamedSchedule, Scale, Service,
-    VerificationKey,
+    Aggregate, Attribute, Buckets, ClientConfig, ClientError, DropReason, DroppedMeasurement,
+    Epoch, EpochSchedule, HttpRequest, HttpResponse, ListedMeasurement, Metric, Mode,
+    NamedSchedule, Operation, Recording, Scale, Service, VerificationKey, parse_metrics,
 };
 pub use bulk::{BulkSubmitter, Measurement, UnconfirmedAction};
 pub use client::{Client, Progress};
 pub use clock::{Clock, SystemClock};
 pub use oblivious::ObliviousTransport;
+pub use recorder::Recorder;
 pub use store::{FileStore, MemoryStore, SegmentStore, StateStore};
 pub use transport::{ConnectError, HttpTransport, Transport, TransportError};
 

@@ -42,6 +42,16 @@ pub trait Transport: Send + Sync {
     async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, TransportError>;
 }
 
+/// The transport of a client for tests, whose core asks for no request.
+pub(crate) struct NoTransport;
+
+#[async_trait]
+impl Transport for NoTransport {
+    async fn send_request(&self, _: HttpRequest) -> Result<HttpResponse, TransportError> {
+        Err("a client for tests has no network".into())
+    }
+}
+
 /// HTTP or HTTPS. Requests to a relay or a randomness replica reuse its connection. Each request to
 /// a collector has its own, because a shared one links reports. No TLS session is resumed.
 #[derive(Clone, Debug)]

@@ -2,6 +2,7 @@
 
 #![cfg_attr(not(feature = "aws-lc"), forbid(unsafe_code))]
 
+mod aggregate;
 mod attribute;
 mod batch;
 mod buckets;
@@ -25,6 +26,7 @@ mod seal;
 mod secret;
 mod share;
 
+pub use aggregate::Aggregate;
 pub use attribute::{
     Attribute, DEFAULT_MAX_BYTES, LabelsError, MAX_LABEL_COUNT, MAX_VALUE_SIZE_BYTES,
 };

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use asterism_cluster_api::MetricAnnotations;
-use asterism_protocol::{Attribute, DEFAULT_THRESHOLD, Metric, Mode};
+use asterism_protocol::{Aggregate, Attribute, DEFAULT_THRESHOLD, Metric, Mode};
 use asterism_query::documents::MetricList;
 use chrono::DateTime;
 use serde::{Deserialize, Deserializer};
@@ -97,6 +97,7 @@ struct MetricTable {
     #[serde(default)]
     mode: Mode,
     schedule: Option<String>,
+    aggregate: Option<Aggregate>,
     #[serde(default)]
     compact: bool,
     attributes: Vec<AttributeEntry>,
@@ -120,6 +121,9 @@ impl MetricTable {
         let mut metric = Metric::new(self.name, threshold, attributes)?.with_mode(self.mode)?;
         if let Some(schedule) = self.schedule {
             metric = metric.with_schedule(schedule)?;
+        }
+        if let Some(aggregate) = self.aggregate {
+            metric = metric.with_aggregate(aggregate)?;
         }
         if self.compact {
             metric = metric.with_compact_layout()?;

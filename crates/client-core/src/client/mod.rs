@@ -7,6 +7,7 @@ mod key_destruction;
 mod mixing;
 mod preparation;
 mod queues;
+mod recording;
 mod reports;
 mod timers;
 
@@ -15,7 +16,7 @@ use std::io;
 use std::time::Duration;
 
 use asterism_oprf::BlindedBatch;
-use asterism_protocol::{Mode, Schedule};
+use asterism_protocol::Schedule;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -23,14 +24,13 @@ use self::key_destruction::KeyDestruction;
 use self::mixing::{Mixing, UploadStep};
 use self::preparation::{Preparation, PreparationStep};
 use self::queues::{InFlight, Queues};
+pub use self::recording::AppliedBatch;
 use self::reports::ReportStep;
 use self::timers::Timers;
 use crate::failover::Failure;
 use crate::services::{Endpoints, EpochKey, RequestResult};
 use crate::state::{Carrier, Drops, Partition, State};
 use crate::{ClientConfig, ClientError, Generator, HttpRequest, Result, Service, StoredState};
-
-const MAX_QUEUED_DROP_COUNT: usize = 4096;
 
 /// Records measurements and delivers each as one report, with one share per tag and epoch.
 ///
@@ -60,6 +60,7 @@ pub struct ClientCore {
     was_last_request_an_evaluation: bool,
     events: VecDeque<Event>,
     drops: Drops,
+    is_test: bool,
 }
 
 /// What the application must do next.
@@ -108,7 +109,8 @@ pub struct DroppedMeasurement {
 #[non_exhaustive]
 pub enum DropReason {
     /// It was more than one epoch old before it could be sealed, or five if the limit of sessions
-    /// deferred it. With one value per epoch, it could not be sealed in its own epoch.
+    /// deferred it. With one value per epoch, it could not be sealed in its own epoch. A total could
+    /// not be sealed in the epoch after its own.
     Expired,
     /// The epoch of its report closed before the report was acknowledged.
     EpochClosed,
@@ -138,10 +140,18 @@ impl ClientCore {
     pub fn open(
         config: ClientConfig,
         stored_state: StoredState,
-        mut generator: Box<Generator>,
+        generator: Box<Generator>,
     ) -> Result<Self> {
         config.validate()?;
         config.check_named_schedules()?;
+        Self::load_state(config, stored_state, generator)
+    }
+
+    fn load_state(
+        config: ClientConfig,
+        stored_state: StoredState,
+        mut generator: Box<Generator>,
+    ) -> Result<Self> {
         let mut drops = Drops::new();
         let state = State::open(stored_state, &config, &mut drops)?;
         let is_lost = state.iterate_partitions().any(Partition::has_lost_secret);
@@ -176,82 +186,13 @@ impl ClientCore {
             was_last_request_an_evaluation: false,
             events: VecDeque::from_iter(is_lost.then_some(Event::Failed(ClientError::StateLost))),
             drops,
+            is_test: false,
         })
     }
 
     /// Returns the settings.
     pub fn config(&self) -> &ClientConfig {
         &self.config
-    }
-
-    /// Queues a measurement, with one value per attribute. It is durable after the next save.
-    /// A disabled client only validates it, and one that knows that the metric is retired drops it.
-    /// A further single value of an epoch needs no save.
-    ///
-    /// A value longer than its attribute's `max_bytes` is an error, and is never truncated.
-    pub fn record(
-        &mut self,
-        metric_name: &str,
-        values: &[impl AsRef<str>],
-        now_ms: u64,
-    ) -> Result<()> {
-        let metric = self.config.find_metric(metric_name)?;
-        let values = metric.encode_values(values)?;
-        if !self.state.is_enabled {
-            return Ok(());
-        }
-        let partition = self
-            .state
-            .get_partition_mut(self.config.find_schedule(metric)?.id);
-        let max_count = self.config.max_pending_count;
-        let has_budget = self.config.has_session_budget();
-        if self.preparation.is_retired(metric) {
-            if self.drops.len() >= MAX_QUEUED_DROP_COUNT {
-                return Err(ClientError::MetricRetired(metric_name.into()));
-            }
-            (self.drops).push_back((metric.id(), DropReason::MetricRetired));
-            return Ok(());
-        }
-        if partition.count_pending(metric) >= max_count {
-            partition.expire_measurements(has_budget, None, now_ms, &mut self.drops);
-        }
-        if partition.count_pending(metric) >= max_count {
-            return Err(ClientError::QueueFull(max_count));
-        }
-        let is_redundant = partition.is_redundant(metric, now_ms);
-        partition.push_measurement(metric, values, is_redundant, self.uptime_ms, now_ms);
-        if metric.mode() != Mode::AllValues && self.timers.earliest_rollover_ms <= now_ms {
-            // Otherwise the next epoch's first value could be dropped as this epoch's second.
-            self.timers.invalidate_epoch();
-        }
-        if has_budget && !is_redundant {
-            let budget = self.state.active.get_session_budget();
-            budget.observe_activity(&self.session_schedule, now_ms);
-        }
-        self.mixing.observe_measurement(now_ms);
-        self.timers.cancel_save_delay();
-        Ok(())
-    }
-
-    /// Like [`Self::record`] for each metric name and its values. After an error, none is queued.
-    pub fn record_batch<V: AsRef<str>>(
-        &mut self,
-        measurements: &[(impl AsRef<str>, impl AsRef<[V]>)],
-        now_ms: u64,
-    ) -> Result<()> {
-        let drop_count = self.drops.len();
-        for (index, (name, values)) in measurements.iter().enumerate() {
-            if let Err(error) = self.record(name.as_ref(), values.as_ref(), now_ms) {
-                for (name, _) in &measurements[..index] {
-                    self.retract_measurement(name.as_ref());
-                }
-                let later_drops = self.drops.split_off(drop_count).into_iter();
-                (self.drops)
-                    .extend(later_drops.filter(|&(_, reason)| reason != DropReason::MetricRetired));
-                return Err(error);
-            }
-        }
-        Ok(())
     }
 
     /// Supplies the time on a clock that is never set, and that keeps running during a suspension.
@@ -270,8 +211,11 @@ impl ClientCore {
         /// Without it, an application that flushes before each poll would never get [`Action::Wait`].
         const SAVE_RETRY_DELAY_MS: u64 = 1000;
         self.timers.limit_save_delay(SAVE_RETRY_DELAY_MS);
-        if std::mem::take(&mut self.preparation.is_key_suspect) {
+        if std::mem::take(&mut self.preparation.is_key_suspect)
+            || self.count_due_totals(self.timers.latest_ms) > 0
+        {
             // A replaced key ends the replicas' backoff, which could otherwise outlast the flush.
+            // And only an announcement queues a total.
             self.timers.invalidate_epoch();
         }
         self.mixing.request_flush();
@@ -283,16 +227,7 @@ impl ClientCore {
         self.state.is_enabled && self.mixing.is_starting()
     }
 
-    /// Undoes the immediately preceding [`Self::record`], for a caller that reports a failed save
-    /// as a failure to record.
-    pub fn retract_measurement(&mut self, metric_name: &str) {
-        if let Ok(metric) = self.config.find_metric(metric_name) {
-            (self.state.iterate_partitions_mut())
-                .for_each(|partition| partition.pop_measurement(metric));
-        }
-    }
-
-    /// Stops collection, and erases every value, report and secret with the next save. Only the
+    /// Stops collection, and erases every value, total, report and secret with the next save. Only the
     /// number and public key of the latest epoch remain, which prevents a second share in it.
     pub fn disable(&mut self) {
         self.state.is_enabled = false;
@@ -314,14 +249,12 @@ impl ClientCore {
         self.state.is_enabled
     }
 
-    /// Returns the number of measurements that are neither acknowledged nor dropped.
-    pub fn count_pending(&self) -> usize {
-        let metrics = self.config.metrics.iter();
-        metrics.map(|metric| self.state.count_pending(metric)).sum()
-    }
-
     /// Returns the next action.
     pub fn poll_action(&mut self, now_ms: u64) -> Action {
+        if self.is_test {
+            let wait = Action::Wait(self.timers.max_interval);
+            return self.pop_event().map_or(wait, Action::Notify);
+        }
         let now_ms = self.observe_time(now_ms);
         self.expire_destruction_check(now_ms);
         let mut request = None;
@@ -360,7 +293,7 @@ impl ClientCore {
     /// Returns the state if it has unsaved changes and no save is in progress, for a caller that
     /// saves at once. The caller treats it like [`Action::SaveState`].
     pub fn begin_save(&mut self) -> Option<Zeroizing<Vec<u8>>> {
-        if self.saving_state.is_some() {
+        if self.saving_state.is_some() || self.is_test {
             return None;
         }
         self.saving_state = Some(self.state.encode(&self.drops))

@@ -272,17 +272,20 @@ impl ClientCore {
         let (mut ends_ms, mut rollover_delay_ms) = (Vec::new(), u64::MAX);
         for (partition, announcement) in self.state.iterate_partitions_mut().zip(announcements) {
             let (epoch, time_ms) = (announcement.key.epoch, &announcement.time_ms);
-            let is_pinned = partition.get_pinned_key() == Some(announcement.key);
+            let previous_key = partition.get_pinned_key();
             partition.pin_epoch(announcement, now_ms, &mut *self.generator)?;
+            let previous_epoch = previous_key.map(|key| key.epoch);
+            partition.finish_periods(announcement, previous_epoch, &config.metrics, now_ms, drops);
             partition.drop_retired_metrics(&retired_ids, drops);
             partition.retire_ended_epochs(announcement, config, now_ms, drops);
+            partition.expire_queued_totals(&config.metrics, drops);
             partition.expire_single_values(time_ms, config, self.uptime_ms, now_ms, drops);
             partition.expire_measurements(config.has_session_budget(), Some(epoch), now_ms, drops);
             let end_ms = partition.schedule.end_ms(epoch);
             let latest_ms = time_ms.end().saturating_add(MAX_CLOCK_OFFSET_MS);
             rollover_delay_ms = rollover_delay_ms.min(end_ms.saturating_sub(latest_ms));
             ends_ms.extend((now_ms < end_ms).then_some(end_ms));
-            if !is_pinned {
+            if previous_key != Some(announcement.key) {
                 self.timers.reset_preparation();
                 self.mixing.replicas.clear_backoffs();
             }

@@ -224,7 +224,7 @@ impl ClientCore {
     }
 
     fn acknowledge_report(&mut self, id: MetricId) {
-        self.state.active.remove_report(id);
+        self.state.active.acknowledge_report(id);
         self.events.push_back(Event::Acknowledged(1));
     }
 

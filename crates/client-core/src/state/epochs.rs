@@ -56,7 +56,10 @@ impl Partition {
                 && state.randomness.count_outputs() > 0
         };
         let is_pending = |metric| self.count_pending(metric) > 0;
-        config.metrics.iter().any(is_pending) || self.epochs.iter().any(is_outdated)
+        config.metrics.iter().any(is_pending)
+            || self.epochs.iter().any(is_outdated)
+            || self.has_period_for_announcement(now_ms)
+            || self.has_totals_by_wrong_clock()
     }
 
     /// Whether an unsealed measurement is assigned to an epoch that has closed by the local clock.
@@ -90,6 +93,7 @@ impl Partition {
             let secret = (!std::mem::take(&mut self.has_lost_secret))
                 .then(|| Box::new(Zeroizing::new(generator.random())));
             self.epochs.insert(key.epoch, EpochState::new(key, secret));
+            self.sent.clear();
         }
         for state in self.epochs.values_mut() {
             state.is_clock_wrong =
@@ -155,6 +159,7 @@ impl Partition {
 
     pub(super) fn erase_content(&mut self) {
         self.queues.clear();
+        self.aggregates = Default::default();
         self.session_budget = None;
         (self.epochs.values_mut()).for_each(|state| state.unanswered_upload = None);
         self.expire_secrets(u64::MAX);
@@ -163,6 +168,9 @@ impl Partition {
 
     /// Moves the unsealed measurements of `epoch` to a later one. It stays pinned, and gets no new secret.
     fn erase_secrets(&mut self, epoch: Epoch) {
+        if !self.has_ended(epoch) {
+            self.sent.clear();
+        }
         if let Some(state) = self.epochs.get_mut(&epoch) {
             (state.secret, state.randomness, state.shares) = Default::default();
         }

@@ -10,7 +10,7 @@ use super::{Drops, Entry, Partition};
 use crate::{CLOCK_TOLERANCE_MS, ClientConfig, DropReason};
 
 /// A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer.
-const MAX_PLAUSIBLE_AGE_MS: u64 = 5 * 365 * 86_400_000;
+pub(super) const MAX_PLAUSIBLE_AGE_MS: u64 = 5 * 365 * 86_400_000;
 /// The maximum age of a measurement that the session budget may have deferred. It covers monthly use.
 const DEFERRED_EPOCH_COUNT: u64 = 5;
 

@@ -6,9 +6,12 @@
 //! A secret is created only when a later epoch than any before is pinned, and the latest pinned
 //! epoch of a schedule is never forgotten. So no sequence of calls yields two secrets in one epoch.
 
+mod aggregates;
 mod carriers;
 mod epochs;
 mod expiry;
+mod extension;
+mod history;
 mod metric_list;
 mod partition;
 mod redundancy;
@@ -27,8 +30,10 @@ use asterism_protocol::{Epoch, Metric, ScheduleId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+pub(crate) use self::aggregates::Aggregates;
 pub(crate) use self::carriers::Carrier;
 pub(crate) use self::epochs::{Announcement, get_slot_start_ms};
+use self::extension::Extension;
 pub(crate) use self::metric_list::{ListVersion, MetricList};
 pub(crate) use self::partition::{Drops, Partition};
 pub(crate) use self::session_budget::LaterWindows;
@@ -36,7 +41,7 @@ pub(crate) use self::uploads::UnansweredUpload;
 use crate::encoding::{decode_state, encode_state, read_version};
 use crate::sealing::{RandomnessCache, SealedReport, SecretBytes, ShareSet};
 use crate::services::{EpochKey, Numbering};
-use crate::{ClientConfig, Result, StoredState};
+use crate::{ClientConfig, DropReason, Result, StoredState};
 
 /// A state with named schedules. Any other is stored in version 3, which release 0.3 reads too.
 const STATE_VERSION: u8 = 4;
@@ -62,6 +67,16 @@ pub(crate) struct State {
     /// Those of the other named schedules with which the store was used.
     #[serde(skip)]
     inactive_named: BTreeMap<(ScheduleId, Numbering), Partition>,
+}
+
+/// What follows the drops in a stored state.
+#[derive(Default, Deserialize)]
+struct Trailer {
+    metric_list: Option<MetricList>,
+    named: BTreeMap<(ScheduleId, Numbering), Partition>,
+    first_attempts: Vec<([u8; 32], u64)>,
+    /// Those of the active partition, the inactive ones, and then `named`.
+    extensions: Vec<Extension>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,6 +122,9 @@ impl EpochState {
 pub(crate) struct Entry {
     /// Empty once the entry is sealed.
     values: Zeroizing<Vec<String>>,
+    /// The values once it is sealed, for the [`history`]. They are stored in the [`extension`].
+    #[serde(skip)]
+    sealed_values: Zeroizing<Vec<String>>,
     /// `None` in a migrated entry, until its age is first checked.
     recorded_ms: Option<u64>,
     /// The uptime at `recorded_ms`, if this process recorded it.
@@ -153,22 +171,25 @@ impl State {
             StoredState::Saved(bytes) => match read_version(bytes, STATE_VERSION)? {
                 Some(1) => decode_state(bytes).map(|old: version_1::State| old.migrate(numbering)),
                 Some(2) => decode_state(bytes).map(version_2::State::migrate),
-                _ => decode_state(bytes)
+                version => decode_state(bytes)
                     // The state of release 0.3.1 ends after the drops.
                     .or_else(|| {
-                        let (state, drops) = decode_state(bytes)?;
-                        Some((state, drops, None, BTreeMap::new(), Vec::new()))
+                        let (state, drops) = decode_state(bytes).filter(|_| version == Some(3))?;
+                        Some((state, drops, Trailer::default()))
                     })
-                    .map(
-                        |(state, stored_drops, metric_list, inactive_named, attempts)| {
-                            (*drops, first_attempts) = (stored_drops, attempts);
-                            Self {
-                                metric_list,
-                                inactive_named,
-                                ..state
-                            }
-                        },
-                    ),
+                    .map(|(mut state, stored_drops, trailer): (Self, _, Trailer)| {
+                        (*drops, first_attempts) = (stored_drops, trailer.first_attempts);
+                        (state.metric_list, state.inactive_named) =
+                            (trailer.metric_list, trailer.named);
+                        let partitions = [&mut state.active]
+                            .into_iter()
+                            .chain(state.inactive.values_mut())
+                            .chain(state.inactive_named.values_mut());
+                        for (partition, extension) in partitions.zip(trailer.extensions) {
+                            partition.restore_extension(extension);
+                        }
+                        state
+                    }),
             },
             StoredState::Lost => None,
         };
@@ -209,11 +230,20 @@ impl State {
         let attempts = Vec::from_iter(attempts);
         // Release 0.3.1 can open a state without named schedules, and ignores what follows the drops.
         let version = if named.is_empty() { 3 } else { STATE_VERSION };
-        if named.is_empty() && attempts.is_empty() && self.metric_list.is_none() {
+        let partitions = [&self.active]
+            .into_iter()
+            .chain(self.inactive.values())
+            .chain(named.values().copied());
+        if named.is_empty()
+            && attempts.is_empty()
+            && self.metric_list.is_none()
+            && !partitions.clone().any(Partition::has_extension)
+        {
             return encode_state(version, &(self, drops));
         }
-        let content = (self, drops, &self.metric_list, named, attempts);
-        encode_state(version, &content)
+        let extensions = Vec::from_iter(partitions.map(Partition::build_extension));
+        let trailer = (&self.metric_list, &named, attempts, extensions);
+        encode_state(version, &(self, drops, trailer))
     }
 
     /// Iterates over the partitions of the configured schedules, the default one first.
@@ -263,6 +293,9 @@ impl State {
             partition.expire_secrets(now_ms);
             let has_budget = partition.session_budget.is_some();
             partition.expire_measurements(has_budget, None, now_ms, drops);
+            let current_epoch = partition.estimate_epoch(now_ms);
+            let is_expired = |epoch: Epoch, _| epoch.next() < current_epoch;
+            (partition.aggregates).drop_totals(DropReason::Expired, drops, is_expired);
         }
         self.inactive.retain(|_, partition| !partition.is_empty());
         self.inactive_named

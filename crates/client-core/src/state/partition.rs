@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use asterism_oprf::MAX_INPUT_COUNT;
 use asterism_protocol::{Epoch, EpochSchedule, Metric, MetricId, Mode, Schedule, Slot};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
+use super::history::{SentMeasurement, count_sent};
 use super::session_budget::SessionBudget;
-use super::{Entry, EpochState};
+use super::{Aggregates, Entry, EpochState};
 use crate::sealing::{
     SealedReport, WRONG_CLOCK_SLOT, derive_mark, generate_header, is_sampled, select_slot,
 };
@@ -33,6 +33,11 @@ pub(crate) struct Partition {
     /// A lost state may have held a secret for the next epoch to be pinned.
     pub(super) has_lost_secret: bool,
     pub(super) session_budget: Option<SessionBudget>,
+    /// This field and the next are stored in the [`super::extension`].
+    #[serde(skip)]
+    pub aggregates: Aggregates,
+    #[serde(skip)]
+    pub(super) sent: Vec<SentMeasurement>,
 }
 
 /// A measurement that can be uploaded.
@@ -57,6 +62,8 @@ impl Partition {
             queues: BTreeMap::new(),
             has_lost_secret,
             session_budget: None,
+            aggregates: Aggregates::default(),
+            sent: Vec::new(),
         }
     }
 
@@ -74,11 +81,13 @@ impl Partition {
                 is_kept
             });
         }
+        let is_removed = |_, id| metrics.iter().all(|metric| metric.id() != id);
+        (self.aggregates).drop_totals(DropReason::MetricRemoved, drops, is_removed);
         self.erase_unused_state();
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.epochs.is_empty() && self.queues.is_empty()
+        self.epochs.is_empty() && self.queues.is_empty() && self.aggregates.is_empty()
     }
 
     pub fn count_pending(&self, metric: &Metric) -> usize {
@@ -99,6 +108,7 @@ impl Partition {
     ) {
         let entry = Entry {
             values: values.into(),
+            sealed_values: Default::default(),
             recorded_ms: Some(now_ms),
             uptime_ms,
             is_restored_single_value: false,
@@ -245,7 +255,7 @@ impl Partition {
                 None => SealedReport::new(metric, &header, &layers, secret, mark_share),
             });
             entry.epoch = Some(epoch);
-            entry.values = Zeroizing::default();
+            entry.sealed_values = std::mem::take(&mut entry.values);
         }
         Some((entry.epoch?, entry.report.as_ref()?.bytes.to_vec()))
     }
@@ -255,23 +265,39 @@ impl Partition {
         entry.is_some_and(|entry| entry.report.iter().any(|first| first.bytes == report))
     }
 
+    /// Moves the first entry of a metric to the sent measurements.
+    pub fn acknowledge_report(&mut self, metric_id: MetricId) {
+        if let Some(mut entry) = self.remove_report(metric_id) {
+            count_sent(&mut self.sent, metric_id, &mut entry);
+        }
+    }
+
     /// Removes the first entry of a metric, and returns it.
-    pub fn remove_report(&mut self, metric_id: MetricId) -> Option<Entry> {
+    fn remove_report(&mut self, metric_id: MetricId) -> Option<Entry> {
         let entry = self.queues.get_mut(&metric_id)?.pop_front();
         self.erase_unused_state();
         entry
     }
 
-    /// Removes the entries of `epoch` that have one of the sorted `reports`, and returns their number.
+    /// Moves the entries of `epoch` that have one of the sorted `reports` to the sent measurements, and
+    /// returns their number.
     /// Only the metric ID distinguishes the empty reports from outside private samples.
     pub fn remove_reports(&mut self, epoch: Epoch, reports: &[(Vec<u8>, MetricId)]) -> usize {
+        let mut sent = std::mem::take(&mut self.sent);
         let ids = self.remove_entries(|metric_id, entry| {
             let is_listed = |report: &SealedReport| {
                 let key = (&report.bytes[..], metric_id);
                 (reports.binary_search_by_key(&key, |(bytes, id)| (bytes, *id))).is_ok()
             };
-            entry.epoch == Some(epoch) && entry.is_sealed() && entry.report.iter().any(is_listed)
+            let is_sent = entry.epoch == Some(epoch)
+                && entry.is_sealed()
+                && entry.report.iter().any(is_listed);
+            if is_sent {
+                count_sent(&mut sent, metric_id, entry);
+            }
+            is_sent
         });
+        self.sent = sent;
         ids.len()
     }
 
@@ -300,7 +326,7 @@ impl Partition {
     /// Returns the metric of each removed entry.
     fn remove_entries(
         &mut self,
-        should_remove: impl Fn(MetricId, &mut Entry) -> bool,
+        mut should_remove: impl FnMut(MetricId, &mut Entry) -> bool,
     ) -> Vec<MetricId> {
         let mut ids = Vec::new();
         for (&id, queue) in &mut self.queues {

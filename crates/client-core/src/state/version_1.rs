@@ -50,6 +50,7 @@ impl State {
             let epoch_state = entry.epoch.and_then(|epoch| self.epochs.get(&epoch));
             super::Entry {
                 values: entry.values,
+                sealed_values: Default::default(),
                 recorded_ms: epoch_state.map(|state| state.local_close_ms),
                 uptime_ms: None,
                 is_restored_single_value: false,

@@ -35,6 +35,8 @@ pub struct MockState {
     pub report_statuses: VecDeque<u16>,
     /// Statuses with which a proxy answers the next requests for reports.
     pub proxy_statuses: VecDeque<u16>,
+    /// The collector lists these beside `m0` to `m24`.
+    pub extra_metrics: Vec<Metric>,
     /// The collector neither lists nor accepts this metric.
     pub unregistered_metric: Option<Metric>,
     /// Replaces the report's epoch in a refusal.
@@ -151,43 +153,11 @@ impl Mock {
     /// Decrypts the saved reports of `m0` that contain `values`, and returns their layers' shares.
     pub fn extract_shares(&self, values: [&str; 2]) -> Vec<[Option<Vec<u8>>; 2]> {
         let metric = &create_config_with_mode(self.lock().mode).metrics[0];
-        let open_report = |mut report: Vec<u8>| {
-            let epoch = Header::parse(&report).unwrap().epoch;
-            let (mut context, mut layer) = split_report(&mut report).unwrap();
-            let mut shares = [None, None];
-            for (index, share) in shares.iter_mut().enumerate() {
-                let input = build_oprf_input(metric, epoch, &values[..=index]).unwrap();
-                let randomness = derive_key(0, epoch).evaluate_input(&input).unwrap();
-                let secrets = LayerSecrets::derive(
-                    metric,
-                    epoch,
-                    index,
-                    context.parent_tag(),
-                    values[index],
-                    &randomness,
-                )
-                .unwrap();
-                *share = metric
-                    .layout()
-                    .has_share(layer)
-                    .then(|| layer[TAG_SIZE_BYTES..][..SHARE_SIZE_BYTES].to_vec());
-                let cipher = LayerCipher::new(&secrets.derive_key());
-                layer = cipher
-                    .open_layer(
-                        &mut context,
-                        layer,
-                        values[index].as_bytes(),
-                        &metric.layer_formats()[index],
-                    )
-                    .ok()?;
-            }
-            Some(shares)
-        };
         self.lock()
             .reports
             .iter()
             .cloned()
-            .filter_map(open_report)
+            .filter_map(|report| open_report(metric, values, report))
             .collect()
     }
 
@@ -272,6 +242,7 @@ impl MockState {
             }
             "config" => {
                 let mut metrics = create_config_with_mode(self.mode).metrics;
+                metrics.extend(self.extra_metrics.clone());
                 metrics.retain(|metric| Some(metric) != self.unregistered_metric.as_ref());
                 let document = CollectorConfigDocument {
                     named_schedules: Vec::new(),
@@ -336,6 +307,44 @@ impl MockState {
         }
         status
     }
+}
+
+/// Returns the shares of `report`'s layers, if it is one of `metric` with `values`.
+pub fn open_report(
+    metric: &Metric,
+    values: [&str; 2],
+    mut report: Vec<u8>,
+) -> Option<[Option<Vec<u8>>; 2]> {
+    let epoch = Header::parse(&report).unwrap().epoch;
+    let (mut context, mut layer) = split_report(&mut report).unwrap();
+    let mut shares = [None, None];
+    for (index, share) in shares.iter_mut().enumerate() {
+        let input = build_oprf_input(metric, epoch, &values[..=index]).unwrap();
+        let randomness = derive_key(0, epoch).evaluate_input(&input).unwrap();
+        let secrets = LayerSecrets::derive(
+            metric,
+            epoch,
+            index,
+            context.parent_tag(),
+            values[index],
+            &randomness,
+        )
+        .unwrap();
+        *share = metric
+            .layout()
+            .has_share(layer)
+            .then(|| layer[TAG_SIZE_BYTES..][..SHARE_SIZE_BYTES].to_vec());
+        let cipher = LayerCipher::new(&secrets.derive_key());
+        layer = cipher
+            .open_layer(
+                &mut context,
+                layer,
+                values[index].as_bytes(),
+                &metric.layer_formats()[index],
+            )
+            .ok()?;
+    }
+    Some(shares)
 }
 
 pub fn derive_key(seed: u8, epoch: Epoch) -> ServerKey {

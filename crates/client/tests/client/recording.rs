@@ -54,3 +54,133 @@ async fn ten_starts_with_194_single_values_write_under_2_mb() {
     println!("written_bytes={written_bytes}");
     assert!(written_bytes < 2_000_000);
 }
+
+fn create_metrics() -> Vec<Metric> {
+    let create_metric = |name| Metric::new(name, 5, vec![Attribute::new("value", 8)]).unwrap();
+    let searches = create_metric("searches").with_aggregate(Aggregate::Count);
+    vec![
+        create_metric("event"),
+        create_metric("theme").with_mode(Mode::SingleValue).unwrap(),
+        searches.unwrap().with_schedule("daily").unwrap(),
+    ]
+}
+
+fn list_values(client: &Client) -> Vec<(String, u32)> {
+    let list = client.list_pending().into_iter();
+    list.map(|entry| (entry.values.concat(), entry.count))
+        .collect()
+}
+
+fn open_counting_client(store: impl StateStore + 'static) -> Client {
+    let mut config = create_relay_config();
+    let metric = Metric::new("searches", 50, vec![Attribute::new("total", 8)]).unwrap();
+    config
+        .metrics
+        .push(metric.with_aggregate(Aggregate::Count).unwrap());
+    let relays = MockRelays::new();
+    Client::open(config, relays.clone(), store)
+        .unwrap()
+        .with_clock(relays)
+}
+
+#[tokio::test]
+async fn test_mode_returns_what_a_real_client_would_report() {
+    let client = Client::open_for_test(create_metrics()).unwrap();
+    for theme in ["dark", "light"] {
+        client.record("event", &["click"]).unwrap();
+        client.record("theme", &[theme]).unwrap();
+        client.recorder().add("searches", &[], 3).unwrap();
+    }
+    let error = client.record("event", &["too long a value"]).unwrap_err();
+    assert!(matches!(error, ClientError::Value(_)));
+    client.flush().await;
+    let expected =
+        [("click", 2), ("dark", 1), ("6", 1)].map(|(value, count)| (value.into(), count));
+    assert_eq!(list_values(&client), expected);
+    client.disable().unwrap();
+    assert_eq!(client.list_pending(), []);
+}
+
+#[test]
+fn invalid_call_retracts_its_whole_batch() {
+    let client = Client::open_for_test(create_metrics()).unwrap();
+    client.add("searches", &[], 1).unwrap();
+    let batch = [
+        Recording::new("searches", &[""; 0], Operation::Add(5)),
+        Recording::new("event", &["click"], Operation::Record),
+        Recording::new("event", &["click"], Operation::Set),
+    ];
+    let error = client.apply_batch(&batch).unwrap_err();
+    assert!(error.to_string().contains("method record"), "{error}");
+    assert_eq!(list_values(&client), [("1".into(), 1)]);
+}
+
+/// Its writes wait for `gate`, and fail while that is false.
+#[derive(Clone)]
+struct GatedStore {
+    store: CountingStore,
+    gate: Arc<Mutex<bool>>,
+}
+
+impl StateStore for GatedStore {
+    fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
+        self.store.load_state()
+    }
+
+    fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
+        self.store.save_state(state)?;
+        (*self.gate.lock())
+            .then_some(())
+            .ok_or(io::ErrorKind::StorageFull.into())
+    }
+}
+
+#[tokio::test]
+async fn add_whose_write_fails_can_be_repeated() {
+    let (store, gate) = (CountingStore::default(), Arc::new(Mutex::new(true)));
+    let client = open_counting_client(GatedStore {
+        store: store.clone(),
+        gate: gate.clone(),
+    });
+    client.add("searches", &[], 1).unwrap();
+    *gate.lock() = false;
+    client.add("searches", &[], 2).unwrap_err();
+    drop(client);
+    assert_eq!(list_values(&open_counting_client(store)), [("1".into(), 1)]);
+}
+
+#[tokio::test]
+async fn recorder_returns_while_the_disk_hangs_and_loses_no_call() {
+    let (store, gate) = (CountingStore::default(), Arc::new(Mutex::new(true)));
+    let client = open_counting_client(GatedStore {
+        store: store.clone(),
+        gate: gate.clone(),
+    });
+    let (recorder, hang) = (client.recorder(), gate.lock());
+    recorder.record("m0", &["a", "b"]).unwrap();
+    while store.write_sizes.lock().is_empty() {
+        std::thread::yield_now();
+    }
+    for _ in 0..5000 {
+        recorder.add("searches", &[], 1).unwrap();
+    }
+    recorder.add("searches", &["surplus"], 1).unwrap_err();
+    drop(hang);
+    drop(client);
+    recorder.add("searches", &[], 1).unwrap_err();
+    assert_eq!(store.write_sizes.lock().len(), 2);
+    let expected = [("ab".into(), 1), ("5000".into(), 1)];
+    assert_eq!(list_values(&open_counting_client(store)), expected);
+}
+
+#[tokio::test]
+async fn opt_out_discards_the_recorders_calls_before_and_during_it() {
+    let client = open_counting_client(MemoryStore::default());
+    let recorder = client.recorder();
+    recorder.add("searches", &[], 1).unwrap();
+    client.disable().unwrap();
+    recorder.add("searches", &[], 2).unwrap();
+    client.enable().unwrap();
+    recorder.add("searches", &[], 4).unwrap();
+    assert_eq!(list_values(&client), [("4".into(), 1)]);
+}

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use asterism_client::*;
 use asterism_envelope::UPLOAD_PATH;
-use asterism_protocol::{Layout, SHARE_SIZE_BYTES, TAG_SIZE_BYTES, split_report};
+use asterism_protocol::{Header, Layout, SHARE_SIZE_BYTES, TAG_SIZE_BYTES, split_report};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tokio::time::sleep;
 
-use crate::mock::{create_config, create_config_with_mode};
+use crate::mock::{create_config, create_config_with_mode, open_report};
 use crate::mock_relays::{Fault, MockRelays, create_relay_config};
 use crate::recording::CountingStore;
 
@@ -49,6 +49,19 @@ enum Step {
         measurements: Vec<(String, String)>,
         error: Option<String>,
     },
+    Add {
+        metric: String,
+        label: String,
+        amount: i64,
+        error: Option<String>,
+    },
+    Set {
+        metric: String,
+        label: String,
+        value: String,
+        error: Option<String>,
+    },
+    Flush,
     RunPass,
     Deliver,
     Restart,
@@ -61,7 +74,10 @@ enum Step {
     CopyState,
     RestoreState,
     ResetWriteCount,
+    ResetRequestCount,
+    FailEvaluations(bool),
     Expect(Map<String, Value>),
+    ExpectReports(Vec<(u32, String, String, String)>),
 }
 
 #[derive(Deserialize)]
@@ -121,6 +137,22 @@ impl Profile {
         };
         config.relay_urls.truncate(1);
         config.metrics = create_config_with_mode(scenario.mode).metrics;
+        let aggregates = [
+            Aggregate::Count,
+            Aggregate::Sum,
+            Aggregate::Max,
+            Aggregate::Last,
+        ];
+        let aggregated_metrics = aggregates.map(|aggregate| {
+            let metric = Metric::new(
+                aggregate.as_str(),
+                50,
+                config.metrics[0].attributes().into(),
+            );
+            (metric.and_then(|metric| metric.with_mode(scenario.mode)?.with_aggregate(aggregate)))
+                .unwrap()
+        });
+        config.metrics.extend(aggregated_metrics.clone());
         config.max_pending_count = scenario
             .max_pending_count
             .unwrap_or(config.max_pending_count);
@@ -129,6 +161,8 @@ impl Profile {
         }
         let relays = MockRelays::new();
         relays.mock.lock().mode = scenario.mode;
+        relays.mock.lock().extra_metrics = aggregated_metrics.to_vec();
+        relays.lock().extra_metrics = aggregated_metrics.into();
         Self {
             relays,
             config,
@@ -155,12 +189,22 @@ impl Profile {
             } => {
                 let batch =
                     (measurements.iter()).map(|(name, value)| (name, [value; ATTRIBUTE_COUNT]));
-                let code = client
-                    .record_batch(&Vec::from_iter(batch))
-                    .err()
-                    .map(format_error);
-                return compare_values("error", &json!(code), &json!(error));
+                return compare_error(client.record_batch(&Vec::from_iter(batch)), error);
             }
+            Step::Add {
+                metric,
+                label,
+                amount,
+                error,
+            } => return compare_error(client.add(metric, &[label], *amount), error),
+            Step::Set {
+                metric,
+                label,
+                value,
+                error,
+            } => return compare_error(client.set(metric, &[label, value]), error),
+            Step::Flush => client.flush().await,
+            Step::ExpectReports(expected) => return self.compare_reports(expected),
             Step::RunPass => _ = self.run_pass(client).await,
             Step::Deliver => return self.deliver_measurements(client).await,
             Step::Restart => *client = self.open_client(),
@@ -181,6 +225,10 @@ impl Profile {
             Step::CopyState => self.copied_state = self.store.load_state().unwrap().unwrap(),
             Step::RestoreState => self.store.save_state(&self.copied_state).unwrap(),
             Step::ResetWriteCount => self.store.write_sizes.lock().clear(),
+            Step::ResetRequestCount => self.relays.lock().urls.clear(),
+            Step::FailEvaluations(should_fail) => {
+                self.relays.mock.lock().unreachable_pattern = should_fail.then_some("evaluate")
+            }
             Step::Expect(expected) => {
                 let actual = self.collect_observations(client);
                 return (expected.iter())
@@ -210,6 +258,26 @@ impl Profile {
         ))
     }
 
+    /// A report can be opened only with its values, so this looks for each expected one.
+    fn compare_reports(&self, expected: &[(u32, String, String, String)]) -> Result<(), String> {
+        let mut reports = self.relays.mock.lock().reports.clone();
+        compare_values(
+            "the number of reports",
+            &json!(reports.len()),
+            &json!(expected.len()),
+        )?;
+        for row @ (epoch, name, label, value) in expected {
+            let metric = self.config.find_metric(name).unwrap();
+            let is_expected = |report: &Vec<u8>| {
+                Header::parse(report).unwrap().epoch.number() == *epoch
+                    && open_report(metric, [label, value], report.clone()).is_some()
+            };
+            let index = reports.iter().position(is_expected);
+            reports.remove(index.ok_or_else(|| format!("no report is {row:?}"))?);
+        }
+        Ok(())
+    }
+
     fn collect_observations(&self, client: &Client) -> Value {
         let (relays, mock) = (&self.relays, &self.relays.mock);
         let extract_share = |mut report: Vec<u8>| {
@@ -231,6 +299,8 @@ impl Profile {
             "request_count": relays.lock().urls.len(),
             "write_count": self.store.write_sizes.lock().len(),
             "pending_count": client.count_pending(),
+            "pending": format_list(client.list_pending()),
+            "sent": format_list(client.list_sent()),
             "is_enabled": client.is_enabled(),
             "drops": *self.drops.lock(),
             "has_lost_state": self.has_lost_state,
@@ -242,6 +312,28 @@ fn compare_values(key: &str, actual: &Value, expected: &Value) -> Result<(), Str
     (actual == expected)
         .then_some(())
         .ok_or_else(|| format!("{key} is {actual}, expected {expected}"))
+}
+
+fn compare_error(result: Result<(), ClientError>, expected: &Option<String>) -> Result<(), String> {
+    compare_values(
+        "error",
+        &json!(result.err().map(format_error)),
+        &json!(expected),
+    )
+}
+
+fn format_list(list: Vec<ListedMeasurement>) -> Vec<String> {
+    let format_entry = |entry: ListedMeasurement| {
+        let total = entry.aggregate_value.map(|total| format!(" ={total}"));
+        format!(
+            "{} {} x{}{}",
+            entry.metric_name,
+            entry.values.join(" "),
+            entry.count,
+            total.unwrap_or_default()
+        )
+    };
+    list.into_iter().map(format_entry).collect()
 }
 
 fn format_reason(reason: DropReason) -> &'static str {
@@ -256,7 +348,8 @@ fn format_reason(reason: DropReason) -> &'static str {
 fn format_error(error: ClientError) -> String {
     match error {
         ClientError::UnknownMetric(_) => "unknown_metric".into(),
-        ClientError::Value(_) => "value".into(),
+        ClientError::Value(_) | ClientError::NegativeAmount(_) => "value".into(),
+        ClientError::WrongMethod { .. } => "wrong_method".into(),
         ClientError::QueueFull(_) => "queue_full".into(),
         error => error.to_string(),
     }

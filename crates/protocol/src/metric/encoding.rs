@@ -12,7 +12,7 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Definition, Metric};
-use crate::{Attribute, Buckets, Mode};
+use crate::{Aggregate, Attribute, Buckets, Mode};
 
 /// Each attribute's `buckets` follow.
 const BUCKETS_FLAG: u16 = 1 << 15;
@@ -24,7 +24,8 @@ const MODE_SHIFT: u32 = 12;
 #[derive(Default, Serialize, Deserialize)]
 struct Extension {
     schedule: Option<String>,
-    compact: bool,
+    /// The lowest bit is `compact`. The others are the discriminant of `aggregate`, or 0.
+    options: u8,
     attributes: Vec<AttributeExtension>,
 }
 
@@ -62,7 +63,10 @@ impl Serialize for Metric {
             });
             elements.serialize_element(&Extension {
                 schedule: self.definition.schedule.clone(),
-                compact: self.definition.compact,
+                options: u8::from(self.definition.compact)
+                    | self
+                        .aggregate()
+                        .map_or(0, |aggregate| (aggregate as u8) << 1),
                 attributes: attributes.collect(),
             })?;
         }
@@ -93,7 +97,8 @@ impl<'de> Visitor<'de> for PackedDefinitionVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Definition, A::Error> {
-        let build_error = || Error::custom("the metric is truncated or has an unknown mode");
+        let build_error =
+            || Error::custom("the metric is truncated or has an unknown mode or aggregate");
         let (name, bits, sizes): (_, u16, Vec<(String, u16)>) =
             elements.next_element()?.ok_or_else(build_error)?;
         let buckets: Vec<Option<Buckets>> = match bits & BUCKETS_FLAG {
@@ -117,12 +122,19 @@ impl<'de> Visitor<'de> for PackedDefinitionVisitor {
             }
         });
         let mode = Mode::ALL.get(usize::from((bits % EXTENSION_FLAG) >> MODE_SHIFT));
+        let aggregate = (extension.options >> 1).checked_sub(1).map(|index| {
+            Aggregate::ALL
+                .get(usize::from(index))
+                .copied()
+                .ok_or_else(build_error)
+        });
         Ok(Definition {
             name,
             threshold: bits % (1 << MODE_SHIFT),
             mode: *mode.ok_or_else(build_error)?,
             schedule: extension.schedule,
-            compact: extension.compact,
+            aggregate: aggregate.transpose()?,
+            compact: extension.options & 1 == 1,
             attributes: attributes.collect(),
         })
     }

@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 use crate::attribute::intern_labels;
 use crate::report::{copy_prefix, encode_length};
 use crate::{
-    Attribute, BucketsError, HEADER_SIZE_BYTES, LabelsError, LayerFormat, Layout,
+    Aggregate, Attribute, BucketsError, HEADER_SIZE_BYTES, LabelsError, LayerFormat, Layout,
     MAX_VALUE_SIZE_BYTES, MIN_PRIVATE_THRESHOLD, Mode,
 };
 
@@ -61,6 +61,8 @@ struct Definition {
     mode: Mode,
     #[serde(default, skip_serializing_if = "is_default")]
     schedule: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    aggregate: Option<Aggregate>,
     /// An attribute with `values` or `boundaries` implies it.
     #[serde(default, skip_serializing_if = "is_default")]
     compact: bool,
@@ -79,6 +81,7 @@ impl Metric {
             threshold,
             mode: Mode::default(),
             schedule: None,
+            aggregate: None,
             compact: false,
             attributes,
         })
@@ -96,6 +99,14 @@ impl Metric {
     pub fn with_schedule(self, name: impl Into<String>) -> Result<Self, MetricError> {
         Self::from_definition(Definition {
             schedule: Some(name.into()),
+            ..Arc::unwrap_or_clone(self.definition)
+        })
+    }
+
+    /// Returns the definition with `aggregate`, which is another metric with another digest.
+    pub fn with_aggregate(self, aggregate: Aggregate) -> Result<Self, MetricError> {
+        Self::from_definition(Definition {
+            aggregate: Some(aggregate),
             ..Arc::unwrap_or_clone(self.definition)
         })
     }
@@ -153,6 +164,11 @@ impl Metric {
     /// Returns the name of the metric's schedule, or `None` for the cluster's default schedule.
     pub fn schedule(&self) -> Option<&str> {
         self.definition.schedule.as_deref()
+    }
+
+    /// Returns what clients aggregate. The reports of such a metric describe the epoch before theirs.
+    pub fn aggregate(&self) -> Option<Aggregate> {
+        self.definition.aggregate
     }
 
     /// Returns how the metric's layers are encoded.
@@ -240,6 +256,14 @@ impl Metric {
         Ok(encoded)
     }
 
+    /// Like [`Self::encode_values`], for the attribute at `index`.
+    pub fn encode_value(&self, index: usize, value: &str) -> Result<String, ValueError> {
+        let attribute = self.attributes().get(index);
+        let attribute = attribute.ok_or_else(|| self.build_count_error(index.saturating_add(1)))?;
+        let encoded = attribute.encode_value(value)?;
+        self.validate_value(index, &encoded).map(|()| encoded)
+    }
+
     /// Checks that `values` has one value per attribute and that a report can carry each.
     pub fn validate_values(&self, values: &[impl AsRef<str>]) -> Result<(), ValueError> {
         if values.len() != self.attributes().len() {
@@ -323,7 +347,7 @@ impl Definition {
     }
 
     fn is_in_v4(&self) -> bool {
-        self.schedule.is_none() && !self.compact
+        self.schedule.is_none() && self.aggregate.is_none() && !self.compact
     }
 
     fn compute_digest(&self) -> [u8; 32] {
@@ -346,6 +370,9 @@ impl Definition {
             let boundaries = attribute.boundaries.as_deref().unwrap_or_default();
             hasher.update((boundaries.len() as u16).to_be_bytes());
             (boundaries.iter()).for_each(|boundary| hasher.update(boundary.to_be_bytes()));
+        }
+        if let Some(aggregate) = self.aggregate {
+            hasher.update([aggregate as u8]);
         }
         hasher.finalize().into()
     }

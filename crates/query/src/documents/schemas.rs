@@ -30,7 +30,7 @@ pub struct MetricLists {
     /// The definitions with buckets.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     numeric_metrics: Vec<Metric>,
-    /// The definitions with a schedule or the compact layout.
+    /// The definitions with a schedule, an aggregate or the compact layout.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     extended_metrics: Vec<Metric>,
 }
@@ -46,6 +46,8 @@ struct Metric {
     #[serde(skip_serializing_if = "Option::is_none")]
     schedule: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    aggregate: Option<Aggregate>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     compact: Option<bool>,
     attributes: Vec<Attribute>,
 }
@@ -56,6 +58,15 @@ enum Mode {
     AllValues,
     SingleValue,
     DifferentiallyPrivate,
+}
+
+#[derive(JsonSchema)]
+#[serde(rename_all = "snake_case")]
+enum Aggregate {
+    Count,
+    Sum,
+    Max,
+    Last,
 }
 
 #[derive(JsonSchema)]
