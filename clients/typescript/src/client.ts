@@ -2,10 +2,14 @@
 
 import { resolveConfig, type ClientOptions, type Config } from "./config.js";
 import { ClientError } from "./errors.js";
+import { listPending, listSent, type ListedMeasurement } from "./history.js";
+import type { Metric, MetricDefinition } from "./protocol/metric.js";
+import { encodeAdd, encodeRecord, encodeSet, type Recording } from "./recording.js";
 import { Sender, type Progress } from "./sender.js";
 import type { State } from "./state.js";
 import { StoredState } from "./stored-state.js";
 import { addTabListeners, notifyTabs } from "./tabs.js";
+import { createTestOptions, isTest } from "./test-mode.js";
 import { drawBackoffMs, waitForTimeout } from "./timers.js";
 
 /** Lets a burst of measurements share one randomness request and one upload. */
@@ -50,6 +54,14 @@ export class Client {
   }
 
   /**
+   * Creates a client for an application's tests, without a server or a store. It validates each call,
+   * and `listPending` returns what a real client would report.
+   */
+  static async openForTest({ metrics }: { metrics: readonly MetricDefinition[] }): Promise<Client> {
+    return await Client.open(createTestOptions(metrics));
+  }
+
+  /**
    * Queues one value per attribute. Resolves once they are durable, without waiting for the network.
    * A value above its attribute's `maxBytes` is refused, never truncated. Stores nothing while the
    * client is disabled, or once it knows that the metric is retired.
@@ -60,27 +72,36 @@ export class Client {
 
   /** Like `record` for each of `measurements`, with one write. After a rejection, none is queued. */
   async recordBatch(measurements: readonly Measurement[]): Promise<void> {
-    const metrics = [...this.config.metricsById.values()];
-    const encoded = measurements.map(({ metricName, values }) => {
-      const metric = metrics.find(({ name }) => name === metricName);
-      if (!metric)
-        throw new ClientError("unknown_metric", `metric ${metricName} is not in options.metrics`);
-      return {
-        metric,
-        values: metric.encodeValues(values),
-        isRetired: this.sender.isRetired(metric.id),
-      };
-    });
-    const collected = encoded.filter(({ isRetired }) => !isRetired);
-    if (collected.length > 0)
-      await this.stored.saveMeasurements(collected, this.config.readUnixMs());
-    for (const { metric } of encoded.filter(({ isRetired }) => isRetired))
-      this.config.onDrop({ metricName: metric.name, reason: "metric_retired" });
-    if (collected.length > 0) this.announceChange();
+    await this.saveRecordings(
+      measurements.map(({ metricName, values }) =>
+        encodeRecord(this.findMetric(metricName), values),
+      ),
+    );
   }
 
   /**
-   * Stops collection for every user of the store, and erases all values and secrets in one write.
+   * Adds the integer `amount` to this epoch's `count` or `sum`, which is reported in the next epoch.
+   * `leadingValues` has one value for each attribute but the last, which holds the total. An `amount`
+   * of 0 makes the client report a zero. Otherwise it is like `record`.
+   */
+  async add(
+    metricName: string,
+    leadingValues: readonly (string | number)[] = [],
+    amount = 1,
+  ): Promise<void> {
+    await this.saveRecordings([encodeAdd(this.findMetric(metricName), leadingValues, amount)]);
+  }
+
+  /**
+   * Like `record`, for this epoch's `max` or `last`, which is reported in the next epoch. A call that
+   * changes neither writes nothing.
+   */
+  async set(metricName: string, values: readonly (string | number)[]): Promise<void> {
+    await this.saveRecordings([encodeSet(this.findMetric(metricName), values)]);
+  }
+
+  /**
+   * Stops collection for every user of the store, and erases both lists and all secrets in one write.
    * Call this instead of deleting the store, which would create a second client. After a rejection
    * this instance still collects nothing, and its next pass or change retries the write, until
    * any user of the store calls `enable`.
@@ -98,9 +119,19 @@ export class Client {
     return (await this.stored.readState()).isEnabled();
   }
 
-  /** Returns the number of measurements that are neither acknowledged nor dropped. */
+  /** Returns the number of undelivered measurements. A total counts once its epoch has ended. */
   async countPending(): Promise<number> {
-    return (await this.stored.readState()).listPendingEntries().length;
+    return (await this.stored.readState()).listPendingIds().length;
+  }
+
+  /** Returns the measurements that are not acknowledged yet, and the totals so far, by metric. */
+  async listPending(): Promise<ListedMeasurement[]> {
+    return listPending(this.config, await this.stored.readState());
+  }
+
+  /** Returns the measurements that were acknowledged in the current epoch of their schedule. */
+  async listSent(): Promise<ListedMeasurement[]> {
+    return listSent(this.config, await this.stored.readState());
   }
 
   /** Delivers measurements and erases expired secrets. Resolves after `signal` is aborted. */
@@ -119,7 +150,7 @@ export class Client {
    * Rejects if `signal` is aborted.
    */
   async flush(signal?: AbortSignal): Promise<void> {
-    await this.runLoop(true, signal);
+    if (!isTest(this.config)) await this.runLoop(true, signal);
   }
 
   /** Does the work that is due, for applications that schedule the client themselves. */
@@ -127,7 +158,26 @@ export class Client {
     return this.runPass(false, signal);
   }
 
+  private findMetric(metricName: string): Metric {
+    const metric = [...this.config.metricsById.values()].find(({ name }) => name === metricName);
+    if (metric) return metric;
+    throw new ClientError("unknown_metric", `metric ${metricName} is not in options.metrics`);
+  }
+
+  private async saveRecordings(recordings: Recording[]): Promise<void> {
+    const retired = recordings.filter(({ metric }) => this.sender.isRetired(metric.id));
+    const collected = recordings.filter((recording) => !retired.includes(recording));
+    const hasWork =
+      collected.length > 0 &&
+      (await this.stored.saveRecordings(collected, this.config.readUnixMs()));
+    for (const { metric } of retired)
+      this.config.onDrop({ metricName: metric.name, reason: "metric_retired" });
+    if (hasWork) this.announceChange();
+  }
+
   private runPass(isFlushing: boolean, signal?: AbortSignal): Promise<Progress> {
+    if (isTest(this.config))
+      return Promise.resolve({ acknowledgedCount: 0, nextDelayMs: this.config.maxIntervalMs });
     const pass = this.previousPass.then(async () => {
       const progress = await this.sender.runPass(isFlushing, signal);
       if (progress.acknowledgedCount > 0) notifyTabs(this.config.store.lockName);
@@ -201,7 +251,7 @@ export class Client {
   /** Returns `undefined` if the store is unreadable, which the next pass reports. */
   private async listPendingIds(): Promise<string[] | undefined> {
     const state = await this.stored.readState().catch(() => undefined);
-    return state?.listPendingEntries().map(({ id }) => id);
+    return state?.listPendingIds();
   }
 
   private async waitForEndOfBurst(signal?: AbortSignal): Promise<void> {

@@ -2,6 +2,7 @@
 
 import type { ClientOptions } from "./config.js";
 import { convertError } from "./errors.js";
+import type { MetricDefinition } from "./protocol/metric.js";
 import { convertToObject } from "./requests.js";
 
 /**
@@ -17,6 +18,15 @@ export function parseClientConfig(document: string | object): Omit<ClientOptions
   } catch (error) {
     throw convertError("config", "the client configuration is not JSON", error);
   }
+}
+
+/** Converts metric definitions in that JSON form: an array, or an object whose `metrics` is one. */
+export function parseMetrics(document: string | object): readonly MetricDefinition[] {
+  const isArray = typeof document === "string" ? /^\s*\[/.test(document) : Array.isArray(document);
+  if (!isArray) return parseClientConfig(document).metrics;
+  return parseMetrics(
+    typeof document === "string" ? `{"metrics":${document.trim()}}` : { metrics: document },
+  );
 }
 
 export function convertKeysToCamelCase(value: unknown): unknown {

@@ -4,6 +4,7 @@ export type ErrorCode =
   | "unknown_metric"
   | "unregistered_metric"
   | "value"
+  | "wrong_method"
   | "queue_full"
   | "store"
   | "state_lost"

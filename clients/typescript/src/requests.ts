@@ -24,10 +24,10 @@ export type JsonObject = Record<string, unknown>;
 export interface Exchange<T> {
   path: string;
   /** Absent for a GET. */
-  body?: Uint8Array;
+  body?: Uint8Array | Promise<Uint8Array>;
   /** Default: 200. */
   expectedStatus?: number;
-  decodeBody: (body: Uint8Array) => T;
+  decodeBody: (body: Uint8Array) => T | Promise<T>;
 }
 
 export async function sendExchange<T>(
@@ -39,9 +39,10 @@ export async function sendExchange<T>(
 ): Promise<T> {
   const url = baseUrl.replace(/\/+$/, "") + path;
   try {
-    const response = await transport.sendRequest(buildRequest(url, body, signal), service);
+    const request = buildRequest(url, body instanceof Promise ? await body : body, signal);
+    const response = await transport.sendRequest(request, service);
     const content = await readBody(response);
-    if (response.status === expectedStatus) return decodeBody(content);
+    if (response.status === expectedStatus) return await decodeBody(content);
     const { detail, type, epoch } = parseProblem(content);
     throw new StatusError(
       `${url} answered ${response.status}: ${detail ?? "no problem document"}`,
@@ -57,12 +58,45 @@ export async function sendExchange<T>(
 }
 
 /** Returns the exchange with the randomness service that yields the OPRF output of each input. */
-export function buildEvaluation(key: EpochKey, inputs: Uint8Array[]): Exchange<Uint8Array[]> {
-  const batch = new BlindedBatch(inputs);
+export function buildEvaluation(
+  key: EpochKey,
+  inputs: Uint8Array[],
+  batch = BlindedBatch.create(inputs),
+): Exchange<Uint8Array[]> {
   return {
     path: formatEvaluationPath(key.epoch),
-    body: batch.request,
-    decodeBody: (body) => batch.finalize(hexToBytes(key.publicKey), body),
+    body: batch.then(({ request }) => request),
+    decodeBody: async (body) => (await batch).finalize(hexToBytes(key.publicKey), body),
+  };
+}
+
+/**
+ * Returns a function that builds each attempt of an evaluation. The client's own computation must not
+ * look like a slow server, because a hedge shows its address to a replica. So the first batch is
+ * blinded here, and a hedge is sent only if the response that is being verified turns out invalid.
+ */
+export async function prepareEvaluation(
+  key: EpochKey,
+  inputs: Uint8Array[],
+): Promise<() => Exchange<Uint8Array[]>> {
+  let firstBatch: BlindedBatch | undefined = await BlindedBatch.create(inputs);
+  let verificationFailure: Promise<unknown> = Promise.resolve();
+  const createBatch = async () => {
+    await verificationFailure;
+    const batch = await BlindedBatch.create(inputs);
+    await verificationFailure;
+    return batch;
+  };
+  return () => {
+    const batch = firstBatch ? Promise.resolve(firstBatch) : createBatch();
+    firstBatch = undefined;
+    const exchange = buildEvaluation(key, inputs, batch);
+    const decodeBody = (body: Uint8Array) => {
+      const outputs = Promise.resolve(exchange.decodeBody(body));
+      verificationFailure = new Promise((resolve) => void outputs.catch(resolve));
+      return outputs;
+    };
+    return { ...exchange, decodeBody };
   };
 }
 

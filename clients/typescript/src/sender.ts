@@ -13,14 +13,13 @@ import { ClientError, hasStatus } from "./errors.js";
 import { fetchFirstEpochWithKey } from "./key-destruction.js";
 import { deliverDuring } from "./overtaking.js";
 import { RelayPath } from "./relay/path.js";
-import { buildEvaluation, Status } from "./requests.js";
-import type { EpochKey } from "./state-data.js";
-import type { State } from "./state.js";
+import { prepareEvaluation, Status } from "./requests.js";
+import type { Entry, EpochKey } from "./state-data.js";
 import type { StoredState } from "./stored-state.js";
 import { runWithLock } from "./tabs.js";
 import { Timers, type Step } from "./timers.js";
 
-/** Below the protocol's limit of 1024, because a batch is verified without yielding the thread. */
+/** Below the protocol's limit of 1024, so that a short visit keeps the randomness of its first batches. */
 const MAX_BATCH_SIZE = 128;
 /** It is blinded, and its output is discarded. */
 const PADDING_INPUT = new Uint8Array(1);
@@ -139,7 +138,10 @@ export class Sender {
   private async prepareMeasurements(pass: Pass): Promise<void> {
     const nowMs = this.config.readUnixMs();
     const state = await this.stored.readState();
-    let announcement = this.timers.getAnnouncement(nowMs, state.hasUnassignedSingleValue());
+    const needsRollover =
+      state.hasUnassignedSingleValue() || state.totals.listDue(nowMs).length > 0;
+    let announcement = this.timers.getAnnouncement(nowMs, needsRollover);
+    let totals: Entry[] = [];
     try {
       if (!announcement && state.needsCurrentEpoch(nowMs)) {
         announcement = await pass.getAnnouncement();
@@ -150,11 +152,16 @@ export class Sender {
         // Another tab may have recorded them since the announcement.
         state.dropRetiredMetrics(this.retiredMetricIds);
         state.removeExpiredData(nowMs, announcement);
+        totals = state.listPendingEntries().filter(({ isTotal }) => isTotal);
       });
     }
     if (!announcement || this.path.exceedsBudget) return;
     // Later measurements wait for the next pass, or continuous recording would postpone sending.
-    const ids = this.selectRegisteredIds(pass, state, announcement);
+    const ids = this.selectRegisteredIds(
+      pass,
+      [...state.listPendingEntries(), ...totals],
+      announcement,
+    );
     const { usedSchedules } = this.config;
     while (!pass.signal?.aborted && ids.size > 0) {
       const batches = await this.stored.updateState((state) =>
@@ -183,7 +190,7 @@ export class Sender {
       (_, index) => inputs.at(index) ?? PADDING_INPUT,
     );
     try {
-      const outputs = await this.path.sendEvaluation(() => buildEvaluation(key, padded));
+      const outputs = await this.path.sendEvaluation(await prepareEvaluation(key, padded));
       await this.stored.updateState((state) => state.cacheRandomness(key, inputs, outputs));
     } catch (error) {
       if (hasStatus(error, Status.gone)) {
@@ -234,8 +241,12 @@ export class Sender {
   }
 
   /** Includes assigned measurements, because the announcement may have closed their epoch. */
-  private selectRegisteredIds(pass: Pass, state: State, { metricIds }: Announcement): Set<string> {
-    const entries = state.listPendingEntries().filter(({ metricId }) => !this.isRetired(metricId));
+  private selectRegisteredIds(
+    pass: Pass,
+    pending: Entry[],
+    { metricIds }: Announcement,
+  ): Set<string> {
+    const entries = pending.filter(({ metricId }) => !this.isRetired(metricId));
     for (const { id, name } of this.config.metricsById.values()) {
       if (metricIds.has(id) || !entries.some(({ metricId }) => metricId === id)) continue;
       const message = `the cluster has no metric ${name} with this definition`;

@@ -11,6 +11,14 @@ export interface StateData {
   epochsByNumbering: Partial<Record<string, EpochState[]>>;
   /** In recording order. */
   entries: Entry[];
+  aggregates?: {
+    /** `StateData.enableCount` at their creation or at a later `enable`. */
+    enableCount: number;
+    /** In the order of their creation. */
+    totals: Total[];
+    /** By `Schedule.numbering`, what a wrong clock lacked at the latest announcement. */
+    clockOffsets: Partial<Record<string, { offsetMs: number; measuredMs: number }>>;
+  };
   /** An earlier state was lost. It may have held a secret for the first epoch of any schedule. */
   hasLostSecret: boolean;
   isDisabled: boolean;
@@ -27,6 +35,26 @@ export interface StateData {
   /** Set from the write that replaces a lost state until `onError` has received `state_lost`. */
   hasUnreportedLoss?: boolean;
 }
+
+/** The aggregate of one metric and its leading values in one epoch. */
+export interface Total {
+  id: string;
+  /** Identifies its latest change, so that a call whose write has failed can be retracted. */
+  updateId: string;
+  metricId: string;
+  metricName: string;
+  numbering: string;
+  epoch: number;
+  /** The time of its first call and the epoch pinned then, unless the services have announced `epoch`. */
+  unconfirmed?: { startMs: number; pinnedEpoch?: number };
+  /** What the report would have if the period ended now. */
+  values: string[];
+  /** The count, the sum or the maximum. */
+  number: number;
+}
+
+/** Equal measurements. */
+export type SentMeasurement = [count: number, metricId: string, ...values: string[]];
 
 /** The state of an application's metrics in the cluster's list. */
 export interface MetricList {
@@ -85,6 +113,8 @@ export interface EpochState extends EpochKey {
     /** Verified OPRF outputs, by the hash of their input. */
     randomness: Record<string, string>;
     sharedTags: string[];
+    /** What was acknowledged since the epoch was pinned. Here, every release erases it in time. */
+    sent?: SentMeasurement[];
   };
 }
 
@@ -109,6 +139,8 @@ export interface Entry {
   hasOnDrop?: boolean;
   /** It is only in the memory of that client, as `redundancy.ts` describes. */
   isRedundant?: true;
+  /** It is a total of the epoch before `recordedEpoch`, and counts in no other. */
+  isTotal?: true;
   /** Empty once the entry is sealed. */
   values: string[];
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */
@@ -147,6 +179,8 @@ export interface SealedReport {
   epoch: number;
   bytes: string;
   newTags: string[];
+  /** For the lists of pending and sent measurements. Releases up to 0.3.1 do not keep them. */
+  values?: string[];
 }
 
 export interface SendTimer {

@@ -9,6 +9,8 @@ import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { findSchedule, type Config, type DroppedMeasurement, type DropReason } from "./config.js";
 import { listAnnouncedEpochs, type AnnouncedEpoch, type Announcement } from "./delivery-path.js";
 import { ClientError } from "./errors.js";
+import { countEntries } from "./history.js";
+import { PresealedReports } from "./presealing.js";
 import { hashParts } from "./protocol/encoding.js";
 import type { Metric } from "./protocol/metric.js";
 import {
@@ -17,7 +19,7 @@ import {
   parseNumbering,
   type Schedule,
 } from "./protocol/schedule.js";
-import { isSampled, sealReport } from "./protocol/seal.js";
+import { isSampled } from "./protocol/seal.js";
 import {
   createSessionBudget,
   observeActivity,
@@ -31,13 +33,14 @@ import type {
   EpochState,
   MetricList,
   SealedReport,
+  SentMeasurement,
   SessionBudget,
   StateData,
   UnansweredUpload,
 } from "./state-data.js";
+import { isTest } from "./test-mode.js";
+import { MAX_PLAUSIBLE_AGE_MS, Totals } from "./totals.js";
 
-/** A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer. */
-const MAX_PLAUSIBLE_AGE_MS = 5 * 365 * 86_400_000;
 /** The maximum age of a measurement that the session budget may have deferred. It covers monthly use. */
 const DEFERRED_EPOCH_COUNT = 5;
 /** A larger difference between the wall clock and the uptime is a step of the wall clock. */
@@ -46,6 +49,7 @@ const CLOCK_TOLERANCE_MS = 5000;
 /** What the state contained at a call of `disable`. */
 export interface OptOut {
   enableCount: number;
+  /** Those of the totals too. */
   entryIds: Set<string>;
 }
 
@@ -57,6 +61,7 @@ export class State {
   readonly redundantDrops: DroppedMeasurement[] = [];
   /** Whether this update must report `state_lost`. */
   isLost = false;
+  readonly totals: Totals;
   /** That of the default schedule. */
   private readonly numbering: string;
 
@@ -65,6 +70,9 @@ export class State {
     private readonly config: Config,
   ) {
     this.numbering = config.schedule.numbering;
+    this.totals = new Totals(data, config, ({ metricName }, reason) => {
+      if (config.hasOnDrop) this.drops.push({ metricName, reason });
+    });
   }
 
   isEnabled(): boolean {
@@ -75,6 +83,7 @@ export class State {
   disable(): void {
     this.data.isDisabled = true;
     this.data.entries = [];
+    delete this.data.aggregates;
     delete this.data.metricLists;
     delete this.data.sessionBudgets;
     delete this.data.unreportedDrops;
@@ -87,6 +96,7 @@ export class State {
   enable(): void {
     this.data.isDisabled = false;
     this.data.enableCount = (this.data.enableCount ?? 0) + 1;
+    if (this.data.aggregates) this.data.aggregates.enableCount = this.data.enableCount;
   }
 
   /** Adds to `drops` those that an earlier process may not have reported. */
@@ -114,7 +124,8 @@ export class State {
 
   createOptOut(): OptOut {
     const { enableCount = 0, entries } = this.data;
-    return { enableCount, entryIds: new Set(entries.map(({ id }) => id)) };
+    const ids = [...entries, ...this.totals.listAll()].map(({ id }) => id);
+    return { enableCount, entryIds: new Set(ids) };
   }
 
   /**
@@ -124,6 +135,7 @@ export class State {
   applyOptOut(optOut: OptOut): void {
     if ((this.data.enableCount ?? 0) <= optOut.enableCount) this.disable();
     this.removeUnsealedEntries(optOut.entryIds);
+    this.totals.setTotals(this.totals.listAll().filter(({ id }) => !optOut.entryIds.has(id)));
   }
 
   removeUnsealedEntries(ids: ReadonlySet<string>): void {
@@ -135,9 +147,23 @@ export class State {
     return this.data.entries.filter((entry) => this.hasSchedule(entry) && this.findMetric(entry));
   }
 
-  /** Returns the ID of the new entry, or `undefined` if the client is disabled. */
-  pushMeasurement(metric: Metric, values: string[], nowMs: number): string | undefined {
-    if (this.data.isDisabled) return undefined;
+  /** Includes the totals whose epoch has ended. */
+  listPendingIds(): string[] {
+    const totals = this.totals.listDue(this.config.readUnixMs());
+    return [...this.listPendingEntries(), ...totals].map(({ id }) => id);
+  }
+
+  /** Omits the schedules whose pinned epoch appears to have ended. */
+  listSentMeasurements(nowMs: number): SentMeasurement[] {
+    return this.config.schedules.flatMap(({ numbering, gracePeriodS }) => {
+      const pinned = this.getEpochs(numbering).at(-1);
+      const isCurrent = pinned && nowMs < pinned.localCloseMs - gracePeriodS * 1000;
+      return isCurrent ? (pinned.secrets?.sent ?? []) : [];
+    });
+  }
+
+  /** Returns the ID of the new entry. The client must be enabled. */
+  pushMeasurement(metric: Metric, values: string[], nowMs: number): string {
     const { maxPendingCount } = this.config;
     const isFull = () =>
       this.listPendingEntries().filter(({ metricId }) => metricId === metric.id).length >=
@@ -183,6 +209,7 @@ export class State {
     const isRecent = ageMs >= 0 && ageMs < this.config.maxIntervalMs;
     return (
       this.listPendingEntries().some(({ epoch }) => epoch === undefined || !isRecent) ||
+      this.totals.needsAnnouncement(nowMs) ||
       this.data.entries.some((entry) => this.hasSchedule(entry) && this.isExpired(entry)) ||
       this.config.schedules.some(({ numbering }) => this.getEpochs(numbering).some(isOutdated))
     );
@@ -206,10 +233,8 @@ export class State {
     for (const announced of listAnnouncedEpochs(announcement)) this.pinEpoch(announced, nowMs);
   }
 
-  private pinEpoch(
-    { epoch, publicKey, isClockWrong, serviceMs, signed }: AnnouncedEpoch,
-    nowMs: number,
-  ): void {
+  private pinEpoch(announced: AnnouncedEpoch, nowMs: number): void {
+    const { epoch, publicKey, isClockWrong, serviceMs, signed } = announced;
     const [schedule, { holdUntilKeyDestroyed }] = [this.getSchedule(epoch), this.config];
     const epochs = (this.data.epochsByNumbering[schedule.numbering] ??= []);
     const localCloseMs = schedule.estimateLocalCloseMs(epoch, nowMs);
@@ -221,6 +246,7 @@ export class State {
       const secrets = this.mustSkipEpoch(schedule)
         ? undefined
         : { clientSecret: bytesToHex(randomBytes(32)), randomness: {}, sharedTags: [] };
+      delete pinned?.secrets?.sent;
       epochs.push({ epoch, publicKey, ...observation, secrets });
     } else if (epoch === pinned.epoch && publicKey === pinned.publicKey) {
       Object.assign(pinned, observation);
@@ -244,19 +270,27 @@ export class State {
         this.eraseSecrets(earlier.epoch);
       }
     }
+    const recordedMs = this.config.readUnixMs();
+    for (const total of this.totals.finishPeriods(schedule, announced, recordedMs)) {
+      const { id, metricId, metricName, numbering, values } = total;
+      const timing = { numbering, recordedMs, recordedEpoch: epoch };
+      this.data.entries.push({ id, metricId, metricName, ...timing, isTotal: true, values });
+    }
     this.expireSingleValues(epoch, serviceMs);
     this.removeUnusedEpochs();
   }
 
-  /** Drops the single values from before `epoch`. If `serviceMs` is one instant, all are decided. */
+  /** Drops the single values and totals from before `epoch`. If `serviceMs` is one instant, all are decided. */
   expireSingleValues(epoch: number, serviceMs: TimeBounds): void {
     const schedule = this.getSchedule(epoch);
     if (epoch !== this.getPinnedEpoch(schedule)) return;
     const [startMs, nowMs] = [schedule.getStartMs(epoch), this.config.readUnixMs()];
     for (const entry of this.listUndecidedSingleValues(schedule)) {
-      const isCurrent = this.isRestoredSingleValue(entry)
-        ? checkRestoredTime(entry.recordedMs, startMs, serviceMs, nowMs)
-        : checkAge(this.measureOwnAgeMs(entry), startMs, serviceMs, nowMs);
+      const isCurrent =
+        !entry.isTotal &&
+        (this.isRestoredSingleValue(entry)
+          ? checkRestoredTime(entry.recordedMs, startMs, serviceMs, nowMs)
+          : checkAge(this.measureOwnAgeMs(entry), startMs, serviceMs, nowMs));
       if (isCurrent) Object.assign(entry, { recordedEpoch: epoch, isRedundant: undefined });
       else if (isCurrent === false || serviceMs[0] === serviceMs[1])
         this.dropEntries("expired", (other) => other === entry);
@@ -291,6 +325,7 @@ export class State {
         if (localCloseMs <= nowMs) this.eraseSecrets(epoch, numbering);
       }
     }
+    this.totals.expireOtherTotals(nowMs);
     this.correctRecordingTimes();
     for (const entry of this.data.entries) {
       if (this.getAgeMs(entry) === undefined && !this.isRestoredSingleValue(entry)) {
@@ -444,35 +479,49 @@ export class State {
   }
 
   /** Seals a ready measurement, or returns the report that it already has. */
-  sealMeasurement(entry: Entry, nowMs: number, signedSlot?: number): SealedReport {
+  sealMeasurement(
+    entry: Entry,
+    nowMs: number,
+    signedSlot?: number,
+    presealed = new PresealedReports(),
+  ): SealedReport {
     const [metric, state] = [this.getMetric(entry), this.findEpoch(entry.epoch)];
     if (entry.report) {
-      if (!isSealed(entry)) state?.secrets?.sharedTags.push(metric.id);
-      entry.values = [];
+      if (isSealed(entry)) return entry.report;
+      state?.secrets?.sharedTags.push(metric.id);
+      [entry.report.values, entry.values] = [entry.values, []];
       return entry.report;
     }
     if (!state?.secrets) throw new Error("the epoch of a ready entry must have secrets");
     const { epoch, secrets, isClockWrong } = state;
-    const { bytes, newTags } = sealReport({
+    const input = {
       metric,
       epoch,
       slot: signedSlot ?? (isClockWrong ? 0 : this.config.schedule.getSlot(epoch, nowMs)),
       nonce: randomBytes(12),
       values: entry.values,
-      randomness: metric
-        .buildOprfInputs(epoch, entry.values)
-        .map((input) => hexToBytes(secrets.randomness[hashInput(input)])),
       clientSecret: hexToBytes(secrets.clientSecret),
       sharedTags: secrets.sharedTags,
-    });
+    };
+    const { bytes, newTags } = presealed.sealEntry(entry.id, input, () =>
+      metric
+        .buildOprfInputs(epoch, entry.values)
+        .map((prefix) => hexToBytes(secrets.randomness[hashInput(prefix)])),
+    );
     secrets.sharedTags.push(...newTags);
+    entry.report = { epoch, bytes: bytesToHex(bytes), newTags, values: entry.values };
     entry.values = [];
-    entry.report = { epoch, bytes: bytesToHex(bytes), newTags };
     return entry.report;
   }
 
   acknowledgeReports(ids: string[]): void {
-    this.data.entries = this.data.entries.filter(({ id }) => !ids.includes(id));
+    const idSet = new Set(ids);
+    for (const schedule of this.config.schedules) {
+      const entries = this.listScheduleEntries(schedule).filter(({ id }) => idSet.has(id));
+      const secrets = this.getEpochs(schedule.numbering).at(-1)?.secrets;
+      if (secrets && entries.length > 0) countEntries((secrets.sent ??= []), entries);
+    }
+    this.data.entries = this.data.entries.filter(({ id }) => !idSet.has(id));
     this.removeUnusedEpochs();
   }
 
@@ -490,6 +539,7 @@ export class State {
   /** Drops sealed reports too. No later report of the metric needs their shares. */
   dropRetiredMetrics(metricIds: Set<string>): void {
     if (metricIds.size === 0) return;
+    this.totals.dropTotals("metric_retired", ({ metricId }) => metricIds.has(metricId));
     this.dropEntries(
       "metric_retired",
       (entry) => this.hasSchedule(entry) && metricIds.has(entry.metricId),
@@ -525,6 +575,9 @@ export class State {
 
   private isRedundant({ id, mode }: Metric, schedule: Schedule, nowMs: number): boolean {
     const pinned = this.getEpochs(schedule.numbering).at(-1);
+    // A test pins no epoch, and must still show that only the first single value is reported.
+    if (isTest(this.config) && mode !== "all_values")
+      return this.data.entries.some(({ metricId }) => metricId === id);
     if (mode === "all_values" || pinned?.epoch !== schedule.getEpoch(nowMs)) return false;
     return (
       pinned.secrets?.sharedTags.includes(id) === true ||
@@ -548,7 +601,7 @@ export class State {
     const pinnedEpoch = this.getPinnedEpoch(schedule);
     return this.listScheduleEntries(schedule).filter(
       (entry) =>
-        this.getMetric(entry).mode !== "all_values" &&
+        (entry.isTotal ?? this.getMetric(entry).mode !== "all_values") &&
         entry.epoch === undefined &&
         entry.recordedEpoch !== pinnedEpoch,
     );

@@ -1,10 +1,10 @@
 /** Transactions on the state, and its stored format `VERSION:SHA256:JSON`. */
 
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Config } from "./config.js";
+import { findSchedule, type Config } from "./config.js";
 import { ClientError, convertError } from "./errors.js";
 import { hashParts } from "./protocol/encoding.js";
-import type { Metric } from "./protocol/metric.js";
+import type { Recording } from "./recording.js";
 import { RedundantEntries } from "./redundancy.js";
 import {
   createStateData,
@@ -13,10 +13,27 @@ import {
   type StateDataVersion1,
 } from "./state-data.js";
 import { State, type OptOut } from "./state.js";
+import type { TotalUpdate } from "./totals.js";
 
 const STATE_VERSION = "2";
 const STATE_LOST_MESSAGE =
   "the stored state is missing or damaged; its measurements are lost, and reporting resumes in the next epoch";
+
+/** One call of `recordBatch`, `add` or `set`, and what it has done in the latest transaction. */
+interface Call {
+  recordings: Recording[];
+  nowMs: number;
+  entryIds: string[];
+  updates: TotalUpdate[];
+  error?: ClientError;
+}
+
+/** The calls of one transaction. */
+interface Calls {
+  list: Call[];
+  /** The transaction has not read the state yet. */
+  isOpen: boolean;
+}
 
 /** Keeps no copy of it in memory, because another tab or process can change the state at any time. */
 export class StoredState {
@@ -25,30 +42,68 @@ export class StoredState {
    * If the store was unreadable too, `optOut` is absent until the next read.
    */
   private unsaved?: { optOut?: OptOut };
-  /** The entries whose write has failed. The store may have them until an update is durable. */
-  private readonly retractedIds = new Set<string>();
+  /** The calls whose write has failed. The store may have their changes until an update is durable. */
+  private readonly retractedCalls = new Set<Call>();
+  /** No other update has started since, so a call that joins it keeps its order with an opt-out. */
+  private openTransaction?: { calls: Calls; result: Promise<boolean> };
   private readonly redundant = new RedundantEntries();
 
   constructor(private readonly config: Config) {}
 
-  /** A write can fail after it has taken effect, so a rejection retracts the measurements. */
-  async saveMeasurements(
-    measurements: { metric: Metric; values: string[] }[],
-    nowMs: number,
-  ): Promise<void> {
-    let ids: string[] = [];
+  /**
+   * Resolves to whether the sender has new work. The calls that arrive before a transaction reads the
+   * state share it, so a burst of them costs one write.
+   */
+  async saveRecordings(recordings: Recording[], nowMs: number): Promise<boolean> {
+    const call: Call = { recordings, nowMs, entryIds: [], updates: [] };
+    let transaction = this.openTransaction;
+    if (transaction?.calls.isOpen) {
+      transaction.calls.list.push(call);
+    } else {
+      const calls = { list: [call], isOpen: true };
+      this.openTransaction = transaction = { calls, result: this.saveCalls(calls) };
+    }
+    const hasWork = await transaction.result;
+    if (call.error) throw call.error;
+    return hasWork;
+  }
+
+  /** A write can fail after it has taken effect, so a rejection retracts the calls. */
+  private async saveCalls(calls: Calls): Promise<boolean> {
     try {
-      await this.updateState((state) => {
-        ids = measurements.flatMap(
-          ({ metric, values }) => state.pushMeasurement(metric, values, nowMs) ?? [],
-        );
+      return await this.updateState((state) => {
+        calls.isOpen = false;
+        for (const call of calls.list) this.applyCall(state, call);
+        const hasEntry = calls.list.some(({ entryIds }) => entryIds.length > 0);
+        return hasEntry || state.totals.needsAnnouncement(this.config.readUnixMs());
       });
     } catch (error) {
-      if (ids.length > 0) {
-        for (const id of ids) this.retractedIds.add(id);
-        await this.updateState(() => undefined).catch(() => undefined);
-      }
+      calls.isOpen = false;
+      const applied = calls.list.filter((call) => call.entryIds.length + call.updates.length > 0);
+      for (const call of applied) this.retractedCalls.add(call);
+      if (applied.length > 0) await this.updateState(() => undefined).catch(() => undefined);
       throw error;
+    }
+  }
+
+  /** A store may run a transaction several times. After an error, the call has no effect. */
+  private applyCall(state: State, call: Call): void {
+    Object.assign(call, { entryIds: [], updates: [], error: undefined });
+    if (!state.isEnabled()) return;
+    try {
+      for (const recording of call.recordings) {
+        const { metric, values } = recording;
+        if (!metric.aggregate) {
+          call.entryIds.push(state.pushMeasurement(metric, values, call.nowMs));
+          continue;
+        }
+        const pinnedEpoch = state.getPinnedEpoch(findSchedule(this.config.schedules, metric));
+        const update = state.totals.updateTotal(recording, pinnedEpoch, call.nowMs);
+        if (update) call.updates.push(update);
+      }
+    } catch (error) {
+      retractCall(state, call);
+      call.error = convertError("store", "cannot update the client's state", error);
     }
   }
 
@@ -69,7 +124,7 @@ export class StoredState {
 
   /** Writes an opt-out or a retraction that is not yet durable. */
   async retryFailedWrite(): Promise<void> {
-    if (this.unsaved || this.retractedIds.size > 0) await this.updateState(() => undefined);
+    if (this.unsaved || this.retractedCalls.size > 0) await this.updateState(() => undefined);
   }
 
   hasUnsavedOptOut(): boolean {
@@ -89,10 +144,11 @@ export class StoredState {
 
   /** Resolves once the change is durable, so nothing that a restart would forget is sent. */
   async updateState<T>(applyTransition: (state: State) => T): Promise<T> {
+    this.openTransaction = undefined;
     let output!: T;
     let state!: State;
     let applied: typeof this.unsaved;
-    let removedIds: string[] = [];
+    let retractedCalls: Call[] = [];
     let commitRedundantEntries!: () => void;
     const updateId = bytesToHex(randomBytes(8));
     try {
@@ -100,7 +156,7 @@ export class StoredState {
         const decoded = decodeState(text, this.config);
         const data = decoded ?? replaceDamagedState(text);
         applied = this.unsaved;
-        removedIds = [...this.retractedIds];
+        retractedCalls = [...this.retractedCalls];
         const redundantIds = this.redundant.insertEntries(data);
         state = this.createState(data);
         if (!decoded) state.isLost = data.hasUnreportedLoss = true;
@@ -115,7 +171,7 @@ export class StoredState {
     }
     commitRedundantEntries();
     if (this.unsaved === applied) this.unsaved = undefined;
-    for (const id of removedIds) this.retractedIds.delete(id);
+    for (const call of retractedCalls) this.retractedCalls.delete(call);
     if (state.isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
     for (const drop of [...state.drops, ...state.redundantDrops]) this.config.onDrop(drop);
     // After a failure, the next start repeats these notifications.
@@ -128,10 +184,15 @@ export class StoredState {
 
   private createState(data: StateData): State {
     const state = new State(data, this.config);
-    state.removeUnsealedEntries(this.retractedIds);
+    for (const call of [...this.retractedCalls].reverse()) retractCall(state, call);
     if (this.unsaved) state.applyOptOut((this.unsaved.optOut ??= state.createOptOut()));
     return state;
   }
+}
+
+function retractCall(state: State, { entryIds, updates }: Call): void {
+  state.removeUnsealedEntries(new Set(entryIds));
+  for (const update of [...updates].reverse()) state.totals.retractUpdate(update);
 }
 
 /** Returns `undefined` if the state is damaged. */

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import type { ErrorCode, Mode } from "../src/index.js";
+import type { ErrorCode, ListedMeasurement, MetricDefinition, Mode } from "../src/index.js";
 import { MockRelays } from "./harness/mock-relays.js";
 import { METRICS, Mock } from "./harness/mock.js";
 import { REPOSITORY_DIRECTORY } from "./harness/processes.js";
@@ -12,6 +12,20 @@ import { REPOSITORY_DIRECTORY } from "./harness/processes.js";
 const SCENARIO_DIRECTORY = join(REPOSITORY_DIRECTORY, "clients/scenarios");
 /** The mocks' statuses. */
 const FAULT_STATUSES = { refusal: 503, lost_response: 0 };
+
+const AGGREGATED_METRICS = (["count", "sum", "max", "last"] as const).map((aggregate) => ({
+  name: aggregate,
+  aggregate,
+  attributes: ["label", "total"].map((name) => ({ name, maxBytes: 8 })),
+}));
+
+interface TotalStep {
+  metric: string;
+  label: string;
+  amount: number;
+  value: string;
+  error?: ErrorCode;
+}
 
 interface Scenario {
   name: string;
@@ -23,7 +37,10 @@ interface Scenario {
 }
 
 async function runScenario(scenario: Scenario, mock: Mock): Promise<void> {
-  const metrics = METRICS.map((metric) => ({ ...metric, mode: scenario.mode }));
+  const metrics: MetricDefinition[] = [...METRICS, ...AGGREGATED_METRICS].map((metric) => ({
+    ...metric,
+    mode: scenario.mode,
+  }));
   mock.registeredMetrics = metrics;
   let hasLostState = false;
   const openClient = () =>
@@ -49,6 +66,8 @@ async function runScenario(scenario: Scenario, mock: Mock): Promise<void> {
     request_count: mock instanceof MockRelays ? mock.urls.length : mock.requestCount,
     write_count: mock.writeSizes.length,
     pending_count: await client.countPending(),
+    pending: (await client.listPending()).map(formatListed),
+    sent: (await client.listSent()).map(formatListed),
     is_enabled: await client.isEnabled(),
     drops: mock.drops.map(({ reason }) => reason),
     has_lost_state: hasLostState,
@@ -56,9 +75,13 @@ async function runScenario(scenario: Scenario, mock: Mock): Promise<void> {
   const handlers: Record<string, (argument: never) => unknown> = {
     record: async ({ measurements, error }: { measurements: string[][]; error?: ErrorCode }) => {
       const batch = measurements.map(([metricName, value]) => ({ metricName, values: [value] }));
-      const recording = client.recordBatch(batch);
-      await (error ? assert.rejects(recording, { code: error }) : recording);
+      await expectError(client.recordBatch(batch), error);
     },
+    add: ({ metric, label, amount, error }: TotalStep) =>
+      expectError(client.add(metric, [label], amount), error),
+    set: ({ metric, label, value, error }: TotalStep) =>
+      expectError(client.set(metric, [label, value]), error),
+    flush: () => client.flush(),
     run_pass: () => client.processPending(),
     deliver: () => mock.drainClient(client),
     restart: async () => (client = await openClient()),
@@ -74,6 +97,24 @@ async function runScenario(scenario: Scenario, mock: Mock): Promise<void> {
     copy_state: () => (copiedState = mock.state),
     restore_state: () => (mock.state = copiedState),
     reset_write_count: () => mock.writeSizes.splice(0),
+    reset_request_count: () => {
+      mock.requestCount = 0;
+      if (mock instanceof MockRelays) mock.urls.splice(0);
+    },
+    fail_evaluations: (shouldFail: boolean) =>
+      (mock.unreachablePattern = shouldFail ? "evaluate" : undefined),
+    expect_reports: (expected: [number, string, string, string][]) => {
+      const reports = [...mock.reports];
+      assert.equal(reports.length, expected.length);
+      for (const [epoch, metricName, ...values] of expected) {
+        const metric = metrics.find(({ name }) => name === metricName) ?? assert.fail(metricName);
+        const index = reports.findIndex(
+          (report) => report.readUInt32BE(9) === epoch && mock.isReportOf(report, metric, values),
+        );
+        assert.ok(index >= 0, `no report is ${[epoch, metricName, ...values].join(" ")}`);
+        reports.splice(index, 1);
+      }
+    },
     expect: async (expected: Record<string, unknown>) => {
       const observations = await collectObservations();
       const actual = Object.keys(expected).map((key) => [key, observations[key]]);
@@ -84,6 +125,16 @@ async function runScenario(scenario: Scenario, mock: Mock): Promise<void> {
     const [name, argument] = typeof step === "string" ? [step] : Object.entries(step)[0];
     await handlers[name](argument as never);
   }
+}
+
+function expectError(call: Promise<void>, code?: ErrorCode): Promise<void> {
+  return code ? assert.rejects(call, { code }) : call;
+}
+
+/** The metrics `m0` to `m24` have two equal values in the scenarios, and one here. */
+function formatListed({ metricName, values, count, aggregateValue }: ListedMeasurement): string {
+  const total = aggregateValue === undefined ? "" : ` =${aggregateValue}`;
+  return `${metricName} ${values[0]} ${values[values.length - 1]} x${count}${total}`;
 }
 
 const fileNames = (await readdir(SCENARIO_DIRECTORY)).filter((name) => name.endsWith(".json"));

@@ -20,17 +20,17 @@ import {
 import { multiplyElements } from "./harness/elements.js";
 import { openUpload } from "./harness/mock-relays.js";
 
-test("three consecutive reports match the protocol vectors", () => {
-  assertReportsMatch(standardVectors);
+test("three consecutive reports match the protocol vectors", async () => {
+  await assertReportsMatch(standardVectors);
 });
 
-test("measurements and reports in the compact layout match their vectors", () => {
-  const metric = assertReportsMatch(compactVectors);
+test("measurements and reports in the compact layout match their vectors", async () => {
+  const metric = await assertReportsMatch(compactVectors);
   for (const { measurement, values } of compactVectors.reports)
     assert.deepEqual(metric.encodeValues(measurement), values);
 });
 
-function assertReportsMatch(vectors: typeof standardVectors): Metric {
+async function assertReportsMatch(vectors: typeof standardVectors): Promise<Metric> {
   const metric = new Metric(convertKeysToCamelCase(vectors.metric) as MetricDefinition);
   assert.equal(bytesToHex(metric.digest), vectors.metric_digest);
   const sharedTags: string[] = [];
@@ -46,7 +46,7 @@ function assertReportsMatch(vectors: typeof standardVectors): Metric {
       slot,
       nonce: hexToBytes(nonce),
       values,
-      randomness: evaluateInputs(inputs, vectors.oprf_private_key, vectors.oprf_public_key),
+      randomness: await evaluateInputs(inputs, vectors.oprf_private_key, vectors.oprf_public_key),
       clientSecret: hexToBytes(vectors.client_secret),
       sharedTags,
     });
@@ -57,8 +57,12 @@ function assertReportsMatch(vectors: typeof standardVectors): Metric {
   return metric;
 }
 
-function evaluateInputs(inputs: Uint8Array[], privateKey: string, publicKey: string): Uint8Array[] {
-  const batch = new BlindedBatch(inputs);
+async function evaluateInputs(
+  inputs: Uint8Array[],
+  privateKey: string,
+  publicKey: string,
+): Promise<Uint8Array[]> {
+  const batch = await BlindedBatch.create(inputs);
   return batch.finalize(
     hexToBytes(publicKey),
     multiplyElements(batch.request, hexToBytes(privateKey)),

@@ -33,14 +33,14 @@ impl Aggregate {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Attribute, Metric};
+    use crate::{Attribute, Metric, Mode};
 
     #[test]
     fn aggregate_is_in_the_digest_and_survives_both_encodings() {
         let plain = Metric::new("m0", 50, vec![Attribute::new("total", 8)]).unwrap();
         let ids = Aggregate::ALL.map(|aggregate| {
             let metric = plain.clone().with_aggregate(aggregate).unwrap();
-            assert!(!metric.is_in_v4());
+            assert!(!metric.is_in_v4() && metric.mode() == Mode::SingleValue);
             let json = serde_json::to_string(&metric).unwrap();
             assert!(json.contains(aggregate.as_str()));
             assert_eq!(serde_json::from_str::<Metric>(&json).unwrap(), metric);
@@ -56,10 +56,10 @@ mod tests {
         assert_eq!(
             ids,
             [
-                "167af35aa45a1dd1",
-                "31634a6ea6509fe7",
-                "9c0132a2002e4974",
-                "401be6a6dd09926d"
+                "974607c069eee8c4",
+                "3048b6b644321eb4",
+                "638e0b8102fc0059",
+                "47019df57d07cf9d"
             ]
         );
     }

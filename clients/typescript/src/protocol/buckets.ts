@@ -83,11 +83,15 @@ export class Buckets {
   }
 
   findLabel(value: unknown): string {
-    const number = typeof value === "string" && DECIMAL_PATTERN.test(value) ? Number(value) : value;
-    if (typeof number !== "number" || !Number.isFinite(number)) {
-      const message = `value of attribute ${this.attributeName} is not a decimal number such as 12 or -0.5`;
-      throw new ClientError("value", message);
-    }
+    const number = parseNumber(this.attributeName, value);
     return this.labels[this.boundaries.filter((boundary) => boundary <= number).length];
   }
+}
+
+/** Accepts a finite number, or its decimal text. */
+export function parseNumber(attributeName: string, value: unknown): number {
+  const number = typeof value === "string" && DECIMAL_PATTERN.test(value) ? Number(value) : value;
+  if (typeof number === "number" && Number.isFinite(number)) return number;
+  const message = `value of attribute ${attributeName} is not a decimal number such as 12 or -0.5`;
+  throw new ClientError("value", message);
 }

@@ -9,6 +9,8 @@ export const DEFAULT_THRESHOLD = 50;
 const MIN_PRIVATE_THRESHOLD = 20;
 /** The index of a mode is in the digest. */
 const MODES = ["all_values", "single_value", "differentially_private"] as const;
+/** The index of an aggregate, plus 1, is in the digest. */
+const AGGREGATES = ["count", "sum", "max", "last"] as const;
 const HEADER_SIZE_BYTES = 27;
 /** A layer's tag, `y` and authentication tag. */
 const LAYER_OVERHEAD_BYTES = 48;
@@ -19,15 +21,20 @@ const LAYER_OVERHEAD_BYTES = 48;
  */
 export type Mode = (typeof MODES)[number];
 
+/** What a client computes from the calls of `add` or `set` in an epoch, and reports in the next. */
+export type Aggregate = (typeof AGGREGATES)[number];
+
 /** A metric. It must equal the cluster's `[[metric]]` table of the same name. */
 export interface MetricDefinition {
   name: string;
   /** Distinct clients that reveal a value. Default: 50. */
   threshold?: number;
-  /** Default: "all_values". */
+  /** Default: "all_values". An `aggregate` without leading attributes, and "last", imply "single_value". */
   mode?: Mode;
   /** The name of one of the cluster's further schedules. */
   schedule?: string;
+  /** Makes the metric take `add` or `set` in place of `record`. */
+  aggregate?: Aggregate;
   /** Selects smaller reports. An attribute with `values` or `boundaries` implies it. */
   compact?: boolean;
   /** One per layer, outermost first. */
@@ -40,6 +47,7 @@ export class Metric {
   readonly threshold: number;
   readonly mode: Mode;
   readonly schedule?: string;
+  readonly aggregate?: Aggregate;
   readonly isCompact: boolean;
   /** The size of a share's first coordinate. */
   readonly xSizeBytes: number;
@@ -54,6 +62,7 @@ export class Metric {
     threshold = DEFAULT_THRESHOLD,
     mode = "all_values",
     schedule,
+    aggregate,
     compact = false,
     attributes,
     ...unknown
@@ -64,7 +73,13 @@ export class Metric {
       const message = `mode of metric ${name} is ${JSON.stringify(mode)}, expected one of ${MODES.join(", ")}`;
       throw new ClientError("config", message);
     }
-    this.mode = mode;
+    if (aggregate !== undefined && !AGGREGATES.includes(aggregate)) {
+      const message = `aggregate of metric ${name} is ${JSON.stringify(aggregate)}, expected one of ${AGGREGATES.join(", ")}`;
+      throw new ClientError("config", message);
+    }
+    if (mode === "all_values" && aggregate && (aggregate === "last" || attributes.length === 1))
+      mode = "single_value";
+    [this.mode, this.aggregate] = [mode, aggregate];
     const minThreshold = mode === "differentially_private" ? MIN_PRIVATE_THRESHOLD : 2;
     this.threshold = validateInteger(`threshold of metric ${name}`, threshold, minThreshold, 1024);
     validateInteger(`attribute count of metric ${name}`, attributes.length, 1, 16);
@@ -93,13 +108,14 @@ export class Metric {
         buckets?.encoding ? [encodeInteger(index, 1), buckets.encoding] : [],
       ),
     );
-    if (this.isCompact || schedule !== undefined) {
+    if (this.isCompact || schedule !== undefined || aggregate) {
       this.digest = hashParts(
         utf8ToBytes("asterism-v2 metric"),
         this.digest,
         encodeText(schedule ?? ""),
         encodeInteger(Number(this.isCompact), 1),
         ...this.attributes.map(({ extendedEncoding }) => extendedEncoding),
+        aggregate ? encodeInteger(AGGREGATES.indexOf(aggregate) + 1, 1) : new Uint8Array(),
       );
     }
     this.id = bytesToHex(this.digest.subarray(0, 8));

@@ -4,24 +4,34 @@
  * The request ends with `T = r·G + Σ w_i·B_i`, and the response is accepted if it ends with
  * `r·K + Σ w_i·Z_i`. The mask `r` makes `T` independent of the weights `w_i`, so a server that changes
  * any `Z_i` must guess a weight.
+ *
+ * An input's element `H` is blinded as `B = H + b·G`, and unblinded as `Z - b·K`, because both products
+ * have a fixed base. `B` is uniform as in the RFC. This is safe only because `Z` is verified first.
  */
 
-import { ristretto255, ristretto255_oprf } from "@noble/curves/ed25519.js";
+import { ristretto255_hasher } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { sha512 } from "@noble/hashes/sha2.js";
+import { concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ClientError, convertError } from "../errors.js";
+import { TimeSlicer } from "../time-slice.js";
+import { encodeInteger } from "./encoding.js";
+import { computeWeightedSum, FixedBase, Point, WEIGHT_BITS, type Element } from "./multiples.js";
 
 const ELEMENT_SIZE_BYTES = 32;
-const WEIGHT_SIZE_BYTES = 16;
 /** Twice the size of a scalar, so that the reduction has no measurable bias. */
-const MASK_SOURCE_BYTES = 64;
+const SCALAR_SOURCE_BYTES = 64;
+const HASH_TO_GROUP_TAG = "HashToGroup-OPRFV1-\x01-ristretto255-SHA512";
 
-const { Point } = ristretto255;
-type Element = InstanceType<typeof Point>;
+let generatorTable: Promise<FixedBase> | undefined;
 
-export interface BatchSecrets {
-  items: { blind: Uint8Array; blinded: Uint8Array; weight: bigint }[];
+export interface CheckSecrets {
+  weights: bigint[];
   mask: bigint;
+}
+
+export interface BatchSecrets extends CheckSecrets {
+  blinds: bigint[];
 }
 
 /** Returns the path and query to which a client sends a batch. */
@@ -31,26 +41,36 @@ export function formatEvaluationPath(epoch: number): string {
 
 /** One request. Each attempt needs a new batch, because equal elements would link the attempts. */
 export class BlindedBatch {
-  /** The blinded elements and the check element. */
-  readonly request: Uint8Array;
   readonly #inputs: Uint8Array[];
   #secrets?: BatchSecrets;
 
-  /** Only test vectors pass `secrets`. */
-  constructor(inputs: Uint8Array[], secrets = generateSecrets(inputs)) {
-    const blinded = secrets.items.map((item) => item.blinded);
-    const check = computeCheck(secrets, blinded.map(decodeElement), Point.BASE);
-    this.request = concatBytes(...blinded, check.toBytes());
+  /** `request` has the blinded elements and the check element. */
+  private constructor(
+    readonly request: Uint8Array,
+    inputs: Uint8Array[],
+    secrets: BatchSecrets,
+  ) {
     this.#inputs = inputs;
     this.#secrets = secrets;
   }
 
+  static async create(inputs: Uint8Array[]): Promise<BlindedBatch> {
+    const [slicer, secrets] = [new TimeSlicer(), generateSecrets(inputs.length)];
+    const generator = await getGeneratorTable(slicer);
+    const blinded = await slicer.map(inputs, (input, index) =>
+      ristretto255_hasher
+        .hashToCurve(input, { DST: HASH_TO_GROUP_TAG })
+        .add(generator.multiply(secrets.blinds[index])),
+    );
+    return new BlindedBatch(await buildRequest(blinded, secrets, slicer), inputs, secrets);
+  }
+
   /**
    * Verifies `response`, and returns the 64-byte output of each input.
-   * The result of a check depends on the weights, so a second call throws.
+   * The result of a check depends on the weights, so a second call rejects.
    */
-  finalize(publicKey: Uint8Array, response: Uint8Array): Uint8Array[] {
-    const secrets = this.#secrets;
+  async finalize(publicKey: Uint8Array, response: Uint8Array): Promise<Uint8Array[]> {
+    const [slicer, secrets] = [new TimeSlicer(), this.#secrets];
     if (!secrets) throw new ClientError("oprf", "batch has already checked a response");
     this.#secrets = undefined;
     const expectedBytes = this.request.length;
@@ -60,22 +80,44 @@ export class BlindedBatch {
         `evaluation has ${response.length} bytes, expected ${expectedBytes}`,
       );
     }
-    const getElement = (index: number) =>
-      response.subarray(index * ELEMENT_SIZE_BYTES, (index + 1) * ELEMENT_SIZE_BYTES);
     try {
-      const evaluated = this.#inputs.map((_, index) => decodeElement(getElement(index)));
-      const check = decodeElement(getElement(evaluated.length));
-      if (!computeCheck(secrets, evaluated, decodeElement(publicKey)).equals(check)) {
-        throw new Error("check element does not verify under the public key");
-      }
-      // `Finalize` differs between the RFC's base mode and its verifiable mode only by the proof.
-      return this.#inputs.map((input, index) =>
-        ristretto255_oprf.oprf.finalize(input, secrets.items[index].blind, getElement(index)),
+      const key = await FixedBase.create(decodeElement(publicKey), slicer);
+      const evaluated = await verifyResponse(response, key, secrets, slicer);
+      return await slicer.map(this.#inputs, (input, index) =>
+        hashOutput(input, evaluated[index].subtract(key.multiply(secrets.blinds[index]))),
       );
     } catch (error) {
       throw convertError("oprf", "evaluation is invalid", error);
     }
   }
+}
+
+/** Returns the encoding of `blinded` and of their check element. */
+export async function buildRequest(
+  blinded: Element[],
+  { weights, mask }: CheckSecrets,
+  slicer: TimeSlicer,
+): Promise<Uint8Array> {
+  const sum = await computeWeightedSum(blinded, weights, slicer);
+  const check = sum.add((await getGeneratorTable(slicer)).multiply(mask));
+  return concatBytes(...(await slicer.map([...blinded, check], (element) => element.toBytes())));
+}
+
+/** Returns the evaluated elements of a response that has the length of its request. */
+export async function verifyResponse(
+  response: Uint8Array,
+  key: FixedBase,
+  { weights, mask }: CheckSecrets,
+  slicer: TimeSlicer,
+): Promise<Element[]> {
+  const readElement = (index: number) =>
+    decodeElement(response.subarray(index * ELEMENT_SIZE_BYTES, (index + 1) * ELEMENT_SIZE_BYTES));
+  const evaluated = await slicer.map(weights, (_, index) => readElement(index));
+  const check = readElement(weights.length);
+  const sum = await computeWeightedSum(evaluated, weights, slicer);
+  if (!sum.add(key.multiply(mask)).equals(check))
+    throw new Error("check element does not verify under the public key");
+  return evaluated;
 }
 
 export function validatePublicKey(hex: string): void {
@@ -86,12 +128,14 @@ export function validatePublicKey(hex: string): void {
   }
 }
 
-export function generateSecrets(inputs: Uint8Array[]): BatchSecrets {
-  const items = inputs.map((input) => ({
-    ...ristretto255_oprf.voprf.blind(input),
-    weight: generateNonzeroScalar(WEIGHT_SIZE_BYTES),
-  }));
-  return { items, mask: generateNonzeroScalar(MASK_SOURCE_BYTES) };
+export function generateSecrets(inputCount: number): BatchSecrets {
+  const generateScalars = (sizeBytes: number) =>
+    Array.from({ length: inputCount }, () => generateNonzeroScalar(sizeBytes));
+  return {
+    blinds: generateScalars(SCALAR_SOURCE_BYTES),
+    weights: generateScalars(WEIGHT_BITS / 8),
+    mask: generateNonzeroScalar(SCALAR_SOURCE_BYTES),
+  };
 }
 
 function generateNonzeroScalar(sizeBytes: number): bigint {
@@ -99,10 +143,17 @@ function generateNonzeroScalar(sizeBytes: number): bigint {
   return scalar || generateNonzeroScalar(sizeBytes);
 }
 
-/** `multiply` runs the same group operations for every scalar. `bigint` guarantees no more. */
-function computeCheck({ items, mask }: BatchSecrets, elements: Element[], base: Element): Element {
-  const terms = elements.map((element, index) => element.multiply(items[index].weight));
-  return terms.reduce((sum, term) => sum.add(term), base.multiply(mask));
+function getGeneratorTable(slicer: TimeSlicer): Promise<FixedBase> {
+  return (generatorTable ??= FixedBase.create(Point.BASE, slicer));
+}
+
+/** The last step of the RFC's `Finalize`. */
+function hashOutput(input: Uint8Array, unblinded: Element): Uint8Array {
+  const parts = [input, unblinded.toBytes()].flatMap((part) => [
+    encodeInteger(part.length, 2),
+    part,
+  ]);
+  return sha512(concatBytes(...parts, utf8ToBytes("Finalize")));
 }
 
 function decodeElement(bytes: Uint8Array): Element {

@@ -29,6 +29,14 @@ export interface SealingInput {
   sharedTags: readonly string[];
 }
 
+export interface Sealed {
+  bytes: Uint8Array;
+  /** Hexadecimal, one per layer. */
+  tags: string[];
+  /** Those for which it carries a share. For a metric with one value per epoch, also its ID. */
+  newTags: string[];
+}
+
 /** Whether the client reports `metric` in the epoch of `clientSecret`. */
 export function isSampled(metric: Metric, clientSecret: Uint8Array): boolean {
   if (metric.mode !== "differentially_private") return true;
@@ -36,11 +44,7 @@ export function isSampled(metric: Metric, clientSecret: Uint8Array): boolean {
   return bytesToNumberBE(hmac(sha256, clientSecret, message).subarray(0, 4)) < SAMPLING_LIMIT;
 }
 
-/**
- * Returns the report, and the tags for which it carries a share. For a metric with one value per
- * epoch, they include its ID.
- */
-export function sealReport(input: SealingInput): { bytes: Uint8Array; newTags: string[] } {
+export function sealReport(input: SealingInput): Sealed {
   const { metric, epoch, slot, nonce } = input;
   const header = concatBytes(
     encodeInteger(PROTOCOL_VERSION, 1),
@@ -56,7 +60,10 @@ export function sealReport(input: SealingInput): { bytes: Uint8Array; newTags: s
   const layers = metric.attributes.map((attribute, index) => {
     const seed = concatBytes(utf8ToBytes("asterism-v1 polynomial"), input.randomness[index]);
     const stream = shake128(seed, { dkLen: BLOCK_BYTES * metric.threshold });
-    const secret = encodeInteger(readBlock(stream, 0) % MODULUS, BLOCK_BYTES);
+    const secret = encodeInteger(
+      bytesToNumberBE(stream.subarray(0, BLOCK_BYTES)) % MODULUS,
+      BLOCK_BYTES,
+    );
     const value = encodeText(input.values[index]);
     const key = hashToBlock(utf8ToBytes("asterism-v1 key"), secret);
     const tag = hashToBlock(
@@ -87,7 +94,11 @@ export function sealReport(input: SealingInput): { bytes: Uint8Array; newTags: s
       concatBytes(tag, share, cipher.encrypt(concatBytes(field, innerLayer))),
     new Uint8Array(),
   );
-  return { bytes: concatBytes(header, body), newTags };
+  return {
+    bytes: concatBytes(header, body),
+    tags: layers.map(({ tag }) => bytesToHex(tag)),
+    newTags,
+  };
 }
 
 function computeShare(
@@ -99,15 +110,12 @@ function computeShare(
   const digest = hmac(sha256, clientSecret, concatBytes(utf8ToBytes("asterism-v1 x"), tag));
   const xLimit = xSizeBytes < BLOCK_BYTES ? 256n ** BigInt(xSizeBytes) : MODULUS;
   const x = 1n + (bytesToNumberBE(digest.subarray(0, xSizeBytes)) % (xLimit - 1n));
+  const view = new DataView(coefficients.buffer, coefficients.byteOffset, coefficients.length);
   let y = 0n;
   for (let offset = coefficients.length - BLOCK_BYTES; offset >= 0; offset -= BLOCK_BYTES) {
-    y = (y * x + readBlock(coefficients, offset)) % MODULUS;
+    y = (y * x + (view.getBigUint64(offset) << 64n) + view.getBigUint64(offset + 8)) % MODULUS;
   }
   return concatBytes(encodeInteger(x, xSizeBytes), encodeInteger(y, BLOCK_BYTES));
-}
-
-function readBlock(bytes: Uint8Array, offset: number): bigint {
-  return bytesToNumberBE(bytes.subarray(offset, offset + BLOCK_BYTES));
 }
 
 function hashToBlock(...parts: Uint8Array[]): Uint8Array {

@@ -10,7 +10,7 @@ const LENGTH_PREFIX_BYTES = 2;
 const STANDARD_UNIT_BYTES = 128;
 const COMPACT_UNIT_BYTES = 8;
 const MIN_ENVELOPE_COUNT = 8;
-const MAX_ENVELOPE_COUNT = 256;
+export const MAX_ENVELOPE_COUNT = 256;
 const MAX_TOTAL_BYTES = 524_288;
 /** Up to this size, larger envelopes cost less than those of another class would. */
 const MAX_NARROW_SIZE_BYTES = 1024;

@@ -16,8 +16,9 @@ import {
   setTimer,
 } from "../entry-timers.js";
 import { ClientError, convertError, hasStatus } from "../errors.js";
+import { PresealedReports } from "../presealing.js";
 import { getScheduleId, SLOTS_PER_EPOCH } from "../protocol/schedule.js";
-import { UploadLayout } from "../protocol/upload.js";
+import { MAX_ENVELOPE_COUNT, UploadLayout } from "../protocol/upload.js";
 import {
   buildEvaluation,
   decodeKeysDocument,
@@ -30,6 +31,7 @@ import { clampTime, MAX_UNVERIFIED_AGE_MS, readServiceTimeMs } from "../single-v
 import type { Entry, EpochKey, LatestSession, UnansweredUpload } from "../state-data.js";
 import { formatUploadId, isSealed, startsWithIds, type State } from "../state.js";
 import type { StoredState } from "../stored-state.js";
+import { TimeSlicer } from "../time-slice.js";
 import type { Timers } from "../timers.js";
 import { REQUEST_TIMEOUT_MS } from "../transport.js";
 import { Relays, type PendingUpload } from "./relays.js";
@@ -135,7 +137,9 @@ export class RelayPath implements DeliveryPath {
       .find((entry) => entry.unansweredUpload)?.unansweredUpload;
     this.relays.setUnansweredUrl(upload?.relayUrl);
     let announcement = await this.relays.fetchAnnouncement(minimumEpochs, state);
-    const needsEpoch = state.listPendingEntries().some(({ epoch }) => epoch === undefined);
+    const needsEpoch =
+      state.listPendingEntries().some(({ epoch }) => epoch === undefined) ||
+      state.totals.needsAnnouncement(this.config.readUnixMs());
     for (const [id, schedule] of schedules.entries()) {
       const [key, localEpoch] = [
         listAnnouncedEpochs(announcement)[id],
@@ -157,7 +161,8 @@ export class RelayPath implements DeliveryPath {
       this.config.hasSessionBudget &&
       !this.isFlushing &&
       isExhausted(state.findApplicableBudget(), this.config, epoch);
-    if (signed && state.listPendingEntries().length > 0)
+    const hasTotals = this.isNewEpoch && state.totals.listOwn().length > 0;
+    if (signed && (hasTotals || state.listPendingIds().length > 0))
       this.windows = computeLaterWindows(this.config, epoch, signed.slot);
     return announcement;
   }
@@ -262,8 +267,9 @@ export class RelayPath implements DeliveryPath {
     const failedEpochs = new Set<number>();
     let hasReceipt = false;
     while (!pass.signal?.aborted) {
+      const presealed = await this.presealReports(announcement, failedEpochs);
       const lease = await this.stored.updateState((state) =>
-        this.leaseReports(state, announcement, failedEpochs),
+        this.leaseReports(state, announcement, failedEpochs, presealed),
       );
       if (!lease) break;
       if (await this.sendReports(pass, lease)) hasReceipt = true;
@@ -282,10 +288,28 @@ export class RelayPath implements DeliveryPath {
     return Math.min(...queues.map(([oldest]) => getRetryMs(oldest, nowMs)));
   }
 
+  /** Seals the reports that the next lease probably has, in a copy of the state. */
+  private async presealReports(
+    announcement: Announcement,
+    excludedEpochs: Set<number>,
+  ): Promise<PresealedReports> {
+    const [state, presealed] = [await this.stored.readState(), new PresealedReports()];
+    const [nowMs, slicer] = [this.timers.observeTime(), new TimeSlicer()];
+    const [, queue = []] =
+      [...this.groupByCarrier(state, announcement)].find(
+        ([epoch, [oldest]]) => !excludedEpochs.has(epoch) && getRetryMs(oldest, nowMs) <= nowMs,
+      ) ?? [];
+    await slicer.map(queue.slice(0, MAX_ENVELOPE_COUNT), (entry) =>
+      state.sealMeasurement(entry, nowMs, this.getSlot(entry, announcement), presealed),
+    );
+    return presealed;
+  }
+
   private leaseReports(
     state: State,
     announcement: Announcement,
     excludedEpochs: Set<number>,
+    presealed: PresealedReports,
   ): Lease | undefined {
     const nowMs = this.timers.observeTime();
     for (const [epoch, queue] of this.groupByCarrier(state, announcement)) {
@@ -316,7 +340,8 @@ export class RelayPath implements DeliveryPath {
         layout,
         ids: entries.map(({ id }) => id),
         reports: entries.map(
-          (entry) => state.sealMeasurement(entry, nowMs, this.getSlot(entry, announcement)).bytes,
+          (entry) =>
+            state.sealMeasurement(entry, nowMs, this.getSlot(entry, announcement), presealed).bytes,
         ),
         reportSizes: reportSizes.slice(0, entries.length),
         mayBeStored,

@@ -1,4 +1,4 @@
-/** Holds one string for one client. It contains secrets and unsent values in plaintext. */
+/** Holds one string for one client. It contains secrets and values in plaintext. */
 export interface StateStore {
   /** Browsers only: tabs whose stores have the same `lockName` notify each other and share requests. */
   readonly lockName?: string;

@@ -14,6 +14,7 @@ import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { AttributeDefinition } from "../../src/protocol/attribute.js";
+import type { MetricDefinition } from "../../src/protocol/metric.js";
 import { createTemporaryDirectory, REPOSITORY_DIRECTORY, runCommand } from "./processes.js";
 
 const BINARY_PATH = resolve(
@@ -22,7 +23,7 @@ const BINARY_PATH = resolve(
 );
 const PORT_COUNT = 100;
 const TIMEOUT_MS = 60_000;
-const METRICS: { name: string; schedule?: string; attributes: { name: string }[] }[] = [
+const METRICS: (Omit<MetricDefinition, "attributes"> & { attributes: { name: string }[] })[] = [
   { name: "language", attributes: [{ name: "platform" }, { name: "locale" }] },
 ];
 
@@ -70,12 +71,14 @@ export async function startCluster(
     });
   };
   const basePort = await reservePorts(context);
-  const metricTables = metrics.map(({ name, schedule, attributes }) => {
+  const metricTables = metrics.map(({ attributes, ...fields }) => {
     const tables = attributes.map(({ maxBytes = 30, ...fields }: AttributeDefinition) =>
       JSON.stringify({ max_bytes: maxBytes, ...fields }).replaceAll(":", "="),
     );
-    const scheduleLine = schedule ? `schedule = "${schedule}"\n` : "";
-    return `[[metric]]\nname = "${name}"\n${scheduleLine}attributes = [${tables.join()}]\n`;
+    const lines = Object.entries(fields)
+      .filter(([, value]) => Boolean(value))
+      .map(([key, value]) => `${key} = ${JSON.stringify(value)}\n`);
+    return `[[metric]]\n${lines.join("")}attributes = [${tables.join()}]\n`;
   });
   await writeFile(join(directory, "metrics.toml"), metricTables.join(""));
   const initCommand =

@@ -11,7 +11,9 @@ import {
   type StateStore,
   type Transport,
 } from "../../src/index.js";
+import { Metric } from "../../src/protocol/metric.js";
 import { getScheduleId, Schedule } from "../../src/protocol/schedule.js";
+import { openReport } from "./reports.js";
 
 export const DAY_MS = 86_400_000;
 export const SCHEDULE = new Schedule();
@@ -19,7 +21,7 @@ export const METRICS = Array.from({ length: 25 }, (_, index) => ({
   name: `m${index}`,
   attributes: [{ name: "locale", maxBytes: 8 }],
 }));
-const { voprf } = ristretto255_oprf;
+const { oprf, voprf } = ristretto255_oprf;
 const keyPairs = new Map<string, ReturnType<typeof voprf.deriveKeyPair>>();
 
 export class Mock implements Transport, StateStore {
@@ -93,6 +95,17 @@ export class Mock implements Transport, StateStore {
     return this.listShares().map((share) => share.some(Boolean));
   }
 
+  /** Whether `report` is one of the metric `definition` with `values`. */
+  isReportOf(report: Buffer, definition: MetricDefinition, values: string[]): boolean {
+    const [metric, epoch] = [new Metric(definition), report.readUInt32BE(9)];
+    const { secretKey } = this.deriveKeys(epoch)[0];
+    const randomness = metric.buildOprfInputs(epoch, values).map((input) => {
+      const { blind, blinded } = voprf.blind(input);
+      return oprf.finalize(input, blind, oprf.blindEvaluate(secretKey, blinded));
+    });
+    return openReport(metric, report, values, randomness);
+  }
+
   readState(): Promise<string | undefined> {
     return Promise.resolve(this.state);
   }
@@ -133,11 +146,12 @@ export class Mock implements Transport, StateStore {
         });
       case "/v1/config":
         return Response.json({
-          metrics: this.registeredMetrics.map(({ name, mode }) => ({
+          metrics: this.registeredMetrics.map(({ name, mode, aggregate, attributes }) => ({
             name,
             mode,
+            aggregate,
             threshold: 50,
-            attributes: [{ name: "locale", max_bytes: 8 }],
+            attributes: aggregate ? attributes : [{ name: "locale", max_bytes: 8 }],
           })),
           ...buildDocument(2),
           epoch_origin: this.schedule.originS,

@@ -237,8 +237,7 @@ impl Period {
     fn merge_total(&mut self, metric: &Metric, mut later: Total, max_count: usize) -> Result<()> {
         let totals = self.totals.entry(metric.id()).or_default();
         let index = later.values.len() - 1;
-        let has_one_total =
-            metric.mode() != Mode::AllValues || metric.aggregate() == Some(Aggregate::Last);
+        let has_one_total = metric.mode() != Mode::AllValues;
         let is_same =
             |total: &&mut Total| has_one_total || total.values[..index] == later.values[..index];
         let Some(total) = totals.iter_mut().find(is_same) else {

@@ -57,6 +57,7 @@ struct Definition {
     name: String,
     #[serde(default = "get_default_threshold")]
     threshold: u16,
+    /// An `aggregate` without leading attributes, and `last`, imply one value per epoch.
     #[serde(default, skip_serializing_if = "is_default")]
     mode: Mode,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -127,6 +128,11 @@ impl Metric {
         }
         definition.compact |= (definition.attributes.iter())
             .any(|attribute| attribute.values.is_some() || attribute.boundaries.is_some());
+        let has_one_total = (definition.aggregate)
+            .is_some_and(|own| own == Aggregate::Last || definition.attributes.len() == 1);
+        if has_one_total && definition.mode == Mode::AllValues {
+            definition.mode = Mode::SingleValue;
+        }
         let layout = match definition.compact {
             true => Layout::Compact,
             false => Layout::Standard,

@@ -1,0 +1,134 @@
+/** What the shared scenarios cannot show of totals: tabs, failed writes, the test mode and a real cluster. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { Client, parseMetrics, type MetricDefinition, type StateStore } from "../src/index.js";
+import { hashParts } from "../src/protocol/encoding.js";
+import { Metric } from "../src/protocol/metric.js";
+import { FileStore } from "../src/stores/file.js";
+import { startCluster } from "./harness/cluster.js";
+import { DAY_MS, METRICS, Mock } from "./harness/mock.js";
+import { createTemporaryDirectory } from "./harness/processes.js";
+
+const SEARCHES = { name: "searches", aggregate: "count" as const, attributes: [{ name: "total" }] };
+const metrics: MetricDefinition[] = [SEARCHES, METRICS[0]];
+
+async function listValues(client: Client): Promise<string[]> {
+  return (await client.listPending()).map(({ values }) => values.join());
+}
+
+test("60 clients that each counted 7 publish 7", async (context) => {
+  const [originS, lengthS] = [Math.floor(Date.now() / 1000) - 604_800, 604_800];
+  const cluster = await startCluster(context, { metrics: [SEARCHES], originS, lengthS });
+  for (let index = 0; index < 60; index++) {
+    const options = { ...cluster.relayOptions, store: new Mock() };
+    // The application ran offline in epoch 0, and the cluster is in epoch 1.
+    const earlier = await Client.open({ ...options, readUnixMs: () => Date.now() - DAY_MS });
+    for (let count = 0; count < 7; count++) await earlier.add("searches");
+    await (await Client.open(options)).flush();
+  }
+  await cluster.waitForResults({ counted: 60, sealed: 0, rows: { 7: [60, 60] } }, 1);
+});
+
+test("each aggregate has the ID that the Rust crate tests", () => {
+  const ids = (["count", "sum", "max", "last"] as const).map(
+    (aggregate) =>
+      new Metric({ name: "m0", aggregate, attributes: [{ name: "total", maxBytes: 8 }] }).id,
+  );
+  assert.deepEqual(ids, [
+    "974607c069eee8c4",
+    "3048b6b644321eb4",
+    "638e0b8102fc0059",
+    "47019df57d07cf9d",
+  ]);
+});
+
+test("concurrent calls of two tabs share writes, and each counts", async () => {
+  const [mock, directory] = [new Mock(), createTemporaryDirectory()];
+  let updateCount = 0;
+  const openTab = () => {
+    const files = new FileStore(directory);
+    const store: StateStore = {
+      readState: () => files.readState(),
+      updateState: (transform) => (updateCount++, files.updateState(transform)),
+    };
+    return mock.openClient({ metrics, store });
+  };
+  const tabs = [await openTab(), await openTab()];
+  updateCount = 0;
+  await Promise.all(Array.from({ length: 100 }, (_, index) => tabs[index % 2].add("searches")));
+  assert.equal(updateCount, 2);
+  assert.deepEqual(await listValues(tabs[0]), ["100"]);
+});
+
+test("calls that share a write fail separately, and keep their order with an opt-out", async () => {
+  const store = new FileStore(createTemporaryDirectory());
+  const client = await new Mock().openClient({ metrics, store, maxPendingCount: 1 });
+  const calls = [client.record("m0", ["a"]), client.record("m0", ["b"]), client.add("searches")];
+  const statuses = (await Promise.allSettled(calls)).map(({ status }) => status);
+  assert.deepEqual(statuses, ["fulfilled", "rejected", "fulfilled"]);
+  assert.deepEqual(await listValues(client), ["1", "a"]);
+  await client.disable();
+  await Promise.all([client.add("searches"), client.enable(), client.add("searches", [], 5)]);
+  assert.deepEqual(await listValues(client), ["5"]);
+});
+
+test("an add that rejects after its write has taken effect can be repeated", async () => {
+  const mock = new Mock();
+  let shouldFail = false;
+  const store: StateStore = {
+    readState: () => mock.readState(),
+    updateState: async (transform) => {
+      await mock.updateState(transform);
+      if (shouldFail) throw new Error("sync failed");
+    },
+  };
+  const client = await mock.openClient({ metrics, store });
+  for (const expected of [[], ["1"]]) {
+    shouldFail = true;
+    await assert.rejects(client.add("searches", [], 10), { code: "store" });
+    shouldFail = false;
+    assert.deepEqual(await listValues(await mock.openClient({ metrics })), expected);
+    await client.add("searches");
+  }
+  assert.deepEqual(await listValues(client), ["2"]);
+});
+
+test("a page without the metric neither reports nor loses its total", async () => {
+  const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
+  await (await mock.openClient({ metrics })).add("searches", [], 7);
+  mock.trueMs += 7 * DAY_MS;
+  await mock.deliverValue("es");
+  await mock.drainClient(await mock.openClient({ metrics }));
+  assert.deepEqual(mock.listEpochs(), [101, 101]);
+  assert.ok(mock.isReportOf(mock.reports[1], SEARCHES, ["7"]));
+});
+
+test("an opt-out and opt-in by a page of release 0.3.1 erase the totals", async () => {
+  const mock = new Mock();
+  const client = await mock.openClient({ metrics });
+  await client.add("searches");
+  const data = JSON.parse(mock.state?.replace(/^2:\w+:/, "") ?? "") as object;
+  const json = JSON.stringify({ ...data, enableCount: 1 });
+  mock.state = `2:${bytesToHex(hashParts(utf8ToBytes(`2:${json}`)))}:${json}`;
+  assert.deepEqual(await listValues(client), []);
+});
+
+test("the test mode returns what a real client would report", async () => {
+  const definitions = parseMetrics(`[
+    {"name": "theme", "mode": "single_value", "attributes": [{"name": "color", "max_bytes": 5}]},
+    {"name": "tabs", "aggregate": "max", "schedule": "daily", "threshold": 2,
+     "attributes": [{"name": "count", "boundaries": [10, 20]}]}]`);
+  const client = await Client.openForTest({ metrics: definitions });
+  for (const [color, count] of [["dark", 12] as const, ["light", 3] as const]) {
+    await client.record("theme", [color]);
+    await client.set("tabs", [count]);
+  }
+  await assert.rejects(client.record("theme", ["purple"]), { code: "value" });
+  await client.flush();
+  assert.deepEqual(await client.listPending(), [
+    { metricName: "theme", values: ["dark"], count: 1 },
+    { metricName: "tabs", values: ["[10,20)"], count: 1, aggregateValue: 12 },
+  ]);
+});
