@@ -22,6 +22,11 @@ impl Batches {
         self.buffers.push(batch);
     }
 
+    pub fn append_batches(&mut self, other: Self) {
+        self.buffers.extend(other.buffers);
+        self.lengths.extend(other.lengths);
+    }
+
     pub fn count_envelopes(&self) -> usize {
         self.lengths.len()
     }

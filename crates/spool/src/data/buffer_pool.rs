@@ -34,12 +34,21 @@ impl PooledBuffer {
 
     /// The byte at `aligned_index` of the content will start a page.
     pub(super) fn new(capacity_bytes: usize, aligned_index: usize) -> Self {
+        Self::with_content(0, capacity_bytes, aligned_index)
+    }
+
+    /// Returns aligned content of `size_bytes`, all of which the caller must overwrite.
+    pub(super) fn with_stale_content(size_bytes: usize) -> Self {
+        Self::with_content(size_bytes, size_bytes, 0)
+    }
+
+    fn with_content(size_bytes: usize, capacity_bytes: usize, aligned_index: usize) -> Self {
         let mut memory = POOL
             .lock()
             .take_memory(capacity_bytes + DIRECT_IO_ALIGNMENT_BYTES);
         let address = memory.as_ptr().addr() + aligned_index;
         let start_index = address.next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES) - address;
-        memory.resize(start_index, 0);
+        memory.resize(start_index + size_bytes, 0);
         Self {
             memory,
             start_index,
@@ -61,6 +70,12 @@ impl PooledBuffer {
 impl AsRef<[u8]> for PooledBuffer {
     fn as_ref(&self) -> &[u8] {
         &self.memory[self.start_index..]
+    }
+}
+
+impl AsMut<[u8]> for PooledBuffer {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.memory[self.start_index..]
     }
 }
 
@@ -91,12 +106,11 @@ impl BufferPool {
         memory.unwrap_or_else(|| Vec::with_capacity(capacity_bytes))
     }
 
-    fn return_memory(&mut self, mut memory: Vec<u8>) {
+    fn return_memory(&mut self, memory: Vec<u8>) {
         // Keeping the old buffers instead could leave no room for the sizes that are now in use.
         if self.idle_bytes + memory.capacity() > MAX_IDLE_BYTES {
             *self = Self::new();
         }
-        memory.clear();
         self.idle_bytes += memory.capacity();
         self.classes[memory.capacity().ilog2() as usize].push(memory);
     }
@@ -124,14 +138,22 @@ mod tests {
     }
 
     #[test]
-    fn memory_is_reused_empty_and_idle_memory_is_bounded() {
+    fn reused_buffer_starts_empty() {
+        for _ in 0..2 {
+            let mut buffer = PooledBuffer::new(50_000, 0);
+            assert_eq!(buffer.as_ref(), []);
+            buffer.extend_from_slice(&[1; 50_000]);
+        }
+    }
+
+    #[test]
+    fn memory_is_reused_and_idle_memory_is_bounded() {
         let mut pool = BufferPool::new();
-        let mut memory = pool.take_memory(600_000);
-        memory.push(1);
+        let memory = pool.take_memory(600_000);
         let address = memory.as_ptr();
         pool.return_memory(memory);
         let memory = pool.take_memory(1 << 20);
-        assert_eq!((memory.as_ptr(), memory.len()), (address, 0));
+        assert_eq!(memory.as_ptr(), address);
         for _ in 0..300 {
             pool.return_memory(Vec::with_capacity(1 << 20));
             assert!(

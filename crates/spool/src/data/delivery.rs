@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 
 use super::format::split_batch;
 use super::segment::{SegmentReader, SkipPolicy};
-use super::{FileDecoder, FileRange, PooledBuffer, ReadError};
+use super::{Batches, FileDecoder, FileRange, PooledBuffer, ReadError};
 
 /// With the padding for its alignment, a batch fills a buffer of 1 MiB.
 const BATCH_SIZE_BYTES: usize = (1 << 20) - DIRECT_IO_ALIGNMENT_BYTES;
@@ -27,49 +27,55 @@ pub(crate) fn read_batches(
     reads: &mut [SegmentRead],
     rng: &mut StdRng,
 ) -> Vec<Bytes> {
-    let mut runs = Vec::new();
+    let mut due_batches = Batches::default();
     for read in reads.iter_mut() {
-        let length = runs.len();
-        if let Err(error) = read.append_envelopes(disk, &mut runs) {
-            runs.truncate(length);
-            read.error = Some(error);
+        let mut runs = Batches::default();
+        match read.append_envelopes(disk, &mut runs) {
+            Ok(()) => due_batches.append_batches(runs),
+            Err(error) => read.error = Some(error),
         }
     }
-    let mut envelopes = Vec::with_capacity(reads.iter().map(|read| read.range.indexes.len()).sum());
-    envelopes.extend(runs.iter().flat_map(split_batch));
+    let mut envelopes = Vec::from_iter(due_batches.iterate_envelopes());
     envelopes.shuffle(rng);
-    let mut remaining_bytes: usize = envelopes.iter().map(|envelope| 2 + envelope.len()).sum();
-    let mut batches: Vec<PooledBuffer> = Vec::new();
-    for envelope in envelopes {
-        let mut batch = batches
-            .pop_if(|batch| batch.as_ref().len() + 2 + envelope.len() <= BATCH_SIZE_BYTES)
-            .unwrap_or_else(|| PooledBuffer::new(remaining_bytes.min(BATCH_SIZE_BYTES), 0));
-        append_to_batch(&mut batch.memory, envelope);
-        remaining_bytes -= 2 + envelope.len();
-        batches.push(batch);
+    let (mut remaining_envelopes, mut batches) = (&envelopes[..], Vec::new());
+    while !remaining_envelopes.is_empty() {
+        let (count, size_bytes) =
+            measure_prefix(remaining_envelopes.iter().copied(), BATCH_SIZE_BYTES);
+        let mut batch = PooledBuffer::new(size_bytes, 0);
+        for envelope in &remaining_envelopes[..count] {
+            append_to_batch(&mut batch.memory, envelope);
+        }
+        remaining_envelopes = &remaining_envelopes[count..];
+        batches.push(batch.into());
     }
-    batches.into_iter().map(Bytes::from).collect()
+    batches
 }
 
 /// Removes and returns the leading envelopes of `batch` that fit in `max_bytes`, and at least one.
 pub(crate) fn split_off_envelopes(batch: &mut Bytes, max_bytes: usize) -> Bytes {
-    let mut size_bytes = 0;
-    for envelope in split_batch(batch) {
-        let end_offset = size_bytes + 2 + envelope.len();
-        if size_bytes > 0 && end_offset > max_bytes {
-            break;
-        }
-        size_bytes = end_offset;
-    }
+    let (_, size_bytes) = measure_prefix(split_batch(batch), max_bytes);
     batch.split_to(size_bytes)
 }
 
+/// Returns the number and the framed size of the leading `envelopes` that fit in `max_bytes`, and at
+/// least of one.
+fn measure_prefix<'a>(
+    envelopes: impl Iterator<Item = &'a [u8]>,
+    max_bytes: usize,
+) -> (usize, usize) {
+    let (mut count, mut size_bytes) = (0, 0);
+    for envelope in envelopes {
+        let end_offset = size_bytes + 2 + envelope.len();
+        if count > 0 && end_offset > max_bytes {
+            break;
+        }
+        (count, size_bytes) = (count + 1, end_offset);
+    }
+    (count, size_bytes)
+}
+
 impl SegmentRead {
-    fn append_envelopes(
-        &mut self,
-        disk: &dyn Disk,
-        output: &mut Vec<Bytes>,
-    ) -> Result<(), ReadError> {
+    fn append_envelopes(&mut self, disk: &dyn Disk, output: &mut Batches) -> Result<(), ReadError> {
         let open_file = || disk.open_file(&self.range.id.to_path());
         let reader = match &mut self.reader {
             Some(reader) => reader,

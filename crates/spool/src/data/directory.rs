@@ -103,7 +103,7 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
         None => {
             file.sync()?;
             let mut batches = Batches::default();
-            let end_offset = read_journal(&decoder, &*file, &mut batches)?;
+            let end_offset = read_journal(&decoder, &*file, decoder.body_offset, &mut batches)?;
             (batches.count_envelopes() as u32, end_offset)
         }
     };

@@ -291,16 +291,16 @@ impl Source for [u8] {
     }
 }
 
-/// Consecutive parts of a file. A range must lie within one.
-impl Source for [Bytes] {
-    fn read_range(&self, mut offset: u64, size_bytes: usize) -> Result<Cow<'_, [u8]>, ReadError> {
-        for part in self {
-            match offset.checked_sub(part.len() as u64) {
-                Some(later_offset) => offset = later_offset,
-                None => return <[u8]>::read_range(part, offset, size_bytes),
-            }
-        }
-        Err(ReadError::Damaged)
+/// The bytes of a file from `offset` on.
+pub(super) struct FilePart<'a> {
+    pub offset: u64,
+    pub bytes: &'a [u8],
+}
+
+impl Source for FilePart<'_> {
+    fn read_range(&self, offset: u64, size_bytes: usize) -> Result<Cow<'_, [u8]>, ReadError> {
+        let offset = offset.checked_sub(self.offset).ok_or(ReadError::Damaged)?;
+        self.bytes.read_range(offset, size_bytes)
     }
 }
 
@@ -338,26 +338,20 @@ impl FileDecoder {
         offset: u64,
     ) -> Result<Bytes, ReadError> {
         let length = source.read_u32(offset)? as usize;
-        let ciphertext = source.read_range(offset + 4, length)?;
-        let mut buffer = PooledBuffer::new(length, 0);
-        buffer.extend_from_slice(&ciphertext);
-        let start_index = buffer.memory.len() - length;
-        let length = self.decrypt_in_place(offset, &mut buffer.memory[start_index..])?;
-        Ok(Bytes::from(buffer).slice(..length))
+        self.decrypt_block(offset, &source.read_range(offset + 4, length)?)
     }
 
-    /// Like [`Self::read_block`], for the `ciphertext` that follows the length prefix at `offset`.
-    pub fn decrypt_block(&self, offset: u64, mut ciphertext: Vec<u8>) -> Result<Bytes, ReadError> {
-        let length = self.decrypt_in_place(offset, &mut ciphertext)?;
-        Ok(Bytes::from(ciphertext).slice(..length))
-    }
-
-    /// Returns the length of the plaintext, which replaces the start of `block`.
-    fn decrypt_in_place(&self, offset: u64, block: &mut [u8]) -> Result<usize, ReadError> {
-        let result = (self.cipher).open_in_place(build_nonce(offset), Aad::empty(), block);
-        let plaintext = result.map_err(|_| ReadError::Damaged)?;
-        parse_batch(plaintext).map_err(|_| ReadError::Damaged)?;
-        Ok(plaintext.len())
+    /// Like [`Self::read_block`], for the `block` that follows the length prefix at `offset`.
+    pub fn decrypt_block(&self, offset: u64, block: &[u8]) -> Result<Bytes, ReadError> {
+        let (ciphertext, tag) = block.split_last_chunk::<16>().ok_or(ReadError::Damaged)?;
+        let mut plaintext = PooledBuffer::with_stale_content(ciphertext.len());
+        let (nonce, output) = (build_nonce(offset), plaintext.as_mut());
+        (self
+            .cipher
+            .open_separate_gather(nonce, Aad::empty(), ciphertext, tag, output))
+        .map_err(|_| ReadError::Damaged)?;
+        parse_batch(output).map_err(|_| ReadError::Damaged)?;
+        Ok(plaintext.into())
     }
 }
 

@@ -16,7 +16,7 @@ use aws_lc_rs::aead::LessSafeKey;
 use bytes::Bytes;
 
 use super::directory::{create_file, write_uncached};
-use super::format::{BLOCK_OVERHEAD_BYTES, PageEncoder, Source, create_cipher};
+use super::format::{BLOCK_OVERHEAD_BYTES, FilePart, PageEncoder, Source, create_cipher};
 use super::{Batches, FileDecoder, FileId, FilePrefix, Header, Layout, PooledBuffer, ReadError};
 
 /// The last bytes of each write. With nonzero padding, they show that all of it was written.
@@ -135,17 +135,36 @@ fn join_commits(parts: &[Bytes]) -> Bytes {
     buffer.into()
 }
 
-/// Appends the batches before the first invalid block to `batches`, and returns the offset of that block.
+/// Returns the plaintext of the commits in `parts`, which start at `offset` of their journal, unless
+/// one is invalid.
+pub(crate) fn decrypt_commits(
+    decoder: &FileDecoder,
+    mut offset: u64,
+    parts: &[Bytes],
+) -> Option<Batches> {
+    let mut batches = Batches::default();
+    for bytes in parts {
+        let (part, block_offset) = (FilePart { offset, bytes }, offset.max(decoder.body_offset));
+        offset += bytes.len() as u64;
+        if read_journal(decoder, &part, block_offset, &mut batches).ok()? != offset {
+            return None;
+        }
+    }
+    Some(batches)
+}
+
+/// Appends the batches from `offset` up to the first invalid block to `batches`, and returns the offset
+/// of that block.
 pub(super) fn read_journal(
     decoder: &FileDecoder,
     source: &(impl Source + ?Sized),
+    mut offset: u64,
     batches: &mut Batches,
 ) -> Result<u64, ReadError> {
     let (marker_bytes, alignment_bytes) = match decoder.header.layout {
         Layout::Version1 { .. } => (0, 1),
         _ => (END_MARKER.len(), DIRECT_IO_ALIGNMENT_BYTES as u64),
     };
-    let mut offset = decoder.body_offset;
     loop {
         let batch = match decoder.read_block(source, offset) {
             Err(ReadError::Damaged) => return Ok(offset),

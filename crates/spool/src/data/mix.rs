@@ -30,10 +30,8 @@ pub(crate) struct MixInput {
 
 pub(crate) enum InputLocation {
     Disk,
-    /// The confirmed uploads of this relay's journal. They may end before the range does.
-    Uploads(Arc<Batches>),
-    /// The encrypted pages of a peer's journal, split between commits.
-    Pages(Vec<Bytes>),
+    /// The plaintext of a journal. It may end before the range does.
+    Memory(Arc<Batches>),
 }
 
 pub(crate) struct Segment {
@@ -75,7 +73,7 @@ pub(crate) fn build_segment(
     };
     header.departure_seed = derive_departure_seed(&key);
     let header_bytes = [header.encode(&key), encode_trim_mark(0)].concat();
-    let (pages, digest) = encode_pages(&create_cipher(&key), &header_bytes, &blocks, envelopes);
+    let (pages, digest) = encode_pages(&create_cipher(&key), &header_bytes, &blocks, &envelopes);
     Ok(Segment {
         header,
         header_bytes: pages.slice(..header_bytes.len()),
@@ -98,7 +96,7 @@ pub(crate) fn rebuild_segment(
     let cipher = FileDecoder::open(header_bytes)?.cipher;
     let loaded_inputs = load_inputs(disk, inputs).map_err(|(_, error)| error)?;
     let (envelopes, _) = shuffle_envelopes(&loaded_inputs, recipe.shuffle_seed);
-    let (pages, digest) = encode_pages(&cipher, header_bytes, &plan_blocks(&envelopes), envelopes);
+    let (pages, digest) = encode_pages(&cipher, header_bytes, &plan_blocks(&envelopes), &envelopes);
     (digest == recipe.digest)
         .then_some(pages)
         .ok_or(ReadError::Damaged)
@@ -141,15 +139,8 @@ impl LoadedInput {
         let indexes = self.range.indexes.clone();
         self.first_index = indexes.start;
         let open_file = || Ok(file.clone());
-        let mut batches = Vec::new();
-        let result = SegmentReader::new(decoder).read_envelopes(
-            open_file,
-            indexes,
-            skip_policy,
-            &mut batches,
-        );
-        (batches.into_iter()).for_each(|batch| Arc::make_mut(&mut self.batches).push_batch(batch));
-        result
+        let batches = Arc::make_mut(&mut self.batches);
+        SegmentReader::new(decoder).read_envelopes(open_file, indexes, skip_policy, batches)
     }
 
     fn read_batches(
@@ -157,7 +148,8 @@ impl LoadedInput {
         decoder: &FileDecoder,
         journal: &(impl Source + ?Sized),
     ) -> Result<(), ReadError> {
-        let result = read_journal(decoder, journal, Arc::make_mut(&mut self.batches));
+        let batches = Arc::make_mut(&mut self.batches);
+        let result = read_journal(decoder, journal, decoder.body_offset, batches);
         match self.iterate_envelopes().count() == self.range.indexes.len() {
             true => Ok(()),
             false => result.and(Err(ReadError::Damaged)),
@@ -177,12 +169,10 @@ fn load_inputs(
         };
         let result = match &input.location {
             InputLocation::Disk => loaded.read_file(disk, input.skip_policy),
-            InputLocation::Uploads(batches) => {
+            InputLocation::Memory(batches) => {
                 loaded.batches.clone_from(batches);
                 Ok(())
             }
-            InputLocation::Pages(pages) => (FileDecoder::open(&pages[..]))
-                .and_then(|decoder| loaded.read_batches(&decoder, &pages[..])),
         };
         match result {
             Err(error) if !input.skip_policy.skips_error(&error) => Err((input.range.id, error)),
@@ -223,16 +213,21 @@ fn encode_pages(
     cipher: &LessSafeKey,
     header_bytes: &[u8],
     blocks: &[BlockSize],
-    mut envelopes: Vec<&[u8]>,
+    mut envelopes: &[&[u8]],
 ) -> (Bytes, [u8; 32]) {
     let capacity_bytes = blocks.iter().map(get_stored_bytes).sum();
     let mut encoder = PageEncoder::new(cipher, 0, header_bytes, capacity_bytes);
     let mut hasher = Hasher::new(&SHA256);
     hasher.update(header_bytes);
     for block in blocks.iter().rev() {
-        let envelopes = envelopes.drain(envelopes.len() - usize::from(block.envelope_count)..);
-        let tag =
-            encoder.append_block(|batch| envelopes.for_each(|bytes| append_to_batch(batch, bytes)));
+        let block_envelopes;
+        (envelopes, block_envelopes) =
+            envelopes.split_at(envelopes.len() - usize::from(block.envelope_count));
+        let tag = encoder.append_block(|batch| {
+            block_envelopes
+                .iter()
+                .for_each(|bytes| append_to_batch(batch, bytes))
+        });
         hasher.update(tag.as_ref());
     }
     let digest = hasher.finish().as_ref().try_into();

@@ -32,8 +32,9 @@ pub(crate) enum ReplicationOutput {
     },
     JournalCopied {
         prefix: FilePrefix,
-        /// What it has appended.
-        parts: Vec<Bytes>,
+        added_bytes: usize,
+        /// The plaintext of what it has appended.
+        batches: Option<super::Batches>,
         result: io::Result<()>,
     },
     CopyWritten {

@@ -12,7 +12,7 @@ use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File};
 use bytes::Bytes;
 
 use super::format::{BLOCK_OVERHEAD_BYTES, BlockSize, Source, read_exactly, split_batch};
-use super::{FileDecoder, FileId, FilePrefix, Layout, PooledBuffer, ReadError};
+use super::{Batches, FileDecoder, FileId, FilePrefix, Layout, PooledBuffer, ReadError};
 
 /// The unit of decryption and of damage.
 pub(crate) const BLOCK_SIZE_BYTES: u32 = 16 << 10;
@@ -148,7 +148,7 @@ impl SegmentReader {
         open_file: impl Fn() -> io::Result<Arc<dyn File>>,
         mut indexes: Range<u32>,
         skip_policy: SkipPolicy,
-        output: &mut Vec<Bytes>,
+        output: &mut Batches,
     ) -> Result<(), ReadError> {
         while !indexes.is_empty() {
             let block = self.blocks.front().ok_or(ReadError::Damaged)?;
@@ -159,7 +159,7 @@ impl SegmentReader {
             let mut read_batch = || {
                 let (offset, size_bytes) = (block.offset + 4, block.size_bytes - 4);
                 let ciphertext = self.buffer.read_range(&open_file, offset, size_bytes)?;
-                (self.decoder).decrypt_block(block.offset, ciphertext.to_vec())
+                (self.decoder).decrypt_block(block.offset, ciphertext)
             };
             let (mut batch, first_index) = match self.remainder.take() {
                 Some(remainder) => remainder,
@@ -172,7 +172,7 @@ impl SegmentReader {
                 .expect("a reader is dropped when its envelopes are not released");
             let end_index = indexes.end.min(block.indexes.end);
             split_off_count(&mut batch, skipped_count);
-            output.push(split_off_count(&mut batch, end_index - indexes.start));
+            output.push_batch(split_off_count(&mut batch, end_index - indexes.start));
             self.remainder = (end_index < block.indexes.end).then_some((batch, end_index));
             indexes.start = end_index;
         }
@@ -217,10 +217,10 @@ impl ReadBuffer {
             let start_offset =
                 (offset - offset % PAGE_BYTES).min(end_offset.saturating_sub(READ_SIZE_BYTES));
             let read_bytes = (end_offset - start_offset) as usize;
-            let mut buffer = PooledBuffer::new(read_bytes, 0);
+            let mut buffer = PooledBuffer::with_stale_content(read_bytes);
             let file = open_file()?;
             file.enable_direct_io();
-            read_exactly(&*file, start_offset, buffer.append_zeros(read_bytes))?;
+            read_exactly(&*file, start_offset, buffer.as_mut())?;
             (self.offset, self.pages) = (start_offset, buffer.into());
         }
         Ok(&self.pages[(offset - self.offset) as usize..][..size_bytes])

@@ -49,7 +49,8 @@ pub(super) fn build_copy(
     // The inputs need no lock, because the digest shows any change.
     let inputs = Vec::from_iter(sources.map(|range| MixInput {
         range: range.clone(),
-        location: (journals.get_pages(range.id)).map_or(InputLocation::Disk, InputLocation::Pages),
+        location:
+            (journals.get_batches(range.id)).map_or(InputLocation::Disk, InputLocation::Memory),
         skip_policy: SkipPolicy::Never,
     }));
     context.run_job(move |disk| ReplicationOutput::CopyBuilt {

@@ -5,19 +5,20 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::copies::{Answer, create_conflict, finish_write};
 use super::journal::COMMIT_TIMEOUT_MS;
-use crate::data::journal::append_journal;
-use crate::data::{FileDecoder, FileId, FilePrefix, ReplicationOutput};
+use crate::data::journal::{append_journal, decrypt_commits};
+use crate::data::{Batches, FileDecoder, FileId, FilePrefix, ReplicationOutput};
 use crate::message::encode_message;
 use crate::state::context::Context;
 use crate::state::files::FileState;
 use crate::{Action, Refusal};
 
-/// Limit on the pages that wait, and on those that are kept after their write.
+/// Limit on the pages that wait, and on those whose plaintext is kept after their write.
 const MAX_MEMORY_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
@@ -29,11 +30,19 @@ pub(super) struct IncomingJournals {
 struct IncomingJournal {
     /// The unanswered requests, by ascending offset.
     appends: Vec<Append>,
-    /// The durable pages from offset 0 on, so that its segment is built without a read. Empty if any is missing.
-    stored_parts: Vec<Bytes>,
-    stored_bytes: usize,
+    /// `None` unless it covers all durable pages.
+    plaintext: Option<Plaintext>,
     /// When the last request arrived.
     received_ms: i64,
+}
+
+/// With it, a segment is built without a read. Each commit is decrypted while it is in the processor's
+/// caches, and its buffer is then free for the next.
+struct Plaintext {
+    decoder: Arc<FileDecoder>,
+    batches: Arc<Batches>,
+    /// The size of the encrypted pages.
+    size_bytes: usize,
 }
 
 struct Append {
@@ -59,8 +68,13 @@ impl IncomingJournals {
             return Err(Refusal::Overloaded.into());
         }
         if offset == 0 && context.files.get(prefix.id).is_none() {
-            let header = FileDecoder::open(&*pages)?.header;
-            context.add_file(prefix.id, header, FileState::Open);
+            let decoder = Arc::new(FileDecoder::open(&*pages)?);
+            context.add_file(prefix.id, decoder.header.clone(), FileState::Open);
+            self.journals.entry(prefix.id).or_default().plaintext = Some(Plaintext {
+                decoder,
+                batches: Arc::default(),
+                size_bytes: 0,
+            });
         }
         let (journal, received_ms) = (
             self.journals.entry(prefix.id).or_default(),
@@ -80,38 +94,35 @@ impl IncomingJournals {
         Ok(None)
     }
 
-    /// Records the result of the write of `parts`, after which the journal holds `prefix`.
+    /// Records the result of the write of `added_bytes`, after which the journal holds `prefix`.
     pub fn finish_append(
         &mut self,
         context: &mut Context,
         prefix: FilePrefix,
-        parts: Vec<Bytes>,
+        added_bytes: usize,
+        batches: Option<Batches>,
         result: io::Result<()>,
     ) {
-        let cached_bytes: usize = self
-            .journals
-            .values()
-            .map(|journal| journal.stored_bytes)
-            .sum();
+        let plaintexts = (self.journals.values()).flat_map(|journal| &journal.plaintext);
+        let cached_bytes: usize = plaintexts.map(|plaintext| plaintext.size_bytes).sum();
         let journal = self.journals.entry(prefix.id).or_default();
         let offset = context.files[prefix.id].size_bytes;
-        let added_bytes: usize = parts.iter().map(Bytes::len).sum();
         if finish_write(context, prefix, offset + added_bytes as u64, result).is_ok()
-            && journal.stored_bytes as u64 == offset
+            && let (Some(plaintext), Some(batches)) = (&mut journal.plaintext, batches)
+            && plaintext.size_bytes as u64 == offset
             && cached_bytes < MAX_MEMORY_BYTES
         {
-            journal.stored_parts.extend(parts);
-            journal.stored_bytes += added_bytes;
+            Arc::make_mut(&mut plaintext.batches).append_batches(batches);
+            plaintext.size_bytes += added_bytes;
         } else {
-            (journal.stored_parts, journal.stored_bytes) = Default::default();
+            journal.plaintext = None;
         }
         journal.advance_appends(context, prefix.id);
     }
 
-    /// Returns all durable pages of the journal `id`, if they are in memory.
-    pub fn get_pages(&self, id: FileId) -> Option<Vec<Bytes>> {
-        let parts = &self.journals.get(&id)?.stored_parts;
-        (!parts.is_empty()).then(|| parts.clone())
+    /// Returns all durable envelopes of the journal `id`, if they are in memory.
+    pub fn get_batches(&self, id: FileId) -> Option<Arc<Batches>> {
+        Some(self.journals.get(&id)?.plaintext.as_ref()?.batches.clone())
     }
 
     /// Refuses the requests whose sender has timed out, and forgets the journals that have ended.
@@ -161,10 +172,12 @@ impl IncomingJournal {
         }
         if let Some(prefix) = last_prefix {
             context.files[id].is_locked = true;
+            let decoder = (self.plaintext.as_ref()).map(|plaintext| plaintext.decoder.clone());
             context.run_timed_job(move |disk| ReplicationOutput::JournalCopied {
                 prefix,
+                added_bytes: (end_offset - size_bytes) as usize,
+                batches: decoder.and_then(|decoder| decrypt_commits(&decoder, size_bytes, &parts)),
                 result: append_journal(disk, id, size_bytes, &parts),
-                parts,
             });
         }
     }

@@ -176,7 +176,7 @@ impl Mixer {
                     indexes: file.released_count..end_index,
                 },
                 location: cache.map_or(InputLocation::Disk, |(_, batches)| {
-                    InputLocation::Uploads(batches.clone())
+                    InputLocation::Memory(batches.clone())
                 }),
                 // Until the close, an unreadable block may become readable again.
                 skip_policy: match (file.state, is_draining) {

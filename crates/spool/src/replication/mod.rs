@@ -207,9 +207,12 @@ impl Replication {
             } => (self.repair).handle_copy_read(context, id, peer_index, result),
             ReplicationOutput::JournalCopied {
                 prefix,
-                parts,
+                added_bytes,
+                batches,
                 result,
-            } => self.incoming.finish_append(context, prefix, parts, result),
+            } => self
+                .incoming
+                .finish_append(context, prefix, added_bytes, batches, result),
             ReplicationOutput::CopyBuilt {
                 request_id,
                 id,
