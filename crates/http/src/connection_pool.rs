@@ -20,21 +20,22 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, stream};
 use http_body_util::{BodyExt, Limited, StreamBody};
+pub use hyper::Response;
 use hyper::body::Frame;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{CONTENT_LENGTH, HOST};
-use hyper::{HeaderMap, Request, Response};
+use hyper::{HeaderMap, Request};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use reqwest::Url;
-use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 
-use crate::upstream::{CONNECT_TIMEOUT, UpstreamError, watch_tls_config};
+use crate::upstream::{CONNECT_TIMEOUT, UpstreamError, parse_tls_config, watch_tls_config};
 
 /// The size of the request that opens the window of a new connection.
 pub const WARM_UP_BYTES: usize = 512 << 10;
@@ -50,11 +51,14 @@ const MAX_IDLE_COUNT: usize = 96;
 /// Less than that of the servers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(100);
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
+/// The TLS records of one system call. The default of rustls is a quarter of this.
+const WRITE_BYTES: usize = 256 << 10;
 
 /// The connections to any number of servers. It uses no proxy, and follows no redirect.
 pub struct ConnectionPool {
     tls_config: watch::Receiver<Arc<ClientConfig>>,
     timeout: Duration,
+    max_response_bytes: usize,
     /// By base URL.
     servers: Mutex<BTreeMap<String, Server>>,
 }
@@ -94,8 +98,31 @@ impl ConnectionPool {
         Ok(Self {
             tls_config: watch_tls_config(urls, ca_certificate_path)?,
             timeout,
+            max_response_bytes: MAX_RESPONSE_BYTES,
             servers: Mutex::default(),
         })
+    }
+
+    /// Like [`Self::new`], with the content of the CA file.
+    pub fn from_pem(
+        urls: &[Url],
+        ca_certificate: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Self, UpstreamError> {
+        Ok(Self {
+            tls_config: watch::channel(parse_tls_config(urls, ca_certificate)?).1,
+            timeout,
+            max_response_bytes: MAX_RESPONSE_BYTES,
+            servers: Mutex::default(),
+        })
+    }
+
+    /// Makes a request fail if the body of its response exceeds `max_response_bytes`.
+    pub fn with_response_limit(self, max_response_bytes: usize) -> Self {
+        Self {
+            max_response_bytes,
+            ..self
+        }
     }
 
     /// Posts the concatenation of `body` to `path`, which starts with a slash, below `base_url`.
@@ -161,7 +188,9 @@ impl ConnectionPool {
                     tokio::time::timeout(CONNECT_TIMEOUT, opening).await??
                 }
             };
-            connection.exchange_request(&url, path, headers, body).await
+            connection
+                .exchange_request(&url, path, headers, body, self.max_response_bytes)
+                .await
         };
         let result = tokio::time::timeout(self.timeout, exchange).await;
         let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
@@ -198,7 +227,13 @@ impl ConnectionPool {
         }
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         let connector = TlsConnector::from(tls_config.clone());
-        Connection::start(connector.connect(name, socket).await?, tls_config).await
+        let set_limit =
+            |session: &mut ClientConnection| session.set_buffer_limit(Some(WRITE_BYTES));
+        Connection::start(
+            connector.connect_with(name, socket, set_limit).await?,
+            tls_config,
+        )
+        .await
     }
 
     /// Also closes the connections that have timed out, including those of servers no longer in use.
@@ -320,6 +355,7 @@ impl Connection {
         path: &str,
         headers: HeaderMap,
         body: Vec<Bytes>,
+        max_response_bytes: usize,
     ) -> io::Result<(Response<Bytes>, Option<Self>)> {
         let size_bytes: usize = body.iter().map(Bytes::len).sum();
         self.largest_request_bytes = self.largest_request_bytes.max(size_bytes);
@@ -333,7 +369,7 @@ impl Connection {
         let response = self.sender.send_request(request);
         let response = pin!(async {
             let (head, body) = response.await.map_err(io::Error::other)?.into_parts();
-            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await;
+            let body = Limited::new(body, max_response_bytes).collect().await;
             io::Result::Ok(Response::from_parts(
                 head,
                 body.map_err(io::Error::other)?.to_bytes(),

@@ -48,19 +48,6 @@ pub fn build_client(
     )
 }
 
-/// Like [`build_client`], with the content of the CA file.
-pub fn build_client_from_pem(
-    urls: &[Url],
-    ca_certificate: Option<&str>,
-    timeout: Duration,
-) -> Result<Client, UpstreamError> {
-    let certificates = (ca_certificate
-        .map(|pem| parse_certificates(pem.as_bytes()))
-        .transpose())
-    .map_err(|error| UpstreamError::Client(describe_root_cause(&*error)))?;
-    finish_client(Client::builder().http1_only(), urls, certificates, timeout)
-}
-
 /// Returns one client for each [`HttpVersion`].
 fn build_clients(
     urls: &[Url],
@@ -136,19 +123,38 @@ pub(crate) fn watch_tls_config(
     urls: &[Url],
     ca_certificate_path: Option<&Path>,
 ) -> Result<watch::Receiver<Arc<ClientConfig>>, UpstreamError> {
-    // Plain HTTP must work on a system without root certificates.
-    let needs_roots = urls.iter().any(|url| url.scheme() != "http");
+    let urls = urls.to_vec();
     watch_certificates(ca_certificate_path, move |path| {
-        let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect("the default provider supports the default versions");
-        let builder = match read_certificate_file(path, parse_roots)? {
-            None if needs_roots => (builder.with_platform_verifier())
-                .map_err(|error| UpstreamError::Client(describe_root_cause(&error)))?,
-            roots => builder.with_root_certificates(roots.unwrap_or_else(RootCertStore::empty)),
-        };
-        Ok(Arc::new(builder.with_no_client_auth()))
+        build_tls_config(&urls, read_certificate_file(path, parse_roots)?)
     })
+}
+
+/// Returns the TLS settings of [`build_client`], given the content of the CA file.
+pub(crate) fn parse_tls_config(
+    urls: &[Url],
+    ca_certificate: Option<&str>,
+) -> Result<Arc<ClientConfig>, UpstreamError> {
+    let roots = (ca_certificate
+        .map(|pem| parse_roots(pem.as_bytes()))
+        .transpose())
+    .map_err(|error| UpstreamError::Client(describe_root_cause(&*error)))?;
+    build_tls_config(urls, roots)
+}
+
+fn build_tls_config(
+    urls: &[Url],
+    roots: Option<RootCertStore>,
+) -> Result<Arc<ClientConfig>, UpstreamError> {
+    let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports the default versions");
+    let builder = match roots {
+        // Plain HTTP must work on a system without root certificates.
+        None if urls.iter().any(|url| url.scheme() != "http") => (builder.with_platform_verifier())
+            .map_err(|error| UpstreamError::Client(describe_root_cause(&error)))?,
+        roots => builder.with_root_certificates(roots.unwrap_or_else(RootCertStore::empty)),
+    };
+    Ok(Arc::new(builder.with_no_client_auth()))
 }
 
 /// Calls `build_value` now, and after each change of the file until the last receiver is dropped.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use asterism_http::upstream::build_client_from_pem;
-use asterism_http::{Problem, StatusCode, read_body};
+use asterism_http::connection_pool::{ConnectionPool, Response};
+use asterism_http::{Problem, StatusCode};
 use asterism_oprf::{ELEMENT_SIZE_BYTES, format_merged_evaluation_path};
 use asterism_protocol::Epoch;
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use reqwest::Client;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, timeout_at};
 
@@ -25,6 +25,7 @@ use crate::routes::build_unavailable;
 use crate::upstream::parse_base_url;
 
 const MAX_ATTEMPT_COUNT: usize = 3;
+const MAX_RESPONSE_BYTES: usize = 64 << 10;
 /// A further replica gets the request if the previous one has answered none for this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Replicas that are at most this much slower than the fastest share the load evenly.
@@ -34,8 +35,8 @@ const ELEMENT_DURATION: Duration = Duration::from_micros(10);
 
 pub(crate) struct Replicas {
     replicas: Vec<Replica>,
-    client: Client,
-    token: String,
+    connections: ConnectionPool,
+    authorization: HeaderValue,
     /// The results of the last polls. Load does not affect them, because clients that bypassed an
     /// overloaded service's relays would cost it more.
     health: FailureTable,
@@ -85,9 +86,13 @@ impl Replicas {
         }
         let parsed_urls = Vec::from_iter(urls.iter().flat_map(|url| url.parse()));
         let ca_certificate = file.ca_certificate.as_deref();
+        let connections = ConnectionPool::from_pem(&parsed_urls, ca_certificate, POLL_TIMEOUT)?;
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", file.token))
+            .map_err(|_| "token has a control character")?;
+        authorization.set_sensitive(true);
         Ok(Self {
-            client: build_client_from_pem(&parsed_urls, ca_certificate, POLL_TIMEOUT)?,
-            token: file.token.clone(),
+            connections: connections.with_response_limit(MAX_RESPONSE_BYTES),
+            authorization,
             health: FailureTable::new("randomness replica", &urls),
             replicas: Vec::from_iter(urls.into_iter().map(|url| Replica {
                 url,
@@ -200,10 +205,11 @@ impl Replicas {
             .fetch_add(size_bytes, Relaxed);
         tokio::spawn(async move {
             let replica = &replicas.replicas[index];
-            let result = replicas.request_evaluation(replica, epoch, elements).await;
+            let result = replicas.post_elements(replica, epoch, elements).await;
             replica.pending_bytes.fetch_sub(size_bytes, Relaxed);
             match result {
-                Ok((status, body)) => {
+                Ok(response) => {
+                    let (status, body) = (response.status(), response.into_body());
                     *replica.response_time.lock() = Some(Instant::now());
                     if status == StatusCode::OK {
                         replica.has_succeeded.store(true, Relaxed);
@@ -221,21 +227,6 @@ impl Replicas {
                 }
             }
         })
-    }
-
-    async fn request_evaluation(
-        &self,
-        replica: &Replica,
-        epoch: Epoch,
-        elements: Bytes,
-    ) -> Result<(StatusCode, Bytes), Failure> {
-        let response = self.post_elements(replica, epoch, elements).await?;
-        let status = response.status();
-        // Only a connection whose response was read returns to the pool.
-        Ok((
-            status,
-            read_body(reqwest::Body::from(response), 1 << 16).await?,
-        ))
     }
 
     async fn poll_replica(self: Arc<Self>, index: usize) {
@@ -258,11 +249,11 @@ impl Replicas {
             .post_elements(replica, Epoch::new(u32::MAX), element)
             .await?;
         if response.status() != StatusCode::TOO_EARLY {
-            check_status(response).await?;
+            check_status(response.into()).await?;
             return Err(io::Error::other("the server is no randomness replica").into());
         }
         replica.record_latency(start_time.elapsed());
-        Ok(response.bytes().await.map(drop)?)
+        Ok(())
     }
 
     async fn post_elements(
@@ -270,10 +261,12 @@ impl Replicas {
         replica: &Replica,
         epoch: Epoch,
         elements: Bytes,
-    ) -> reqwest::Result<reqwest::Response> {
-        let url = replica.url.clone() + &format_merged_evaluation_path(epoch.number());
-        let request = self.client.post(url).bearer_auth(&self.token);
-        request.body(elements).send().await
+    ) -> io::Result<Response<Bytes>> {
+        let path = format_merged_evaluation_path(epoch.number());
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, self.authorization.clone())]);
+        (self.connections)
+            .post_request(&replica.url, &path, headers, vec![elements])
+            .await
     }
 }
 
