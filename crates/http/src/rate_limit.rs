@@ -9,6 +9,8 @@
 //! admitted. The balance stays above minus twice the largest request, and the sustained rate holds.
 
 use std::hash::{BuildHasher, RandomState};
+use std::hint::black_box;
+use std::iter::repeat_n;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -32,8 +34,13 @@ impl<S: BuildHasher + Default> RateLimiter<S> {
         // A cost of 0 would also make the burst 0.
         let token_cost_ns = (1_000_000_000 / u64::from(tokens_per_s)).max(1);
         Self {
-            full_at_ns: (0..BUCKET_COUNT).map(|_| AtomicU64::new(0)).collect(),
-            last_size_classes: (0..BUCKET_COUNT).map(|_| AtomicU8::new(0)).collect(),
+            // `black_box` forces a write to each page. Otherwise its first request would fault twice.
+            full_at_ns: repeat_n(black_box(0), BUCKET_COUNT)
+                .map(AtomicU64::new)
+                .collect(),
+            last_size_classes: repeat_n(black_box(0), BUCKET_COUNT)
+                .map(AtomicU8::new)
+                .collect(),
             hasher: S::default(),
             token_cost_ns,
             burst_ns: token_cost_ns * u64::from(burst_tokens),

@@ -230,16 +230,18 @@ impl<H: FastPathHandler + 'static> FastPath<H> {
         }
     }
 
-    /// Reads several handshake messages first, so that their key exchanges run together.
+    /// Reads several handshake messages first, so that their key exchanges run together. The answers
+    /// are sent last, because the kernel would evict the code and tables of the cryptography.
     fn read_handshakes(&mut self) {
         let buffer_bytes = self.socket_buffer.len() / MAX_HANDSHAKES_PER_ROUND;
-        let inputs = (self.socket_buffer.chunks_exact_mut(buffer_bytes))
+        let mut inputs = (self.socket_buffer.chunks_exact_mut(buffer_bytes))
             .filter_map(|buffer| {
                 let key = self.table.pop_handshake_key()?;
                 Some((key, self.table.read_socket(key, buffer)?))
             })
             .collect::<Vec<_>>();
         let _exchanges = prepare_key_exchanges(inputs.iter().map(|&(_, input)| input));
+        (inputs.iter_mut()).for_each(|(key, input)| self.table.compute_first_flight(*key, input));
         let mut free_space = &mut self.plaintext_buffer[..];
         let requests = (inputs.into_iter())
             .filter_map(|(key, input)| self.table.handle_input(key, input, &mut free_space))

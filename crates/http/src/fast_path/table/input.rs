@@ -59,6 +59,21 @@ impl<H: FastPathHandler> ConnectionTable<H> {
         None
     }
 
+    /// Consumes the start of a connection's first `input`, which cannot complete a handshake. The
+    /// session keeps its answer or error until [`Self::handle_input`] gets the rest.
+    pub fn compute_first_flight(&mut self, key: usize, input: &mut &[u8]) {
+        let entry = &mut self.entries[key];
+        let connection = &mut entry.connection;
+        if connection.tls_session.is_none()
+            && connection.start_handshake().is_ok()
+            && let Some(session) = &mut connection.tls_session
+            && let Ok(size_bytes) = session.read_tls(input)
+        {
+            entry.handshake_bytes = size_bytes as u32;
+            _ = session.process_new_packets();
+        }
+    }
+
     /// Decrypts and parses `input` in `free_space`. If it completes a request for the batch path,
     /// splits that off `free_space` and returns it with `key`.
     pub fn handle_input<'a>(
