@@ -1,11 +1,21 @@
-//! The data disk: when reports are refused for lack of space, and whether the disk keeps failing.
+//! The budget of the data disk. Each kind of write may use the free space down to its own limit:
+//!
+//! | Write | It leaves free |
+//! |---|---|
+//! | New reports | The reserve, and the claims of result files and of large reveals |
+//! | Checkpoints, compactions and snapshots | A part of the reserve, and the claims of result files |
+//! | The shards' logs | A margin for the metadata and the node state |
+//!
+//! The reserve file holds the claims back from other programs. A drain lowers the reserve.
 
-use std::io::ErrorKind;
+mod drain_allowance;
+mod failures;
+
 use std::ops::Range;
 
 use asterism_cluster_api::{EpochState, NodeId, ScarceResource};
-use asterism_storage::StorageError;
 
+use self::drain_allowance::DrainAllowance;
 use crate::context::Context;
 use crate::job::Task;
 use crate::message::Ping;
@@ -20,17 +30,6 @@ use crate::tuning::MIB;
 const CHECK_INTERVAL_MS: u64 = 200;
 /// A measurement that takes longer counts as failed.
 const MEASUREMENT_TIMEOUT_MS: u64 = 10_000;
-/// The reserve shrinks to this fraction while an epoch drains and closes, because only that frees
-/// space. An epoch above its share stops at 1.5 times as much, a third of `disk_reserve_mib`.
-const DRAIN_RESERVE_FRACTION: (u64, u64) = (2, 9);
-/// If the cluster has less than its reserve when a drain starts, that fraction applies to the free
-/// space instead, but to no less than the reserve divided by this.
-const MIN_DRAIN_BASE_DIVISOR: u64 = 8;
-/// A drain with less than the reserve divided by this uses the drain space of the reserve file. An
-/// epoch above its share would otherwise stop there, even with the smallest base.
-const DRAIN_RELEASE_DIVISOR: u64 = 3 * MIN_DRAIN_BASE_DIVISOR;
-/// A drain that has stopped may write the reserve divided by this once more, whatever is free.
-const DRAIN_EXTENSION_DIVISOR: u64 = 16;
 /// A sealed report enters the logs of two shards, a checkpoint's backlog and the sealed store.
 const WRITE_AMPLIFICATION: u64 = 4;
 /// The same per byte of the logs.
@@ -39,29 +38,25 @@ const LOG_AMPLIFICATION: u64 = WRITE_AMPLIFICATION / 2;
 const PAUSE_DELAY_MS: u64 = 500;
 /// A shard without a leader for this long may need the vote of a paused replica.
 const LEADERLESS_TIMEOUT_MS: u64 = 5000;
-/// Failures that are at most this far apart form a series. It exceeds the interval of the scrub.
-const MAX_FAILURE_INTERVAL_MS: u64 = 30_000;
-/// A series that lasts this long is reported.
-const MIN_SERIES_MS: u64 = 3000;
-/// The report ends once the disk has worked for this fraction of the series.
-const RECOVERY_DIVISOR: u64 = 4;
+/// The time within which the space of a truncated log is expected to be free.
+const DELETION_TIMEOUT_MS: u64 = 5000;
 
 pub(crate) struct DiskMonitor {
     configured_reserve_bytes: u64,
     /// Lower than `configured_reserve_bytes` while an epoch drains or closes.
     reserve_bytes: u64,
-    /// The usable space before the current drain or close, if the cluster was full then.
-    drain_start_bytes: Option<u64>,
-    /// The size of the log writes since the current drain was extended, if it was.
-    extension_log_bytes: Option<u64>,
-    is_drain_space_released: bool,
+    drain: DrainAllowance,
     /// The last measurement of the free space, unless it has failed or the next one hangs.
     measured_bytes: Option<u64>,
     /// The size of the log writes that `measured_bytes` may not include.
     unmeasured_bytes: u64,
     /// The time and `unmeasured_bytes` at the start of the measurement in progress.
     measurement_start: Option<(u64, u64)>,
+    freed_space_deadline_ms: u64,
     unwritten_result_bytes: u64,
+    max_reveal_bytes: u64,
+    /// The time of the last write that has failed for lack of space.
+    space_exhaustion_ms: Option<u64>,
     /// `is_low` and the scarcity in the last pings.
     announced_space: (bool, Option<ScarceResource>),
     /// Since when this disk has been low while one of its shards has no leader.
@@ -87,12 +82,12 @@ pub(crate) struct DiskMonitor {
 pub(crate) struct ReplicaDemand {
     pub has_replicas: bool,
     pub unwritten_result_bytes: u64,
+    pub max_reveal_bytes: u64,
     pub has_leaderless_shard: bool,
     /// Whether this node leads a shard that can commit only with a voter on a low disk.
     pub needs_low_voter: bool,
 }
 
-/// Free space.
 impl DiskMonitor {
     pub fn new(context: &Context, available_bytes: u64, reserve_file_bytes: u64) -> Self {
         let reserve_bytes = context.config.disk_reserve_mib.saturating_mul(MIB);
@@ -100,13 +95,14 @@ impl DiskMonitor {
         Self {
             configured_reserve_bytes: reserve_bytes,
             reserve_bytes,
-            drain_start_bytes: Some(available_bytes),
-            extension_log_bytes: None,
-            is_drain_space_released: false,
+            drain: DrainAllowance::new(reserve_bytes, reserve_file.base_bytes(), available_bytes),
             measured_bytes: Some(available_bytes),
             unmeasured_bytes: 0,
             measurement_start: None,
             unwritten_result_bytes: 0,
+            max_reveal_bytes: 0,
+            freed_space_deadline_ms: 0,
+            space_exhaustion_ms: None,
             announced_space: (false, None),
             leaderless_since_ms: None,
             needed_until_ms: 0,
@@ -135,13 +131,30 @@ impl DiskMonitor {
     /// Returns the free space that the result files of the open epochs will not need.
     fn get_usable_bytes(&self) -> u64 {
         (self.available_bytes())
-            .saturating_add(self.reserve_file.get_result_bytes())
+            .saturating_add(self.reserve_file.get_claimed_bytes())
             .saturating_sub(self.unwritten_result_bytes)
     }
 
-    /// True if some shard lacks a majority of replicas with free space.
+    /// Returns the usable space that no reveal of a large group will need. Only new reports must
+    /// leave the rest: checkpoints and compactions are part of a reveal.
+    fn get_unclaimed_bytes(&self) -> u64 {
+        (self.get_usable_bytes()).saturating_sub(self.max_reveal_bytes)
+    }
+
+    pub fn lacks_intake_space(&self) -> bool {
+        self.get_unclaimed_bytes() < self.reserve_bytes
+    }
+
+    /// Returns whether further reports could leave a majority without the space for a reveal.
+    fn lacks_reveal_space(&self) -> bool {
+        !self.is_low()
+            && self.lacks_intake_space()
+            && self.cluster_scarcity == Some(ScarceResource::CriticalDiskSpace)
+    }
+
+    /// True if some shard lacks a majority of replicas with space for further reports.
     pub fn is_cluster_full(&self) -> bool {
-        self.is_cluster_full
+        self.is_cluster_full || self.lacks_reveal_space()
     }
 
     /// True if this node leads a shard whose existing voters with free space are no majority.
@@ -155,7 +168,10 @@ impl DiskMonitor {
     }
 
     pub fn get_local_scarcity(&self) -> Option<ScarceResource> {
-        match self.get_spare_bytes() {
+        match self
+            .get_unclaimed_bytes()
+            .saturating_sub(self.reserve_bytes)
+        {
             bytes if bytes < self.reserve_bytes / 2 => Some(ScarceResource::CriticalDiskSpace),
             bytes if bytes < self.reserve_bytes => Some(ScarceResource::DiskSpace),
             _ => None,
@@ -197,6 +213,12 @@ impl DiskMonitor {
         self.get_usable_bytes() >= size_bytes.max(quarter_bytes) + quarter_bytes
     }
 
+    /// Returns whether the space for a checkpoint has run out so recently that the deletion of the log
+    /// before the last one may still return it.
+    pub fn awaits_freed_space(&self, now_ms: u64) -> bool {
+        !self.has_checkpoint_space(0) && now_ms < self.freed_space_deadline_ms
+    }
+
     /// Returns the backlog that the shards of an epoch may have in all, so that it fits into the
     /// upper half of the reserve after the intake has stopped.
     pub fn get_backlog_limit_bytes(&self) -> u64 {
@@ -226,9 +248,7 @@ impl DiskMonitor {
 
     pub fn record_log_write(&mut self, size_bytes: u64) {
         self.unmeasured_bytes += size_bytes;
-        if let Some(log_bytes) = &mut self.extension_log_bytes {
-            *log_bytes += size_bytes;
-        }
+        self.drain.record_write(LOG_AMPLIFICATION * size_bytes);
     }
 
     /// Returns whether the other nodes accept reports that this disk has no space for. Its shard
@@ -270,31 +290,38 @@ impl DiskMonitor {
             epochs.any(|(_, record)| predicate(record))
         };
         let is_closing = has_epoch(|record| record.state == EpochState::Closing);
-        let configured_bytes = self.configured_reserve_bytes;
-        let is_ending = is_closing || has_epoch(|record| record.drain.is_some());
-        if !is_ending || self.get_usable_bytes() >= configured_bytes {
-            (self.extension_log_bytes, self.is_drain_space_released) = (None, false);
-        }
-        if is_ending {
-            let start_bytes = (self.drain_start_bytes.unwrap_or(configured_bytes))
-                .clamp(configured_bytes / MIN_DRAIN_BASE_DIVISOR, configured_bytes);
-            if !is_closing {
-                self.extend_stopped_drain(start_bytes);
-            }
-            let base_bytes = self.compute_drain_base_bytes(start_bytes);
-            self.reserve_bytes = base_bytes / DRAIN_RESERVE_FRACTION.1 * DRAIN_RESERVE_FRACTION.0;
-        } else {
-            self.reserve_bytes = configured_bytes;
-            if sync.metadata().is_some() {
-                self.drain_start_bytes = self.is_cluster_full.then(|| self.get_usable_bytes());
-            }
-        }
         self.unwritten_result_bytes = demand.unwritten_result_bytes;
+        self.max_reveal_bytes = demand.max_reveal_bytes;
+        if self.has_checkpoint_space(0) {
+            self.freed_space_deadline_ms = now_ms + DELETION_TIMEOUT_MS;
+        }
+        self.reserve_bytes = if is_closing || has_epoch(|record| record.drain.is_some()) {
+            if !is_closing {
+                // A minority of low disks pauses instead.
+                let is_cluster_short = self.is_cluster_full
+                    || self.cluster_scarcity == Some(ScarceResource::CriticalDiskSpace);
+                (self.drain).extend_if_stopped(self.get_unclaimed_bytes(), is_cluster_short);
+            }
+            self.drain.update_reserve(self.get_unclaimed_bytes())
+        } else {
+            if sync.metadata().is_some() {
+                self.drain.reset(match self.is_cluster_full() {
+                    true => self.get_unclaimed_bytes(),
+                    false => u64::MAX,
+                });
+            }
+            self.configured_reserve_bytes
+        };
+        // A reveal that has started claims more than is free, or has failed before it could say so.
+        let holds_reveal_space = !self.lacks_intake_space()
+            && (self.space_exhaustion_ms)
+                .is_none_or(|time_ms| now_ms > time_ms + failures::MAX_FAILURE_INTERVAL_MS);
         let inputs = ReserveInputs {
             available_bytes: self.available_bytes(),
-            unwritten_result_bytes: demand.unwritten_result_bytes,
+            claimed_bytes: demand.unwritten_result_bytes
+                + demand.max_reveal_bytes * u64::from(holds_reveal_space),
             is_closing,
-            holds_drain_space: !self.is_drain_space_released
+            holds_drain_space: !self.drain.uses_reserve_file()
                 && sync
                     .metadata()
                     .is_some_and(|metadata| !metadata.relays.is_empty()),
@@ -311,7 +338,7 @@ impl DiskMonitor {
         if space.0 != self.announced_space.0 {
             tracing::warn!(
                 inputs.available_bytes,
-                inputs.unwritten_result_bytes,
+                demand.unwritten_result_bytes,
                 is_low = space.0,
                 "free space crossed disk_reserve_mib"
             );
@@ -326,36 +353,6 @@ impl DiskMonitor {
             self.unpaused_ms = now_ms;
         }
         self.should_pause_shards = now_ms >= self.unpaused_ms + PAUSE_DELAY_MS;
-    }
-
-    /// Extends a drain that has stopped. Its part of the reserve file is released last, because
-    /// another program may take it.
-    fn extend_stopped_drain(&mut self, start_bytes: u64) {
-        let usable_bytes = self.get_usable_bytes();
-        let is_nearly_full = usable_bytes < self.configured_reserve_bytes / DRAIN_RELEASE_DIVISOR;
-        // A minority of low disks pauses instead.
-        let is_stopped = usable_bytes < self.compute_drain_base_bytes(start_bytes) / 3
-            && (self.is_cluster_full
-                || self.cluster_scarcity == Some(ScarceResource::CriticalDiskSpace));
-        if is_stopped || is_nearly_full {
-            self.is_drain_space_released |= is_nearly_full || self.extension_log_bytes.is_some();
-            self.extension_log_bytes.get_or_insert(0);
-        }
-    }
-
-    /// Returns the size to which `DRAIN_RESERVE_FRACTION` applies. Only this node's log writes use up
-    /// an extension, so another program cannot end it, and the reveals keep the rest of the space.
-    fn compute_drain_base_bytes(&self, start_bytes: u64) -> u64 {
-        let Some(log_bytes) = self.extension_log_bytes else {
-            return start_bytes;
-        };
-        let file_bytes = self.reserve_file.base_bytes();
-        let extension_bytes = self.configured_reserve_bytes / DRAIN_EXTENSION_DIVISOR
-            + file_bytes * u64::from(self.is_drain_space_released);
-        let limit_bytes = (self.get_usable_bytes())
-            .saturating_add(LOG_AMPLIFICATION * log_bytes)
-            .saturating_sub(extension_bytes);
-        limit_bytes.saturating_mul(3).clamp(file_bytes, start_bytes)
     }
 
     /// Returns whether a shard may need this low disk for an election. Only a leader knows the
@@ -420,49 +417,6 @@ impl DiskMonitor {
 
     pub fn finish_inode_resize(&mut self, result: std::io::Result<u64>) {
         self.spare_inodes.finish_resize(result);
-    }
-}
-
-/// Failures.
-impl DiskMonitor {
-    pub fn record_error(&mut self, context: &mut Context, error: &StorageError) {
-        // The files of a failing disk move to other nodes, and are then deleted.
-        if let StorageError::UnsupportedVersion { .. } = error {
-            return tracing::error!(%error, "the file is kept unchanged; upgrade this node");
-        }
-        tracing::error!(%error, "a disk operation failed and will be retried");
-        context.counters.io_error_count += 1;
-        // Moving the replicas of a full disk would fill the next one.
-        let is_full = matches!(error, StorageError::Io { source, .. }
-            if matches!(source.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
-        if error.is_descriptor_exhaustion() {
-            self.descriptor_exhaustion_ms = Some(context.now_ms());
-        }
-        if !is_full {
-            self.record_failure(context.now_ms());
-        }
-    }
-
-    pub fn record_failure(&mut self, now_ms: u64) {
-        let series = self.series_ms.take();
-        let ongoing = series.filter(|series| now_ms <= series.end + MAX_FAILURE_INTERVAL_MS);
-        self.series_ms = Some(ongoing.map_or(now_ms, |series| series.start)..now_ms);
-    }
-
-    /// Returns whether the disk counts as failing, and a recent failure was due to an open-file limit.
-    pub fn lacks_descriptors(&self, now_ms: u64) -> bool {
-        self.get_failure_duration_ms(now_ms).is_some()
-            && (self.descriptor_exhaustion_ms)
-                .is_some_and(|time_ms| now_ms <= time_ms + MAX_FAILURE_INTERVAL_MS)
-    }
-
-    /// Returns for how long the disk has been failing, if it is.
-    pub fn get_failure_duration_ms(&self, now_ms: u64) -> Option<u64> {
-        let series = self.series_ms.as_ref()?;
-        let duration_ms = series.end - series.start;
-        let recovery_ms =
-            (duration_ms / RECOVERY_DIVISOR).clamp(MIN_SERIES_MS, MAX_FAILURE_INTERVAL_MS);
-        (duration_ms >= MIN_SERIES_MS && now_ms < series.end + recovery_ms).then_some(duration_ms)
     }
 }
 

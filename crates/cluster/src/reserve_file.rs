@@ -1,7 +1,7 @@
 //! A file whose blocks the node releases after another program has filled the disk.
 //!
-//! It has a base size for the logs and the node state, and grows with the result files that the open
-//! epochs will need. With relays it has the base size once more, so that their backlog cannot take the
+//! It has a base size for the logs and the node state, and grows with the result files and reveals that
+//! the open epochs will need. With relays it has the base size once more, so that their backlog cannot take the
 //! space of the close.
 
 use crate::context::Context;
@@ -32,11 +32,12 @@ pub(crate) struct ReserveFile {
 /// What decides the size of the file.
 pub(crate) struct ReserveInputs {
     pub available_bytes: u64,
-    pub unwritten_result_bytes: u64,
+    /// The space for result files and reveals.
+    pub claimed_bytes: u64,
     pub is_closing: bool,
     /// Whether to hold space for the relays' backlog.
     pub holds_drain_space: bool,
-    /// False while `unwritten_result_bytes` may lack some replicas.
+    /// False while `claimed_bytes` may lack some replicas.
     pub may_shrink: bool,
     /// Whether the node has replicas or epoch keys, whose deletion needs writes.
     pub is_needed: bool,
@@ -54,15 +55,15 @@ impl ReserveFile {
         }
     }
 
-    /// Returns the space that is allocated for result files.
-    pub fn get_result_bytes(&self) -> u64 {
+    /// Returns the space that is allocated for result files and reveals.
+    pub fn get_claimed_bytes(&self) -> u64 {
         self.size_bytes
             .saturating_sub(self.base_bytes + self.drain_bytes)
     }
 
-    /// Returns the size without the space for result files, or the whole size while that is unknown.
+    /// Returns the size without the space for result files and reveals, or the whole size while that is unknown.
     pub fn get_fixed_bytes(&self, inputs: &ReserveInputs) -> u64 {
-        self.size_bytes - self.get_result_bytes() * u64::from(inputs.may_shrink)
+        self.size_bytes - self.get_claimed_bytes() * u64::from(inputs.may_shrink)
     }
 
     pub fn base_bytes(&self) -> u64 {
@@ -86,11 +87,11 @@ impl ReserveFile {
 
     pub fn update_size(&mut self, context: &mut Context, inputs: &ReserveInputs) {
         let (base_bytes, remainder_bytes) = (self.base_bytes, self.get_remainder_bytes());
-        let result_bytes = (inputs.unwritten_result_bytes)
+        let claimed_bytes = (inputs.claimed_bytes)
             .checked_next_multiple_of(remainder_bytes)
             .unwrap_or(0);
         self.drain_bytes = base_bytes * u64::from(inputs.holds_drain_space);
-        let full_bytes = base_bytes + self.drain_bytes + result_bytes;
+        let full_bytes = base_bytes + self.drain_bytes + claimed_bytes;
         // A close must keep the space that it has released.
         let growth_limit_bytes = match inputs.is_closing {
             true => base_bytes,

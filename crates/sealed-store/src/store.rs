@@ -13,7 +13,7 @@ use crate::lookup::GroupLookup;
 use crate::memory_limits::MemoryLimits;
 use crate::memtable::Memtable;
 use crate::record_buffer::RecordBuffer;
-use crate::run::{Run, RunWriter};
+use crate::run::{LARGE_GROUP_BYTES, Run, RunWriter};
 use crate::share_bounds::{PackedCount, ShareBounds};
 use crate::tombstones::Tombstones;
 
@@ -188,6 +188,11 @@ impl SealedStore {
             .sum()
     }
 
+    /// Returns about the size of the groups that have 256 KiB or more in one run.
+    pub fn get_large_group_bytes(&self) -> u64 {
+        self.runs.iter().map(Run::get_large_group_bytes).sum()
+    }
+
     /// Writes and fsyncs the changes since the last checkpoint. Returns the state for
     /// [`Self::open`] and every file that it needs.
     pub fn write_checkpoint(&mut self) -> Result<(Vec<u8>, Vec<FileId>)> {
@@ -313,7 +318,9 @@ impl SealedStore {
             self.lookup.invalidate();
             self.memtable.clear();
             // Each run adds a file to every lookup, and a small memtable flushes faster than maintenance merges.
-            while Compaction::is_overdue(&self.runs) && self.run_compaction_step()? {}
+            while (Compaction::is_overdue(&self.runs) || self.is_reclaim_due())
+                && self.run_compaction_step()?
+            {}
         }
         // Release the allocation after a decrease of the traffic or of the limit.
         if self.memtable.get_memory_bytes()
@@ -322,6 +329,17 @@ impl SealedStore {
             self.memtable = Memtable::default();
         }
         Ok(())
+    }
+
+    /// Returns whether the free space is short compared with the runs that are almost all garbage. The
+    /// reveal of a large group leaves such runs at each layer, faster than maintenance removes them.
+    fn is_reclaim_due(&self) -> bool {
+        let garbage_sizes = self.runs.iter().filter_map(|run| {
+            let garbage_bytes = run.descriptor.garbage_bytes;
+            (garbage_bytes / 8 > run.get_live_bytes()).then_some(garbage_bytes)
+        });
+        let garbage_bytes: u64 = garbage_sizes.sum();
+        garbage_bytes >= LARGE_GROUP_BYTES && self.files.is_disk_short(garbage_bytes)
     }
 
     #[inline]

@@ -190,6 +190,13 @@ impl Shard {
         }
     }
 
+    /// Returns the further disk space that the reveals of the large sealed groups may take. Unlike the
+    /// progress, it depends on this replica's files.
+    pub fn get_max_reveal_bytes(&self) -> u64 {
+        // Two inner layers coexist with the outer one, which the last checkpoint still lists.
+        2 * self.tally.store.get_large_group_bytes()
+    }
+
     /// Describes the applied state for a recovery, in time proportional to the backlog.
     pub fn create_audit(&self) -> ShardAudit {
         let router = Router::new(&self.identity);

@@ -95,9 +95,13 @@ impl FileSet {
     /// Returns whether a table of `size_bytes` must be written to a file. While that would take over
     /// half of the free space, which the close of the epoch may need, it may reach twice `limit_bytes`.
     pub fn is_spill_due(&self, size_bytes: usize, limit_bytes: usize) -> bool {
-        let is_disk_short =
-            || (self.disk.get_available_bytes()).is_ok_and(|bytes| size_bytes as u64 > bytes / 2);
-        size_bytes > limit_bytes && (size_bytes > 2 * limit_bytes || !is_disk_short())
+        size_bytes > limit_bytes
+            && (size_bytes > 2 * limit_bytes || !self.is_disk_short(size_bytes as u64))
+    }
+
+    /// Returns whether `size_bytes` exceeds half of the free space.
+    pub fn is_disk_short(&self, size_bytes: u64) -> bool {
+        (self.disk.get_available_bytes()).is_ok_and(|bytes| size_bytes > bytes / 2)
     }
 
     /// Creates a file with an ID above that of every existing file. To pause the writer across jobs,

@@ -103,6 +103,7 @@ pub(crate) struct WorkerOutput {
     pub responses: Vec<(Caller, Response)>,
     pub batches: Vec<ChannelBatch>,
     pub progress: ShardProgress,
+    pub max_reveal_bytes: u64,
     pub metadata: Option<Arc<Metadata>>,
     pub result: Option<ResultId>,
     pub needs_maintenance: bool,
@@ -243,6 +244,8 @@ impl Worker {
                 if self.has_results {
                     // The file needs no further disk space.
                     output.progress.max_result_bytes = 0;
+                } else {
+                    output.max_reveal_bytes = shard.get_max_reveal_bytes();
                 }
                 output.needs_maintenance =
                     !is_finished && input.may_run_maintenance && shard.run_maintenance()?;

@@ -36,6 +36,8 @@ pub(super) struct ApplyQueue {
     /// does not wake the worker by itself.
     apply_trigger_index: u64,
     needs_maintenance: bool,
+    /// See [`asterism_shard::Shard::get_max_reveal_bytes`].
+    pub max_reveal_bytes: u64,
     /// The metadata before this index may have the key of an epoch that is closed now.
     last_close_index: u64,
     /// The next job writes a checkpoint, unless the last one has at least this index.
@@ -65,6 +67,7 @@ impl ApplyQueue {
             applied_index: index,
             apply_trigger_index: index,
             needs_maintenance: false,
+            max_reveal_bytes: 0,
             last_close_index: 0,
             min_checkpoint_index: 0,
             dispatched_state: checkpoint.state.clone(),
@@ -195,11 +198,11 @@ impl Replica {
         })
     }
 
-    /// Returns whether the committed entries that wait for a job have `min_bytes`, and fill one.
+    /// Returns whether the committed entries that are not applied have `min_bytes`, and fill a job.
     pub(super) fn has_committed_backlog(&self, context: &Context, min_bytes: u64) -> bool {
         let store = self.consensus.raft.log();
         let committed_bytes = store
-            .get_bytes_after(self.apply_queue.dispatched_index)
+            .get_bytes_after(self.apply_queue.applied_index)
             .saturating_sub(store.get_bytes_after(self.apply_queue.committed_index));
         committed_bytes >= min_bytes.max(MAX_JOB_BYTES.min(context.tuning.get_apply_limit_bytes()))
     }
@@ -295,6 +298,7 @@ impl Replica {
             context.now_ms(),
         );
         self.progress = output.progress;
+        self.apply_queue.max_reveal_bytes = output.max_reveal_bytes;
         if let (Some(previous), Some(next)) = (&self.metadata, &output.metadata)
             && previous.get_tombstone() != next.get_tombstone()
         {

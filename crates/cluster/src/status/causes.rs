@@ -69,11 +69,12 @@ impl Inspector<'_> {
                 "A node is catching up, and refuses requests until then",
             );
         }
-        if self.disk.is_low() && self.disk.is_cluster_full() {
+        if self.disk.lacks_intake_space() && self.disk.is_cluster_full() {
             add_cause(
                 CauseCode::DiskFull,
                 "Reports are refused, because a shard has no majority of replicas whose free \
-                 space is above disk_reserve_mib, after twice the size of the published rows",
+                 space is above disk_reserve_mib, after twice the size of the published rows and of \
+                 the large sealed groups",
             );
         } else if self.disk.is_low() {
             add_cause(

@@ -309,8 +309,7 @@ fn lagging_replica_catches_up_without_space_for_the_log_that_it_missed() {
 }
 
 #[test]
-#[should_panic(expected = "expected that the epoch closes")]
-fn known_issue_needed_follower_fills_its_disk_with_the_log_that_it_missed() {
+fn needed_follower_catches_up_without_space_for_the_log_that_it_missed() {
     let mut simulation = start_with_missed_log(RESERVE_BYTES * 31 / 32, 4 * RESERVE_BYTES, 90);
     simulation.inject_crash(NodeId(1), 600_000);
     wait_for_close(&mut simulation);
@@ -346,8 +345,7 @@ fn epoch_closes_unmarked_once_a_program_that_took_the_reserve_file_frees_space()
 
 /// A reveal stores the inner layers of a group before it frees the outer ones.
 #[test]
-#[should_panic(expected = "expected that the epoch closes")]
-fn known_issue_reveal_of_a_group_that_exceeds_the_free_space_blocks_the_close() {
+fn epoch_closes_after_the_reveal_of_a_group_that_exceeds_the_free_space() {
     let mut simulation = start_cluster(create_scenario(60, 1));
     let submit_repeats = |simulation: &mut Simulation, client| {
         let outcome = simulation.wait_for_reply(|simulation, reply| {
@@ -364,6 +362,44 @@ fn known_issue_reveal_of_a_group_that_exceeds_the_free_space_blocks_the_close() 
     }
     submit_repeats(&mut simulation, 1);
     wait_for_close(&mut simulation);
+}
+
+#[test]
+fn intake_stops_while_the_reveal_of_a_large_group_still_fits() {
+    let mut simulation = start_cluster(create_scenario(600, 1));
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, 6 * RESERVE_BYTES);
+    }
+    let submit_repeats = |simulation: &mut Simulation, client| {
+        simulation.run_for(50);
+        simulation.wait_for_reply(|simulation, reply| {
+            submit_client_reports(simulation, [client; 2], Some(0), reply)
+        })
+    };
+    let repeat_count = (0..1000).find(|_| submit_repeats(&mut simulation, 0) == Some(DISK_FULL));
+    assert!(repeat_count > Some(100), "repeat_count={repeat_count:?}");
+    let get_free_bytes = |simulation: &Simulation| {
+        (simulation.hosts[&NodeId(1)].disk.get_available_bytes()).unwrap()
+    };
+    // The share that completes the threshold needs a little more space.
+    for id in STORAGE_NODES {
+        let disk = &simulation.hosts[&id].disk;
+        set_free_bytes(
+            &simulation,
+            id,
+            disk.get_available_bytes().unwrap() + RESERVE_BYTES,
+        );
+    }
+    simulation.run_for(1000);
+    assert_eq!(
+        submit_repeats(&mut simulation, 1),
+        Some(IntakeOutcome::Accepted)
+    );
+    simulation.run_for(20_000);
+    let process = simulation.select_ready_process().unwrap();
+    let (counters, rows) = simulation.read_results(process, EPOCH);
+    assert_eq!((rows.len(), counters.sealed_layers), (16, 0));
+    assert!(get_free_bytes(&simulation) > 2 * RESERVE_BYTES);
 }
 
 #[test]

@@ -93,6 +93,15 @@ impl Directory {
             .then(|| entry >> FILTER_BITS..self.entries[index + 1] >> FILTER_BITS)
     }
 
+    /// Returns the total size of the buckets that have at least `min_bytes`.
+    pub(super) fn sum_large_buckets(&self, min_bytes: u64) -> u64 {
+        let sizes = (self.entries.windows(2))
+            .map(|pair| (pair[1] >> FILTER_BITS).saturating_sub(pair[0] >> FILTER_BITS));
+        sizes
+            .filter(|&size| size >= min_bytes)
+            .fold(0, u64::saturating_add)
+    }
+
     /// Returns the memory that [`Self::halve_resolution`] can release, which excludes the two
     /// entries of a single bucket.
     pub fn get_memory_bytes(&self) -> usize {

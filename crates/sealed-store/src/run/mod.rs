@@ -26,6 +26,9 @@ use self::key_table::KeyTable;
 pub(crate) use self::writer::RunWriter;
 use crate::group_key::{Key, KeyRange};
 
+/// Far above the mean size of a bucket, so only a large group makes one this large.
+pub(crate) const LARGE_GROUP_BYTES: u64 = 256 << 10;
+
 /// What a checkpoint stores about a run.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RunDescriptor {
@@ -42,6 +45,8 @@ pub(crate) struct Run {
     pub directory: Directory,
     file: BlockReader,
     trailer: Trailer,
+    /// The size of the buckets of at least [`LARGE_GROUP_BYTES`], including removed groups.
+    large_group_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +83,7 @@ impl Run {
         )?;
         Ok(Self {
             descriptor,
+            large_group_bytes: directory.sum_large_buckets(LARGE_GROUP_BYTES),
             directory,
             file,
             trailer,
@@ -93,6 +99,11 @@ impl Run {
         self.trailer
             .extents_bytes
             .saturating_sub(self.descriptor.garbage_bytes)
+    }
+
+    /// Returns an upper bound on the size of the large extents that are not removed.
+    pub fn get_large_group_bytes(&self) -> u64 {
+        self.large_group_bytes.min(self.get_live_bytes())
     }
 
     /// Returns a cursor over all extents.

@@ -3,7 +3,7 @@
 use asterism_storage::{BlockWriter, FileSet, Result};
 
 use super::key_table::KeyTableBuilder;
-use super::{Directory, ExtentHeader, Run, RunDescriptor, Trailer};
+use super::{Directory, ExtentHeader, LARGE_GROUP_BYTES, Run, RunDescriptor, Trailer};
 use crate::group_key::{Key, KeyRange, MAX_LEVEL};
 
 /// The mean size of a directory bucket, by level. New runs are usually in the page cache, where a
@@ -91,6 +91,7 @@ impl RunWriter {
         self.file.append(&(encoded.len() as u16).to_le_bytes())?;
         Ok(Run {
             descriptor: self.descriptor,
+            large_group_bytes: self.directory.sum_large_buckets(LARGE_GROUP_BYTES),
             directory: self.directory,
             file: self.file.finish()?,
             trailer,

@@ -34,6 +34,9 @@ impl ReplicaSet {
             unwritten_result_bytes: shards()
                 .map(|replica| replica.progress.max_result_bytes)
                 .sum(),
+            max_reveal_bytes: shards()
+                .map(|replica| replica.apply_queue.max_reveal_bytes)
+                .sum(),
             has_leaderless_shard: disk.is_low()
                 && shards().any(|replica| peers.find_leader(replica.group, now_ms).is_none()),
             needs_low_voter: shards().any(needs_low_voter),
@@ -106,13 +109,13 @@ impl ReplicaSet {
         disk: &DiskMonitor,
         group: RaftGroupId,
     ) -> bool {
-        // In a full cluster, the close may need this replica.
-        let is_optional = group != RaftGroupId::Metadata && !disk.is_cluster_full();
-        let Some(replica) = self.get(&group).filter(|_| is_optional) else {
+        let Some(replica) = self.get(&group).filter(|_| group != RaftGroupId::Metadata) else {
             return true;
         };
         let shard_count = self.range(group.log_id().groups()).count() as u64;
-        !disk.is_low()
+        // In a full cluster, the close may need this replica, so it may use its reserve.
+        (!disk.is_low() || disk.is_cluster_full())
+            && !disk.awaits_freed_space(context.now_ms())
             && self.select_early_checkpoint(disk, group.log_id()).is_none()
             && !replica.has_committed_backlog(context, disk.get_backlog_limit_bytes() / shard_count)
     }
