@@ -9,6 +9,7 @@
 
 use std::ops::AddAssign;
 
+use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +84,8 @@ pub(crate) fn decode_payload(payload: &[u8]) -> Option<(u8, Sections<&[u8]>)> {
 }
 
 /// The number of valid layers of a group, and of those with a share.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Pod, Zeroable)]
+#[repr(C)]
 pub(crate) struct Counts {
     pub clients: u64,
     pub reports: u64,

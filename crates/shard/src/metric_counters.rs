@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use asterism_protocol::Metric;
+use asterism_storage::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::ShardIdentity;
@@ -65,16 +66,16 @@ impl UncountedReports {
         }
     }
 
-    /// Reads one count in memory per row of the metric at depth 1.
+    /// Reads one count per row of the metric at depth 1.
     pub fn compute_counters(
         &self,
         metric_index: u32,
         metrics: &[Metric],
         rows: &RowTable,
-    ) -> MetricCounters {
+    ) -> Result<MetricCounters> {
         let index = metric_index as usize;
         let Some((entry, metric)) = self.0.get(index).zip(metrics.get(index)) else {
-            return MetricCounters::default();
+            return Ok(MetricCounters::default());
         };
         let mut counters = MetricCounters {
             counted: 0,
@@ -83,12 +84,13 @@ impl UncountedReports {
         };
         // A reveal moves reports into their row long before that has the clients to be published.
         for counts in rows.iterate_first_layer_counts(metric_index) {
+            let counts = counts?;
             match counts.clients >= metric.threshold().into() {
                 true => counters.counted += counts.reports,
                 false => counters.sealed += counts.reports,
             }
         }
-        counters
+        Ok(counters)
     }
 
     /// Omits the metrics without reports: a final shard still learns new metrics, and its replicas
@@ -98,16 +100,16 @@ impl UncountedReports {
         identity: &ShardIdentity,
         metrics: &[Metric],
         rows: &RowTable,
-    ) -> BTreeMap<u32, MetricCounters> {
+    ) -> Result<BTreeMap<u32, MetricCounters>> {
         let mut results = BTreeMap::new();
         for (index, entry) in (0..).zip(&self.0) {
-            let mut counters = self.compute_counters(index, metrics, rows);
+            let mut counters = self.compute_counters(index, metrics, rows)?;
             if !identity.has_unpublished_reports_in_results() {
                 counters.sealed = entry.sealed_count;
             }
             results.insert(index, counters);
         }
         results.retain(|_, counters| *counters != MetricCounters::default());
-        results
+        Ok(results)
     }
 }

@@ -1,6 +1,7 @@
 //! The state machine: applies commands by passing their messages through the stages.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt;
 
 use asterism_dedup::DedupIndex;
@@ -232,19 +233,16 @@ impl Shard {
                 channels: self.state.get_delta_progress(),
                 has_reveals: self.state.reveals.iterate_groups().next().is_some(),
             },
-            ShardQuery::MetricCounters(metric_index) => {
-                let state = &self.state;
-                ShardResponse::MetricCounters(self.identity.has_metric_counters().then(|| {
-                    *self
-                        .cached_counters
-                        .entry(*metric_index)
-                        .or_insert_with(|| {
-                            (state.uncounted_reports).compute_counters(
-                                *metric_index,
-                                &state.metrics,
-                                rows,
-                            )
-                        })
+            ShardQuery::MetricCounters(_) if !self.identity.has_metric_counters() => {
+                ShardResponse::MetricCounters(None)
+            }
+            &ShardQuery::MetricCounters(index) => {
+                let (reports, metrics) = (&self.state.uncounted_reports, &self.state.metrics);
+                ShardResponse::MetricCounters(Some(match self.cached_counters.entry(index) {
+                    Entry::Occupied(entry) => *entry.get(),
+                    Entry::Vacant(entry) => {
+                        *entry.insert(reports.compute_counters(index, metrics, rows)?)
+                    }
                 }))
             }
         })
@@ -293,7 +291,7 @@ impl Shard {
         let metric_counters = (self.identity.has_metric_counters()).then(|| {
             (state.uncounted_reports).compute_results(&self.identity, &state.metrics, rows)
         });
-        write_result_file(writer, rows, &state.counters, metric_counters)
+        write_result_file(writer, rows, &state.counters, metric_counters.transpose()?)
     }
 
     fn define_metrics(&mut self, first_index: u32, metrics: Vec<Metric>) {

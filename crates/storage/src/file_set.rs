@@ -92,6 +92,10 @@ impl FileSet {
         &self.directory
     }
 
+    pub(crate) fn disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
     /// Returns whether a table of `size_bytes` must be written to a file. While that would take over
     /// half of the free space, which the close of the epoch may need, it may reach twice `limit_bytes`.
     pub fn is_spill_due(&self, size_bytes: usize, limit_bytes: usize) -> bool {

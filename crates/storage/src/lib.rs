@@ -24,6 +24,7 @@ mod os_disk;
 #[cfg(target_os = "linux")]
 mod overwrite_in_place;
 mod prefetch;
+mod spill_vec;
 
 pub use atomic_file::{read_atomic, write_atomic};
 pub use block_file::{BlockReader, BlockWriter, PAGE_PAYLOAD_BYTES};
@@ -39,3 +40,4 @@ pub use memory_budget::{MemoryAccount, MemoryBudget};
 pub use memory_disk::MemoryDisk;
 pub use os_disk::OsDisk;
 pub use prefetch::{prefetch_cache_line, prefetch_value};
+pub use spill_vec::SpillVec;

@@ -67,12 +67,10 @@ impl RowTable {
         for id in self.count_log.files.clone() {
             let mut encoded = Vec::new();
             read_versioned_file(&self.files, id, &mut encoded)?;
-            self.load_counts(&encoded)
-                .ok_or_else(|| self.build_decode_error("counts"))?;
+            self.load_counts(&encoded)?;
         }
         self.dirty_words.fill(0);
         self.load_counts(&checkpoint.remaining_counts)
-            .ok_or_else(|| self.build_decode_error("counts"))
     }
 
     /// Writes the changed counts to a file, or returns them if they are few.
@@ -92,7 +90,7 @@ impl RowTable {
                 let row_index = 64 * word_index + word.trailing_zeros() as usize;
                 RowCounts {
                     row_index,
-                    counts: self.rows[row_index].counts,
+                    counts: self.read_counts(row_index)?,
                 }
                 .write(&mut encoded);
                 entry_count += 1;
@@ -118,7 +116,7 @@ impl RowTable {
             unread.extend_from_slice(&self.definitions.read_range(start..end)?);
             let mut reader = Reader(&unread);
             while let offset = end - reader.0.len()
-                && self.register_row(&mut reader, offset).is_some()
+                && self.register_row(&mut reader, offset)?
             {}
             unread.drain(..unread.len() - reader.0.len());
         }
@@ -128,13 +126,19 @@ impl RowTable {
         }
     }
 
-    fn load_counts(&mut self, encoded: &[u8]) -> Option<()> {
+    fn load_counts(&mut self, encoded: &[u8]) -> Result<()> {
         let mut reader = Reader(encoded);
         for RowCounts { row_index, counts } in reader.read_entries(RowCounts::read) {
-            self.rows.get_mut(row_index)?.counts = counts;
+            if row_index >= self.len() {
+                return Err(self.build_decode_error("counts"));
+            }
+            (self.rows).update_element(row_index, |row| row.counts = counts)?;
             self.mark_dirty(row_index);
         }
-        reader.is_empty().then_some(())
+        match reader.is_empty() {
+            true => Ok(()),
+            false => Err(self.build_decode_error("counts")),
+        }
     }
 }
 
@@ -190,7 +194,7 @@ mod tests {
                     rng.random_range(0..table.len()),
                     Counts::from_layer(rng.random()),
                 );
-                table.add_counts(row_index, counts);
+                table.add_counts(row_index, counts).unwrap();
                 expected[row_index] += counts;
             }
             let checkpoint = table.write_checkpoint().unwrap();
@@ -206,7 +210,12 @@ mod tests {
                 table = create_table();
                 table.load_checkpoint(checkpoint).unwrap();
                 assert!(
-                    table.rows.iter().map(|row| &row.counts).eq(&expected),
+                    table
+                        .rows
+                        .resident()
+                        .iter()
+                        .map(|row| &row.counts)
+                        .eq(&expected),
                     "step={step}"
                 );
             }

@@ -88,7 +88,7 @@ impl RowTable {
         while step_bytes < SORT_STEP_BYTES
             && let Some(row_index) = row_indexes.pop()
         {
-            let range = self.locate_key(row_index as usize);
+            let range = self.locate_key(row_index as usize)?;
             step_bytes += compute_step_bytes(range.len());
             keys.push((self.definitions.read_range(range)?, row_index));
         }
@@ -159,7 +159,7 @@ impl RowTable {
     /// Compares the key of a row with `key`, given that their first `shared_bytes` are equal.
     #[inline]
     fn compare_key(&self, row_index: u32, key: &[u8], shared_bytes: usize) -> Result<Ordering> {
-        let range = self.locate_key(row_index as usize);
+        let range = self.locate_key(row_index as usize)?;
         if let Some(row_key) = (self.definitions.get_resident_bytes(range.start)).get(..range.len())
         {
             return Ok(row_key[shared_bytes..].cmp(&key[shared_bytes..]));
@@ -180,7 +180,10 @@ impl RowTable {
     #[inline]
     pub(super) fn prefetch_rows(&self, row_indexes: &[u32]) {
         for &row_index in row_indexes {
-            prefetch_value(&self.rows[row_index as usize]);
+            self.rows
+                .resident()
+                .get(row_index as usize)
+                .map(prefetch_value);
         }
     }
 
@@ -240,13 +243,15 @@ mod tests {
                     opened_layers: Default::default(),
                 };
                 let row_index = table.insert_row(&group, &metric, &[], &recovered).unwrap();
-                table.add_counts(
-                    row_index,
-                    Counts {
-                        clients: 2,
-                        reports: 2,
-                    },
-                );
+                table
+                    .add_counts(
+                        row_index,
+                        Counts {
+                            clients: 2,
+                            reports: 2,
+                        },
+                    )
+                    .unwrap();
                 *model.entry(build_key(number)).or_insert(0) += 2;
             }
             let start = rng.random_range(0..50_000);

@@ -101,11 +101,14 @@ impl RowTable {
             move || {
                 for position in &mut positions {
                     let row_index = table.prefetch_after(position);
-                    let definition = match table.read_definition(row_index) {
-                        Ok(definition) => definition,
-                        Err(error) => return Some(Err(error)),
+                    let (definition, counts) = match (
+                        table.read_definition(row_index),
+                        table.read_counts(row_index),
+                    ) {
+                        (Ok(definition), Ok(counts)) => (definition, counts),
+                        (Err(error), _) | (_, Err(error)) => return Some(Err(error)),
                     };
-                    let (key, counts) = (definition.row_key(), table.rows[row_index].counts);
+                    let key = definition.row_key();
                     if counts.clients < definition.parse_threshold() {
                         continue;
                     }

@@ -139,7 +139,7 @@ impl Tally {
                     .referenced_row_count
                     .max(delta.row_index.saturating_add(1));
                 if delta.row_index < self.rows.len() {
-                    self.rows.add_counts(delta.row_index, delta.counts);
+                    self.rows.add_counts(delta.row_index, delta.counts)?;
                 } else {
                     state.counters.malformed_messages += 1;
                 }

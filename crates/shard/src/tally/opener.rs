@@ -78,7 +78,6 @@ impl LayerOpener {
             inner.write_message(&mut state.channels.get_output(destination).layers);
         }
         state.counters.counted += u64::from(is_first_layer);
-        rows.add_counts(row_index, counts);
-        Ok(())
+        rows.add_counts(row_index, counts)
     }
 }
