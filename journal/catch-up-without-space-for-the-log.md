@@ -18,5 +18,5 @@ Meanwhile a follower drops appends of committed entries, as it does on a low dis
 **Cost.** Just above the reserve, each replica writes a checkpoint per 32 MiB of the shared log. A dropped append waits for the next heartbeat.
 A node with less than half of its reserve free still writes no checkpoint, and waits for space.
 
-**Not fixed.** An independent, model-run test of this fix found that a low follower which the majority needs takes the missed log without these limits. It fills its volume, and the epoch closes only after that has grown.
-Applying the limits to such a follower did not help: with real processes and 125 MiB free for 155 MiB of log, it still stalled at 3 MiB. `known_issue_needed_follower_fills_its_disk_with_the_log_that_it_missed` shows it.
+**The needed follower.** An independent, model-run test of this fix found that a low follower which the majority needs takes the missed log without these limits. It fills its volume, and the epoch closes only after that has grown.
+Applying the limits to such a follower did not help: with real processes and 125 MiB free for 155 MiB of log, it still stalled at 3 MiB. The [resource budget](resource-budget.md) has the fix.

@@ -7,7 +7,7 @@ closed only after they had grown. No report was lost.
 
 **Cause.** A reveal writes each inner layer to a log and to a sealed store, and frees the outer group only at its end. No limit of the intake counts that space.
 
-**Open.** The first attempt was a checkpoint every 8 MiB, and checkpoints and compactions on a low disk too, so that the logs and the outer group are freed sooner.
+**Earlier attempts.** The first attempt was a checkpoint every 8 MiB, and checkpoints and compactions on a low disk too, so that the logs and the outer group are freed sooner.
 It lowered the use before the reveal from about 505 to 330 MiB of 640, but the reveal still filled the volumes.
 The second counted a group from the chunk that completed its threshold, so that the inner group is revealed before most of it is stored. The test below still failed,
 even with [early checkpoints](catch-up-without-space-for-the-log.md), and no order helps if the inner values stay sealed. These were considered, and not built:
@@ -18,4 +18,4 @@ even with [early checkpoints](catch-up-without-space-for-the-log.md), and no ord
 | Reserve space for all sealed bytes | It at least halves the capacity of every cluster, although most groups are never revealed |
 | Reserve space for the large groups | The sealed store knows no group's size without a lookup. It needs a summary of the largest ones in its checkpoints. |
 
-**Test.** `known_issue_reveal_of_a_group_that_exceeds_the_free_space_blocks_the_close`.
+**Fix.** The [resource budget](resource-budget.md) takes the third option, without a summary.

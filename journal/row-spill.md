@@ -14,7 +14,7 @@ so stopped all metrics of its epoch. With a budget of 256 MiB, each node of e72a
 | Map the files | Mapped pages count as RSS, have no checksum, and bypass the simulated disk |
 | **Read from the checkpoint's chunk files** | No format and no replicated decision changes. The files are deleted with the replica. |
 
-Only the last was built. The first chunks stay in memory, as far as the budget allows. Counts, offsets and both indexes always do, at about 45 bytes per row.
+Only the last was built. The first chunks stay in memory, as far as the budget allows. Counts, offsets and both indexes did too, at about 45 bytes per row, until the [resource budget](resource-budget.md).
 A sort step is bounded in bytes, and its searches skip the prefix that their bounds share.
 
 The result file had the same fault. Its index has one key per 32 KiB block, so with such rows it is as large as the data. The writer now streams

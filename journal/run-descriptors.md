@@ -20,5 +20,4 @@ While `EMFILE` or `ENFILE` is among a node's recent failures, the verdict lists 
 **Cost.** Without a permit, a read takes three more system calls. Permits pass on only when a reader is dropped, so a busy run can lack one. The systemd unit's limit gives 32,768.
 Above a limit of 32,768, the listeners may use fifteen sixteenths of it instead of all but 2,048.
 
-**Open.** Files that are being written have no bound, and each shard replica can have two between its jobs: `known_issue_unfinished_files_exceed_a_low_open_file_limit`.
-A bound would have to delay merges, or fsync and close their outputs after each step.
+Files that were being written had no bound until the [resource budget](resource-budget.md).

@@ -1,6 +1,6 @@
 # A node without free descriptors refuses valid tokens
 
-**Found by** an independent, model-run test of the nodes. It is open, and no fix was tried.
+**Found by** an independent, model-run test of the nodes.
 
 **Symptom.** With 64 shards and an open-file limit of 128, which is below the [documented minimum](../docs/sizing.md#open-files), a node answered a valid token with 401 during a close.
 Commands said "the bearer token is not valid" instead of showing `open_file_limit`.
@@ -11,4 +11,4 @@ Commands said "the bearer token is not valid" instead of showing `open_file_limi
 
 **Not tried.** The node could keep the previous tokens after `EMFILE` and `ENFILE`, which would delay a revocation, or answer 503.
 
-**Test.** `known_issue_node_without_descriptors_refuses_a_valid_token`.
+**Fix.** See the [resource budget](resource-budget.md).
