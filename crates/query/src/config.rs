@@ -6,7 +6,7 @@ use asterism_http::ListenerConfig;
 use asterism_s3::S3Config;
 use serde::{Deserialize, Serialize};
 
-use crate::ExportFormat;
+use crate::{ExportFormat, ProxyConfig};
 
 /// The default of [`OperatorConfig::limited_tokens_path`].
 pub const LIMITED_TOKENS_FILE: &str = "limited.tokens";
@@ -34,6 +34,8 @@ pub struct OperatorConfig {
     pub allow_unarchived_expiry: bool,
     /// Where closed epochs are copied.
     pub archive: Option<ArchiveConfig>,
+    /// The proxy that may sign users on.
+    pub proxy: Option<ProxyConfig>,
 }
 
 impl OperatorConfig {
@@ -48,6 +50,7 @@ impl OperatorConfig {
             retention_epochs: None,
             allow_unarchived_expiry: false,
             archive: None,
+            proxy: None,
         }
     }
 
@@ -55,6 +58,7 @@ impl OperatorConfig {
     pub fn resolve_paths(&mut self, base_directory: &Path) {
         let mut paths = vec![&mut self.admin_tokens_path, &mut self.limited_tokens_path];
         paths.extend(&mut self.read_tokens_path);
+        paths.extend(self.proxy.as_mut().map(|proxy| &mut proxy.tokens_path));
         paths.extend(self.listener.paths_mut());
         if let Some(archive) = &mut self.archive {
             paths.extend(&mut archive.directory);

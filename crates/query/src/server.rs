@@ -16,6 +16,7 @@ use crate::ranking::RankingCache;
 use crate::retention::Retention;
 use crate::routes::{Services, build_router};
 use crate::scan::ScanPool;
+use crate::sign_on::TrustedProxy;
 use crate::tokens::TokenStore;
 
 /// A higher `cache_mib` is probably a size in bytes.
@@ -45,6 +46,7 @@ impl OperatorServer {
         }
         let services = Arc::new(Services {
             tokens: TokenStore::load(&config)?,
+            proxy: config.proxy.as_ref().map(TrustedProxy::load).transpose()?,
             rankings: Arc::new(RankingCache::new(config.cache_mib << 20)),
             refusal_limiter: Default::default(),
             export_pool: ScanPool::default(),

@@ -22,11 +22,11 @@ impl Role {
     }
 }
 
-/// A valid token.
+/// A valid token, or a signed-on user.
 #[derive(Clone)]
 pub struct Identity {
     pub role: Role,
-    /// See [`TokenFile::find_name`].
+    /// The user's name, or that of [`TokenFile::find_name`].
     pub name: String,
 }
 

@@ -17,8 +17,10 @@ export class ApiError extends Error {
   }
 }
 
-export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
+/** @param {string} [expected] By default, any token. */
+export function hasToken(expected) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  return token !== null && token === (expected ?? token);
 }
 
 /** @param {string | null} token */

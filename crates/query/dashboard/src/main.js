@@ -1,6 +1,6 @@
 // Entry point: sign-in, theme, and the selection of the current page.
 
-import { hasToken, setToken } from "./api.js";
+import { ApiError, hasToken, sendRequest, setToken } from "./api.js";
 import { getCatalog, isTokenUnlimited, refreshCatalog } from "./catalog.js";
 import { openClusterPage } from "./cluster.js";
 import { getElement } from "./dom.js";
@@ -12,6 +12,8 @@ import { bindSidebar, updateSidebar } from "./sidebar.js";
 
 const THEME_KEY = "asterism.theme";
 const SIGN_IN_ERROR_KEY = "asterism.sign-in-error";
+/** Stands for a token while a proxy replaces the `Authorization` header. */
+const PROXY_TOKEN = "signed-on";
 
 let navigation = new AbortController();
 
@@ -23,6 +25,7 @@ function showRoute() {
   const token = takeToken();
   if (token && getCatalog().scope) return reloadWithToken(token);
   if (token) setToken(token);
+  getElement("sign-out").hidden = hasToken(PROXY_TOKEN);
   getElement("sign-in").hidden = hasToken();
   getElement("application").hidden = !hasToken();
   getElement("download-dialog", HTMLDialogElement).close();
@@ -61,6 +64,20 @@ function reloadWithToken(token) {
   location.reload();
 }
 
+/** Skips the sign-in form behind a proxy that has signed the user on. */
+async function detectSignOn() {
+  try {
+    await sendRequest("token", {});
+    if (hasToken()) return;
+    setToken(PROXY_TOKEN);
+    showRoute();
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 403) {
+      getElement("sign-in-error").textContent = error.message;
+    }
+  }
+}
+
 function bindTheme() {
   const { dataset } = document.documentElement;
   dataset.theme = localStorage.getItem(THEME_KEY) ?? "";
@@ -97,3 +114,4 @@ bindSidebar();
 bindExplorePage();
 bindNavigation(showRoute);
 showRoute();
+if (!hasToken()) void detectSignOn();

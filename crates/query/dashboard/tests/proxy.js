@@ -8,16 +8,16 @@ const PATH_PREFIX = "/tools/telemetry";
 
 /**
  * Starts a proxy for the first node of `cluster`, until the end of the test. The proxy awaits its
- * `delayRequest(path)` before it forwards a request.
+ * `delayRequest(path)` before it forwards a request, and adds its `headers`.
  */
 export async function startProxy(context, cluster) {
   const identity = await cluster.readFile("node-1/identity.pem");
-  const proxy = { token: cluster.token, delayRequest: async () => {} };
+  const proxy = { token: cluster.token, headers: {}, delayRequest: async () => {} };
   const server = createServer({ key: identity, cert: identity }, async (request, response) => {
     if (!request.url.startsWith(`${PATH_PREFIX}/`)) return response.writeHead(404).end();
     const path = request.url.slice(PATH_PREFIX.length);
     await proxy.delayRequest(path);
-    const { method, headers } = request;
+    const [method, headers] = [request.method, { ...request.headers, ...proxy.headers }];
     const upstream = sendRequest(cluster.url + path, { method, headers }, (answer) =>
       answer.pipe(response.writeHead(answer.statusCode, answer.headers)),
     );

@@ -37,7 +37,8 @@ use crate::metrics::EpochMetrics;
 use crate::ranking::RankingCache;
 use crate::retention::Retention;
 use crate::scan::ScanPool;
-use crate::tokens::{Role, TokenStore};
+use crate::sign_on::TrustedProxy;
+use crate::tokens::{Identity, Role, TokenStore};
 
 /// Published values are untrusted text. Trusted Types make every HTML injection sink throw.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -48,6 +49,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 pub struct Services {
     pub cluster: Arc<dyn Cluster>,
     pub tokens: TokenStore,
+    pub proxy: Option<TrustedProxy>,
     pub refusal_limiter: RefusalLimiter,
     pub rankings: Arc<RankingCache>,
     /// Separate from the rankings' pool, so that slow downloads never block `values`.
@@ -102,17 +104,7 @@ async fn authorize_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let refuse_request = |detail: &str| {
-        Problem::new(StatusCode::UNAUTHORIZED, detail)
-            .with_header(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))
-    };
-    let token = request
-        .headers()
-        .get(header::AUTHORIZATION)
-        .and_then(|value| BearerToken::parse(value.as_bytes()))
-        .ok_or_else(|| refuse_request("expected the header Authorization: Bearer <token>"))?;
-    let identity = (services.tokens.find_identity(&token))
-        .ok_or_else(|| refuse_request("the bearer token is not valid"))?;
+    let identity = find_identity(&services, &request)?;
     let role = audit.identity.get_or_init(|| identity).role.clone();
     request.extensions_mut().insert(role.clone());
     let scope = match role {
@@ -125,6 +117,24 @@ async fn authorize_request(
     };
     request.extensions_mut().insert(scope);
     Ok(next.run(request).await)
+}
+
+fn find_identity(services: &Services, request: &Request) -> Result<Identity, Problem> {
+    let headers = request.headers();
+    if let Some(proxy) = &services.proxy
+        && let Some(name) = proxy.find_user(headers)
+    {
+        return proxy.authorize_user(name, request.method(), headers);
+    }
+    let refuse_request = |detail: &str| {
+        Problem::new(StatusCode::UNAUTHORIZED, detail)
+            .with_header(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))
+    };
+    let token = (headers.get(header::AUTHORIZATION))
+        .and_then(|value| BearerToken::parse(value.as_bytes()))
+        .ok_or_else(|| refuse_request("expected the header Authorization: Bearer <token>"))?;
+    (services.tokens.find_identity(&token))
+        .ok_or_else(|| refuse_request("the bearer token is not valid"))
 }
 
 /// The status and the Prometheus metrics disclose the traffic of all metrics in open epochs.

@@ -14,5 +14,6 @@ mod plaintext;
 mod s3;
 mod scopes;
 mod series;
+mod sign_on;
 mod values;
 mod versions;
