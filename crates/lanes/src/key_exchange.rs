@@ -14,6 +14,7 @@ use crate::montgomery::{Scalars, X25519_SCALAR_BITS, clamp_scalar, run_ladder};
 use crate::vector::Vector;
 
 /// This side's result of one key exchange.
+#[derive(Clone)]
 pub struct X25519Exchange {
     /// The key to send to the peer.
     pub public_key: [u8; 32],

@@ -10,7 +10,7 @@
 //! | Instructions | `vector` |
 //! | Field | `field`, with one multiplier per instruction set |
 //! | Curve, written once for all lane types | `montgomery`; `edwards`, `table`, `fixed_base`, `multiplication`, `weighted_sum`, `random_sum`, `ristretto` |
-//! | Operations | `x25519`, `key_exchange`, `oprf`; [`sha256`] for the key schedule of HPKE |
+//! | Operations | `x25519`, `key_exchange`, `oprf`; [`sha256`] for the key schedule of HPKE; [`ml_kem`] for TLS handshakes |
 //!
 //! An arithmetic defect must not become an oracle for a key:
 //!
@@ -36,6 +36,7 @@ mod edwards;
 mod field;
 mod fixed_base;
 mod key_exchange;
+pub mod ml_kem;
 mod montgomery;
 mod multiplication;
 mod oprf;

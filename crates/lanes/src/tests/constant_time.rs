@@ -13,6 +13,7 @@ use super::{generate_elements, generate_scalar, list_lane_backends};
 use crate::backend::{ERASED_STACK_BYTES, Kernel};
 use crate::field::Multiplier;
 use crate::key_exchange::ExchangeKernel;
+use crate::ml_kem::encapsulate_messages;
 use crate::montgomery::{X25519Kernel, clamp_scalar};
 use crate::multiplication::multiply_points;
 use crate::ristretto::{decode_points, encode_doubles};
@@ -49,6 +50,19 @@ fn key_exchange_trace_is_independent_of_the_keys() {
         };
         exchange_keys(&secrets[0]);
         assert_constant_time(&record_traces(secrets, exchange_keys));
+    }
+}
+
+#[test]
+fn encapsulation_trace_is_independent_of_the_messages() {
+    let (key, secrets) = (&[7; _], generate_secrets());
+    let encapsulate = |secret: &[u8; 32]| encapsulate_messages(&[key, key], &[secrets[0], *secret]);
+    if let Some(results) = encapsulate(&secrets[0]) {
+        assert!(results.iter().all(Option::is_some));
+        let [first, second] = record_traces(secrets, |secret| drop(black_box(encapsulate(secret))));
+        assert_eq!(first, second);
+        assert!(first.instruction_count > 50_000, "{first:?}");
+        assert!(first.stack_size_bytes < ERASED_STACK_BYTES, "{first:?}");
     }
 }
 
