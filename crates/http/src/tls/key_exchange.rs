@@ -52,16 +52,28 @@ pub(crate) fn prepare_key_exchanges<'a>(
     inputs: impl Iterator<Item = &'a [u8]>,
 ) -> PreparedExchanges {
     let shares = Vec::from_iter(inputs.filter_map(find_client_share));
-    let client_keys = Vec::from_iter(shares.iter().filter_map(|share| share.last_chunk().copied()));
+    let client_keys = Vec::from_iter(
+        shares
+            .iter()
+            .filter_map(|share| share.last_chunk().copied()),
+    );
     if let Some(exchanges) = exchange_x25519_keys(&client_keys) {
         let keys = Vec::from_iter(shares.iter().filter_map(|share| share.first_chunk()));
         let mut encapsulations = encapsulate_secrets(&keys).unwrap_or_default().into_iter();
         let prepare_exchange = |(share, x25519): (&[u8], &X25519Exchange)| PreparedExchange {
             share: share.into(),
             x25519: x25519.clone(),
-            encapsulation: (share.len() == HYBRID_SHARE_BYTES).then(|| encapsulations.next()?).flatten(),
+            encapsulation: (share.len() == HYBRID_SHARE_BYTES)
+                .then(|| encapsulations.next()?)
+                .flatten(),
         };
-        EXCHANGES.set(shares.into_iter().zip(&exchanges).map(prepare_exchange).collect());
+        EXCHANGES.set(
+            shares
+                .into_iter()
+                .zip(&exchanges)
+                .map(prepare_exchange)
+                .collect(),
+        );
     }
     PreparedExchanges(())
 }
@@ -81,7 +93,9 @@ fn find_client_share(input: &[u8]) -> Option<&[u8]> {
     let is_batched =
         |group| [NamedGroup::X25519MLKEM768, NamedGroup::X25519].contains(&NamedGroup::from(group));
     let share = find_entry(take_vector(&mut extension, 2)?, is_batched)?;
-    [32, HYBRID_SHARE_BYTES].contains(&share.len()).then_some(share)
+    [32, HYBRID_SHARE_BYTES]
+        .contains(&share.len())
+        .then_some(share)
 }
 
 /// Searches a list of vectors that each follow a 16-bit type.
@@ -131,14 +145,17 @@ impl BatchedGroup {
             return Err(PeerMisbehaved::InvalidKeyShare.into());
         }
         let result;
-        let (ciphertext, secret): (&[u8], &[u8]) = match (self.post_quantum_group, &prepared.encapsulation) {
-            (None, _) => Default::default(),
-            (Some(_), Some(encapsulation)) => (&encapsulation.ciphertext, &encapsulation.shared_secret),
-            (Some(group), None) => {
-                result = group.start_and_complete(post_quantum_share)?;
-                (&result.pub_key, result.secret.secret_bytes())
-            }
-        };
+        let (ciphertext, secret): (&[u8], &[u8]) =
+            match (self.post_quantum_group, &prepared.encapsulation) {
+                (None, _) => Default::default(),
+                (Some(_), Some(encapsulation)) => {
+                    (&encapsulation.ciphertext, &encapsulation.shared_secret)
+                }
+                (Some(group), None) => {
+                    result = group.start_and_complete(post_quantum_share)?;
+                    (&result.pub_key, result.secret.secret_bytes())
+                }
+            };
         Ok(CompletedKeyExchange {
             group: self.name(),
             pub_key: [ciphertext, &exchange.public_key].concat(),
@@ -239,7 +256,14 @@ mod tests {
     #[test]
     fn each_client_of_a_mixed_batch_decrypts_its_own_flight() {
         let (hybrid, classical) = (kx_group::X25519MLKEM768, kx_group::X25519);
-        let groups = [classical, hybrid, kx_group::SECP256R1, hybrid, classical, hybrid];
+        let groups = [
+            classical,
+            hybrid,
+            kx_group::SECP256R1,
+            hybrid,
+            classical,
+            hybrid,
+        ];
         let mut clients = groups.map(start_client);
         // The first ML-KEM key gets a coefficient above the modulus.
         let hello = &mut clients[1].1;
@@ -253,10 +277,15 @@ mod tests {
             server.write_tls(&mut flight).unwrap();
             client.read_tls(&mut &flight[..]).unwrap();
             // The client trusts no certificate, but can read one only with the right secret.
-            let is_decrypted = matches!(client.process_new_packets(), Err(Error::InvalidCertificate(_)));
+            let is_decrypted = matches!(
+                client.process_new_packets(),
+                Err(Error::InvalidCertificate(_))
+            );
             assert_eq!(is_decrypted, index != 1);
         }
-        EXCHANGES.with_borrow(|exchanges| assert!(exchanges.iter().all(|prepared| prepared.share.is_empty())));
+        EXCHANGES.with_borrow(|exchanges| {
+            assert!(exchanges.iter().all(|prepared| prepared.share.is_empty()))
+        });
     }
 
     #[test]

@@ -5,7 +5,9 @@ use std::arch::x86_64::{_mm512_maskz_compress_epi16, _mm512_setzero_si512};
 use bytemuck::cast;
 use zeroize::Zeroizing;
 
-use super::keccak::{LANE_COUNT, MAX_BLOCK_BYTES, SHA3_256, SHA3_512, SHAKE_128, SHAKE_256, Sponges};
+use super::keccak::{
+    LANE_COUNT, MAX_BLOCK_BYTES, SHA3_256, SHA3_512, SHAKE_128, SHAKE_256, Sponges,
+};
 use super::polynomial::{
     Polynomial, add_polynomials, compute_inner_product, compute_ntt, decode_coefficients,
     decompress_message, encode_compressed, invert_ntt, sample_noise,
@@ -29,7 +31,8 @@ pub fn encapsulate_messages(
         let (noise, matrices) = (expand_noise(&secrets[..keys.len()]), sample_matrices(keys));
         for (index, key) in keys.iter().enumerate() {
             let matrix = &matrices.as_chunks().0.as_chunks().0[index];
-            let ciphertext = encrypt_message(key, matrix, &noise.as_chunks().0[index], &messages[index]);
+            let ciphertext =
+                encrypt_message(key, matrix, &noise.as_chunks().0[index], &messages[index]);
             results.push(ciphertext.map(|ciphertext| Encapsulation {
                 ciphertext,
                 shared_secret: Zeroizing::new(secrets[index][0].into()),
@@ -41,7 +44,10 @@ pub fn encapsulate_messages(
 
 /// Returns the shared secret and the seed of the noise for each lane.
 #[target_feature(enable = "avx512f")]
-fn derive_secrets(keys: &[&EncapsulationKey], messages: &[[u8; 32]]) -> [[[u8; 32]; 2]; LANE_COUNT] {
+fn derive_secrets(
+    keys: &[&EncapsulationKey],
+    messages: &[[u8; 32]],
+) -> [[[u8; 32]; 2]; LANE_COUNT] {
     let (mut inputs, mut secrets) = ([[0; 64]; LANE_COUNT], [[[0; 32]; 2]; LANE_COUNT]);
     let sponges = Sponges::new(SHA3_256, keys.iter().copied());
     for (lane, message) in messages.iter().enumerate() {
@@ -158,10 +164,19 @@ fn encrypt_message(
     }
     let mut ciphertext = Vec::with_capacity(CIPHERTEXT_BYTES);
     for (row, bytes) in matrix.iter().zip(&noise[3..]) {
-        let u = add_polynomials(invert_ntt(compute_inner_product(row, &y)), &sample_noise(bytes));
+        let u = add_polynomials(
+            invert_ntt(compute_inner_product(row, &y)),
+            &sample_noise(bytes),
+        );
         encode_compressed::<10>(&u, &mut ciphertext);
     }
-    let v = add_polynomials(invert_ntt(compute_inner_product(&t, &y)), &sample_noise(&noise[6]));
-    encode_compressed::<4>(&add_polynomials(v, &decompress_message(message)), &mut ciphertext);
+    let v = add_polynomials(
+        invert_ntt(compute_inner_product(&t, &y)),
+        &sample_noise(&noise[6]),
+    );
+    encode_compressed::<4>(
+        &add_polynomials(v, &decompress_message(message)),
+        &mut ciphertext,
+    );
     Some(ciphertext)
 }

@@ -143,7 +143,10 @@ pub fn add_polynomials(mut left: Polynomial, right: &Polynomial) -> Polynomial {
 /// Returns the reduced `left * right / R`. `right` must be reduced.
 #[target_feature(enable = "avx512bw")]
 fn multiply_coefficients(left: __m512i, right: __m512i) -> __m512i {
-    divide_by_r(_mm512_mullo_epi16(left, right), _mm512_mulhi_epi16(left, right))
+    divide_by_r(
+        _mm512_mullo_epi16(left, right),
+        _mm512_mulhi_epi16(left, right),
+    )
 }
 
 /// Montgomery's reduction of `high * R + low`, whose magnitude must be below `Q * R / 2`.
@@ -164,13 +167,17 @@ pub fn reduce_coefficients(input: __m512i) -> __m512i {
 /// Returns the 32 values of 12 bits in `bytes`, and a mask of those below `Q`.
 #[target_feature(enable = "avx512vbmi")]
 pub fn decode_coefficients(bytes: &[u8; 48]) -> (__m512i, u32) {
-    let indexes = cast::<[u8; 64], _>(tabulate!(index in 64 => index / 4 * 3 + (index % 4).div_ceil(2)));
+    let indexes =
+        cast::<[u8; 64], _>(tabulate!(index in 64 => index / 4 * 3 + (index % 4).div_ceil(2)));
     let mut words = [0_u8; 64];
     words[..48].copy_from_slice(bytes);
     let words = _mm512_permutexvar_epi8(indexes, cast(words));
     let words = _mm512_srlv_epi16(words, _mm512_set1_epi32(4 << 16));
     let values = _mm512_and_si512(words, _mm512_set1_epi16(0xfff));
-    (values, _mm512_cmplt_epi16_mask(values, _mm512_set1_epi16(Q)))
+    (
+        values,
+        _mm512_cmplt_epi16_mask(values, _mm512_set1_epi16(Q)),
+    )
 }
 
 /// Algorithm 8 with η = 2.
@@ -198,7 +205,10 @@ pub fn decompress_message(message: &[u8; 32]) -> Polynomial {
     for (vector, bytes) in output.iter_mut().zip(message.as_chunks().0) {
         let bits = _mm512_set1_epi32(i32::from_le_bytes(*bytes));
         let bits = _mm512_sllv_epi16(_mm512_permutexvar_epi16(half_indexes, bits), shifts);
-        *vector = _mm512_and_si512(_mm512_srai_epi16::<15>(bits), _mm512_set1_epi16((Q + 1) / 2));
+        *vector = _mm512_and_si512(
+            _mm512_srai_epi16::<15>(bits),
+            _mm512_set1_epi16((Q + 1) / 2),
+        );
     }
     output
 }
@@ -207,7 +217,10 @@ pub fn decompress_message(message: &[u8; 32]) -> Polynomial {
 #[target_feature(enable = "avx512bw")]
 pub fn compress_coefficients<const BITS: u32>(input: __m512i) -> __m512i {
     let (q, reduced) = (_mm512_set1_epi16(Q), reduce_coefficients(input));
-    let value = _mm512_add_epi16(reduced, _mm512_and_si512(_mm512_srai_epi16::<15>(reduced), q));
+    let value = _mm512_add_epi16(
+        reduced,
+        _mm512_and_si512(_mm512_srai_epi16::<15>(reduced), q),
+    );
     // The estimate is at most 2 below the rounded quotient, so the remainder fits in 16 bits.
     let reciprocal = _mm512_set1_epi16(((1 << (12 + BITS)) / Q as i32) as i16);
     let mut quotient = _mm512_mulhi_epu16(_mm512_slli_epi16::<4>(value), reciprocal);

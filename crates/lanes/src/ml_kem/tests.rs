@@ -44,7 +44,8 @@ fn encapsulation_equals_that_of_another_library_for_the_same_message() {
 
 #[test]
 fn aws_lc_decapsulates_each_secret_and_no_two_are_equal() {
-    let private_keys = Vec::from_iter((0..500).map(|_| DecapsulationKey::generate(&ML_KEM_768).unwrap()));
+    let private_keys =
+        Vec::from_iter((0..500).map(|_| DecapsulationKey::generate(&ML_KEM_768).unwrap()));
     let keys: Vec<EncapsulationKey> = Vec::from_iter(private_keys.iter().map(|key| {
         let bytes = key.encapsulation_key().unwrap().key_bytes().unwrap();
         bytes.as_ref().try_into().unwrap()
@@ -53,7 +54,11 @@ fn aws_lc_decapsulates_each_secret_and_no_two_are_equal() {
         return;
     };
     let mut secrets = std::collections::BTreeSet::new();
-    for (key, result) in private_keys.iter().cycle().zip(results.into_iter().flatten()) {
+    for (key, result) in private_keys
+        .iter()
+        .cycle()
+        .zip(results.into_iter().flatten())
+    {
         let secret = key.decapsulate(result.ciphertext[..].into()).unwrap();
         assert_eq!(secret.as_ref(), &result.shared_secret[..]);
         secrets.insert(result.shared_secret.to_vec());
@@ -75,7 +80,10 @@ fn key_with_a_coefficient_from_the_modulus_on_fails_as_in_aws_lc_and_fails_alone
             let library_key = kem::EncapsulationKey::new(&ML_KEM_768, &key);
             let is_valid = library_key.is_ok_and(|key| key.encapsulate().is_ok());
             assert_eq!(is_valid, value == 3328);
-            assert_eq!([results[0].is_some(), results[1].is_some()], [is_valid, true]);
+            assert_eq!(
+                [results[0].is_some(), results[1].is_some()],
+                [is_valid, true]
+            );
         }
     }
 }
@@ -103,7 +111,10 @@ fn reduction_and_compression_are_exact_for_every_input() {
         let [reduced, compressed @ ..] =
             outputs.map(|vector| i32::from(bytemuck::cast::<_, [i16; 32]>(vector)[0]));
         let value = i32::from(input).rem_euclid(q);
-        assert!(reduced.abs() < q && reduced.rem_euclid(q) == value, "input={input}");
+        assert!(
+            reduced.abs() < q && reduced.rem_euclid(q) == value,
+            "input={input}"
+        );
         let expected = [4, 10].map(|bits| ((value << bits) + q / 2) / q % (1 << bits));
         assert_eq!(compressed, expected, "input={input}");
     }
