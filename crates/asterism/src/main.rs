@@ -17,6 +17,7 @@ macro_rules! eprintln {
 mod commands;
 mod config;
 mod files;
+mod generate;
 mod input;
 mod local_cluster;
 mod operator_client;

@@ -9,7 +9,7 @@ use asterism_query::documents::MetricList;
 use clap::Subcommand;
 use reqwest::Method;
 
-use super::DirectoryArgument;
+use super::{DirectoryArgument, check_metrics};
 use crate::input::read_metrics;
 use crate::operator_client::OperatorClient;
 use crate::terminal::{format_list, format_table, format_time, print_line};
@@ -25,6 +25,8 @@ pub enum Arguments {
     },
     /// List the registered metrics.
     List(DirectoryArgument),
+    /// Fail unless the cluster collects every metric of an application's build. Needs no token.
+    Check(check_metrics::Arguments),
     /// Stop collecting a metric for good. Its results stay, and clients stop sending it.
     Retire {
         #[command(flatten)]
@@ -40,6 +42,7 @@ pub enum Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Apply { cluster, file } => apply_metrics(&cluster.directory, &file).await,
+        Arguments::Check(arguments) => check_metrics::run_command(arguments).await,
         Arguments::Retire { cluster, name, yes } => {
             retire_metric(&cluster.directory, &name, yes).await
         }

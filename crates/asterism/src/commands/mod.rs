@@ -4,6 +4,7 @@ mod acknowledge;
 mod benchmark;
 mod bootstrap;
 mod certificates;
+mod check_metrics;
 mod check_stop;
 mod client_config;
 mod compare;
@@ -11,6 +12,7 @@ mod demo;
 mod epoch;
 mod export;
 mod figures;
+mod generate;
 mod init;
 mod limited_tokens;
 mod metrics;
@@ -81,7 +83,7 @@ pub enum Command {
     Status(status::Arguments),
     /// Remove an incident from the health verdict, after applying its remedy.
     Acknowledge(acknowledge::Arguments),
-    /// Register, list and retire metrics.
+    /// Register, list, check and retire metrics.
     #[command(subcommand)]
     Metrics(metrics::Arguments),
     /// Add and remove nodes, and check whether one is safe to stop.
@@ -117,6 +119,8 @@ pub enum Command {
     SigningKey(signing_key::Arguments),
     /// Print the URLs, verification key, epochs and metrics that clients ship with, as JSON.
     ClientConfig(client_config::Arguments),
+    /// Write a typed API for the metrics of a file, in Rust, TypeScript, Kotlin, Swift or Python.
+    Generate(generate::Arguments),
     /// Send a simulated fleet's reports, and optionally verify every count.
     Simulate(simulate::Arguments),
     /// Measure reports per server CPU-second on a temporary cluster.
@@ -168,6 +172,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Relay(arguments) => block_on(relay::run_command(arguments)),
         Command::SigningKey(arguments) => signing_key::run_command(arguments),
         Command::ClientConfig(arguments) => block_on(client_config::run_command(arguments)),
+        Command::Generate(arguments) => generate::run_command(arguments),
         Command::Simulate(arguments) => block_on(simulate::run_command(arguments)),
         Command::Benchmark(arguments) => block_on(benchmark::run_command(arguments)),
         Command::Plan(arguments) => plan::run_command(arguments),

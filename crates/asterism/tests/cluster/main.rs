@@ -18,6 +18,7 @@ mod embedding;
 mod examples;
 mod exchanged_files;
 mod harness;
+mod instrumentation;
 #[cfg(target_os = "linux")]
 mod isolation;
 mod maintenance;
