@@ -38,6 +38,8 @@
 
 #![forbid(unsafe_code)]
 
+#[cfg(any(target_os = "android", test))]
+mod android_roots;
 mod bulk;
 mod client;
 mod clock;

@@ -15,7 +15,7 @@ use rustls::client::Resumption;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ConfigBuilder, RootCertStore, WantsVerifier};
-use rustls_platform_verifier::{BuilderVerifierExt, Verifier};
+use rustls_platform_verifier::BuilderVerifierExt;
 
 use crate::{ClientConfig, ClientError, Clock, HttpRequest, HttpResponse, Result, SystemClock};
 
@@ -63,6 +63,9 @@ pub struct HttpTransport {
 impl HttpTransport {
     /// Uses the system's root certificates and proxy settings.
     pub fn new() -> Result<Self> {
+        if cfg!(target_os = "android") {
+            return Self::with_extra_roots("");
+        }
         let builder = create_tls_builder();
         // On a system without root certificates plain HTTP still works, and HTTPS trusts nobody.
         let builder = builder
@@ -75,9 +78,20 @@ impl HttpTransport {
     /// Trusts the `root_certificates` of `config` and the system's, because only one of the services
     /// may have a CA of its own.
     pub fn from_config(config: &ClientConfig) -> Result<Self> {
-        let Some(pem) = &config.root_certificates else {
-            return Self::new();
-        };
+        (config.root_certificates.as_deref()).map_or_else(Self::new, Self::with_extra_roots)
+    }
+
+    #[cfg(target_os = "android")]
+    fn with_extra_roots(pem: &str) -> Result<Self> {
+        use crate::android_roots::{ROOT_DIRECTORIES, read_roots};
+
+        Self::with_root_certificates((read_roots(&ROOT_DIRECTORIES) + pem).as_bytes())
+    }
+
+    #[cfg(not(target_os = "android"))]
+    fn with_extra_roots(pem: &str) -> Result<Self> {
+        use rustls_platform_verifier::Verifier;
+
         let (builder, (certificates, _)) = (create_tls_builder(), parse_roots(pem.as_bytes())?);
         let verifier =
             Verifier::new_with_extra_roots(certificates, builder.crypto_provider().clone())
