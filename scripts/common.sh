@@ -1,9 +1,9 @@
 # shellcheck shell=bash
-# Functions that scripts/test and scripts/lint share.
+# Functions that the scripts share.
 
-# Prints each source directory that contains the manifest $1.
+# Prints each source directory that contains the manifest $1, except those of scripts/bindings.
 list_projects() {
-  find . \( -name node_modules -o -name target -o -name '.?*' \) -prune -o -name "$1" -exec dirname {} \; | sort
+  find . \( -name node_modules -o -name target -o -path ./clients/python -o -path ./clients/tests -o -name '.?*' \) -prune -o -name "$1" -exec dirname {} \; | sort
 }
 
 create_python_environment() {

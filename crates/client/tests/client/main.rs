@@ -1,5 +1,6 @@
 //! The client rules of the protocol, checked on the reports that reach a mock collector.
 
+mod binding_scenarios;
 mod bulk;
 mod delivery;
 mod epochs;

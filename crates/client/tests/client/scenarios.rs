@@ -18,33 +18,33 @@ use crate::mock_relays::{Fault, MockRelays, create_relay_config};
 use crate::recording::CountingStore;
 
 const SCENARIO_DIRECTORY: &str = "../../clients/scenarios";
-const MAX_PASS_COUNT: usize = 2000;
+pub const MAX_PASS_COUNT: usize = 2000;
 /// The mock's metrics have two attributes, and both get the scenario's value.
-const ATTRIBUTE_COUNT: usize = 2;
+pub const ATTRIBUTE_COUNT: usize = 2;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Scenario {
-    name: String,
+pub struct Scenario {
+    pub name: String,
     paths: Option<Vec<Path>>,
     #[serde(default)]
     mode: Mode,
     #[serde(default)]
-    has_session_budget: bool,
-    max_pending_count: Option<usize>,
-    steps: Vec<Step>,
+    pub has_session_budget: bool,
+    pub max_pending_count: Option<usize>,
+    pub steps: Vec<Step>,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Path {
+pub enum Path {
     Relays,
     Collectors,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-enum Step {
+pub enum Step {
     Record {
         measurements: Vec<(String, String)>,
         error: Option<String>,
@@ -82,15 +82,15 @@ enum Step {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum DeliveryFault {
+pub enum DeliveryFault {
     Refusal,
     LostResponse,
 }
 
 /// What outlasts a restart of the client.
-struct Profile {
-    relays: Arc<MockRelays>,
-    config: ClientConfig,
+pub struct Profile {
+    pub relays: Arc<MockRelays>,
+    pub config: ClientConfig,
     report_path: &'static str,
     store: CountingStore,
     copied_state: Vec<u8>,
@@ -100,23 +100,41 @@ struct Profile {
 
 #[tokio::test(start_paused = true)]
 async fn client_passes_the_shared_scenarios() {
-    let paths = fs::read_dir(SCENARIO_DIRECTORY)
-        .unwrap()
-        .map(|entry| entry.unwrap().path());
     let (mut run_count, mut failures) = (0, Vec::new());
-    for file_path in paths.filter(|path| path.extension() == Some("json".as_ref())) {
-        let scenarios: Vec<Scenario> = serde_json::from_slice(&fs::read(&file_path).unwrap())
-            .unwrap_or_else(|error| panic!("{}: {error}", file_path.display()));
-        for scenario in scenarios {
-            for &path in (scenario.paths.as_deref()).unwrap_or(&[Path::Relays, Path::Collectors]) {
-                run_count += 1;
-                if let Err(error) = run_scenario(&scenario, path).await {
-                    failures.push(format!("{}, {path:?}: {error}", scenario.name));
-                }
+    for (_, scenario) in load_scenarios() {
+        for &path in scenario.list_paths() {
+            run_count += 1;
+            if let Err(error) = run_scenario(&scenario, path).await {
+                failures.push(format!("{}, {path:?}: {error}", scenario.name));
             }
         }
     }
     assert!(run_count > 0 && failures.is_empty(), "{failures:#?}");
+}
+
+/// Returns each scenario with the name of its file, without the extension.
+pub fn load_scenarios() -> Vec<(String, Scenario)> {
+    let paths = fs::read_dir(SCENARIO_DIRECTORY)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let mut entries = Vec::new();
+    for file_path in paths.filter(|path| path.extension() == Some("json".as_ref())) {
+        let scenarios: Vec<Scenario> = serde_json::from_slice(&fs::read(&file_path).unwrap())
+            .unwrap_or_else(|error| panic!("{}: {error}", file_path.display()));
+        let stem = file_path.file_stem().unwrap().to_str().unwrap();
+        entries.extend(
+            scenarios
+                .into_iter()
+                .map(|scenario| (stem.into(), scenario)),
+        );
+    }
+    entries
+}
+
+impl Scenario {
+    pub fn list_paths(&self) -> &[Path] {
+        (self.paths.as_deref()).unwrap_or(&[Path::Relays, Path::Collectors])
+    }
 }
 
 async fn run_scenario(scenario: &Scenario, path: Path) -> Result<(), String> {
@@ -130,7 +148,7 @@ async fn run_scenario(scenario: &Scenario, path: Path) -> Result<(), String> {
 }
 
 impl Profile {
-    fn new(scenario: &Scenario, path: Path) -> Self {
+    pub fn new(scenario: &Scenario, path: Path) -> Self {
         let (mut config, report_path) = match path {
             Path::Relays => (create_relay_config(), UPLOAD_PATH),
             Path::Collectors => (create_config(), "/reports"),
@@ -204,12 +222,27 @@ impl Profile {
                 error,
             } => return compare_error(client.set(metric, &[label, value]), error),
             Step::Flush => client.flush().await,
-            Step::ExpectReports(expected) => return self.compare_reports(expected),
             Step::RunPass => _ = self.run_pass(client).await,
             Step::Deliver => return self.deliver_measurements(client).await,
             Step::Restart => *client = self.open_client(),
             Step::Disable => client.disable().unwrap(),
             Step::Enable => client.enable().unwrap(),
+            Step::DamageState => self.store.save_state(b"").unwrap(),
+            Step::CopyState => self.copied_state = self.store.load_state().unwrap().unwrap(),
+            Step::RestoreState => self.store.save_state(&self.copied_state).unwrap(),
+            Step::ResetWriteCount => self.store.write_sizes.lock().clear(),
+            Step::Expect(expected) => {
+                return self.compare_observations(&self.collect_observations(client), expected);
+            }
+            step => return self.run_server_step(step).await,
+        }
+        Ok(())
+    }
+
+    /// Runs a step that concerns only the mock servers and their time.
+    pub async fn run_server_step(&self, step: &Step) -> Result<(), String> {
+        match step {
+            Step::ExpectReports(expected) => return self.compare_reports(expected),
             Step::SleepS(duration_s) => sleep(Duration::from_secs(*duration_s)).await,
             Step::SetClockErrorS(error_s) => {
                 self.relays.mock.lock().client_clock_error_ms = error_s * 1000
@@ -221,19 +254,11 @@ impl Profile {
                 });
                 self.relays.lock().faults.extend(faults);
             }
-            Step::DamageState => self.store.save_state(b"").unwrap(),
-            Step::CopyState => self.copied_state = self.store.load_state().unwrap().unwrap(),
-            Step::RestoreState => self.store.save_state(&self.copied_state).unwrap(),
-            Step::ResetWriteCount => self.store.write_sizes.lock().clear(),
             Step::ResetRequestCount => self.relays.lock().urls.clear(),
             Step::FailEvaluations(should_fail) => {
                 self.relays.mock.lock().unreachable_pattern = should_fail.then_some("evaluate")
             }
-            Step::Expect(expected) => {
-                let actual = self.collect_observations(client);
-                return (expected.iter())
-                    .try_for_each(|(key, value)| compare_values(key, &actual[key], value));
-            }
+            _ => return Err("the step needs a client".into()),
         }
         Ok(())
     }
@@ -278,7 +303,30 @@ impl Profile {
         Ok(())
     }
 
+    pub fn compare_observations(
+        &self,
+        of_client: &Value,
+        expected: &Map<String, Value>,
+    ) -> Result<(), String> {
+        let of_servers = self.collect_server_observations();
+        expected.iter().try_for_each(|(key, value)| {
+            compare_values(key, of_client.get(key).unwrap_or(&of_servers[key]), value)
+        })
+    }
+
     fn collect_observations(&self, client: &Client) -> Value {
+        json!({
+            "write_count": self.store.write_sizes.lock().len(),
+            "pending_count": client.count_pending(),
+            "pending": format_list(client.list_pending()),
+            "sent": format_list(client.list_sent()),
+            "is_enabled": client.is_enabled(),
+            "drops": *self.drops.lock(),
+            "has_lost_state": self.has_lost_state,
+        })
+    }
+
+    fn collect_server_observations(&self) -> Value {
         let (relays, mock) = (&self.relays, &self.relays.mock);
         let extract_share = |mut report: Vec<u8>| {
             let (_, layer) = split_report(&mut report).unwrap();
@@ -297,18 +345,11 @@ impl Profile {
             "repeat_flags": Vec::from_iter(relays.list_upload_shapes().iter().map(|shape| shape.0)),
             "evaluated_count": input_count / ATTRIBUTE_COUNT,
             "request_count": relays.lock().urls.len(),
-            "write_count": self.store.write_sizes.lock().len(),
-            "pending_count": client.count_pending(),
-            "pending": format_list(client.list_pending()),
-            "sent": format_list(client.list_sent()),
-            "is_enabled": client.is_enabled(),
-            "drops": *self.drops.lock(),
-            "has_lost_state": self.has_lost_state,
         })
     }
 }
 
-fn compare_values(key: &str, actual: &Value, expected: &Value) -> Result<(), String> {
+pub fn compare_values(key: &str, actual: &Value, expected: &Value) -> Result<(), String> {
     (actual == expected)
         .then_some(())
         .ok_or_else(|| format!("{key} is {actual}, expected {expected}"))

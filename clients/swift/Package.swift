@@ -1,0 +1,26 @@
+// swift-tools-version:5.9
+// The script `build` creates the directory `dist`.
+
+import PackageDescription
+
+#if os(macOS)
+  let library = Target.binaryTarget(name: "AsterismFFI", path: "dist/AsterismFFI.xcframework")
+  let linkerSettings: [LinkerSetting] = [.linkedFramework("Security")]
+#else
+  let library = Target.systemLibrary(name: "AsterismFFI", path: "dist/AsterismFFI")
+  let linkerSettings: [LinkerSetting] = [
+    .unsafeFlags(["-L", Context.packageDirectory + "/dist"]), .linkedLibrary("asterism_ffi"),
+  ]
+#endif
+
+let package = Package(
+  name: "AsterismClient",
+  platforms: [.iOS(.v13), .macOS(.v10_15)],
+  products: [.library(name: "AsterismClient", targets: ["AsterismClient"])],
+  targets: [
+    library,
+    .target(
+      name: "AsterismClient", dependencies: ["AsterismFFI"], path: "dist/AsterismClient",
+      linkerSettings: linkerSettings),
+  ]
+)

@@ -1,0 +1,10 @@
+// swift-tools-version:6.0
+import PackageDescription
+
+let client = Target.Dependency.product(name: "AsterismClient", package: "swift")
+let package = Package(
+  name: "application",
+  platforms: [.macOS(.v13)],
+  dependencies: [.package(path: "$CHECKOUT/clients/swift")],
+  targets: [.executableTarget(name: "application", dependencies: [client], path: "Sources")]
+)
