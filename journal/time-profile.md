@@ -103,3 +103,7 @@ One relay's VM lost 46% of its time to its host. That relay refused most uploads
   The relays also pace handshakes and commits, by up to about 40 ms in all. A client picks a relay in any region, and one in its own would save four of the five long round trips.
 - **The cost is twice its floor** of 19 µs, which is an estimate for another processor. The [relays' profile](client-path.md#the-wrong-guess-and-what-remains) is flat, and the [IFMA ladder](limb-formats.md) is at 94% of its ports' limit, so that floor is probably too low.
 - The workload `catalog`, the loss of a region on this commit, and the production delay have not run at this size.
+
+## The workload `catalog`
+
+**Question.** Do the cost per report and the tail hold at 450,000 `catalog` reports/s in three regions, through the loss of one? The replicas alone need 30 to 70 cores, so one machine cannot answer that.
